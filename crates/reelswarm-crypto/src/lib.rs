@@ -1,0 +1,1 @@
+//! Keys, signatures, key wraps, piece sealing and manifests.

@@ -1,0 +1,1 @@
+//! Signed entries, membership, key epochs and the fold.

@@ -1,0 +1,1 @@
+//! The daemon: transport, drivers and the local API.

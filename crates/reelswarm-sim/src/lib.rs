@@ -1,0 +1,1 @@
+//! Seeded simulator for the production state machines.

@@ -1,0 +1,1 @@
+//! Entry database, piece store, source reading and output staging.
