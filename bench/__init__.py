@@ -1,0 +1,1 @@
+"""Benchmarks that run real daemons in rate-limited network namespaces. See README.md."""
