@@ -1,1 +1,24 @@
 //! Keys, signatures, key wraps, piece sealing and manifests.
+//!
+//! This crate composes library primitives and performs no I/O. Every function that needs randomness takes the RNG as
+//! a parameter, so a simulation can replay a seed. `docs/formats/pieces.md` specifies the constructions.
+
+mod error;
+mod identifier;
+mod layout;
+mod manifest;
+mod piece;
+mod secret;
+mod signature;
+mod wrap;
+
+pub use error::CryptoError;
+pub use identifier::{
+    AgreementPublicKey, DeviceId, Digest, DirectWrap, EpochWrap, FileId, SealedDigest, ShareKind, ShareNumber,
+    Signature,
+};
+pub use layout::{MAX_FILE_BYTES, MAX_PIECE_BYTES, MIN_PIECE_BYTES, PIECES_PER_BATCH, PieceLayout, TAG_BYTES};
+pub use manifest::{HashBatch, compute_manifest_root};
+pub use piece::{PieceCipher, SubtreeHash, combine_subtrees, hash_piece, hash_plaintext_piece};
+pub use secret::{AgreementKey, EpochKey, FileKey, KEY_BYTES, WrappableKey};
+pub use signature::{SignatureBatch, SigningKey, verify_signature};

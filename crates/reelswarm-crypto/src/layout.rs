@@ -1,0 +1,83 @@
+//! The division of a share into pieces, which is a function of its size alone.
+
+use std::ops::Range;
+
+use crate::CryptoError;
+
+/// The length of the AES-GCM tag at the end of each sealed piece.
+pub const TAG_BYTES: usize = 16;
+/// Keeps the tag, hash and signature overhead at 0.3% of the payload.
+pub const MIN_PIECE_BYTES: usize = 16 << 10;
+/// Bounds the memory of one piece buffer.
+pub const MAX_PIECE_BYTES: usize = 4 << 20;
+/// Bounds a share to 524,288 pieces, or 16 MiB of piece hashes.
+pub const MAX_FILE_BYTES: u64 = 2 << 40;
+/// The number of piece hashes under one signature.
+pub const PIECES_PER_BATCH: u32 = 16;
+
+/// With M pieces and 800 fetchers the best possible completion ratio is 1 + 9/M.
+const TARGET_PIECE_COUNT: u64 = 2048;
+/// Larger pieces add store-and-forward latency, so they are used only to stay within `PREFERRED_MAX_PIECE_COUNT`.
+const PREFERRED_MAX_PIECE_BYTES: u64 = 256 << 10;
+const PREFERRED_MAX_PIECE_COUNT: u64 = 131_072;
+
+/// Methods that take a `piece_index` panic unless it is less than [`Self::piece_count`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PieceLayout {
+    size_bytes: u64,
+    piece_bytes: u32,
+    piece_count: u32,
+}
+
+impl PieceLayout {
+    pub fn new(size_bytes: u64) -> Result<Self, CryptoError> {
+        if size_bytes > MAX_FILE_BYTES {
+            return Err(CryptoError::FileTooLarge { size_bytes });
+        }
+        let piece_bytes = size_bytes
+            .div_ceil(TARGET_PIECE_COUNT)
+            .clamp(MIN_PIECE_BYTES as u64, PREFERRED_MAX_PIECE_BYTES)
+            .max(size_bytes.div_ceil(PREFERRED_MAX_PIECE_COUNT))
+            .min(MAX_PIECE_BYTES as u64)
+            .next_power_of_two();
+        let piece_count = size_bytes.div_ceil(piece_bytes).max(1);
+        Ok(Self { size_bytes, piece_bytes: piece_bytes as u32, piece_count: piece_count as u32 })
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// The plaintext length of every piece except the last. A power of two.
+    pub fn piece_bytes(&self) -> usize {
+        self.piece_bytes as usize
+    }
+
+    /// At least 1: an empty file has one empty piece.
+    pub fn piece_count(&self) -> u32 {
+        self.piece_count
+    }
+
+    pub fn batch_count(&self) -> u32 {
+        self.piece_count.div_ceil(PIECES_PER_BATCH)
+    }
+
+    /// Returns the piece indices of `batch_index`, which are empty if it is out of range.
+    pub fn get_batch_pieces(&self, batch_index: u32) -> Range<u32> {
+        let start = batch_index.saturating_mul(PIECES_PER_BATCH).min(self.piece_count);
+        start..(start + PIECES_PER_BATCH).min(self.piece_count)
+    }
+
+    pub fn plaintext_offset(&self, piece_index: u32) -> u64 {
+        assert!(piece_index < self.piece_count, "piece_index {piece_index} is out of range for {self:?}");
+        u64::from(piece_index) * u64::from(self.piece_bytes)
+    }
+
+    pub fn plaintext_len(&self, piece_index: u32) -> usize {
+        (self.size_bytes - self.plaintext_offset(piece_index)).min(self.piece_bytes.into()) as usize
+    }
+
+    pub fn ciphertext_len(&self, piece_index: u32) -> usize {
+        self.plaintext_len(piece_index) + TAG_BYTES
+    }
+}

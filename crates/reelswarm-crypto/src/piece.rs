@@ -1,0 +1,81 @@
+//! Sealing and hashing of single pieces.
+
+use aws_lc_rs::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
+use blake3::hazmat::{ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
+
+use crate::{CryptoError, Digest, FileKey, PieceLayout, secret::derive_cipher};
+
+const PIECE_KEY_CONTEXT: &str = "reelswarm v1 piece key";
+
+/// AES-256-GCM under the piece key of one share.
+pub struct PieceCipher(LessSafeKey);
+
+impl PieceCipher {
+    pub fn new(file_key: &FileKey) -> Self {
+        Self(derive_cipher(PIECE_KEY_CONTEXT, file_key.expose_secret(), &[]))
+    }
+
+    /// Encrypts `buffer` in place and appends the tag; spare capacity of `TAG_BYTES` avoids a reallocation.
+    ///
+    /// `piece_index` is the nonce, so ciphertexts of two plaintexts with one index must never leave the process.
+    pub fn seal_piece(&self, piece_index: u32, buffer: &mut Vec<u8>) {
+        self.0
+            .seal_in_place_append_tag(build_nonce(piece_index), Aad::empty(), buffer)
+            .expect("a piece is within the AES-GCM length limit");
+    }
+
+    /// Decrypts `buffer` in place and returns the plaintext. After an error the content of `buffer` is unspecified.
+    pub fn open_piece<'a>(&self, piece_index: u32, buffer: &'a mut [u8]) -> Result<&'a [u8], CryptoError> {
+        match self.0.open_in_place(build_nonce(piece_index), Aad::empty(), buffer) {
+            Ok(plaintext) => Ok(plaintext),
+            Err(_) => Err(CryptoError::PieceAuthenticationFailed { piece_index }),
+        }
+    }
+}
+
+fn build_nonce(piece_index: u32) -> Nonce {
+    let mut nonce = [0; NONCE_LEN];
+    nonce[NONCE_LEN - size_of::<u32>()..].copy_from_slice(&piece_index.to_be_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}
+
+/// Returns the content address of a sealed piece. `ciphertext` includes the tag.
+pub fn hash_piece(ciphertext: &[u8]) -> Digest {
+    blake3::hash(ciphertext).into()
+}
+
+/// The BLAKE3 chaining value of one plaintext piece, or the root hash if the file has only one piece.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SubtreeHash(ChainingValue);
+
+/// Panics unless `plaintext` has length `layout.plaintext_len(piece_index)`.
+pub fn hash_plaintext_piece(layout: PieceLayout, piece_index: u32, plaintext: &[u8]) -> SubtreeHash {
+    assert_eq!(plaintext.len(), layout.plaintext_len(piece_index), "plaintext length of piece {piece_index}");
+    if layout.piece_count() == 1 {
+        return SubtreeHash(blake3::hash(plaintext).into());
+    }
+    let offset = layout.plaintext_offset(piece_index);
+    SubtreeHash(blake3::Hasher::new().set_input_offset(offset).update(plaintext).finalize_non_root())
+}
+
+/// Returns the BLAKE3 hash of the whole plaintext. `subtrees` has one element per piece, in index order.
+pub fn combine_subtrees(layout: PieceLayout, subtrees: &[SubtreeHash]) -> Digest {
+    assert_eq!(subtrees.len(), layout.piece_count() as usize, "subtree count");
+    if let [root] = subtrees {
+        return Digest::from_bytes(root.0);
+    }
+    let [left, right] = hash_children(subtrees);
+    merge_subtrees_root(&left, &right, Mode::Hash).into()
+}
+
+/// Returns the chaining values of the two children of the node that covers `subtrees`, which has at least 2 elements.
+fn hash_children(subtrees: &[SubtreeHash]) -> [ChainingValue; 2] {
+    let (left, right) = subtrees.split_at(subtrees.len().next_power_of_two() / 2);
+    [left, right].map(|child| match child {
+        [leaf] => leaf.0,
+        _ => {
+            let [left, right] = hash_children(child);
+            merge_subtrees_non_root(&left, &right, Mode::Hash)
+        }
+    })
+}
