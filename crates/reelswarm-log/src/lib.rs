@@ -1,1 +1,43 @@
 //! Signed entries, membership, key epochs and the fold.
+//!
+//! [`verify_entry`] turns bytes into a [`VerifiedEntry`], [`Log`] folds and compacts a set of them and answers
+//! queries, [`Keyring`] derives the keys that one device may know, and [`Author`] signs new entries.
+//! `docs/formats/entries.md` specifies the encoding and the rules.
+//!
+//! The crate performs no I/O, reads no clock and takes its randomness as a parameter.
+
+mod author;
+mod entry;
+mod epochs;
+mod error;
+mod files;
+mod fold;
+mod holdings;
+mod ids;
+mod interner;
+mod keyring;
+mod limits;
+mod membership;
+mod payload;
+mod postponed;
+mod query;
+mod ranges;
+mod register;
+mod validation;
+
+pub use author::{Author, create_group};
+pub use entry::{
+    ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,
+};
+pub use error::{AuthorError, EntryError, ResolveError};
+pub use files::FileState;
+pub use fold::{InsertOutcome, Log, LogChange};
+pub use ids::{EntryId, FileRef, GroupId, MemberId};
+pub use keyring::Keyring;
+pub use limits::*;
+pub use payload::{
+    Admit, DeviceInfo, Epoch, FileDescription, Genesis, Holding, Holdings, Invitation, JoinRequest, Manifest, Payload,
+    RemovalTarget, Remove, Retract, Role, Wraps,
+};
+pub use query::{Device, File, Member};
+pub use ranges::{ShareRange, ShareRanges};

@@ -1,0 +1,174 @@
+//! Signs `Genesis`, `Admit` and `Remove` entries.
+
+use std::collections::BTreeSet;
+
+use rand::CryptoRng;
+use reelswarm_crypto::{DeviceId, EpochKey, FileId, SigningKey};
+
+use super::wraps::wrap_to_device;
+use super::{Author, AuthorResult};
+use crate::entry::GENESIS_GROUP_ID;
+use crate::keyring::compute_commitment;
+use crate::limits::{MAX_INHERITED_EPOCHS, MAX_INHERITED_FILES, MAX_SURVIVORS};
+use crate::payload::{Admit, Epoch, Genesis, Invitation, JoinRequest, Payload, RemovalTarget, Remove, Role, Wraps};
+use crate::{AuthorError, EntryId, EntryKind, FileState, GroupId, Keyring, Log, VerifiedEntry, sign_entry};
+
+/// Returns the ID and the first entries of a new group, whose only device is an admin.
+pub fn create_group(
+    root_key: &SigningKey,
+    device_key: &SigningKey,
+    keyring: &Keyring,
+    group_name: &str,
+    member_name: &str,
+    rng: &mut impl CryptoRng,
+) -> Result<(GroupId, Vec<VerifiedEntry>), AuthorError> {
+    let genesis = sign_entry(root_key, GENESIS_GROUP_ID, &Payload::Genesis(Genesis { group_name: group_name.into() }))?;
+    let group_id = genesis.group_id();
+    let mut entries = vec![genesis];
+    let log = Log::load(group_id, entries.clone());
+    let invitation = Invitation::Member { name: member_name.into(), role: Role::Admin };
+    let request = JoinRequest::sign(device_key, keyring.public_key(), group_id, device_key.device_id(), invitation);
+    entries.extend(Author::new(&log, device_key, keyring).with_root_key(root_key).admit_device(request, rng)?);
+    Ok((group_id, entries))
+}
+
+impl<'a> Author<'a> {
+    /// Checks that `admit_device` would accept a request for `invitation` now.
+    pub fn check_invitation(&self, invitation: &Invitation) -> Result<(), AuthorError> {
+        self.select_admission_key(invitation).map(|_| ())
+    }
+
+    /// Admits the device that signed `request`, and starts an epoch for it and the current devices.
+    ///
+    /// A new device that holds the root key may admit itself, by naming itself as the inviter.
+    pub fn admit_device(&self, request: JoinRequest, rng: &mut impl CryptoRng) -> AuthorResult {
+        request.validate(self.log.group_id())?;
+        if request.inviter != self.device_id() {
+            return Err(AuthorError::WrongInviter);
+        }
+        if self.log.membership.is_known(request.device_id) {
+            return Err(AuthorError::DuplicateDevice(request.device_id));
+        }
+        let signing_key = self.select_admission_key(&request.invitation)?;
+
+        let mut entries = Vec::new();
+        let key = EpochKey::generate(rng);
+        let commitment = compute_commitment(&key, signing_key.device_id());
+        let context = commitment.as_bytes();
+        let is_self_admission = request.device_id == self.device_id();
+        let mut wraps =
+            if is_self_admission { Wraps::default() } else { self.wrap_for_group(&key, context, &mut entries, rng)? };
+        wraps.devices.push((request.device_id, wrap_to_device(request.agreement_key, context, &key, rng)));
+        let epoch = Epoch { commitment, wraps };
+        let mut admit = Admit { request, epoch, inherited_epochs: Vec::new(), inherited_files: Vec::new() };
+        if matches!(admit.request.invitation, Invitation::Device { .. }) {
+            self.add_inherited_keys(&mut admit, rng);
+        }
+        entries.push(sign_entry(signing_key, self.log.group_id(), &Payload::Admit(admit))?);
+        Ok(entries)
+    }
+
+    /// Removes `target` and keeps every entry of it that is valid in this log. Insert the result, then call
+    /// `rotate_epoch`. Shares exclude the target without that rotation too, at the cost of direct wraps.
+    pub fn remove_target(&self, target: RemovalTarget) -> AuthorResult {
+        let signing_key = self.select_admin_key(self.log.membership.requires_root(target))?;
+        let devices: BTreeSet<DeviceId> = (self.log.membership.iter_devices())
+            .filter(|(admission, _)| {
+                [RemovalTarget::Device(admission.device_id), RemovalTarget::Member(admission.member_id)]
+                    .contains(&target)
+            })
+            .map(|(admission, _)| admission.device_id)
+            .collect();
+        if devices.is_empty() || self.log.membership.has_removal(target) {
+            return Err(AuthorError::UnknownTarget(target));
+        }
+
+        let survivors: Vec<EntryId> = (self.log.iter_entries())
+            .filter(|entry| {
+                devices.contains(&entry.author()) && can_survive(entry) && self.log.membership.is_valid(entry)
+            })
+            .map(VerifiedEntry::id)
+            .collect();
+        // A member's devices inherit only from each other, so removing the member needs no such list.
+        let mut revoked_epochs = Vec::new();
+        if let RemovalTarget::Device(device_id) = target
+            && let Some(admission) = self.log.membership.iter_admissions(device_id).next()
+            && let Some(Payload::Admit(admit)) = admission.entry.decode_payload()
+        {
+            revoked_epochs.extend(admit.inherited_epochs.iter().map(|(epoch_id, _)| *epoch_id));
+        }
+        let chunks = survivors.chunks(MAX_SURVIVORS).chain(survivors.is_empty().then_some(&[][..]));
+        chunks
+            .map(|chunk| {
+                let removal = Remove { target, survivors: chunk.to_vec(), revoked_epochs: revoked_epochs.clone() };
+                Ok(sign_entry(signing_key, self.log.group_id(), &Payload::Remove(removal))?)
+            })
+            .collect()
+    }
+
+    /// Makes a voided file live again, with a further removal of its device that names the share.
+    pub fn restore_share(&self, file_id: FileId) -> AuthorResult {
+        let target = RemovalTarget::Device(file_id.device());
+        let signing_key = self.select_admin_key(self.log.membership.requires_root(target))?;
+        self.require_state(file_id, FileState::Voided)?;
+        let survivors = Vec::from_iter(self.log.get_file(file_id).map(|file| file.entry_id));
+        let removal = Remove { target, survivors, revoked_epochs: Vec::new() };
+        Ok(vec![sign_entry(signing_key, self.log.group_id(), &Payload::Remove(removal))?])
+    }
+
+    fn select_admission_key(&self, invitation: &Invitation) -> Result<&'a SigningKey, AuthorError> {
+        invitation.validate()?;
+        match invitation {
+            Invitation::Device { member_id } if *member_id == self.require_current()?.member_id => Ok(self.signing_key),
+            Invitation::Device { .. } => Err(AuthorError::WrongInviter),
+            Invitation::Member { name, role } => {
+                let signing_key = self.select_admin_key(*role == Role::Admin)?;
+                let is_taken = self.log.iter_current_devices().any(|device| device.member_name == name);
+                if is_taken { Err(AuthorError::DuplicateMemberName(name.clone())) } else { Ok(signing_key) }
+            }
+        }
+    }
+
+    fn select_admin_key(&self, requires_root: bool) -> Result<&'a SigningKey, AuthorError> {
+        if requires_root {
+            let root_key = self.root_key.ok_or(AuthorError::RootKeyRequired)?;
+            (self.log.root_id() == Some(root_key.device_id())).then_some(root_key).ok_or(AuthorError::WrongRootKey)
+        } else {
+            (self.require_current()?.role == Role::Admin).then_some(self.signing_key).ok_or(AuthorError::NotAdmin)
+        }
+    }
+
+    /// Passes on the keys that were wrapped directly to this device; the joiner derives the others from them. If they
+    /// exceed a limit, the epochs that lead to a retained file have priority.
+    fn add_inherited_keys(&self, admit: &mut Admit, rng: &mut impl CryptoRng) {
+        let recipient = admit.request.agreement_key;
+        let keys = self.keyring.derive_keys(self.log);
+        let mut needed_ids = BTreeSet::new();
+        for (file_id, ..) in self.log.files.iter_states(&self.log.membership) {
+            match self.keyring.open_file_entries(&keys, &self.log.list_file_entries(file_id)) {
+                Some((_, Some(source_id))) => _ = needed_ids.insert(source_id),
+                Some((file_key, None)) if admit.inherited_files.len() < MAX_INHERITED_FILES => {
+                    admit
+                        .inherited_files
+                        .push((file_id, wrap_to_device(recipient, file_id.as_bytes(), &file_key, rng)));
+                }
+                _ => {}
+            }
+        }
+        let mut sources: Vec<_> =
+            keys.epochs.iter().filter(|(epoch_id, epoch)| epoch.source_id == **epoch_id).collect();
+        sources.sort_by_key(|(epoch_id, _)| !needed_ids.contains(*epoch_id));
+        sources.truncate(MAX_INHERITED_EPOCHS);
+        for (epoch_id, epoch) in sources {
+            admit
+                .inherited_epochs
+                .push((*epoch_id, wrap_to_device(recipient, epoch.commitment.as_bytes(), &epoch.key, rng)));
+        }
+    }
+}
+
+/// Whether being named by a removal changes the effect of `entry`.
+fn can_survive(entry: &VerifiedEntry) -> bool {
+    use EntryKind::{Admit, Grant, Remove, Retract, Share};
+    matches!(entry.kind(), Admit | Remove | Retract | Share | Grant)
+}

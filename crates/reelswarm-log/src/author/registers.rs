@@ -1,0 +1,92 @@
+//! Signs `Holdings` and `DeviceInfo` entries.
+//!
+//! A new version is one above the version in the log, never a clock reading. A device that meets a newer record of
+//! its own therefore overrides it by publishing its true state again.
+
+use std::collections::BTreeMap;
+
+use reelswarm_crypto::FileId;
+
+use super::{Author, AuthorResult};
+use crate::holdings::decode_slot_files;
+use crate::limits::MAX_SLOT_FILES;
+use crate::payload::{DeviceInfo, Holding, Holdings, Payload};
+use crate::{AuthorError, FileRef};
+
+impl Author<'_> {
+    pub fn set_device_info(&self, info: DeviceInfo) -> AuthorResult {
+        if self.require_current()?.info == Some(&info) {
+            return Ok(Vec::new());
+        }
+        let version =
+            self.log.device_infos.get(&self.device_id()).map_or(0, |register| register.version.saturating_add(1));
+        Ok(vec![self.sign_payload(&Payload::DeviceInfo { version, info })?])
+    }
+
+    /// Makes `holdings` the complete holdings of this device, with one entry for each slot that changes.
+    pub fn set_holdings(&self, holdings: impl IntoIterator<Item = (FileId, Holding)>) -> AuthorResult {
+        self.rewrite_slots(holdings, |_| Holding::default())
+    }
+
+    /// Like `set_holdings`, but keeps the files that `changes` does not name.
+    pub fn update_holdings(&self, changes: impl IntoIterator<Item = (FileId, Holding)>) -> AuthorResult {
+        self.rewrite_slots(changes, |holding| holding)
+    }
+
+    /// `map_unnamed` gives the new holding of each published file that `changes` does not name.
+    fn rewrite_slots(
+        &self,
+        changes: impl IntoIterator<Item = (FileId, Holding)>,
+        map_unnamed: fn(Holding) -> Holding,
+    ) -> AuthorResult {
+        self.require_current()?;
+        let mut changes: BTreeMap<FileRef, Holding> =
+            changes.into_iter().map(|(file_id, holding)| (FileRef::new(file_id), holding)).collect();
+
+        // A file keeps its slot. Taking its holding out of `changes` also removes it from any further slot.
+        let mut slots: BTreeMap<u16, SlotDraft> = BTreeMap::new();
+        for (slot, register) in self.log.holdings.iter_slots(self.device_id()) {
+            let mut files = decode_slot_files(&register.entry);
+            let mut is_changed = false;
+            files.retain_mut(|(file_ref, holding)| {
+                let new_holding = changes.get_mut(file_ref).map_or_else(|| map_unnamed(*holding), std::mem::take);
+                is_changed |= std::mem::replace(holding, new_holding) != new_holding;
+                new_holding.is_held()
+            });
+            slots.insert(slot, SlotDraft { version: register.version.saturating_add(1), files, is_changed });
+        }
+
+        // New files go to the slots that are republished anyway, then to the lowest slots with room.
+        let mut new_files = changes.into_iter().filter(|(_, holding)| holding.is_held()).peekable();
+        slots.values_mut().filter(|draft| draft.is_changed).for_each(|draft| draft.add_files(&mut new_files));
+        let mut slot_numbers = 0..=u16::MAX;
+        while new_files.peek().is_some() {
+            let slot = slot_numbers.next().ok_or(AuthorError::TooManyHoldings)?;
+            slots.entry(slot).or_default().add_files(&mut new_files);
+        }
+
+        let changed_slots = slots.into_iter().filter(|(_, draft)| draft.is_changed);
+        changed_slots
+            .map(|(slot, SlotDraft { version, mut files, .. })| {
+                files.sort_unstable();
+                self.sign_payload(&Payload::Holdings(Holdings { slot, version, files }))
+            })
+            .collect()
+    }
+}
+
+#[derive(Default)]
+struct SlotDraft {
+    version: u64,
+    files: Vec<(FileRef, Holding)>,
+    is_changed: bool,
+}
+
+impl SlotDraft {
+    /// Takes as many of `new_files` as fit.
+    fn add_files(&mut self, new_files: &mut impl Iterator<Item = (FileRef, Holding)>) {
+        let previous_count = self.files.len();
+        self.files.extend(new_files.take(MAX_SLOT_FILES - previous_count));
+        self.is_changed |= self.files.len() > previous_count;
+    }
+}

@@ -1,0 +1,74 @@
+//! Errors of verification, authoring and file lookup.
+
+use reelswarm_crypto::{DeviceId, FileId};
+use thiserror::Error;
+
+use crate::{FileState, GroupId, RemovalTarget};
+
+/// Why bytes are not an entry. The verdict depends only on the bytes and the group ID, so it is permanent.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum EntryError {
+    #[error("{field} has length {length}, expected {min} to {max}")]
+    InvalidLength { field: &'static str, length: usize, min: usize, max: usize },
+    #[error("{field} is invalid: {requirement}")]
+    InvalidField { field: &'static str, requirement: &'static str },
+    #[error("entry payload cannot be decoded: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("entry payload is not in canonical encoding")]
+    NotCanonical,
+    #[error("entry belongs to group {actual}, expected {expected}")]
+    OtherGroup { actual: GroupId, expected: GroupId },
+    #[error("signature does not match device key {signer}")]
+    InvalidSignature { signer: DeviceId },
+    #[error("device {author} signed an entry for file {file_id}, whose ID names another device")]
+    ForeignFile { author: DeviceId, file_id: FileId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum AuthorError {
+    #[error("this device is not a current device of the group; ask an admin for a new invitation")]
+    NotCurrent,
+    #[error("this device is not an admin; run the command on an admin device")]
+    NotAdmin,
+    #[error("admitting or removing an admin needs the root key; run the command on the device that has it")]
+    RootKeyRequired,
+    #[error("the root key belongs to another group")]
+    WrongRootKey,
+    #[error("file {0} was shared by another member; run the command on a device of its sharer")]
+    NotSharer(FileId),
+    #[error("this device has no key for file {0}; run the command on the device that shared it")]
+    NoFileKey(FileId),
+    #[error("file {file_id} is {actual}, expected a {expected} file")]
+    UnexpectedFileState { file_id: FileId, actual: FileState, expected: FileState },
+    #[error("a member named {0:?} already exists; choose another name")]
+    DuplicateMemberName(String),
+    #[error("device {0} was already admitted; join with a new data directory")]
+    DuplicateDevice(DeviceId),
+    #[error("{0} is unknown or already removed")]
+    UnknownTarget(RemovalTarget),
+    #[error("the join request was signed for another inviting device or member")]
+    WrongInviter,
+    #[error("every holdings slot of this device is full; unseed some files")]
+    TooManyHoldings,
+    #[error(transparent)]
+    Invalid(#[from] EntryError),
+}
+
+impl AuthorError {
+    /// Whether the device lacks the authority or the key for the operation.
+    pub fn is_permission_error(&self) -> bool {
+        use AuthorError::*;
+        matches!(
+            self,
+            NotCurrent | NotAdmin | RootKeyRequired | WrongRootKey | WrongInviter | NotSharer(_) | NoFileKey(_)
+        )
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum ResolveError {
+    #[error("no file has the name or ID prefix {0:?}; `reelswarm list` shows the files")]
+    Unknown(String),
+    #[error("{query:?} matches {} files; use a file ID from `reelswarm list`", file_ids.len())]
+    Ambiguous { query: String, file_ids: Vec<FileId> },
+}

@@ -1,0 +1,109 @@
+//! The `Holdings` registers, and their inversion from files to holders.
+
+use std::collections::{BTreeMap, HashMap};
+
+use reelswarm_crypto::DeviceId;
+
+use crate::interner::{DeviceIndex, DeviceInterner};
+use crate::payload::{Holding, Holdings, Payload};
+use crate::register::{Register, WriteOutcome, write_register};
+use crate::{FileRef, VerifiedEntry};
+
+/// A device index and the two flags of a `Holding` in 4 bytes. The reference index has a million of these.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct PackedHolder(u32);
+
+impl PackedHolder {
+    fn new(device_index: DeviceIndex, holding: Holding) -> Self {
+        Self(device_index << 2 | u32::from(u8::from(holding)))
+    }
+
+    fn device_index(self) -> DeviceIndex {
+        self.0 >> 2
+    }
+
+    fn holding(self) -> Holding {
+        Holding::from(self.0 as u8)
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct HoldingsTable {
+    interner: DeviceInterner,
+    /// The files of a slot are decoded from its entry on demand rather than stored twice.
+    slots: BTreeMap<(DeviceIndex, u16), Register<()>>,
+    /// One element for each slot that lists the file, so a device may occur more than once.
+    holders: HashMap<FileRef, Vec<PackedHolder>>,
+}
+
+pub(crate) fn decode_slot_files(entry: &VerifiedEntry) -> Vec<(FileRef, Holding)> {
+    match entry.decode_payload() {
+        Some(Payload::Holdings(holdings)) => holdings.files,
+        _ => unreachable!("slot entry {} is not a Holdings entry", entry.id()),
+    }
+}
+
+impl HoldingsTable {
+    /// Appends the files whose holders changed to `changed_references`.
+    pub fn write_slot(
+        &mut self,
+        entry: &VerifiedEntry,
+        holdings: &Holdings,
+        changed_references: &mut Vec<FileRef>,
+    ) -> WriteOutcome {
+        let device_index = self.interner.intern_device(entry.author());
+        let register = Register { version: holdings.version, entry: entry.clone(), value: () };
+        let outcome = write_register(&mut self.slots, (device_index, holdings.slot), register);
+        let WriteOutcome::Written { replaced } = &outcome else { return outcome };
+        let old_files = replaced.as_ref().map(decode_slot_files).unwrap_or_default();
+
+        for &(file_ref, holding) in old_files.iter().filter(|file| !holdings.files.contains(file)) {
+            let holders = self.holders.get_mut(&file_ref).expect("every file of a stored slot is indexed");
+            let index = holders.iter().position(|holder| *holder == PackedHolder::new(device_index, holding));
+            holders.swap_remove(index.expect("every holder of a stored slot is indexed"));
+            if holders.is_empty() {
+                self.holders.remove(&file_ref);
+            }
+            changed_references.push(file_ref);
+        }
+        for &(file_ref, holding) in holdings.files.iter().filter(|file| !old_files.contains(file)) {
+            self.holders.entry(file_ref).or_default().push(PackedHolder::new(device_index, holding));
+            changed_references.push(file_ref);
+        }
+        outcome
+    }
+
+    /// Iterates over the slots of `device_id` by slot number.
+    pub fn iter_slots(&self, device_id: DeviceId) -> impl Iterator<Item = (u16, &Register<()>)> {
+        let slots = self.interner.get_index(device_id).map(|index| self.slots.range((index, 0)..=(index, u16::MAX)));
+        slots.into_iter().flatten().map(|((_, slot), register)| (*slot, register))
+    }
+
+    pub fn get_holding(&self, device_id: DeviceId, file_ref: FileRef) -> Holding {
+        let device_index = self.interner.get_index(device_id);
+        self.iter_packed_holders(file_ref)
+            .filter(|holder| Some(holder.device_index()) == device_index)
+            .fold(Holding::default(), |holding, holder| holding.union(holder.holding()))
+    }
+
+    /// Returns each holder once, by device ID, removed devices included.
+    pub fn list_holders(&self, file_ref: FileRef) -> Vec<(DeviceId, Holding)> {
+        let mut holders: Vec<(DeviceId, Holding)> = self
+            .iter_packed_holders(file_ref)
+            .map(|holder| (self.interner.device_ids()[holder.device_index() as usize], holder.holding()))
+            .collect();
+        holders.sort_unstable_by_key(|(device_id, _)| *device_id);
+        holders.dedup_by(|next, previous| {
+            let is_same_device = next.0 == previous.0;
+            if is_same_device {
+                previous.1 = previous.1.union(next.1);
+            }
+            is_same_device
+        });
+        holders
+    }
+
+    fn iter_packed_holders(&self, file_ref: FileRef) -> impl Iterator<Item = PackedHolder> {
+        self.holders.get(&file_ref).into_iter().flatten().copied()
+    }
+}

@@ -1,0 +1,253 @@
+//! The payloads of version 1 entries. The order of fields and variants is part of the format.
+
+use std::fmt;
+
+use reelswarm_crypto::{
+    AgreementPublicKey, DeviceId, Digest, DirectWrap, EpochWrap, FileId, SealedDigest, ShareKind, Signature,
+    SigningKey, verify_signature,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{EntryError, EntryId, FileRef, GroupId, MemberId, ShareRanges};
+
+const JOIN_REQUEST_CONTEXT: &str = "reelswarm v1 join request";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Payload {
+    Genesis(Genesis),
+    Admit(Admit),
+    Remove(Remove),
+    Rekey(Epoch),
+    DeviceInfo {
+        version: u64,
+        info: DeviceInfo,
+    },
+    Retract(Retract),
+    /// Announces a file that is still being sealed.
+    Offer {
+        file_id: FileId,
+        description: FileDescription,
+        wraps: Wraps,
+    },
+    /// Withdraws the offers of `file_id`. Unlike `Retract` it has no effect on a `Share`, so a device that cannot know
+    /// whether sealing completed may sign it.
+    Abandon {
+        file_id: FileId,
+    },
+    Share {
+        file_id: FileId,
+        description: FileDescription,
+        manifest: Manifest,
+        wraps: Wraps,
+    },
+    /// Gives the key of `file_id` to the devices that are current now.
+    Grant {
+        file_id: FileId,
+        wraps: Wraps,
+    },
+    Holdings(Holdings),
+}
+
+impl Payload {
+    /// The file of an `Offer`, `Abandon`, `Share` or `Grant`.
+    pub fn file_id(&self) -> Option<FileId> {
+        match self {
+            Self::Offer { file_id, .. }
+            | Self::Abandon { file_id }
+            | Self::Share { file_id, .. }
+            | Self::Grant { file_id, .. } => Some(*file_id),
+            _ => None,
+        }
+    }
+
+    /// Returns the file of an `Offer`, `Share` or `Grant` and the wraps of its key.
+    pub fn into_file_wraps(self) -> Option<(FileId, Wraps)> {
+        match self {
+            Self::Offer { file_id, wraps, .. }
+            | Self::Share { file_id, wraps, .. }
+            | Self::Grant { file_id, wraps } => Some((file_id, wraps)),
+            _ => None,
+        }
+    }
+}
+
+/// Defines a group. Its author is the root key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    pub group_name: String,
+}
+
+/// A property of a device, not of its member: an admin's other devices are regular.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    Regular,
+    Admin,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Invitation {
+    /// The joiner becomes the first device of a new member.
+    Member { name: String, role: Role },
+    /// The joiner becomes another device of the inviter's member.
+    Device { member_id: MemberId },
+}
+
+/// A joiner's signed consent to one admission. Without it, any member could claim another's device as its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinRequest {
+    pub device_id: DeviceId,
+    pub agreement_key: AgreementPublicKey,
+    /// The device that creates the `Admit`, even if it signs with the root key.
+    pub inviter: DeviceId,
+    pub invitation: Invitation,
+    pub signature: Signature,
+}
+
+impl JoinRequest {
+    pub fn sign(
+        signing_key: &SigningKey,
+        agreement_key: AgreementPublicKey,
+        group_id: GroupId,
+        inviter: DeviceId,
+        invitation: Invitation,
+    ) -> Self {
+        let message = encode_value(&(group_id, agreement_key, inviter, &invitation));
+        let signature = signing_key.sign(JOIN_REQUEST_CONTEXT, &message);
+        Self { device_id: signing_key.device_id(), agreement_key, inviter, invitation, signature }
+    }
+
+    pub fn verify(&self, group_id: GroupId) -> Result<(), EntryError> {
+        let message = encode_value(&(group_id, self.agreement_key, self.inviter, &self.invitation));
+        verify_signature(self.device_id, JOIN_REQUEST_CONTEXT, &message, &self.signature)
+            .map_err(|_| EntryError::InvalidSignature { signer: self.device_id })
+    }
+}
+
+/// Copies of one key, each encrypted under an epoch key or to a device.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wraps {
+    pub epochs: Vec<(EntryId, EpochWrap)>,
+    pub devices: Vec<(DeviceId, DirectWrap)>,
+}
+
+/// A fresh epoch key. The ID of the enclosing entry identifies the epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Lets each recipient check that it unwrapped the same key as all others.
+    pub commitment: Digest,
+    pub wraps: Wraps,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admit {
+    pub request: JoinRequest,
+    pub epoch: Epoch,
+    /// Epoch keys of the inviter, wrapped to the joiner. Empty unless both belong to one member.
+    pub inherited_epochs: Vec<(EntryId, DirectWrap)>,
+    /// Likewise for the file keys that the inviter received through no epoch.
+    pub inherited_files: Vec<(FileId, DirectWrap)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RemovalTarget {
+    Device(DeviceId),
+    /// Every device of the member, whenever admitted.
+    Member(MemberId),
+}
+
+impl fmt::Display for RemovalTarget {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Device(device_id) => write!(formatter, "device {device_id}"),
+            Self::Member(member_id) => write!(formatter, "member {member_id}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remove {
+    pub target: RemovalTarget,
+    /// The target's entries that stay valid, in ascending order.
+    pub survivors: Vec<EntryId>,
+    /// The epochs that the target inherited. A sharer that has this entry but not the target's `Admit` would
+    /// otherwise consider them clean.
+    pub revoked_epochs: Vec<EntryId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceInfo {
+    pub site: String,
+    /// Each is `HOST:PORT`. Empty for a device that accepts no inbound connections.
+    pub addresses: Vec<String>,
+    /// Whether the device is always on and volunteers for durable copies.
+    pub is_storage: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retract {
+    /// The device whose share numbers `ranges` lists.
+    pub device_id: DeviceId,
+    pub ranges: ShareRanges,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileDescription {
+    pub name: String,
+    pub size_bytes: u64,
+    pub kind: ShareKind,
+    pub tags: Vec<String>,
+    /// The number of durable copies that the sharer asks for.
+    pub copy_count: u8,
+    /// The sharer's wall-clock time. It is a label, and no rule depends on it.
+    pub shared_at_unix_seconds: u64,
+}
+
+/// What is known only after sealing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub root: Digest,
+    pub sealed_digest: SealedDigest,
+}
+
+/// How a device holds a file. The default value means that it does not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub struct Holding {
+    pub is_seeded: bool,
+    pub is_pinned: bool,
+}
+
+impl Holding {
+    pub fn is_held(self) -> bool {
+        self.is_seeded || self.is_pinned
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self { is_seeded: self.is_seeded || other.is_seeded, is_pinned: self.is_pinned || other.is_pinned }
+    }
+}
+
+impl From<Holding> for u8 {
+    fn from(holding: Holding) -> Self {
+        u8::from(holding.is_seeded) | u8::from(holding.is_pinned) << 1
+    }
+}
+
+impl From<u8> for Holding {
+    fn from(flags: u8) -> Self {
+        Self { is_seeded: flags & 1 != 0, is_pinned: flags & 2 != 0 }
+    }
+}
+
+/// One slot of a device's holdings. The device holds the union of its slots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub slot: u16,
+    pub version: u64,
+    /// In ascending order of reference.
+    pub files: Vec<(FileRef, Holding)>,
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("postcard encodes every type of this crate")
+}

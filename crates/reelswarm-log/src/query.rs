@@ -1,0 +1,348 @@
+//! Read-only views of the index. Every result, its order included, is a function of the entry set, except that the
+//! lists of membership entries are in an order that suits insertion.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reelswarm_crypto::{AgreementPublicKey, DeviceId, Digest, FileId};
+
+use crate::holdings::decode_slot_files;
+use crate::membership::Admission;
+use crate::payload::{DeviceInfo, FileDescription, Holding, Manifest, Role};
+use crate::{EntryId, EntryKind, FileRef, FileState, Log, MemberId, ResolveError, VerifiedEntry};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Device<'a> {
+    pub device_id: DeviceId,
+    pub member_id: MemberId,
+    pub member_name: &'a str,
+    pub role: Role,
+    pub is_current: bool,
+    pub agreement_key: AgreementPublicKey,
+    /// `None` until the device publishes it, and after its removal.
+    pub info: Option<&'a DeviceInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub member_id: MemberId,
+    /// Unique, unless two admins admitted the same name concurrently.
+    pub name: String,
+    /// The current devices, sorted.
+    pub devices: Vec<DeviceId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct File {
+    pub file_id: FileId,
+    pub state: FileState,
+    pub sharer: MemberId,
+    /// The `Share` or `Offer` that supplies the description.
+    pub entry_id: EntryId,
+    pub description: FileDescription,
+    /// `None` while the file is only offered.
+    pub manifest: Option<Manifest>,
+}
+
+/// Membership.
+impl Log {
+    pub fn is_current(&self, device_id: DeviceId) -> bool {
+        self.membership.is_current(device_id)
+    }
+
+    /// Whether a removal covers the device or its admission is void. An unknown device is neither current nor removed.
+    pub fn is_removed(&self, device_id: DeviceId) -> bool {
+        !self.is_current(device_id)
+            && (self.get_member_id(device_id).is_some() || self.membership.iter_removals(device_id).next().is_some())
+    }
+
+    pub fn current_device_count(&self) -> usize {
+        self.membership.current_count()
+    }
+
+    /// Also answers for a removed device.
+    pub fn get_member_id(&self, device_id: DeviceId) -> Option<MemberId> {
+        self.membership.get_member_id(device_id)
+    }
+
+    /// Also answers for a removed member.
+    pub fn get_member_name(&self, member_id: MemberId) -> Option<&str> {
+        self.membership.get_member_name(member_id)
+    }
+
+    /// Also answers for a removed device.
+    pub fn get_device(&self, device_id: DeviceId) -> Option<Device<'_>> {
+        self.membership.iter_admissions(device_id).next().map(|admission| self.describe_device(admission))
+    }
+
+    /// Returns `None` unless the device is current.
+    pub fn get_device_info(&self, device_id: DeviceId) -> Option<&DeviceInfo> {
+        self.device_infos.get(&device_id).filter(|_| self.is_current(device_id)).map(|register| &register.value)
+    }
+
+    /// Iterates by device ID.
+    pub fn iter_current_devices(&self) -> impl Iterator<Item = Device<'_>> {
+        self.iter_current_admissions().map(|admission| self.describe_device(admission))
+    }
+
+    /// Iterates by device ID, without the lookups of `iter_current_devices`.
+    pub fn iter_current_device_ids(&self) -> impl Iterator<Item = DeviceId> {
+        self.iter_current_admissions().map(|admission| admission.device_id)
+    }
+
+    /// Returns the members that have a current device, by name and ID.
+    pub fn list_members(&self) -> Vec<Member> {
+        let mut members: BTreeMap<(&str, MemberId), Vec<DeviceId>> = BTreeMap::new();
+        for device in self.iter_current_devices() {
+            members.entry((device.member_name, device.member_id)).or_default().push(device.device_id);
+        }
+        members
+            .into_iter()
+            .map(|((name, member_id), devices)| Member { member_id, name: name.into(), devices })
+            .collect()
+    }
+
+    pub fn count_members(&self) -> usize {
+        self.iter_current_admissions().map(|admission| admission.member_id).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Returns the entries that prove the admission of `device_id` to an empty log, starting with `Genesis`.
+    pub fn list_admission_chain(&self, device_id: DeviceId) -> Vec<VerifiedEntry> {
+        let admissions = self.membership.list_ancestry(device_id).into_iter().map(|admission| &admission.entry);
+        self.get_entry(self.group_id().genesis_id()).into_iter().chain(admissions).cloned().collect()
+    }
+
+    /// Returns the entries that, added to the admission chain of `device_id`, decide whether it is current: the
+    /// removals of the devices in that chain, and the same for the authors of those removals.
+    pub fn list_removal_proof(&self, device_id: DeviceId) -> Vec<VerifiedEntry> {
+        let mut entries = Vec::new();
+        for admission in self.membership.list_ancestry(device_id) {
+            for (removal, _) in self.membership.iter_removals(admission.device_id) {
+                // Only the root admits and removes the author of a removal, so one level suffices.
+                entries.extend(self.list_admission_chain(removal.author()));
+                entries.extend(self.membership.iter_removals(removal.author()).map(|(entry, _)| entry.clone()));
+                entries.push(removal.clone());
+            }
+        }
+        let mut entry_ids = BTreeSet::new();
+        entries.retain(|entry| entry_ids.insert(entry.id()));
+        entries
+    }
+
+    fn iter_current_admissions(&self) -> impl Iterator<Item = &Admission> {
+        self.membership.iter_devices().filter_map(|(admission, is_current)| is_current.then_some(admission))
+    }
+
+    fn describe_device<'a>(&'a self, admission: &'a Admission) -> Device<'a> {
+        let &Admission { device_id, member_id, role, agreement_key, .. } = admission;
+        let member_name = self.get_member_name(member_id).expect("an authorized device descends from a founder");
+        let (is_current, info) = (self.is_current(device_id), self.get_device_info(device_id));
+        Device { device_id, member_id, member_name, role, is_current, agreement_key, info }
+    }
+}
+
+/// Files.
+impl Log {
+    pub fn get_file_state(&self, file_id: FileId) -> FileState {
+        self.files.get_state(file_id, &self.membership).0
+    }
+
+    /// Whether the sharing device itself retracted the file. A removal can undo any other retraction.
+    pub fn is_permanently_retracted(&self, file_id: FileId) -> bool {
+        self.files.is_permanently_retracted(file_id)
+    }
+
+    /// Returns `None` if the log retains neither a `Share` nor an `Offer` of `file_id`.
+    pub fn get_file(&self, file_id: FileId) -> Option<File> {
+        let (state, entry) = self.files.get_state(file_id, &self.membership);
+        self.describe_file(file_id, state, entry?)
+    }
+
+    /// Returns the live and conflicted files, by name and ID.
+    pub fn list_files(&self) -> Vec<File> {
+        sort_files(self.iter_files(FileState::is_listed).collect())
+    }
+
+    /// Returns the files in `state` that have a retained `Share` or `Offer`, by name and ID.
+    pub fn list_files_in_state(&self, state: FileState) -> Vec<File> {
+        sort_files(self.iter_files(move |actual| actual == state).collect())
+    }
+
+    /// Iterates over the files whose state passes `filter`, unsorted, without holding them all in memory.
+    pub fn iter_files(&self, filter: impl Fn(FileState) -> bool) -> impl Iterator<Item = File> {
+        self.files
+            .iter_states(&self.membership)
+            .filter(move |(_, state, _)| filter(*state))
+            .filter_map(|(file_id, state, entry)| self.describe_file(file_id, state, entry?))
+    }
+
+    /// Returns the length of `list_files`.
+    pub fn count_files(&self) -> usize {
+        self.get_summary().1
+    }
+
+    /// Returns the files of the sharing device `device_id` that have retained entries, in any state.
+    pub fn list_device_files(&self, device_id: DeviceId) -> Vec<FileId> {
+        self.files.list_device_files(device_id)
+    }
+
+    /// Returns the files of `device_id` that only another device of its member has retracted.
+    pub fn list_retractions_to_reissue(&self, device_id: DeviceId) -> Vec<FileId> {
+        let mut file_ids = self.list_device_files(device_id);
+        file_ids.retain(|file_id| self.get_file_state(*file_id) == FileState::Retracted);
+        file_ids
+    }
+
+    /// Resolves a full file ID, known or not, or else the name or ID prefix of one listed or offered file.
+    pub fn resolve_file(&self, query: &str) -> Result<FileId, ResolveError> {
+        if let Ok(file_id) = query.parse() {
+            return Ok(file_id);
+        }
+        let prefix = query.to_ascii_lowercase();
+        let may_be_prefix = prefix.starts_with(|character: char| character.is_ascii_hexdigit());
+        let mut file_ids: Vec<FileId> = self
+            .iter_files(|state| state.is_listed() || state == FileState::Offered)
+            .filter(|file| {
+                file.description.name == query || (may_be_prefix && file.file_id.to_string().starts_with(&prefix))
+            })
+            .map(|file| file.file_id)
+            .collect();
+        file_ids.sort_unstable();
+        match file_ids[..] {
+            [] => Err(ResolveError::Unknown(query.into())),
+            [file_id] => Ok(file_id),
+            _ => Err(ResolveError::Ambiguous { query: query.into(), file_ids }),
+        }
+    }
+
+    /// Returns the retained `Offer`, `Abandon` and `Share` entries of `file_id`, and its sharer's valid `Grant`s.
+    pub fn list_file_entries(&self, file_id: FileId) -> Vec<VerifiedEntry> {
+        let is_effective = |entry: &&VerifiedEntry| {
+            entry.kind() != EntryKind::Grant || self.membership.is_valid_for(entry, file_id.device())
+        };
+        self.files.iter_entries(file_id).filter(is_effective).cloned().collect()
+    }
+
+    /// Whether `file_id` is live and this log has every entry that its recipients need to unwrap its key.
+    pub fn has_dependencies(&self, file_id: FileId) -> bool {
+        self.get_resolved_share(file_id).is_some()
+    }
+
+    /// Returns the IDs of the `Share` of `file_id`, of the epochs that lead to its key, and of the membership entries
+    /// that decide their validity, sorted. Returns `None` unless `has_dependencies`.
+    pub fn list_dependencies(&self, file_id: FileId) -> Option<Vec<EntryId>> {
+        let (share, epoch_ids) = self.get_resolved_share(file_id)?;
+        let entries = self.epochs.list_ancestry(&epoch_ids).into_iter().chain([share]);
+        let (mut entry_ids, authors): (BTreeSet<_>, BTreeSet<_>) =
+            entries.map(|entry| (entry.id(), entry.author())).collect();
+        for author in authors {
+            entry_ids.extend(self.list_admission_chain(author).iter().map(VerifiedEntry::id));
+            entry_ids.extend(self.list_removal_proof(author).iter().map(VerifiedEntry::id));
+        }
+        Some(entry_ids.into_iter().collect())
+    }
+
+    /// Returns the `Share` of a live file and the epochs that wrap its key, if all their ancestors have arrived.
+    fn get_resolved_share(&self, file_id: FileId) -> Option<(&VerifiedEntry, Vec<EntryId>)> {
+        let (FileState::Live, Some(share)) = self.files.get_state(file_id, &self.membership) else { return None };
+        let (_, wraps) = share.decode_payload()?.into_file_wraps()?;
+        let epoch_ids: Vec<EntryId> = wraps.epochs.iter().map(|(epoch_id, _)| *epoch_id).collect();
+        epoch_ids.iter().all(|epoch_id| self.epochs.is_resolved(*epoch_id)).then_some((share, epoch_ids))
+    }
+
+    fn describe_file(&self, file_id: FileId, state: FileState, entry: &VerifiedEntry) -> Option<File> {
+        let (description, manifest) = entry.describe_file()?;
+        Some(File {
+            file_id,
+            state,
+            sharer: self.get_member_id(entry.author())?,
+            entry_id: entry.id(),
+            description,
+            manifest,
+        })
+    }
+}
+
+fn sort_files(mut files: Vec<File>) -> Vec<File> {
+    files.sort_unstable_by(|left, right| {
+        (&left.description.name, &left.file_id).cmp(&(&right.description.name, &right.file_id))
+    });
+    files
+}
+
+/// Holdings. They count only for current devices, and whatever the state of the file, so that the pins of a voided
+/// share stay visible.
+impl Log {
+    /// Returns the devices that seed or pin `file_id`, sorted.
+    pub fn list_holders(&self, file_id: FileId) -> Vec<(DeviceId, Holding)> {
+        let mut holders = self.holdings.list_holders(FileRef::new(file_id));
+        holders.retain(|(device_id, _)| self.is_current(*device_id));
+        holders
+    }
+
+    pub fn list_seeders(&self, file_id: FileId) -> Vec<DeviceId> {
+        self.list_holders(file_id).into_iter().filter_map(|(id, holding)| holding.is_seeded.then_some(id)).collect()
+    }
+
+    pub fn list_pinners(&self, file_id: FileId) -> Vec<DeviceId> {
+        self.list_holders(file_id).into_iter().filter_map(|(id, holding)| holding.is_pinned.then_some(id)).collect()
+    }
+
+    pub fn get_holding(&self, device_id: DeviceId, file_id: FileId) -> Holding {
+        if !self.is_current(device_id) {
+            return Holding::default();
+        }
+        self.holdings.get_holding(device_id, FileRef::new(file_id))
+    }
+
+    /// Returns the holdings of `device_id` by file ID, omitting files that have no retained entry.
+    pub fn list_holdings(&self, device_id: DeviceId) -> Vec<(FileId, Holding)> {
+        let slots = self.holdings.iter_slots(device_id).filter(|_| self.is_current(device_id));
+        let mut holdings: BTreeMap<FileId, Holding> = BTreeMap::new();
+        for (file_ref, holding) in slots.flat_map(|(_, slot)| decode_slot_files(&slot.entry)) {
+            for file_id in self.files.resolve_reference(file_ref) {
+                holdings.entry(file_id).and_modify(|other| *other = other.union(holding)).or_insert(holding);
+            }
+        }
+        holdings.into_iter().collect()
+    }
+}
+
+/// The index digest.
+impl Log {
+    /// Hashes the current devices, their `DeviceInfo` and holdings, and the listed files. Logs with equal digests show
+    /// identical member, file and seeder lists. The result is cached until the next insertion.
+    pub fn compute_index_digest(&self) -> Digest {
+        self.get_summary().0
+    }
+
+    fn get_summary(&self) -> (Digest, usize) {
+        *self.summary.get_or_init(|| {
+            // An entry ID commits to the entry's kind and author, so the sequence needs no separators.
+            let mut hasher = blake3::Hasher::new_derive_key("reelswarm v1 index digest");
+            let mut hash_entry = |entry: &VerifiedEntry| _ = hasher.update(entry.id().as_bytes());
+            let mut file_count = 0;
+            let mut device_ids: BTreeSet<DeviceId> = self.iter_current_device_ids().collect();
+            for (_, state, share) in self.files.iter_states(&self.membership) {
+                if let Some(share) = share.filter(|_| state.is_listed()) {
+                    file_count += 1;
+                    device_ids.insert(share.author());
+                    std::iter::repeat_n(share, if state == FileState::Conflicted { 2 } else { 1 })
+                        .for_each(&mut hash_entry);
+                }
+            }
+            for (admission, is_current) in self.membership.iter_devices() {
+                if device_ids.contains(&admission.device_id) {
+                    self.membership
+                        .get_founding_admission(admission.member_id)
+                        .inspect(|founding| hash_entry(&founding.entry));
+                }
+                if is_current {
+                    hash_entry(&admission.entry);
+                    self.device_infos.get(&admission.device_id).inspect(|register| hash_entry(&register.entry));
+                    self.holdings.iter_slots(admission.device_id).for_each(|(_, slot)| hash_entry(&slot.entry));
+                }
+            }
+            (Digest::from_bytes(hasher.finalize().into()), file_count)
+        })
+    }
+}
