@@ -79,6 +79,11 @@ impl Log {
         self.device_infos.get(&device_id).filter(|_| self.is_current(device_id)).map(|register| &register.value)
     }
 
+    /// Returns the signed entry behind `get_device_info`.
+    pub fn get_device_info_entry(&self, device_id: DeviceId) -> Option<&VerifiedEntry> {
+        self.device_infos.get(&device_id).filter(|_| self.is_current(device_id)).map(|register| &register.entry)
+    }
+
     /// Iterates by device ID.
     pub fn iter_current_devices(&self) -> impl Iterator<Item = Device<'_>> {
         self.iter_current_admissions().map(|admission| self.describe_device(admission))

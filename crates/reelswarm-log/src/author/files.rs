@@ -44,7 +44,7 @@ impl Author<'_> {
         self.require_sharer(file_id)?;
         self.require_state(file_id, FileState::Live)?;
         let file_key = self.keyring.unwrap_file_key(self.log, file_id).ok_or(AuthorError::NoFileKey(file_id))?;
-        self.sign_with_wraps(&file_key, rng, |wraps| Payload::Grant { file_id, wraps })
+        self.sign_with_wraps(file_id, &file_key, rng, |wraps| Payload::Grant { file_id, wraps })
     }
 
     /// Retracts files of this member. For a file of another device, the retraction only hides the file until that
