@@ -1,0 +1,99 @@
+"""Generates random sources and compares outputs with them, in chunks on every core."""
+
+import hashlib
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from bench.concurrency import map_concurrently
+
+CHUNK_BYTES = 8 << 20
+
+# The SHA-256 of each chunk, by path relative to the source (`.` for a single file) and offset.
+ChunkDigests = dict[tuple[Path, int], bytes]
+
+
+class Chunk(NamedTuple):
+    root: Path
+    path: Path
+    offset: int
+    size_bytes: int
+
+
+@dataclass(frozen=True)
+class Source:
+    """A file or directory, with its digests from before the system under test could modify it."""
+
+    path: Path
+    size_bytes: int
+    digests: ChunkDigests
+
+
+def generate_source(path: Path, size_bytes: int, frame_count: int = 0) -> Source:
+    """Creates a file of random bytes, or a directory of `frame_count` files with `size_bytes` in total."""
+    sizes = {path: size_bytes}
+    if frame_count:
+        path.mkdir()
+        sizes = {path / f"{index:07}.dpx": len(range(index, size_bytes, frame_count)) for index in range(frame_count)}
+    for file_path, file_bytes in sizes.items():
+        with open(file_path, "xb") as file:
+            file.truncate(file_bytes)
+    return Source(path, size_bytes, hash_chunks([path], write_random_chunk)[path])
+
+
+def load_source(path: Path) -> Source:
+    size_bytes = sum(chunk.size_bytes for chunk in list_chunks(path))
+    return Source(path, size_bytes, hash_chunks([path], read_chunk)[path])
+
+
+def count_mismatches(source: Source, output_paths: list[Path]) -> int:
+    """Counts the outputs that are missing, or differ from `source` in a file name or a byte."""
+    digests = hash_chunks([path for path in output_paths if path.exists()], read_chunk)
+    return sum(digests.get(path) != source.digests for path in output_paths)
+
+
+def evict_from_page_cache(source: Source) -> None:
+    """Makes the sharer read `source` from its disk, and keeps its writeback out of the measurement."""
+    for path in list_files(source.path):
+        with open(path, "rb") as file:
+            os.fsync(file)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def list_files(root: Path) -> list[Path]:
+    return [path for path in root.rglob("*") if path.is_file()] if root.is_dir() else [root]
+
+
+def list_chunks(root: Path) -> list[Chunk]:
+    """An empty file has one empty chunk, so that its name is compared too."""
+    chunks = []
+    for path in list_files(root):
+        size_bytes = path.stat().st_size
+        offsets = range(0, max(1, size_bytes), CHUNK_BYTES)
+        chunks += [Chunk(root, path, offset, min(CHUNK_BYTES, size_bytes - offset)) for offset in offsets]
+    return chunks
+
+
+def hash_chunks(roots: list[Path], get_content: Callable[[Chunk], bytes]) -> dict[Path, ChunkDigests]:
+    chunks = [chunk for root in roots for chunk in list_chunks(root)]
+    hashes = map_concurrently(lambda chunk: hashlib.sha256(get_content(chunk)).digest(), chunks)
+    digests: dict[Path, ChunkDigests] = {root: {} for root in roots}
+    for chunk, digest in zip(chunks, hashes, strict=True):
+        digests[chunk.root][chunk.path.relative_to(chunk.root), chunk.offset] = digest
+    return digests
+
+
+def read_chunk(chunk: Chunk) -> bytes:
+    with open(chunk.path, "rb") as file:
+        file.seek(chunk.offset)
+        return file.read(chunk.size_bytes)
+
+
+def write_random_chunk(chunk: Chunk) -> bytes:
+    content = os.urandom(chunk.size_bytes)
+    with open(chunk.path, "r+b") as file:
+        file.seek(chunk.offset)
+        file.write(content)
+    return content

@@ -1,0 +1,114 @@
+"""Measures one sharer and one or a few fetchers on a fast or distant link, and prints one JSON line."""
+
+import argparse
+import math
+import sys
+from pathlib import Path
+
+from bench.bounds import compute_transfer_s
+from bench.dataset import Source, count_mismatches, evict_from_page_cache, generate_source, load_source
+from bench.link_trace import count_sent_bytes, record_trace
+from bench.network import UNLIMITED_LINK, Link, Site
+from bench.report import Result
+from bench.testbed import Testbed, create_parser, parse_count, run_benchmark
+from bench.workload import Workload
+
+LINK_PRESETS: dict[str, dict[str, float]] = {
+    "unlimited": {"mbit_s": 0, "size_mb": 2000, "round_trip_ms": 0, "loss_percent": 0},
+    "1g": {"mbit_s": 1000, "size_mb": 2000, "round_trip_ms": 0, "loss_percent": 0},
+    "10g": {"mbit_s": 10_000, "size_mb": 20_000, "round_trip_ms": 0, "loss_percent": 0},
+    "wan": {"mbit_s": 100, "size_mb": 250, "round_trip_ms": 100, "loss_percent": 0.1},
+}
+# A share is saved once its entry is at two other members.
+MIN_SAVED_NODE_COUNT = 3
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = create_parser(__doc__)
+    parser.add_argument("--link", choices=LINK_PRESETS, default="unlimited")
+    for name in LINK_PRESETS["unlimited"]:
+        parser.add_argument("--" + name.replace("_", "-"), type=float, help="overrides --link")
+    content = parser.add_mutually_exclusive_group()
+    content.add_argument("--frame-count", type=parse_count, default=0, help="share a directory of this many files")
+    content.add_argument("--file", type=Path, help="share this file or directory instead of generated data")
+    goal = parser.add_mutually_exclusive_group()
+    goal.add_argument("--fetcher-count", type=parse_count, default=1)
+    goal.add_argument("--saved", action="store_true", help="time `share` until it is saved, with no fetcher")
+    parser.set_defaults(**LINK_PRESETS[parser.parse_args().link])
+    return parser.parse_args()
+
+
+def build_sites(arguments: argparse.Namespace) -> list[Site]:
+    """Node 0 is the sharer. With delay or loss it has its own site, whose link is the only limited one."""
+    node_count = MIN_SAVED_NODE_COUNT if arguments.saved else 1 + arguments.fetcher_count
+    link = Link(arguments.mbit_s, arguments.mbit_s)
+    if not (arguments.round_trip_ms or arguments.loss_percent):
+        return [Site(UNLIMITED_LINK, [link] * node_count)]
+    return [
+        Site(link, [UNLIMITED_LINK], arguments.round_trip_ms / 2, arguments.loss_percent),
+        Site(UNLIMITED_LINK, [UNLIMITED_LINK] * (node_count - 1)),
+    ]
+
+
+def measure_fetches(testbed: Testbed, source: Source, timeout_s: float) -> Result:
+    sharer, *fetchers = testbed.network.hosts
+    with record_trace(testbed.network, None) as samples, Workload(testbed) as workload:
+        share = workload.schedule_share(sharer, source, 0)
+        fetches = [workload.schedule_fetch(host, share, 0) for host in fetchers]
+        outcome = workload.run_to_completion(timeout_s)
+    return {
+        "elapsed_s": max(fetch.completion_s for fetch in fetches),
+        "sharer_copies": count_sent_bytes(sharer, *samples) / max(1, source.size_bytes),
+        **outcome,
+        **workload.verify_outputs(),
+    }
+
+
+def measure_saved(testbed: Testbed, source: Source, timeout_s: float) -> Result:
+    """Verifies `saved` afterwards, by fetching the file with the sharer killed."""
+    cluster = testbed.get_cluster()
+    sharer, fetcher, _ = cluster.hosts
+    with Workload(testbed) as workload:
+        reply = workload.schedule_action(0, lambda: cluster.run_json(sharer, "share", source.path))
+        workload.wait_for_actions(timeout_s)
+        elapsed_s = workload.get_elapsed_s()
+        outcome = workload.run_to_completion(timeout_s)
+    if outcome["incomplete_count"]:
+        return {"elapsed_s": math.inf, **outcome, "verified_count": 0, "mismatch_count": 0}
+    cluster.stop_daemon(sharer)
+    output_path = testbed.get_output_path(fetcher, source.path)
+    cluster.run_json(fetcher, "fetch", reply.result()["file_id"], "--output", output_path, "--timeout", int(timeout_s))
+    mismatch_count = count_mismatches(source, [output_path])
+    return {"elapsed_s": elapsed_s, **outcome, "verified_count": 1 - mismatch_count, "mismatch_count": mismatch_count}
+
+
+def measure_transfer(arguments: argparse.Namespace, testbed: Testbed) -> Result:
+    if arguments.file:
+        source = load_source(arguments.file.resolve())
+    else:
+        path = testbed.source_directory / ("frames" if arguments.frame_count else "cut.mov")
+        source = generate_source(path, round(arguments.size_mb * 1e6), arguments.frame_count)
+    sharer, *fetchers = testbed.network.hosts
+    testbed.time_setup(lambda: testbed.swarm.prepare(sharer, fetchers, source.path))
+    evict_from_page_cache(source)
+    outcome = (measure_saved if arguments.saved else measure_fetches)(testbed, source, arguments.timeout_s)
+
+    elapsed_s = outcome["elapsed_s"]
+    result: Result = {
+        "link": arguments.link,
+        "goal": "saved" if arguments.saved else "fetched",
+        "size_mb": source.size_bytes / 1e6,
+        "mb_per_s": source.size_bytes / 1e6 / elapsed_s,
+    }
+    if bound_s := compute_transfer_s(source.size_bytes, arguments.mbit_s):
+        result |= {"bound_s": bound_s, "ratio": elapsed_s / bound_s, "link_utilization": bound_s / elapsed_s}
+    return result | outcome
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    return run_benchmark(arguments, build_sites(arguments), lambda testbed: measure_transfer(arguments, testbed))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

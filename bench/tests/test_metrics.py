@@ -1,0 +1,61 @@
+"""Bounds, durations, quantiles and trace summaries against values computed independently."""
+
+import math
+
+import pytest
+
+from bench.bounds import compute_fetcher_bounds, compute_transfer_s
+from bench.link_trace import Sample, summarize_uplinks
+from bench.network import UNLIMITED_LINK, Link, LinkBytes, Network, Site, Traffic
+from bench.report import format_json, summarize_values
+from bench.workload import Fetch, compute_awake_s
+
+SIZE_BYTES = 10**7
+
+
+def list_bounds(sites: list[Site]) -> list[float]:
+    sharer, *fetchers = Network(sites).hosts
+    return list(compute_fetcher_bounds(sites, sharer, fetchers, SIZE_BYTES).values())
+
+
+def test_bound_of_60_gb_on_gigabit_ethernet() -> None:
+    assert compute_transfer_s(60 * 10**9, 1000) == pytest.approx(501.9, abs=0.1)
+
+
+def test_bound_follows_the_slowest_link_on_each_path() -> None:
+    sites = [
+        Site(Link(40, 1), [Link(50, 1), Link(500, 100), Link(500, 20)]),
+        Site(Link(1, 100), [Link(500, 100)]),
+        Site(Link(1, 30), [Link(500, 100)]),
+    ]
+    assert list_bounds(sites) == [compute_transfer_s(SIZE_BYTES, mbit_s) for mbit_s in (50, 20, 40, 30)]
+
+
+def test_bound_is_at_least_total_bytes_over_total_uplink() -> None:
+    sites = [Site(UNLIMITED_LINK, [Link(10, 10), *[Link(1, 10)] * 5])]
+    assert list_bounds(sites) == pytest.approx([compute_transfer_s(5 * SIZE_BYTES, 15)] * 5)
+
+
+@pytest.mark.parametrize(("completion_s", "expected_s"), [(30, 12), (math.inf, math.inf)])
+def test_only_sleep_during_a_fetch_is_excluded(completion_s: float, expected_s: float) -> None:
+    host = Network([Site(UNLIMITED_LINK, [UNLIMITED_LINK])]).hosts[0]
+    fetch = Fetch(host, arrival_s=10, completion_s=completion_s)
+    assert compute_awake_s(fetch, [(0, 5), (8, 12), (15, 20), (29, 35), (40, 50)]) == expected_s
+
+
+def test_incomplete_fetches_remain_in_the_quantiles() -> None:
+    summary = summarize_values("{}_s", [math.inf, *range(1, 100)])
+    assert format_json(summary) == '{"p50_s":50,"p99_s":99,"max_s":null}'
+
+
+def test_trace_attributes_idle_time_to_phases() -> None:
+    sharer, fetcher = Network([Site(UNLIMITED_LINK, [Link(8, 8)] * 2)]).hosts
+    # At 1 MB/s, the sharer sends from 0 to 100 s and the fetcher from 15 to 120 s.
+    samples = [
+        Sample(time_s, Traffic([LinkBytes(min(time_s, 100) * 10**6, 0), LinkBytes(max(time_s - 15, 0) * 10**6, 0)], []))
+        for time_s in range(121)
+    ]
+    summary = summarize_uplinks(samples, sharer, [fetcher], bound_s=100, end_s=120)
+    assert summary["sharer_idle_s"] == pytest.approx([0, 0, 20])
+    assert summary["fetcher_idle_s"] == pytest.approx([10, 5, 0])
+    assert summary["fetcher_first_busy_s"] == [16, 16, 16]
