@@ -1,1 +1,2 @@
 //! Messages and state machines, without I/O.
+pub mod swarm;

@@ -1,1 +1,2 @@
 //! Seeded simulator for the production state machines.
+pub mod crowd;

@@ -1,0 +1,219 @@
+//! The receiving half of an exchange: which piece to claim for each offer.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use reelswarm_crypto::{DeviceId, PIECES_PER_BATCH, PieceLayout};
+
+use super::exchange::Exchange;
+use super::message::{Answer, PieceHeader};
+use super::peer::{Peer, PieceInFlight, remove_piece};
+use super::piece_set::{PieceSet, Stripes, find_last_index, iterate_indexes};
+use super::window::{Load, MAX_WINDOW_PIECES, SmoothedDuration, Window};
+use super::{Context, tune};
+
+/// A claim is late after this many times the usual latency, and after at least `MIN_CLAIM_TIMEOUT`.
+const CLAIM_TIMEOUT_FACTOR: u32 = 4;
+const MIN_CLAIM_TIMEOUT: Duration = Duration::from_millis(250);
+const INITIAL_CLAIM_LATENCY: Duration = Duration::from_millis(400);
+/// The rarest piece is sought among this many, so that writes stay nearly sequential.
+const RARITY_CANDIDATE_COUNT: usize = 32;
+
+pub struct Download {
+    pub window: Window,
+    /// The stripes that this device accepts from outside its mesh.
+    pub import_stripes: Stripes,
+    /// Imports pieces even if a mesh neighbour claims to have them.
+    pub is_mesh_stalled: bool,
+    pub last_progress_time: Duration,
+    /// Pieces that are stored, being stored, or claimed and not late.
+    covered_pieces: PieceSet,
+    /// Pieces that have arrived and that the driver is verifying and writing.
+    storing_pieces: PieceSet,
+    /// The batches whose hashes are stored or arriving.
+    known_batches: PieceSet,
+    claim_latency: SmoothedDuration,
+}
+
+impl Download {
+    pub fn new(layout: PieceLayout, now: Duration) -> Self {
+        Self {
+            window: Window::new(layout.piece_bytes()),
+            import_stripes: Stripes::NONE,
+            is_mesh_stalled: false,
+            last_progress_time: now,
+            covered_pieces: PieceSet::new(layout.piece_count()),
+            storing_pieces: PieceSet::new(layout.piece_count()),
+            known_batches: PieceSet::new(layout.batch_count()),
+            claim_latency: SmoothedDuration(INITIAL_CLAIM_LATENCY),
+        }
+    }
+
+    pub fn record_stored_piece(&mut self, index: u32, now: Duration) {
+        self.covered_pieces.insert(index);
+        self.storing_pieces.remove(index);
+        self.known_batches.insert(index / PIECES_PER_BATCH);
+        self.last_progress_time = now;
+    }
+}
+
+impl Exchange {
+    /// Returns whether the piece is needed. If so, the driver verifies it and reports the result.
+    pub fn handle_piece(&mut self, peer_id: DeviceId, header: &PieceHeader, now: Duration) -> bool {
+        let index = header.index;
+        if let Some(peer_index) = self.find_peer(peer_id).filter(|peer_index| self.peers[*peer_index].is_open) {
+            self.record_peer_pieces(peer_index, &header.new_pieces, now);
+            let peer = &mut self.peers[peer_index];
+            let claim = remove_piece(&mut peer.claims, index).or_else(|| remove_piece(&mut peer.late_claims, index));
+            if let Some(claim) = claim {
+                peer.min_latency = peer.min_latency.min(now - claim.time);
+                // One very late piece must not disable hedging.
+                let latency = (now - claim.time).min(self.download.get_claim_timeout());
+                self.download.claim_latency.add_sample(latency);
+                self.download.window.record_piece(peer.base_round_trip_time(), now);
+                self.download.is_mesh_stalled &= !peer.is_mesh();
+                if header.is_offer && peer.received_offers.len() < MAX_WINDOW_PIECES {
+                    peer.received_offers.push_back(None);
+                }
+            }
+        }
+        let is_needed = self.is_fetching()
+            && index < self.layout.piece_count()
+            && !self.stored_pieces.contains(index)
+            && self.download.storing_pieces.insert(index);
+        if is_needed {
+            self.download.covered_pieces.insert(index);
+        }
+        is_needed
+    }
+
+    pub fn handle_invalid_piece(&mut self, peer_id: DeviceId, index: u32, context: &mut Context<'_>) {
+        self.download.storing_pieces.remove(index);
+        self.ban_peer(peer_id, context);
+        self.release_claims([index].into_iter());
+    }
+
+    pub fn update_accepted_stripes(&mut self) {
+        let is_fetching = self.is_fetching();
+        for peer in &mut self.peers {
+            let stripes = match (is_fetching, peer.is_mesh()) {
+                (false, _) => Stripes::NONE,
+                (true, true) => Stripes::ALL,
+                (true, false) => self.download.import_stripes,
+            };
+            if std::mem::replace(&mut peer.accepted_stripes, stripes) != stripes {
+                peer.pending_update.interest = Some(stripes);
+            }
+        }
+    }
+
+    /// Leaves offers unanswered while the disk is behind or their sender has late claims. A decline
+    /// would make the sender back off, whereas these offers are usable as soon as the condition ends.
+    pub fn answer_offers(&mut self, context: &mut Context<'_>) {
+        if self.peers.iter().all(|peer| peer.received_offers.is_empty()) {
+            return;
+        }
+        let mut load = Load::default();
+        self.peers.iter().for_each(|peer| load.add(peer.is_mesh(), peer.claims.len()));
+        let window_size = self.download.window.get_size(tune!("DOWN", 1.25), context.now);
+        let max_claim_count = self.download.window.max_size.saturating_sub(self.download.storing_pieces.len() as usize);
+        for peer_index in 0..self.peers.len() {
+            while load.total() < max_claim_count
+                && self.peers[peer_index].late_claims.is_empty()
+                && let Some(suggested_index) = self.peers[peer_index].received_offers.pop_front()
+            {
+                let selected_index = self.select_piece(&self.peers[peer_index], suggested_index, context);
+                let peer = &mut self.peers[peer_index];
+                let answer = match selected_index {
+                    None => Answer::NothingNeeded,
+                    Some(_) if !load.has_room(peer.is_mesh(), window_size) => Answer::Busy,
+                    Some(index) => {
+                        load.add(peer.is_mesh(), 1);
+                        self.download.covered_pieces.insert(index);
+                        peer.claims.push_back(PieceInFlight { index, time: context.now });
+                        let needs_batch = !self.download.known_batches.contains(index / PIECES_PER_BATCH);
+                        Answer::Claim { index, needs_batch }
+                    }
+                };
+                peer.pending_update.answers.push(answer);
+            }
+        }
+    }
+
+    pub fn expire_claims(&mut self, now: Duration) {
+        let timeout = self.download.get_claim_timeout();
+        let mut late_indexes = Vec::new();
+        for peer in &mut self.peers {
+            while let Some(claim) = peer.claims.pop_front_if(|claim| now > claim.time + timeout) {
+                late_indexes.push(claim.index);
+                peer.late_claims.push_back(claim);
+            }
+        }
+        self.release_claims(late_indexes.into_iter());
+    }
+
+    /// Makes the pieces claimable again, and asks the peers that have them for new offers.
+    pub fn release_claims(&mut self, indexes: impl Iterator<Item = u32>) {
+        for index in indexes {
+            if self.stored_pieces.contains(index) || self.download.storing_pieces.contains(index) {
+                continue;
+            }
+            self.download.covered_pieces.remove(index);
+            for peer in &mut self.peers {
+                if peer.pieces.contains(index) && peer.accepted_stripes.contains_piece(index) {
+                    peer.pending_update.interest = Some(peer.accepted_stripes);
+                }
+            }
+        }
+    }
+
+    /// Revokes every earlier decline.
+    pub fn request_offers(&mut self) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_open) {
+            peer.pending_update.interest = Some(peer.accepted_stripes);
+        }
+    }
+
+    fn select_piece(&self, sender: &Peer, suggested_index: Option<u32>, context: &mut Context<'_>) -> Option<u32> {
+        let words = sender.pieces.subtract(&self.download.covered_pieces, sender.accepted_stripes);
+        let is_fetching = |peer: &Peer| peer.interest != Stripes::NONE;
+        if sender.is_mesh() {
+            // Sources send in ascending order, so the highest index is the newest and the rarest.
+            let has_fetching_neighbour = self.peers.iter().any(|peer| peer.is_mesh() && is_fetching(peer));
+            return if has_fetching_neighbour { find_last_index(words) } else { iterate_indexes(words).next() };
+        }
+        // A piece that has entered the site is not imported again.
+        let is_reliable = |peer: &Peer| peer.late_claims.is_empty() && !peer.has_late_upload(context.now);
+        let neighbours: Vec<&Peer> = (self.peers.iter())
+            .filter(|peer| peer.is_mesh() && is_reliable(peer) && !self.download.is_mesh_stalled)
+            .collect();
+        let remove_imported = |word_index: usize, word: u64| match word {
+            0 => 0,
+            _ => neighbours.iter().fold(word, |word, peer| word & !peer.pieces.words()[word_index]),
+        };
+        if let Some(index) = suggested_index
+            && sender.pieces.contains(index)
+            && sender.accepted_stripes.contains_piece(index)
+            && !self.download.covered_pieces.contains(index)
+            && !neighbours.iter().any(|peer| peer.pieces.contains(index))
+        {
+            return Some(index);
+        }
+        let mut candidates =
+            iterate_indexes(words.enumerate().map(|(word_index, word)| remove_imported(word_index, word)));
+        let importers: Vec<&Peer> = self.peers.iter().filter(|peer| !peer.is_mesh() && is_fetching(peer)).collect();
+        if importers.is_empty() {
+            return candidates.next();
+        }
+        // Importers that take different pieces from one site can then serve each other.
+        candidates.take(RARITY_CANDIDATE_COUNT).min_by_key(|index| {
+            (importers.iter().filter(|peer| peer.pieces.contains(*index)).count(), context.rng.random::<u32>())
+        })
+    }
+}
+
+impl Download {
+    fn get_claim_timeout(&self) -> Duration {
+        (self.claim_latency.0 * CLAIM_TIMEOUT_FACTOR).max(MIN_CLAIM_TIMEOUT)
+    }
+}

@@ -1,0 +1,91 @@
+//! The messages of the swarm protocol. `docs/formats/swarm.md` specifies them.
+
+use reelswarm_crypto::{DeviceId, FileId, HashBatch};
+use serde::{Deserialize, Serialize};
+
+use super::piece_set::{PieceRuns, STRIPE_COUNT, Stripes};
+
+/// A hash of a file ID. It replaces the ID in the messages that accompany every piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SwarmId(pub(super) [u8; 10]);
+
+impl From<FileId> for SwarmId {
+    fn from(file_id: FileId) -> Self {
+        let encoded_id = postcard::to_stdvec(&file_id).expect("a file ID is serializable");
+        Self(*blake3::hash(&encoded_id).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// The importer of each stripe in one site, or `None` if the site has no fetcher.
+pub type ImporterTable = Option<Box<[DeviceId; STRIPE_COUNT]>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SwarmMessage {
+    /// Starts an exchange of pieces. `is_source` marks a sharer or a seeder, as opposed to a fetcher.
+    Open {
+        file_id: FileId,
+        is_reply: bool,
+        is_source: bool,
+        update: Update,
+    },
+    Update(SwarmId, Update),
+    Close(SwarmId),
+    /// From a fetcher to the coordinator of its site. `speed` is in kB/s, and 0 until it is measured.
+    Announce {
+        swarm_id: SwarmId,
+        speed: u32,
+        neighbour_count: u8,
+    },
+    Assignment(SwarmId, Assignment),
+    Leave(SwarmId),
+    /// Between the coordinators of two sites.
+    Importers {
+        swarm_id: SwarmId,
+        is_reply: bool,
+        table: ImporterTable,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Update {
+    /// The pieces that the sender has stored since its last message to this peer.
+    pub new_pieces: PieceRuns,
+    /// The stripes that the sender accepts from this peer. Also revokes its earlier declines.
+    pub interest: Option<Stripes>,
+    /// One element for each new offer, with the piece that a source suggests.
+    pub offers: Vec<Option<u32>>,
+    /// One element for each of the oldest unanswered offers.
+    pub answers: Vec<Answer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Claim {
+        index: u32,
+        needs_batch: bool,
+    },
+    /// Every piece announced so far is stored, or claimed from another peer.
+    NothingNeeded,
+    /// The download window is full.
+    Busy,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PieceHeader {
+    pub swarm_id: SwarmId,
+    pub index: u32,
+    /// The piece also counts as a new offer.
+    pub is_offer: bool,
+    pub new_pieces: PieceRuns,
+    /// The driver attaches the batch that holds the piece's hash, if the claim asked for it.
+    pub batch: Option<Box<HashBatch>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The stripes that the fetcher imports for its site.
+    pub stripes: Stripes,
+    /// Importers of these stripes in other sites, and neighbours in its own, to exchange pieces with.
+    pub peers: Vec<DeviceId>,
+    pub fetcher_count: u32,
+}

@@ -1,0 +1,303 @@
+//! Decides which piece of which file moves between which devices.
+//!
+//! Invariant: payloads never pass through this module, and it performs no I/O. The driver delivers
+//! events, calls [`Swarm::handle_tick`] every [`TICK_INTERVAL`] unless [`Swarm::is_idle`], and
+//! drains [`Swarm::poll_action`] after every call. Messages between two devices must arrive in
+//! order, and any loss must be followed by [`Swarm::handle_disconnect`].
+
+mod coordinator;
+mod discovery;
+mod download;
+mod exchange;
+mod message;
+mod peer;
+mod piece_set;
+mod rendezvous;
+mod upload;
+mod window;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
+
+use self::coordinator::Coordinator;
+use self::discovery::Discovery;
+use self::exchange::Exchange;
+pub use self::message::{Answer, PieceHeader, SwarmId, SwarmMessage, Update};
+
+macro_rules! tune {
+    ($name:literal, $value:expr) => {{
+        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("TUNE_", $name)).map_or($value, |text| text.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+use tune;
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// Far above the files in transit at peak. It bounds the memory that announcements can occupy.
+const MAX_COORDINATED_FILE_COUNT: usize = 1024;
+/// Requests that wait for the driver to open a stored copy. Further ones are closed, and are retried.
+const MAX_PENDING_OPEN_COUNT: usize = 256;
+
+/// What the swarm needs to know from the log.
+pub trait SwarmDirectory {
+    fn is_same_site(&self, device: DeviceId) -> bool;
+    /// Whether `device` has recently been heard from. It only orders dials.
+    fn is_reachable(&self, device: DeviceId) -> bool;
+    fn list_holders(&self, file_id: FileId) -> Vec<DeviceId>;
+    /// Returns the current devices of each site.
+    fn list_site_devices(&self) -> Vec<Vec<DeviceId>>;
+}
+
+#[derive(Debug)]
+pub enum SwarmAction {
+    Send {
+        peer: DeviceId,
+        message: SwarmMessage,
+    },
+    /// The driver calls [`Swarm::handle_piece_sent`] when the piece is written or dropped.
+    SendPiece {
+        peer: DeviceId,
+        file_id: FileId,
+        header: PieceHeader,
+        needs_batch: bool,
+    },
+    /// A peer asks for a file. The driver answers with [`Swarm::add_file`] or [`Swarm::remove_file`].
+    LoadFile(FileId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Serves what is stored or being sealed, and fetches nothing.
+    Source,
+    Fetcher,
+}
+
+/// The inputs and outputs of one event.
+struct Context<'a> {
+    own_id: DeviceId,
+    now: Duration,
+    directory: &'a dyn SwarmDirectory,
+    rng: &'a mut StdRng,
+    actions: &'a mut VecDeque<SwarmAction>,
+}
+
+impl Context<'_> {
+    fn send(&mut self, peer: DeviceId, message: SwarmMessage) {
+        self.actions.push_back(SwarmAction::Send { peer, message });
+    }
+}
+
+struct Environment<D> {
+    own_id: DeviceId,
+    /// The time of the latest event.
+    now: Duration,
+    directory: D,
+    rng: StdRng,
+    actions: VecDeque<SwarmAction>,
+}
+
+impl<D: SwarmDirectory> Environment<D> {
+    fn create_context(&mut self, now: Duration) -> Context<'_> {
+        self.now = now;
+        Context { own_id: self.own_id, now, directory: &self.directory, rng: &mut self.rng, actions: &mut self.actions }
+    }
+}
+
+struct ActiveFile {
+    exchange: Exchange,
+    /// `None` once nothing is left to fetch.
+    discovery: Option<Discovery>,
+}
+
+pub struct Swarm<D> {
+    environment: Environment<D>,
+    files: BTreeMap<SwarmId, ActiveFile>,
+    coordinators: BTreeMap<SwarmId, Coordinator>,
+    pending_opens: Vec<(FileId, DeviceId, SwarmMessage)>,
+}
+
+impl<D: SwarmDirectory> Swarm<D> {
+    pub fn new(own_id: DeviceId, directory: D, rng: StdRng) -> Self {
+        Self {
+            environment: Environment { own_id, now: Duration::ZERO, directory, rng, actions: VecDeque::new() },
+            files: BTreeMap::new(),
+            coordinators: BTreeMap::new(),
+            pending_opens: Vec::new(),
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.files.is_empty() && self.coordinators.is_empty()
+    }
+
+    /// Returns how many peers have an open exchange of the file with this device.
+    pub fn count_peers(&self, swarm_id: SwarmId) -> usize {
+        self.files.get(&swarm_id).map_or(0, |file| file.exchange.peers.iter().filter(|peer| peer.is_open).count())
+    }
+
+    pub fn count_stored_pieces(&self, swarm_id: SwarmId) -> u32 {
+        self.files.get(&swarm_id).map_or(0, |file| file.exchange.stored_pieces.len())
+    }
+
+    pub fn poll_action(&mut self) -> Option<SwarmAction> {
+        loop {
+            match self.environment.actions.pop_front()? {
+                // This device can be its own coordinator.
+                SwarmAction::Send { peer, message } if peer == self.environment.own_id => {
+                    self.handle_message(peer, message, self.environment.now);
+                }
+                action => return Some(action),
+            }
+        }
+    }
+
+    /// Starts to serve `stored_pieces`, and as a fetcher to get the others. Replaces any earlier state of the file.
+    pub fn add_file(&mut self, file_id: FileId, layout: PieceLayout, stored_pieces: &[u32], role: Role, now: Duration) {
+        let pending_opens: Vec<_> = self.pending_opens.extract_if(.., |open| open.0 == file_id).collect();
+        self.remove_file(file_id, now);
+        let context = &mut self.environment.create_context(now);
+        let mut exchange = Exchange::new(file_id, layout, role == Role::Source, now);
+        stored_pieces.iter().for_each(|index| exchange.add_stored_piece(*index, now));
+        let mut discovery = exchange.is_fetching().then(|| Discovery::new(&exchange, context));
+        discovery.iter_mut().for_each(|discovery| discovery.advance(&mut exchange, context));
+        self.files.insert(exchange.swarm_id, ActiveFile { exchange, discovery });
+        pending_opens.into_iter().for_each(|(_, peer, message)| self.handle_message(peer, message, now));
+    }
+
+    pub fn remove_file(&mut self, file_id: FileId, now: Duration) {
+        let (swarm_id, context) = (file_id.into(), &mut self.environment.create_context(now));
+        for (_, peer, _) in self.pending_opens.extract_if(.., |open| open.0 == file_id) {
+            context.send(peer, SwarmMessage::Close(swarm_id));
+        }
+        let Some(ActiveFile { mut exchange, discovery }) = self.files.remove(&swarm_id) else { return };
+        while let Some(peer) = exchange.peers.last() {
+            exchange.close_peer(peer.id, context);
+        }
+        if let Some(coordinator) = discovery.as_ref().and_then(|discovery| discovery.rendezvous.recipients().last()) {
+            context.send(*coordinator, SwarmMessage::Leave(swarm_id));
+        }
+    }
+
+    pub fn handle_message(&mut self, peer: DeviceId, message: SwarmMessage, now: Duration) {
+        let context = &mut self.environment.create_context(now);
+        match message {
+            SwarmMessage::Open { file_id, is_reply, .. } if !self.files.contains_key(&file_id.into()) => {
+                self.pending_opens.retain(|open| (open.0, open.1) != (file_id, peer));
+                if is_reply || self.pending_opens.len() >= MAX_PENDING_OPEN_COUNT {
+                    return context.send(peer, SwarmMessage::Close(file_id.into()));
+                }
+                if self.pending_opens.iter().all(|open| open.0 != file_id) {
+                    context.actions.push_back(SwarmAction::LoadFile(file_id));
+                }
+                self.pending_opens.push((file_id, peer, message));
+            }
+            SwarmMessage::Open { file_id, is_reply, is_source, update } => {
+                self.update_exchange(file_id.into(), now, |exchange, context| {
+                    exchange.handle_open(peer, is_reply, is_source, update, context);
+                });
+            }
+            SwarmMessage::Update(swarm_id, _) if !self.files.contains_key(&swarm_id) => {
+                context.send(peer, SwarmMessage::Close(swarm_id));
+            }
+            SwarmMessage::Update(swarm_id, update) => {
+                self.update_exchange(swarm_id, now, |exchange, context| exchange.handle_update(peer, update, context));
+            }
+            SwarmMessage::Close(swarm_id) => {
+                self.update_exchange(swarm_id, now, |exchange, _| exchange.remove_peer(peer));
+            }
+            SwarmMessage::Assignment(swarm_id, assignment) => match self.files.get_mut(&swarm_id) {
+                Some(ActiveFile { exchange, discovery: Some(discovery) }) if exchange.is_fetching() => {
+                    discovery.handle_assignment(exchange, peer, assignment, context);
+                    exchange.advance(context);
+                }
+                _ => context.send(peer, SwarmMessage::Leave(swarm_id)),
+            },
+            SwarmMessage::Announce { swarm_id, speed, neighbour_count } => {
+                if let Some(coordinator) = get_or_create_coordinator(&mut self.coordinators, swarm_id) {
+                    coordinator.handle_announce(peer, speed, neighbour_count, context);
+                }
+            }
+            SwarmMessage::Importers { swarm_id, is_reply, table } => {
+                if let Some(coordinator) = get_or_create_coordinator(&mut self.coordinators, swarm_id) {
+                    coordinator.handle_table(peer, is_reply, table, context);
+                }
+            }
+            SwarmMessage::Leave(swarm_id) => {
+                self.coordinators.entry(swarm_id).and_modify(|coordinator| coordinator.remove_fetcher(peer));
+            }
+        }
+    }
+
+    /// Returns whether the piece is needed. If so, the driver must verify it, and then call
+    /// [`Self::handle_stored_pieces`] or [`Self::handle_invalid_piece`].
+    pub fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, now: Duration) -> bool {
+        self.update_exchange(header.swarm_id, now, |exchange, _| exchange.handle_piece(peer, header, now)) == Some(true)
+    }
+
+    /// Reports pieces that were verified or sealed, and written.
+    pub fn handle_stored_pieces(&mut self, swarm_id: SwarmId, indexes: impl IntoIterator<Item = u32>, now: Duration) {
+        self.update_exchange(swarm_id, now, |exchange, _| {
+            indexes.into_iter().for_each(|index| exchange.add_stored_piece(index, now));
+        });
+    }
+
+    pub fn handle_invalid_piece(&mut self, swarm_id: SwarmId, peer: DeviceId, index: u32, now: Duration) {
+        self.update_exchange(swarm_id, now, |exchange, context| exchange.handle_invalid_piece(peer, index, context));
+    }
+
+    pub fn handle_piece_sent(&mut self, swarm_id: SwarmId, peer: DeviceId, index: u32, now: Duration) {
+        self.update_exchange(swarm_id, now, |exchange, _| exchange.handle_piece_sent(peer, index, now));
+    }
+
+    pub fn handle_disconnect(&mut self, peer: DeviceId, now: Duration) {
+        let context = &mut self.environment.create_context(now);
+        self.pending_opens.retain(|open| open.1 != peer);
+        self.coordinators.values_mut().for_each(|coordinator| coordinator.handle_disconnect(peer, now));
+        for ActiveFile { exchange, discovery } in self.files.values_mut() {
+            discovery.iter_mut().for_each(|discovery| discovery.rendezvous.handle_disconnect(peer, now));
+            if exchange.remove_peer(peer).is_some() {
+                exchange.advance(context);
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Duration) {
+        let context = &mut self.environment.create_context(now);
+        self.coordinators.retain(|_, coordinator| {
+            coordinator.handle_tick(context);
+            !coordinator.is_empty()
+        });
+        for ActiveFile { exchange, discovery } in self.files.values_mut() {
+            exchange.handle_tick(context);
+            discovery.take_if(|_| !exchange.is_fetching());
+            discovery.iter_mut().for_each(|discovery| discovery.advance(exchange, context));
+            exchange.advance(context);
+        }
+    }
+
+    fn update_exchange<T>(
+        &mut self,
+        swarm_id: SwarmId,
+        now: Duration,
+        update: impl FnOnce(&mut Exchange, &mut Context<'_>) -> T,
+    ) -> Option<T> {
+        let context = &mut self.environment.create_context(now);
+        let exchange = &mut self.files.get_mut(&swarm_id)?.exchange;
+        let result = update(exchange, context);
+        exchange.advance(context);
+        Some(result)
+    }
+}
+
+fn get_or_create_coordinator(
+    coordinators: &mut BTreeMap<SwarmId, Coordinator>,
+    swarm_id: SwarmId,
+) -> Option<&mut Coordinator> {
+    let has_room = coordinators.len() < MAX_COORDINATED_FILE_COUNT || coordinators.contains_key(&swarm_id);
+    has_room.then(|| coordinators.entry(swarm_id).or_insert_with(|| Coordinator::new(swarm_id)))
+}

@@ -1,0 +1,102 @@
+//! What one exchange knows about one peer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reelswarm_crypto::DeviceId;
+
+use super::message::Update;
+use super::piece_set::{PieceRuns, PieceSet, Stripes};
+use super::window::SmoothedDuration;
+
+/// An offer that the peer has not answered.
+pub struct SentOffer {
+    pub time: Duration,
+    /// How many of the stored pieces the peer knows of when it answers.
+    pub announced_count: usize,
+    pub suggested_index: Option<u32>,
+}
+
+/// A piece on its way to or from the peer.
+pub struct PieceInFlight {
+    pub index: u32,
+    pub time: Duration,
+}
+
+pub struct Peer {
+    pub id: DeviceId,
+    pub is_same_site: bool,
+    /// Whether its `Open` has arrived.
+    pub is_open: bool,
+    pub is_source: bool,
+    pub pieces: PieceSet,
+    pub last_message_time: Duration,
+    pub min_latency: Duration,
+    /// Accumulates until the end of the current event.
+    pub pending_update: Update,
+    /// The length of the prefix of `Exchange::stored_order` that it has been told.
+    pub announced_count: usize,
+
+    /// The stripes that it accepts from this device.
+    pub interest: Stripes,
+    /// Stored pieces that it may still claim.
+    pub useful_pieces: PieceSet,
+    pub sent_offers: VecDeque<SentOffer>,
+    /// Claimed pieces that are not written yet and are not counted in `sent_offers`.
+    pub uploads: VecDeque<PieceInFlight>,
+    pub answer_latency: SmoothedDuration,
+    pub busy_until: Duration,
+
+    /// The stripes that this device accepts from it.
+    pub accepted_stripes: Stripes,
+    pub received_offers: VecDeque<Option<u32>>,
+    pub claims: VecDeque<PieceInFlight>,
+    /// Claims that timed out. Their pieces may be claimed from other peers, and this peer gets no new claim.
+    pub late_claims: VecDeque<PieceInFlight>,
+}
+
+impl Peer {
+    pub fn new(id: DeviceId, is_same_site: bool, piece_count: u32, now: Duration) -> Self {
+        Self {
+            id,
+            is_same_site,
+            is_open: false,
+            is_source: false,
+            pieces: PieceSet::new(piece_count),
+            last_message_time: now,
+            min_latency: Duration::from_millis(500),
+            pending_update: Update::default(),
+            announced_count: 0,
+            interest: Stripes::NONE,
+            useful_pieces: PieceSet::new(piece_count),
+            sent_offers: VecDeque::new(),
+            uploads: VecDeque::new(),
+            answer_latency: SmoothedDuration::default(),
+            busy_until: Duration::ZERO,
+            accepted_stripes: Stripes::NONE,
+            received_offers: VecDeque::new(),
+            claims: VecDeque::new(),
+            late_claims: VecDeque::new(),
+        }
+    }
+
+    /// A mesh neighbour is another fetcher in this site. Any piece is accepted from it.
+    pub fn is_mesh(&self) -> bool {
+        self.is_same_site && !self.is_source
+    }
+
+    /// The round-trip time without queueing. Inside a site it is negligible.
+    pub fn base_round_trip_time(&self) -> Duration {
+        if self.is_same_site { Duration::ZERO } else { self.min_latency }
+    }
+
+    /// Returns the pieces of `stored_order` that the peer has not been told, and marks them as told.
+    pub fn take_announcement(&mut self, stored_order: &[u32]) -> PieceRuns {
+        let start = std::mem::replace(&mut self.announced_count, stored_order.len());
+        PieceRuns::encode(&stored_order[start..])
+    }
+}
+
+pub fn remove_piece(pieces: &mut VecDeque<PieceInFlight>, index: u32) -> Option<PieceInFlight> {
+    pieces.remove(pieces.iter().position(|piece| piece.index == index)?)
+}

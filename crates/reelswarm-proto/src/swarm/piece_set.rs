@@ -1,0 +1,159 @@
+//! Sets of piece indexes, and their division into stripes.
+
+use serde::{Deserialize, Serialize};
+
+/// Piece `i` belongs to stripe `i % STRIPE_COUNT`. Each stripe has one importer in each site.
+pub const STRIPE_COUNT: usize = 8;
+
+/// A set of stripes, one bit each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stripes(pub u8);
+
+impl Stripes {
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self(u8::MAX);
+
+    pub fn contains_piece(self, index: u32) -> bool {
+        self.0 >> (index as usize % STRIPE_COUNT) & 1 == 1
+    }
+
+    /// The bits of any word of a [`PieceSet`] that belong to these stripes.
+    pub fn word_mask(self) -> u64 {
+        u64::from_le_bytes([self.0; 8])
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct PieceSet {
+    words: Vec<u64>,
+    len: u32,
+}
+
+impl PieceSet {
+    pub fn new(piece_count: u32) -> Self {
+        Self { words: vec![0; piece_count.div_ceil(64) as usize], len: 0 }
+    }
+
+    pub fn from_words(words: impl Iterator<Item = u64>) -> Self {
+        let words: Vec<u64> = words.collect();
+        Self { len: words.iter().map(|word| word.count_ones()).sum(), words }
+    }
+
+    pub fn words(&self) -> &[u64] {
+        &self.words
+    }
+
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    pub fn contains(&self, index: u32) -> bool {
+        self.words.get(index as usize / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
+    }
+
+    /// Returns whether `index` was absent.
+    pub fn insert(&mut self, index: u32) -> bool {
+        let is_new = !self.contains(index);
+        self.words[index as usize / 64] |= 1 << (index % 64);
+        self.len += u32::from(is_new);
+        is_new
+    }
+
+    /// Returns whether `index` was present.
+    pub fn remove(&mut self, index: u32) -> bool {
+        let was_present = self.contains(index);
+        self.words[index as usize / 64] &= !(1 << (index % 64));
+        self.len -= u32::from(was_present);
+        was_present
+    }
+
+    pub fn clear(&mut self) {
+        self.words.fill(0);
+        self.len = 0;
+    }
+
+    /// Returns the words of the pieces of `stripes` that are in this set and not in `other`.
+    pub fn subtract<'a>(&'a self, other: &'a Self, stripes: Stripes) -> impl Words + 'a {
+        self.words.iter().zip(&other.words).map(move |(own, other)| own & !other & stripes.word_mask())
+    }
+}
+
+pub trait Words: DoubleEndedIterator<Item = u64> + ExactSizeIterator {}
+impl<T: DoubleEndedIterator<Item = u64> + ExactSizeIterator> Words for T {}
+
+/// Returns the indexes of the set bits of `words`, in ascending order.
+pub fn iterate_indexes(words: impl Iterator<Item = u64>) -> impl Iterator<Item = u32> {
+    words.enumerate().filter(|(_, word)| *word != 0).flat_map(|(word_index, word)| {
+        std::iter::successors(Some(word), |word| Some(word & (word - 1)).filter(|rest| *rest != 0))
+            .map(move |word| word_index as u32 * 64 + word.trailing_zeros())
+    })
+}
+
+pub fn find_last_index(words: impl Words) -> Option<u32> {
+    words.enumerate().rfind(|(_, word)| *word != 0).map(|(word_index, word)| word_index as u32 * 64 + word.ilog2())
+}
+
+/// Piece indexes as runs. Each run is `2 * gap + is_long`, followed by `length - 2` if `is_long`,
+/// where `gap` counts the absent pieces since the previous run. A lone piece usually takes one byte.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceRuns(Vec<u32>);
+
+impl PieceRuns {
+    /// `indexes` must be distinct.
+    pub fn encode(indexes: &[u32]) -> Self {
+        let mut indexes = indexes.to_vec();
+        indexes.sort_unstable();
+        let (mut numbers, mut end) = (Vec::new(), 0);
+        for run in indexes.chunk_by(|first, second| first + 1 == *second) {
+            let length = run.len() as u32;
+            numbers.push(2 * (run[0] - end) + u32::from(length > 1));
+            numbers.extend(length.checked_sub(2));
+            end = run[0] + length;
+        }
+        Self(numbers)
+    }
+
+    /// Returns the indexes that are below `piece_count`.
+    pub fn decode(&self, piece_count: u32) -> impl Iterator<Item = u32> + '_ {
+        let (mut numbers, mut end) = (self.0.iter(), 0u32);
+        std::iter::from_fn(move || {
+            let number = numbers.next()?;
+            let start = end.saturating_add(number / 2);
+            end = start.saturating_add(if number % 2 == 1 { numbers.next()?.saturating_add(2) } else { 1 });
+            Some(start..end.min(piece_count))
+        })
+        .flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn runs_and_words_round_trip() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..200 {
+            let density = rng.random();
+            let indexes: Vec<u32> = (0..300).filter(|_| rng.random_bool(density)).collect();
+            assert_eq!(PieceRuns::encode(&indexes).decode(300).collect::<Vec<_>>(), indexes);
+            let mut set = PieceSet::new(300);
+            assert!(indexes.iter().all(|index| set.insert(*index)));
+            assert_eq!(iterate_indexes(set.words().iter().copied()).collect::<Vec<_>>(), indexes);
+            assert_eq!(find_last_index(set.words().iter().copied()), indexes.last().copied());
+        }
+    }
+
+    #[test]
+    fn arbitrary_runs_decode_to_ascending_indexes_in_range() {
+        let mut rng = StdRng::seed_from_u64(2);
+        for _ in 0..2000 {
+            let runs = PieceRuns((0..8).map(|_| rng.random::<u32>() >> rng.random_range(0..32)).collect());
+            let indexes: Vec<u32> = runs.decode(100).collect();
+            assert!(indexes.is_sorted_by(|first, second| first < second) && indexes.iter().all(|index| *index < 100));
+        }
+    }
+}

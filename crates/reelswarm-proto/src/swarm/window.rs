@@ -1,0 +1,81 @@
+//! Sizes the number of pieces in flight from the measured rate and round-trip time.
+//!
+//! A window of `rate * (delay + round trips)` pieces grows until its pieces queue for that delay,
+//! so fast devices carry more than slow ones and no link is configured. The constants come from
+//! the sweeps in `journal/crowd-scheduler.md`.
+
+use std::time::Duration;
+
+use super::tune;
+
+/// Time constant of the rate estimate.
+const RATE_SMOOTHING_SECONDS: f64 = 1.0;
+/// Limits the memory of one download. It fills 5 Gbit/s at a round-trip time of 100 ms.
+const MAX_WINDOW_BYTES: usize = 64 << 20;
+/// Also the limit on the unanswered offers of one peer.
+pub const MAX_WINDOW_PIECES: usize = 1024;
+
+/// An exponentially weighted moving average of durations.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SmoothedDuration(pub Duration);
+
+impl SmoothedDuration {
+    pub fn add_sample(&mut self, sample: Duration) {
+        self.0 = (self.0 * 7 + sample) / 8;
+    }
+}
+
+/// Pieces in flight, counted separately for mesh neighbours and for all other peers.
+#[derive(Clone, Copy, Default)]
+pub struct Load([usize; 2]);
+
+impl Load {
+    pub fn add(&mut self, is_mesh: bool, piece_count: usize) {
+        self.0[usize::from(is_mesh)] += piece_count;
+    }
+
+    pub fn total(self) -> usize {
+        self.0[0] + self.0[1]
+    }
+
+    /// Each class may always use half of the window, so neither can starve the other.
+    pub fn has_room(self, is_mesh: bool, window_size: usize) -> bool {
+        self.total() < window_size || (self.0[usize::from(is_mesh)] as f64) < window_size as f64 * tune!("SHARE", 0.5)
+    }
+}
+
+pub struct Window {
+    pieces_per_second: f64,
+    update_time: Duration,
+    round_trip_time: SmoothedDuration,
+    pub max_size: usize,
+}
+
+impl Window {
+    pub fn new(piece_bytes: usize) -> Self {
+        Self {
+            pieces_per_second: 0.0,
+            update_time: Duration::ZERO,
+            round_trip_time: SmoothedDuration::default(),
+            max_size: (MAX_WINDOW_BYTES / piece_bytes).min(MAX_WINDOW_PIECES / 2),
+        }
+    }
+
+    pub fn record_piece(&mut self, round_trip_time: Duration, now: Duration) {
+        self.pieces_per_second = self.get_rate(now) + 1.0 / RATE_SMOOTHING_SECONDS;
+        self.update_time = now;
+        self.round_trip_time.add_sample(round_trip_time);
+    }
+
+    /// Returns pieces per second.
+    pub fn get_rate(&self, now: Duration) -> f64 {
+        self.pieces_per_second * (-(now - self.update_time).as_secs_f64() / RATE_SMOOTHING_SECONDS).exp()
+    }
+
+    pub fn get_size(&self, gain: f64, now: Duration) -> usize {
+        let rate = self.get_rate(now);
+        let queued_count = (tune!("A", 4.0) + rate * tune!("T", 0.15)).min(tune!("A0", 2.0) + rate * tune!("T0", 0.5));
+        let size = gain * queued_count + 3.0 * rate * self.round_trip_time.0.as_secs_f64();
+        (size as usize).min(self.max_size)
+    }
+}
