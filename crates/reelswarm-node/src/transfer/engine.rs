@@ -1,0 +1,373 @@
+//! The task that drives the swarm state machine. It never blocks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_proto::swarm::{PieceHeader, Role, Swarm, SwarmAction, SwarmId, TICK_INTERVAL};
+use reelswarm_store::StoredCopy;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, MissedTickBehavior};
+
+use super::directory::LogDirectory;
+use super::piece_io::{ClaimedPiece, ReceivedPiece, store_piece};
+use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard};
+use super::{Phase, TransferProgress, Transfers, WORKER_COUNT};
+use crate::error::NodeError;
+use crate::transport::SwarmEvent;
+
+/// Pieces of all files that wait for a thread. Above it, the engine stops reading from the network.
+const MAX_QUEUED_PIECE_BYTES: usize = 96 << 20;
+/// Copies that are open only for serving. Each takes descriptors. Further requests are closed and retried.
+const MAX_SERVED_FILE_COUNT: usize = 48;
+/// A served copy is closed after this long without an upload, or after `MIN_IDLE_TIME` to make room.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
+const MIN_IDLE_TIME: Duration = Duration::from_millis(200);
+/// A crash loses at most about this much of a download, and the final sync has about this much to write.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+const CHECKPOINT_BYTES: u64 = 64 << 20;
+/// A fetch without a piece for this long reports why it waits.
+const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
+
+/// The channel has no bound of its own: each event ends a piece, a load or a command, and those are bounded.
+pub type EngineSender = mpsc::UnboundedSender<EngineEvent>;
+
+pub enum EngineEvent {
+    Acquire { file_id: FileId, copy: Arc<StoredCopy>, phase: Phase, reply: oneshot::Sender<SessionGuard> },
+    Loaded(FileId, Option<Arc<StoredCopy>>),
+    Session(Arc<Session>, SessionEvent),
+    ListChangedCopies(oneshot::Sender<Vec<Arc<StoredCopy>>>),
+}
+
+/// The part of a session that only the engine uses.
+struct OpenFile {
+    session: Arc<Session>,
+    is_sealing: bool,
+    fetch_count: usize,
+    received_pieces: VecDeque<ReceivedPiece>,
+    worker_count: usize,
+    downloaded_bytes: u64,
+    uploaded_bytes: u64,
+    last_download_time: Duration,
+    last_upload_time: Duration,
+    unsynced_bytes: u64,
+    /// `None` while a checkpoint runs.
+    checkpoint_time: Option<Duration>,
+}
+
+impl OpenFile {
+    fn get_phase(&self) -> Phase {
+        match (self.is_sealing, self.fetch_count) {
+            (true, _) => Phase::Sealing,
+            (false, 0) => Phase::Serving,
+            (false, _) => Phase::Fetching,
+        }
+    }
+
+    fn get_idle_time(&self, now: Duration) -> Duration {
+        now - self.last_upload_time.max(self.last_download_time)
+    }
+
+    fn start_workers(&mut self) {
+        while self.worker_count < *WORKER_COUNT
+            && let Some(piece) = self.received_pieces.pop_front()
+        {
+            self.worker_count += 1;
+            let (session, peer, index) = (self.session.clone(), piece.peer, piece.header.index);
+            spawn_blocking(move || {
+                session.report_event(SessionEvent::Received { peer, index, result: store_piece(&session, piece) });
+            });
+        }
+    }
+
+    fn start_checkpoint(&mut self) {
+        (self.unsynced_bytes, self.checkpoint_time) = (0, None);
+        let session = self.session.clone();
+        spawn_blocking(move || {
+            let result = session.copy.checkpoint().map_err(NodeError::from);
+            session.list_writers().iter().for_each(|writer| writer.sync_output());
+            session.report_event(SessionEvent::Checkpointed(result));
+        });
+    }
+
+    fn describe_progress(&self, swarm: &Swarm<LogDirectory>, now: Duration) -> TransferProgress {
+        let (layout, phase) = (self.session.copy.layout(), self.get_phase());
+        let (stored_count, peer_count) =
+            (swarm.count_stored_pieces(self.session.swarm_id), swarm.count_peers(self.session.swarm_id));
+        let is_waiting = phase == Phase::Fetching && stored_count < layout.piece_count();
+        let waiting_reason = match peer_count {
+            0 => Some("no seeder is reachable; the fetch continues when one comes online"),
+            _ if now > self.last_download_time + STALL_REPORT_DELAY => {
+                Some("no reachable seeder has the missing pieces")
+            }
+            _ => None,
+        };
+        TransferProgress {
+            file_id: self.session.file_id,
+            phase,
+            size_bytes: layout.size_bytes(),
+            completed_bytes: (u64::from(stored_count) * layout.piece_bytes() as u64).min(layout.size_bytes()),
+            downloaded_bytes: self.downloaded_bytes,
+            uploaded_bytes: self.uploaded_bytes,
+            peer_count,
+            waiting_reason: waiting_reason.filter(|_| is_waiting).map(String::from),
+        }
+    }
+}
+
+pub struct Engine {
+    transfers: Transfers,
+    swarm: Swarm<LogDirectory>,
+    files: BTreeMap<SwarmId, OpenFile>,
+    now: Duration,
+}
+
+impl Engine {
+    pub fn new(transfers: Transfers) -> Self {
+        let control = transfers.context.control.clone();
+        let swarm = Swarm::new(control.device_id(), LogDirectory(control), rand::make_rng());
+        Self { transfers, swarm, files: BTreeMap::new(), now: Duration::ZERO }
+    }
+
+    pub async fn run(
+        mut self,
+        mut events: mpsc::UnboundedReceiver<EngineEvent>,
+        mut network: mpsc::Receiver<SwarmEvent>,
+    ) {
+        let (start_time, mut ticks) = (Instant::now(), tokio::time::interval(TICK_INTERVAL));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let queued_pieces = self.files.values().flat_map(|file| &file.received_pieces);
+            let queued_bytes: usize = queued_pieces.map(|piece| piece.ciphertext.len()).sum();
+            tokio::select! {
+                Some(event) = events.recv() => {
+                    self.now = start_time.elapsed();
+                    self.handle_event(event);
+                }
+                Some(event) = network.recv(), if queued_bytes < MAX_QUEUED_PIECE_BYTES => {
+                    self.now = start_time.elapsed();
+                    self.handle_network_event(event);
+                }
+                _ = ticks.tick(), if !self.swarm.is_idle() => {
+                    self.now = start_time.elapsed();
+                    self.handle_tick();
+                }
+            }
+            while let Some(action) = self.swarm.poll_action() {
+                self.execute_action(action);
+            }
+        }
+    }
+
+    fn handle_network_event(&mut self, event: SwarmEvent) {
+        let (peer, result) = match event {
+            SwarmEvent::Disconnected(peer) => return self.swarm.handle_disconnect(peer, self.now),
+            SwarmEvent::Message(peer, bytes) => {
+                (peer, postcard::from_bytes(&bytes).map(|message| self.swarm.handle_message(peer, message, self.now)))
+            }
+            SwarmEvent::Piece { peer, header, payload } => {
+                (peer, postcard::from_bytes(&header).map(|header| self.handle_piece(peer, header, payload)))
+            }
+        };
+        if let Err(error) = result {
+            tracing::warn!(%peer, %error, "malformed swarm message");
+            self.transfers.context.transport.disconnect(peer);
+        }
+    }
+
+    fn handle_piece(&mut self, peer: DeviceId, header: PieceHeader, ciphertext: Vec<u8>) {
+        if let Some(file) = self.files.get_mut(&header.swarm_id)
+            && self.swarm.handle_piece(peer, &header, self.now)
+        {
+            file.received_pieces.push_back(ReceivedPiece { peer, header, ciphertext });
+            file.start_workers();
+        }
+    }
+
+    fn handle_event(&mut self, event: EngineEvent) {
+        match event {
+            EngineEvent::Acquire { file_id, copy, phase, reply } => {
+                // If the command was cancelled, the guard is dropped here and releases the session.
+                let _ = reply.send(SessionGuard { session: self.open_file(file_id, copy, phase), phase });
+            }
+            EngineEvent::Loaded(file_id, _) if self.files.contains_key(&file_id.into()) => {}
+            EngineEvent::Loaded(file_id, copy) => match copy.filter(|_| self.make_room_to_serve()) {
+                Some(copy) => drop(self.open_file(file_id, copy, Phase::Serving)),
+                None => self.swarm.remove_file(file_id, self.now),
+            },
+            EngineEvent::Session(session, event) => self.handle_session_event(&session, event),
+            EngineEvent::ListChangedCopies(reply) => {
+                let changed_files = self.files.values().filter(|file| file.downloaded_bytes > 0);
+                let _ = reply.send(changed_files.map(|file| file.session.copy.clone()).collect());
+            }
+        }
+    }
+
+    fn handle_session_event(&mut self, session: &Arc<Session>, event: SessionEvent) {
+        let (swarm_id, layout, now) = (session.swarm_id, session.copy.layout(), self.now);
+        let Some(file) = self.files.get_mut(&swarm_id).filter(|file| Arc::ptr_eq(&file.session, session)) else {
+            return;
+        };
+        match event {
+            SessionEvent::Sealed(indexes) => {
+                file.unsynced_bytes += (indexes.len() * layout.piece_bytes()) as u64;
+                file.last_download_time = now;
+                self.swarm.handle_stored_pieces(swarm_id, indexes, now);
+                self.update_result(session);
+            }
+            SessionEvent::Received { peer, index, result: Ok(verdict) } => {
+                file.worker_count -= 1;
+                file.start_workers();
+                if verdict == PieceVerdict::Invalid {
+                    tracing::warn!(file_id = %session.file_id, %peer, index, "peer sent an invalid piece");
+                    return self.swarm.handle_invalid_piece(swarm_id, peer, index, now);
+                }
+                file.downloaded_bytes += layout.plaintext_len(index) as u64;
+                file.unsynced_bytes += layout.ciphertext_len(index) as u64;
+                file.last_download_time = now;
+                self.swarm.handle_stored_pieces(swarm_id, [index], now);
+                self.update_result(session);
+            }
+            SessionEvent::Received { result: Err(error), .. } | SessionEvent::Checkpointed(Err(error)) => {
+                self.close_file(swarm_id, error);
+            }
+            SessionEvent::Checkpointed(Ok(())) => file.checkpoint_time = Some(now),
+            SessionEvent::Sent { peer, index } => {
+                file.uploaded_bytes += layout.plaintext_len(index) as u64;
+                file.last_upload_time = now;
+                self.swarm.handle_piece_sent(swarm_id, peer, index, now);
+            }
+            SessionEvent::Damaged => {
+                self.transfers.context.control.report_copy_damaged(session.file_id);
+                self.restart_exchange(swarm_id);
+            }
+            SessionEvent::Released(Phase::Sealing) => file.is_sealing = false,
+            SessionEvent::Released(_) => {
+                file.fetch_count -= 1;
+                if file.get_phase() == Phase::Serving && session.result.borrow().is_none() {
+                    self.close_file(swarm_id, NodeError::other("the fetch was cancelled"));
+                }
+            }
+        }
+    }
+
+    fn open_file(&mut self, file_id: FileId, copy: Arc<StoredCopy>, phase: Phase) -> Arc<Session> {
+        let (swarm_id, now) = (file_id.into(), self.now);
+        if self.files.get(&swarm_id).is_some_and(|file| !Arc::ptr_eq(&file.session.copy, &copy)) {
+            self.close_file(swarm_id, NodeError::other(format!("the stored copy of file {file_id} was deleted")));
+        }
+        let is_complete = copy.list_present_pieces().len() == copy.layout().piece_count() as usize;
+        let needs_restart =
+            self.files.get(&swarm_id).is_none_or(|file| file.get_phase() == Phase::Serving && !is_complete);
+        let file = self.files.entry(swarm_id).or_insert_with(|| OpenFile {
+            session: Session::new(file_id, copy, self.transfers.engine.clone()),
+            is_sealing: false,
+            fetch_count: 0,
+            received_pieces: VecDeque::new(),
+            worker_count: 0,
+            downloaded_bytes: 0,
+            uploaded_bytes: 0,
+            last_download_time: now,
+            last_upload_time: now,
+            unsynced_bytes: 0,
+            checkpoint_time: Some(now),
+        });
+        file.is_sealing |= phase == Phase::Sealing;
+        file.fetch_count += usize::from(phase == Phase::Fetching);
+        let session = file.session.clone();
+        if needs_restart {
+            self.restart_exchange(swarm_id);
+        }
+        session
+    }
+
+    /// Gives the state machine the pieces that the copy really has.
+    fn restart_exchange(&mut self, swarm_id: SwarmId) {
+        let file = &self.files[&swarm_id];
+        let Session { file_id, ref copy, .. } = *file.session;
+        let role = if file.get_phase() == Phase::Fetching { Role::Fetcher } else { Role::Source };
+        self.swarm.add_file(file_id, copy.layout(), &copy.list_present_pieces(), role, self.now);
+        self.update_result(&file.session);
+    }
+
+    fn update_result(&self, session: &Session) {
+        let is_complete = self.swarm.count_stored_pieces(session.swarm_id) == session.copy.layout().piece_count();
+        let result = is_complete.then_some(Ok(()));
+        session.result.send_if_modified(|current| std::mem::replace(current, result.clone()) != result);
+    }
+
+    /// `error` reaches any fetch that still waits for the file.
+    fn close_file(&mut self, swarm_id: SwarmId, error: NodeError) {
+        let Some(mut file) = self.files.remove(&swarm_id) else { return };
+        file.session.result.send_replace(Some(Err(error)));
+        self.swarm.remove_file(file.session.file_id, self.now);
+        self.transfers.progress.lock().remove(&file.session.file_id);
+        if file.unsynced_bytes > 0 {
+            file.start_checkpoint();
+        }
+    }
+
+    fn make_room_to_serve(&mut self) -> bool {
+        let count_served_files =
+            |engine: &Self| engine.files.values().filter(|file| file.get_phase() == Phase::Serving).count();
+        if count_served_files(self) >= MAX_SERVED_FILE_COUNT {
+            self.close_served_files(MIN_IDLE_TIME);
+        }
+        count_served_files(self) < MAX_SERVED_FILE_COUNT
+    }
+
+    /// Closes the served copies that are idle, or that may no longer be served.
+    fn close_served_files(&mut self, max_idle_time: Duration) {
+        let control = &self.transfers.context.control;
+        let should_close = |file: &&OpenFile| {
+            file.get_phase() == Phase::Serving
+                && (file.get_idle_time(self.now) > max_idle_time || !control.may_serve(file.session.file_id))
+        };
+        let swarm_ids: Vec<SwarmId> =
+            self.files.values().filter(should_close).map(|file| file.session.swarm_id).collect();
+        swarm_ids.into_iter().for_each(|swarm_id| self.close_file(swarm_id, NodeError::other("the copy was closed")));
+    }
+
+    fn handle_tick(&mut self) {
+        self.close_served_files(MAX_IDLE_TIME);
+        self.swarm.handle_tick(self.now);
+        for file in self.files.values_mut() {
+            let is_checkpoint_due =
+                |time| self.now > time + CHECKPOINT_INTERVAL || file.unsynced_bytes > CHECKPOINT_BYTES;
+            if file.unsynced_bytes > 0 && file.checkpoint_time.is_some_and(is_checkpoint_due) {
+                file.start_checkpoint();
+            }
+            self.transfers.progress.lock().insert(file.session.file_id, file.describe_progress(&self.swarm, self.now));
+        }
+    }
+
+    fn execute_action(&mut self, action: SwarmAction) {
+        let context = &self.transfers.context;
+        match action {
+            SwarmAction::Send { peer, message } => {
+                context.transport.send_swarm(peer, postcard::to_stdvec(&message).expect("a message is serializable"));
+            }
+            SwarmAction::SendPiece { peer, header, needs_batch, .. } => {
+                let Some(session) = self.files.get(&header.swarm_id).map(|file| file.session.clone()) else { return };
+                let piece_bytes = session.copy.layout().piece_bytes();
+                context.transport.send_piece(
+                    peer,
+                    piece_bytes,
+                    Arc::new(ClaimedPiece { session, peer, header, needs_batch }),
+                );
+            }
+            SwarmAction::LoadFile(file_id) => {
+                let Transfers { context, engine, .. } = self.transfers.clone();
+                spawn_blocking(move || {
+                    let copy = context.control.may_serve(file_id).then(|| context.store.open_copy(file_id));
+                    if let Some(Err(error)) = &copy {
+                        tracing::warn!(%file_id, %error, "cannot open a stored copy");
+                    }
+                    let _ = engine.send(EngineEvent::Loaded(file_id, copy.and_then(Result::ok).flatten()));
+                });
+            }
+        }
+    }
+}

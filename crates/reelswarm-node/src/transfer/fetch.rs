@@ -1,0 +1,211 @@
+//! The life cycle of one fetch: waiting for the entry, downloading, committing and publishing.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use reelswarm_crypto::{Digest, FileId, FileKey, PIECES_PER_BATCH, PieceLayout, SealedDigest};
+use reelswarm_store::{StagedOutput, StoreError, StoredCopy};
+
+use super::plaintext::PlaintextWriter;
+use super::session::{Session, SessionEvent};
+use super::{FetchOutcome, Phase, Transfers, WORKER_COUNT, run_blocking};
+use crate::control::{FileInfo, FileLookup};
+use crate::error::{ErrorKind, NodeError};
+
+/// A copy that loses pieces this many times during one fetch is on a failing disk.
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+impl Transfers {
+    /// Waits for the entry and for seeders. Dropping the future removes the staged output and keeps the pieces.
+    pub async fn fetch_file(&self, file_id: FileId, output_path: PathBuf) -> Result<FetchOutcome, NodeError> {
+        let download = async {
+            let info = self.wait_for_file(file_id, Some).await;
+            let file_key = self.context.control.unwrap_file_key(file_id)?;
+            let writer = create_writer(output_path, &info, &file_key).await?;
+            let sealed_digest = tokio::select! {
+                result = self.complete_copy(file_id, &info, Some(&writer)) => result?,
+                error = writer.error.wait() => return Err(error.clone()),
+            };
+            Ok((writer, info, file_key, sealed_digest))
+        };
+        let (writer, info, file_key, sealed_digest) = self.run_until_withdrawn(file_id, download).await?;
+        publish_output(writer, &info, &file_key, &sealed_digest).await
+    }
+
+    /// Completes or repairs the stored copy. On success, it is verified and synced.
+    pub async fn fetch_ciphertext(&self, file_id: FileId) -> Result<(), NodeError> {
+        let download = async { self.complete_copy(file_id, &self.wait_for_file(file_id, Some).await, None).await };
+        self.run_until_withdrawn(file_id, download).await.map(drop)
+    }
+
+    /// Decrypts the local copy of a file that is no longer in the index.
+    pub async fn recover_file(
+        &self,
+        file_id: FileId,
+        info: FileInfo,
+        file_key: FileKey,
+        output_path: PathBuf,
+    ) -> Result<FetchOutcome, NodeError> {
+        let store = self.context.store.clone();
+        let copy = run_blocking(move || store.open_copy(file_id)).await?.filter(|copy| is_complete(copy));
+        let (Some(copy), Some((_, sealed_digest))) = (copy, &info.manifest) else {
+            return Err(NodeError::new(
+                ErrorKind::UnknownFile,
+                format!("this device has no complete copy of {file_id}"),
+            ));
+        };
+        let writer = create_writer(output_path, &info, &file_key).await?;
+        decrypt_stored_pieces(&copy, &writer).await?;
+        // The pieces of a directory that were decrypted before its listing were deferred.
+        decrypt_stored_pieces(&copy, &writer).await?;
+        publish_output(writer, &info, &file_key, sealed_digest).await
+    }
+
+    /// Cancels `job` if the file is retracted or conflicted, or this device is removed.
+    pub(super) async fn run_until_withdrawn<T>(
+        &self,
+        file_id: FileId,
+        job: impl Future<Output = Result<T, NodeError>>,
+    ) -> Result<T, NodeError> {
+        let control = &self.context.control;
+        let withdrawal = self.wait_for_change(|| {
+            let (kind, reason) = match control.get_file(file_id) {
+                _ if control.is_removed() => (ErrorKind::NotPermitted, "this device was removed from the group"),
+                FileLookup::Withdrawn => (ErrorKind::UnknownFile, "it was retracted, or its share failed"),
+                FileLookup::Conflicted => (ErrorKind::UnknownFile, "its sharer signed two different contents for it"),
+                _ => return None,
+            };
+            Some(NodeError::new(kind, format!("file {file_id} is not available: {reason}")))
+        });
+        tokio::select! {
+            biased;
+            error = withdrawal => Err(error),
+            result = job => result,
+        }
+    }
+
+    async fn wait_for_change<T>(&self, poll: impl Fn() -> Option<T>) -> T {
+        let mut changes = self.context.control.subscribe_changes();
+        loop {
+            if let Some(value) = poll() {
+                return value;
+            }
+            if changes.changed().await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    async fn wait_for_file<T>(&self, file_id: FileId, select: fn(FileInfo) -> Option<T>) -> T {
+        self.wait_for_change(|| match self.context.control.get_file(file_id) {
+            FileLookup::Offered(info) | FileLookup::Shared(info) => select(info),
+            _ => None,
+        })
+        .await
+    }
+
+    async fn complete_copy(
+        &self,
+        file_id: FileId,
+        info: &FileInfo,
+        writer: Option<&Arc<PlaintextWriter>>,
+    ) -> Result<SealedDigest, NodeError> {
+        let (control, layout) = (&self.context.control, PieceLayout::new(info.size_bytes).map_err(NodeError::other)?);
+        let _lease = control.reserve_space(file_id, info.size_bytes).await?;
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let store = self.context.store.clone();
+            let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
+            let guard = self.acquire_session(file_id, copy, Phase::Fetching).await?;
+            download_pieces(&guard.session, writer).await?;
+            match self.commit_copy(&guard.session, writer).await {
+                Ok(sealed_digest) => {
+                    control.report_copy_complete(file_id, writer.is_some()).await;
+                    return Ok(sealed_digest);
+                }
+                Err(error) if is_complete(&guard.session.copy) || attempt_count == MAX_ATTEMPT_COUNT => {
+                    return Err(error);
+                }
+                Err(_) => guard.session.report_event(SessionEvent::Damaged),
+            }
+        }
+    }
+
+    /// Waits for the share's entry, and checks the pieces against its manifest root.
+    async fn commit_copy(
+        &self,
+        session: &Session,
+        writer: Option<&Arc<PlaintextWriter>>,
+    ) -> Result<SealedDigest, NodeError> {
+        let finish_output = async {
+            let Some(writer) = writer.cloned() else { return Ok(()) };
+            decrypt_stored_pieces(&session.copy, &writer).await?;
+            decrypt_stored_pieces(&session.copy, &writer).await?;
+            if !is_complete(&session.copy) {
+                return Err(NodeError::other(format!("the stored copy of file {} is damaged", session.file_id)));
+            }
+            tokio::task::spawn_blocking(move || writer.sync_output()).await.map_err(NodeError::other)
+        };
+        let commit = async {
+            let (manifest_root, sealed_digest): (Digest, _) =
+                self.wait_for_file(session.file_id, |info| info.manifest).await;
+            let copy = session.copy.clone();
+            run_blocking(move || copy.commit(manifest_root).map(|()| sealed_digest)).await
+        };
+        Ok(tokio::try_join!(finish_output, commit)?.1)
+    }
+}
+
+fn is_complete(copy: &StoredCopy) -> bool {
+    copy.list_present_pieces().len() == copy.layout().piece_count() as usize
+}
+
+/// Waits until every piece is stored, and meanwhile decrypts those that were stored earlier.
+async fn download_pieces(session: &Arc<Session>, writer: Option<&Arc<PlaintextWriter>>) -> Result<(), NodeError> {
+    if let Some(writer) = writer {
+        session.writers.lock().push(Arc::downgrade(writer));
+        if decrypt_stored_pieces(&session.copy, writer).await.is_err() {
+            session.report_event(SessionEvent::Damaged);
+        }
+    }
+    let mut results = session.result.subscribe();
+    results.wait_for(Option::is_some).await.map_err(NodeError::other)?.clone().unwrap_or(Ok(()))
+}
+
+/// Continues past a damaged piece, so that one pass finds all of them, and returns the first error.
+async fn decrypt_stored_pieces(copy: &Arc<StoredCopy>, writer: &Arc<PlaintextWriter>) -> Result<(), NodeError> {
+    let mut indexes = copy.list_present_pieces();
+    indexes.retain(|index| !writer.has_piece(*index));
+    let chunks: Vec<Vec<u32>> = indexes.chunks(PIECES_PER_BATCH as usize).map(<[u32]>::to_vec).collect();
+    let jobs = stream::iter(chunks).map(|indexes| {
+        let (copy, writer) = (copy.clone(), writer.clone());
+        tokio::task::spawn_blocking(move || {
+            let mut buffer = Vec::new();
+            let decrypt_piece =
+                |index| copy.read_piece(index, &mut buffer).map(|()| writer.write_piece(index, &mut buffer));
+            indexes.into_iter().map(decrypt_piece).fold(Ok(()), Result::and)
+        })
+    });
+    let results: Vec<Result<(), StoreError>> =
+        jobs.buffered(*WORKER_COUNT).try_collect().await.map_err(NodeError::other)?;
+    Ok(results.into_iter().collect::<Result<(), _>>()?)
+}
+
+async fn create_writer(path: PathBuf, info: &FileInfo, file_key: &FileKey) -> Result<Arc<PlaintextWriter>, NodeError> {
+    let (kind, layout) = (info.kind, PieceLayout::new(info.size_bytes).map_err(NodeError::other)?);
+    let output = run_blocking(move || StagedOutput::create(&path, kind, layout.size_bytes())).await?;
+    Ok(Arc::new(PlaintextWriter::new(output, layout, file_key)))
+}
+
+async fn publish_output(
+    writer: Arc<PlaintextWriter>,
+    info: &FileInfo,
+    file_key: &FileKey,
+    sealed_digest: &SealedDigest,
+) -> Result<FetchOutcome, NodeError> {
+    let digest = file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
+    run_blocking(move || writer.publish(digest)).await?;
+    Ok(FetchOutcome { size_bytes: info.size_bytes, digest })
+}

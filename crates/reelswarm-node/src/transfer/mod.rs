@@ -1,0 +1,115 @@
+//! Moves file content: sealing, fetching and serving.
+//!
+//! One task (`engine`) runs the swarm state machine for all files. Hashing, encryption and disk I/O
+//! run on blocking threads, one piece at a time, so that they overlap with the transfer and no pass
+//! over the file follows its last piece.
+
+mod directory;
+mod engine;
+mod fetch;
+mod piece_io;
+mod plaintext;
+mod seal;
+mod session;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+
+use parking_lot::Mutex;
+use reelswarm_crypto::{Digest, FileId, SigningKey};
+use reelswarm_store::PieceStore;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use self::engine::{Engine, EngineEvent, EngineSender};
+use crate::control::Control;
+use crate::error::NodeError;
+use crate::transport::{SwarmEvent, Transport};
+
+/// Threads that seal or store the pieces of one file. Four exceed 10 Gbit/s.
+static WORKER_COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 4));
+
+pub struct TransferContext {
+    pub signing_key: Arc<SigningKey>,
+    pub transport: Transport,
+    pub control: Control,
+    pub store: Arc<PieceStore>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ShareOptions {
+    pub path: PathBuf,
+    /// Defaults to the last component of `path`.
+    pub name: Option<String>,
+    pub tags: Vec<String>,
+    pub copy_count: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FetchOutcome {
+    pub size_bytes: u64,
+    pub digest: Digest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    Sealing,
+    Fetching,
+    Serving,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransferProgress {
+    pub file_id: FileId,
+    pub phase: Phase,
+    pub size_bytes: u64,
+    pub completed_bytes: u64,
+    pub downloaded_bytes: u64,
+    pub uploaded_bytes: u64,
+    pub peer_count: usize,
+    pub waiting_reason: Option<String>,
+}
+
+#[derive(Clone)]
+pub struct Transfers {
+    context: Arc<TransferContext>,
+    engine: EngineSender,
+    /// Rewritten by the engine at every tick.
+    progress: Arc<Mutex<BTreeMap<FileId, TransferProgress>>>,
+}
+
+impl Transfers {
+    pub fn start(context: TransferContext, swarm_events: mpsc::Receiver<SwarmEvent>) -> Self {
+        let (engine, engine_events) = mpsc::unbounded_channel();
+        let transfers = Self { context: Arc::new(context), engine, progress: Arc::default() };
+        tokio::spawn(Engine::new(transfers.clone()).run(engine_events, swarm_events));
+        transfers
+    }
+
+    pub fn get_progress(&self, file_id: FileId) -> Option<TransferProgress> {
+        self.progress.lock().get(&file_id).cloned()
+    }
+
+    pub fn list_progress(&self) -> Vec<TransferProgress> {
+        self.progress.lock().values().cloned().collect()
+    }
+
+    /// Makes the pieces fetched so far durable. Call it before the daemon stops.
+    pub async fn checkpoint_copies(&self) -> Result<(), NodeError> {
+        let (reply, copies) = oneshot::channel();
+        let _ = self.engine.send(EngineEvent::ListChangedCopies(reply));
+        let copies = copies.await.map_err(NodeError::other)?;
+        run_blocking(move || copies.iter().try_for_each(|copy| copy.checkpoint())).await
+    }
+}
+
+async fn run_blocking<T, E>(job: impl FnOnce() -> Result<T, E> + Send + 'static) -> Result<T, NodeError>
+where
+    T: Send + 'static,
+    E: Into<NodeError>,
+{
+    tokio::task::spawn_blocking(move || job().map_err(Into::into)).await.map_err(NodeError::other)?
+}

@@ -1,0 +1,144 @@
+//! Seals a source into the piece store, and serves each batch of pieces as soon as it is signed.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use reelswarm_crypto::{
+    Digest, FileId, FileKey, HashBatch, PIECES_PER_BATCH, PieceCipher, PieceLayout, SigningKey, SubtreeHash,
+    combine_subtrees, compute_manifest_root, hash_piece, hash_plaintext_piece,
+};
+use reelswarm_store::Source;
+
+use super::session::{Session, SessionEvent};
+use super::{Phase, ShareOptions, Transfers, WORKER_COUNT, run_blocking};
+use crate::control::ShareDescription;
+use crate::error::{ErrorKind, NodeError};
+
+impl Transfers {
+    /// Returns as soon as the file can be fetched. Sealing continues in the background.
+    pub async fn start_share(&self, options: ShareOptions) -> Result<FileId, NodeError> {
+        let ShareOptions { path, name, tags, copy_count } = options;
+        let name = name.or_else(|| Some(path.file_name()?.to_string_lossy().into_owned())).ok_or_else(|| {
+            NodeError::new(ErrorKind::Usage, format!("{} has no file name; pass --name", path.display()))
+        })?;
+        let source = run_blocking(move || Source::open(&path)).await?;
+        let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
+        let description =
+            ShareDescription { name, size_bytes: layout.size_bytes(), kind: source.kind(), tags, copy_count };
+
+        // A task of its own, so that a client that disconnects cannot leave an offer without an outcome.
+        let (transfers, (reply, mut start_result)) = (self.clone(), tokio::sync::mpsc::channel(1));
+        tokio::spawn(async move {
+            let control = &transfers.context.control;
+            let (file_id, file_key) = match control.begin_share(description).await {
+                Ok(share) => share,
+                Err(error) => return drop(reply.try_send(Err(error))),
+            };
+            let on_start = || drop(reply.try_send(Ok(file_id)));
+            if let Err(error) = transfers.seal_source(file_id, &file_key, source, layout, on_start).await {
+                tracing::warn!(%file_id, %error, "share failed");
+                control.fail_share(file_id, error.message.clone()).await;
+                drop(reply.try_send(Err(error)));
+            }
+        });
+        start_result.recv().await.ok_or(NodeError::other("the daemon is stopping"))?
+    }
+
+    async fn seal_source(
+        &self,
+        file_id: FileId,
+        file_key: &FileKey,
+        source: Source,
+        layout: PieceLayout,
+        on_start: impl FnOnce(),
+    ) -> Result<(), NodeError> {
+        let (control, store) = (&self.context.control, self.context.store.clone());
+        let _lease = control.reserve_space(file_id, layout.size_bytes()).await?;
+        let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
+        let guard = self.acquire_session(file_id, copy.clone(), Phase::Sealing).await?;
+        on_start();
+        let sealer = Arc::new(Sealer {
+            session: guard.session.clone(),
+            source,
+            cipher: PieceCipher::new(file_key),
+            signing_key: self.context.signing_key.clone(),
+            next_index: AtomicU32::new(0),
+            subtree_hashes: Mutex::new(vec![SubtreeHash::default(); layout.piece_count() as usize]),
+            open_batches: Mutex::default(),
+        });
+        let workers = (0..*WORKER_COUNT).map(|_| {
+            let sealer = sealer.clone();
+            run_blocking(move || sealer.seal_pieces())
+        });
+        let result = self.run_until_withdrawn(file_id, try_join_all(workers)).await;
+        sealer.next_index.store(layout.piece_count(), Ordering::Relaxed);
+        result?;
+        let (manifest_root, digest) = run_blocking(move || {
+            sealer.source.verify_unchanged()?;
+            let piece_hashes = (0..layout.piece_count()).filter_map(|index| copy.get_piece_hash(index));
+            let manifest_root = compute_manifest_root(layout, piece_hashes);
+            copy.commit(manifest_root)
+                .map(|()| (manifest_root, combine_subtrees(layout, &sealer.subtree_hashes.lock())))
+        })
+        .await?;
+        control.finish_share(file_id, manifest_root, file_key.seal_digest(digest)).await
+    }
+}
+
+struct Sealer {
+    session: Arc<Session>,
+    source: Source,
+    cipher: PieceCipher,
+    signing_key: Arc<SigningKey>,
+    /// Each index is taken once, so no nonce seals two plaintexts (invariant I8).
+    next_index: AtomicU32,
+    subtree_hashes: Mutex<Vec<SubtreeHash>>,
+    /// The sealed pieces of each batch that is not complete.
+    open_batches: Mutex<HashMap<u32, Vec<(u32, Digest)>>>,
+}
+
+impl Sealer {
+    fn seal_pieces(&self) -> Result<(), NodeError> {
+        let (layout, mut buffer) = (self.session.copy.layout(), Vec::new());
+        loop {
+            let index = self.next_index.fetch_add(1, Ordering::Relaxed);
+            if index >= layout.piece_count() {
+                return Ok(());
+            }
+            buffer.resize(layout.plaintext_len(index), 0);
+            self.source.read_at(layout.plaintext_offset(index), &mut buffer)?;
+            let subtree_hash = hash_plaintext_piece(layout, index, &buffer);
+            self.subtree_hashes.lock()[index as usize] = subtree_hash;
+            self.cipher.seal_piece(index, &mut buffer);
+            let piece_hash = hash_piece(&buffer);
+            self.session.copy.write_piece(index, &buffer)?;
+            self.add_to_batch(index, piece_hash);
+        }
+    }
+
+    fn add_to_batch(&self, index: u32, piece_hash: Digest) {
+        let (layout, batch_index) = (self.session.copy.layout(), index / PIECES_PER_BATCH);
+        let batch_pieces = layout.get_batch_pieces(batch_index);
+        let mut open_batches = self.open_batches.lock();
+        let mut sealed_pieces = open_batches.remove(&batch_index).unwrap_or_default();
+        sealed_pieces.push((index, piece_hash));
+        if sealed_pieces.len() < batch_pieces.len() {
+            open_batches.insert(batch_index, sealed_pieces);
+            return;
+        }
+        drop(open_batches);
+        sealed_pieces.sort_unstable();
+        let hashes = sealed_pieces.into_iter().map(|(_, hash)| hash).collect();
+        self.session.copy.store_batch(&HashBatch::sign(
+            &self.signing_key,
+            self.session.file_id,
+            layout,
+            batch_index,
+            hashes,
+        ));
+        self.session.report_event(SessionEvent::Sealed(batch_pieces));
+    }
+}

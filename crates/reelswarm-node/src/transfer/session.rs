@@ -1,0 +1,93 @@
+//! One stored copy while it is being sealed, fetched or served.
+
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use reelswarm_crypto::FileId;
+use reelswarm_proto::swarm::SwarmId;
+use reelswarm_store::StoredCopy;
+use tokio::sync::{oneshot, watch};
+
+use super::engine::{EngineEvent, EngineSender};
+use super::plaintext::PlaintextWriter;
+use super::{Phase, Transfers};
+use crate::error::NodeError;
+
+/// The part of a session that the engine shares with blocking threads and commands.
+pub struct Session {
+    pub file_id: FileId,
+    pub swarm_id: SwarmId,
+    pub copy: Arc<StoredCopy>,
+    /// Each arriving piece is also decrypted into these.
+    pub writers: Mutex<Vec<Weak<PlaintextWriter>>>,
+    /// `None` while pieces are missing.
+    pub result: watch::Sender<Option<Result<(), NodeError>>>,
+    engine: EngineSender,
+}
+
+/// What a blocking thread or a command reports about a session.
+pub enum SessionEvent {
+    Sealed(std::ops::Range<u32>),
+    Received {
+        peer: reelswarm_crypto::DeviceId,
+        index: u32,
+        result: Result<PieceVerdict, NodeError>,
+    },
+    Sent {
+        peer: reelswarm_crypto::DeviceId,
+        index: u32,
+    },
+    /// The copy has lost pieces that it had.
+    Damaged,
+    Checkpointed(Result<(), NodeError>),
+    Released(Phase),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum PieceVerdict {
+    Stored,
+    Invalid,
+}
+
+impl Session {
+    pub fn new(file_id: FileId, copy: Arc<StoredCopy>, engine: EngineSender) -> Arc<Self> {
+        let (writers, result) = Default::default();
+        Arc::new(Self { file_id, swarm_id: file_id.into(), copy, writers, result, engine })
+    }
+
+    pub fn report_event(self: &Arc<Self>, event: SessionEvent) {
+        // The engine is gone only when the daemon is stopping.
+        let _ = self.engine.send(EngineEvent::Session(self.clone(), event));
+    }
+
+    pub fn list_writers(&self) -> Vec<Arc<PlaintextWriter>> {
+        let mut writers = self.writers.lock();
+        writers.retain(|writer| writer.strong_count() > 0);
+        writers.iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
+/// Keeps a session in `phase` until it is dropped.
+pub struct SessionGuard {
+    pub session: Arc<Session>,
+    pub phase: Phase,
+}
+
+impl Drop for SessionGuard {
+    fn drop(&mut self) {
+        self.session.report_event(SessionEvent::Released(self.phase));
+    }
+}
+
+impl Transfers {
+    pub(super) async fn acquire_session(
+        &self,
+        file_id: FileId,
+        copy: Arc<StoredCopy>,
+        phase: Phase,
+    ) -> Result<SessionGuard, NodeError> {
+        let (reply, guard) = oneshot::channel();
+        let _ = self.engine.send(EngineEvent::Acquire { file_id, copy, phase, reply });
+        guard.await.map_err(NodeError::other)
+    }
+}

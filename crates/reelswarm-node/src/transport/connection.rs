@@ -1,0 +1,125 @@
+//! Reads and writes the frames of one established connection.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Buf;
+use futures_util::StreamExt;
+use reelswarm_crypto::DeviceId;
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::mpsc;
+
+use super::frame::{FrameKind, append_frame, encode_frame_header, read_frame};
+use super::link::LinkState;
+use super::rate_limit::Direction;
+use super::tls::TlsStream;
+use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent};
+
+/// Queued messages are joined into one write until it has this size.
+const MAX_COALESCED_BYTES: usize = 16 << 10;
+
+pub type Message = (FrameKind, Vec<u8>);
+
+pub struct WriteQueues {
+    /// `None` on a lane.
+    pub messages: Option<mpsc::Receiver<Message>>,
+    pub pieces: async_channel::Receiver<Arc<dyn OutgoingPiece>>,
+}
+
+/// Runs until the connection fails. Without `queues`, it only reads.
+pub async fn run_connection(
+    shared: &Shared,
+    state: &LinkState,
+    peer: DeviceId,
+    stream: TlsStream,
+    queues: Option<WriteQueues>,
+) -> io::Result<()> {
+    let (reader, writer) = tokio::io::split(stream);
+    let writing = async {
+        match queues {
+            Some(queues) => write_frames(shared, state, writer, queues).await,
+            None => Ok(()),
+        }
+    };
+    tokio::try_join!(read_frames(shared, state, peer, reader), writing).map(drop)
+}
+
+async fn read_frames(
+    shared: &Shared,
+    state: &LinkState,
+    peer: DeviceId,
+    mut reader: ReadHalf<TlsStream>,
+) -> io::Result<()> {
+    const EXPECTED_KINDS: [FrameKind; 4] =
+        [FrameKind::Keepalive, FrameKind::Control, FrameKind::Swarm, FrameKind::PieceHeader];
+    let on_progress = || state.has_received_data.store(true, Ordering::Relaxed);
+    loop {
+        let (kind, bytes) = read_frame(&mut reader, &EXPECTED_KINDS, on_progress).await?;
+        shared.received_bytes.messages.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let is_delivered = match kind {
+            FrameKind::Control => shared.control_events.send(LinkEvent::Message(peer, bytes)).await.is_ok(),
+            FrameKind::Swarm => shared.swarm_events.send(SwarmEvent::Message(peer, bytes)).await.is_ok(),
+            FrameKind::PieceHeader => {
+                let (_, payload) = read_frame(&mut reader, &[FrameKind::PiecePayload], on_progress).await?;
+                shared.received_bytes.pieces.fetch_add(payload.len() as u64, Ordering::Relaxed);
+                state.request_lanes(payload.len());
+                let is_same_site = state.is_same_site.load(Ordering::Relaxed);
+                shared.rate_limiters.wait_for_budget(is_same_site, Direction::Receive, payload.len()).await;
+                shared.swarm_events.send(SwarmEvent::Piece { peer, header: bytes, payload }).await.is_ok()
+            }
+            _ => {
+                state.has_received_keepalive.store(true, Ordering::Relaxed);
+                true
+            }
+        };
+        if !is_delivered {
+            return Err(io::Error::other("the daemon is stopping"));
+        }
+    }
+}
+
+async fn write_frames(
+    shared: &Shared,
+    state: &LinkState,
+    mut writer: WriteHalf<TlsStream>,
+    WriteQueues { mut messages, pieces }: WriteQueues,
+) -> io::Result<()> {
+    // The stream keeps a load in progress while messages are written, so they never wait for the disk.
+    let mut loaded_pieces = pin!(pieces.filter_map(|piece| async move {
+        let (content, piece) = tokio::task::spawn_blocking(move || (piece.load(), piece)).await.ok()?;
+        let (header, payload) = content?;
+        let is_same_site = state.is_same_site.load(Ordering::Relaxed);
+        shared.rate_limiters.wait_for_budget(is_same_site, Direction::Send, payload.len()).await;
+        Some((piece, header, payload))
+    }));
+    loop {
+        let mut buffer = Vec::new();
+        let (_piece, payload) = tokio::select! {
+            biased;
+            Some(first_message) = async { messages.as_mut()?.recv().await } => {
+                let mut next_message = Some(first_message);
+                while let Some((kind, message)) = next_message {
+                    state.queued_message_bytes.fetch_sub(message.len(), Ordering::Relaxed);
+                    state.has_sent_data.fetch_or(kind != FrameKind::Keepalive, Ordering::Relaxed);
+                    append_frame(&mut buffer, kind, &message)?;
+                    let queue = messages.as_mut().filter(|_| buffer.len() < MAX_COALESCED_BYTES);
+                    next_message = queue.and_then(|queue| queue.try_recv().ok());
+                }
+                (None, Vec::new())
+            }
+            Some((piece, header, payload)) = loaded_pieces.next() => {
+                state.has_sent_data.store(true, Ordering::Relaxed);
+                append_frame(&mut buffer, FrameKind::PieceHeader, &header)?;
+                buffer.extend(encode_frame_header(FrameKind::PiecePayload, payload.len())?);
+                (Some(piece), payload)
+            }
+            else => return Ok(()),
+        };
+        writer.write_all_buf(&mut Buf::chain(buffer.as_slice(), payload.as_slice())).await?;
+        writer.flush().await?;
+        shared.sent_bytes.messages.fetch_add(buffer.len() as u64, Ordering::Relaxed);
+        shared.sent_bytes.pieces.fetch_add(payload.len() as u64, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,95 @@
+//! Dialing, and the first frame that each side sends after the TLS handshake.
+
+use std::io;
+use std::time::Duration;
+
+use futures_util::future::select_ok;
+use reelswarm_crypto::{DeviceId, SigningKey};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::frame::{FrameKind, read_payload, write_frame};
+use super::socket::configure_socket;
+use super::tls::{TlsIdentity, TlsStream};
+
+pub const WIRE_VERSION: u16 = 1;
+/// Covers three round trips on a saturated link and one lost SYN.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Covers a durable write at the responder and a full response on a slow link.
+pub const GUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A random number that one side draws for each link. It tells a second connection of a live link
+/// from the first connection of a peer that has restarted.
+pub type LinkNonce = [u8; 8];
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Hello {
+    Primary(LinkNonce),
+    Lane(LinkNonce),
+    Guest,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum HelloReply {
+    Accepted(LinkNonce),
+    Refused,
+}
+
+pub async fn write_handshake(stream: &mut TlsStream, message: impl Serialize) -> io::Result<()> {
+    let payload = postcard::to_stdvec(&(WIRE_VERSION, message)).map_err(io::Error::other)?;
+    write_frame(stream, FrameKind::Handshake, &payload).await
+}
+
+pub async fn read_handshake<T: DeserializeOwned>(stream: &mut TlsStream) -> io::Result<T> {
+    let payload = read_payload(stream, FrameKind::Handshake).await?;
+    let (version, message) = postcard::take_from_bytes::<u16>(&payload).map_err(io::Error::other)?;
+    if version != WIRE_VERSION {
+        return Err(io::Error::other(format!("peer has wire version {version}, this device has {WIRE_VERSION}")));
+    }
+    postcard::from_bytes(message).map_err(io::Error::other)
+}
+
+/// Dials all `addresses` concurrently and sends `hello` on the first one that proves to be `peer`.
+async fn connect(tls: &TlsIdentity, addresses: &[String], peer: DeviceId, hello: Hello) -> io::Result<TlsStream> {
+    if addresses.is_empty() {
+        return Err(io::Error::other(format!("device {peer} has no known address")));
+    }
+    let attempts = addresses.iter().map(|address| {
+        Box::pin(async move {
+            let socket = TcpStream::connect(address).await?;
+            configure_socket(&socket)?;
+            tls.connect(socket, peer).await
+        })
+    });
+    let (mut stream, _) = timeout(HANDSHAKE_TIMEOUT, select_ok(attempts)).await??;
+    write_handshake(&mut stream, hello).await?;
+    Ok(stream)
+}
+
+pub async fn dial_peer(
+    tls: &TlsIdentity,
+    addresses: &[String],
+    peer: DeviceId,
+    hello: Hello,
+) -> io::Result<(TlsStream, HelloReply)> {
+    let mut stream = connect(tls, addresses, peer, hello).await?;
+    let reply = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream)).await??;
+    Ok((stream, reply))
+}
+
+/// Sends one request to `peer` without being a current device in its view. Needs no [`super::Transport`].
+pub async fn request_as_guest(
+    signing_key: &SigningKey,
+    addresses: &[String],
+    peer: DeviceId,
+    request: &[u8],
+) -> io::Result<Vec<u8>> {
+    let mut stream = connect(&TlsIdentity::new(signing_key), addresses, peer, Hello::Guest).await?;
+    timeout(GUEST_TIMEOUT, async {
+        write_frame(&mut stream, FrameKind::GuestRequest, request).await?;
+        read_payload(&mut stream, FrameKind::GuestResponse).await
+    })
+    .await?
+}

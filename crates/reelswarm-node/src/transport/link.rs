@@ -1,0 +1,311 @@
+//! The life cycle of one link: dialing, attaching connections, detecting silence and closing.
+//!
+//! If both sides dial at once, the link keeps both primary connections. Each side writes on the one
+//! that it attached first and reads from both, so no message is lost or reordered.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use reelswarm_crypto::DeviceId;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
+
+use super::connection::{Message, WriteQueues, run_connection};
+use super::frame::FrameKind;
+use super::handshake::{Hello, HelloReply, LinkNonce, dial_peer, write_handshake};
+use super::socket::configure_lane;
+use super::tls::TlsStream;
+use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent};
+
+/// A peer that lets more than this accumulate is not reading, and its link is closed.
+const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
+const MAX_QUEUE_LENGTH: usize = 8192;
+/// Larger pieces travel on lanes, so that no message waits behind them.
+const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
+/// Spreads disk reads and TLS over enough cores for 10 Gbit/s.
+const LAN_LANE_COUNT: usize = 3;
+/// One TCP flow collapses under delay plus loss.
+const WAN_LANE_COUNT: usize = 12;
+const MAX_CONNECTION_COUNT: usize = 2 * (1 + WAN_LANE_COUNT);
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// A peer that answers nothing for this many intervals is frozen or cut off. Closing its link
+/// avoids TCP's retransmission backoff, which would delay recovery by minutes after a partition.
+const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
+const MAX_IDLE_INTERVAL_COUNT: u32 = 15;
+
+type PieceSender = async_channel::Sender<Arc<dyn OutgoingPiece>>;
+
+pub struct Connection {
+    pub stream: TlsStream,
+    pub peer_nonce: LinkNonce,
+    pub is_lane: bool,
+    pub is_inbound: bool,
+}
+
+/// State that the connections of one link share.
+#[derive(Default)]
+pub struct LinkState {
+    pub queued_message_bytes: AtomicUsize,
+    /// These three are set by the connections and cleared at every `CHECK_INTERVAL`.
+    pub has_sent_data: AtomicBool,
+    pub has_received_data: AtomicBool,
+    pub has_received_keepalive: AtomicBool,
+    pub is_same_site: AtomicBool,
+    has_lanes: AtomicBool,
+    lanes_required: Notify,
+    close_requested: Notify,
+}
+
+impl LinkState {
+    /// Returns whether a piece of `piece_bytes` belongs on a lane and one is open.
+    pub fn request_lanes(&self, piece_bytes: usize) -> bool {
+        let (is_large, has_lanes) = (piece_bytes > MAX_PRIMARY_PIECE_BYTES, self.has_lanes.load(Ordering::Relaxed));
+        if is_large && !has_lanes {
+            self.lanes_required.notify_one();
+        }
+        is_large && has_lanes
+    }
+}
+
+#[derive(Clone)]
+pub struct LinkHandle {
+    state: Arc<LinkState>,
+    messages: mpsc::Sender<Message>,
+    primary_pieces: PieceSender,
+    lane_pieces: PieceSender,
+    inbound_connections: mpsc::Sender<Box<Connection>>,
+}
+
+impl LinkHandle {
+    pub fn queue_message(&self, kind: FrameKind, payload: Vec<u8>) {
+        let queued_bytes = self.state.queued_message_bytes.fetch_add(payload.len(), Ordering::Relaxed);
+        if queued_bytes > MAX_QUEUED_MESSAGE_BYTES || self.messages.try_send((kind, payload)).is_err() {
+            self.close();
+        }
+    }
+
+    pub fn queue_piece(&self, piece_bytes: usize, piece: Arc<dyn OutgoingPiece>) {
+        let queue = if self.state.request_lanes(piece_bytes) { &self.lane_pieces } else { &self.primary_pieces };
+        if queue.len() >= MAX_QUEUE_LENGTH || queue.try_send(piece).is_err() {
+            self.close();
+        }
+    }
+
+    pub fn close(&self) {
+        self.state.close_requested.notify_one();
+    }
+}
+
+/// Calls `action` with the link to `peer`, which is dialed if it does not exist.
+pub fn with_link(shared: &Arc<Shared>, peer: DeviceId, action: impl FnOnce(&LinkHandle)) {
+    action(shared.links.lock().entry(peer).or_insert_with(|| spawn_link(shared, peer, true)));
+}
+
+pub fn attach_inbound(shared: &Arc<Shared>, peer: DeviceId, connection: Box<Connection>) {
+    let mut links = shared.links.lock();
+    if !connection.is_lane || links.contains_key(&peer) {
+        let link = links.entry(peer).or_insert_with(|| spawn_link(shared, peer, false));
+        // A full queue drops the connection, which the dialer sees as a failed dial.
+        let _ = link.inbound_connections.try_send(connection);
+    }
+}
+
+fn spawn_link(shared: &Arc<Shared>, peer: DeviceId, should_dial: bool) -> LinkHandle {
+    let (messages, message_queue) = mpsc::channel(MAX_QUEUE_LENGTH);
+    // `queue_piece` enforces the bound, since a bounded channel of this kind allocates its capacity.
+    let (primary_pieces, primary_piece_queue) = async_channel::unbounded();
+    let (lane_pieces, lane_piece_queue) = async_channel::unbounded();
+    let (inbound_connections, inbound_queue) = mpsc::channel(MAX_CONNECTION_COUNT);
+    let handle = LinkHandle { state: Arc::default(), messages, primary_pieces, lane_pieces, inbound_connections };
+    let link = Link {
+        shared: shared.clone(),
+        peer,
+        handle: handle.clone(),
+        nonce: rand::random(),
+        peer_nonce: None,
+        primary_queues: Some(WriteQueues { messages: Some(message_queue), pieces: primary_piece_queue }),
+        lane_piece_queue,
+        inbound_queue,
+        dials: JoinSet::new(),
+        connections: JoinSet::new(),
+        can_dial_lanes: false,
+        silent_interval_count: 0,
+        idle_interval_count: 0,
+    };
+    shared.runtime.spawn(link.run(should_dial));
+    handle
+}
+
+enum CloseReason {
+    Requested,
+    Idle,
+    Refused,
+    Failed(io::Error),
+    /// The peer has started a new link, of which this is the first connection.
+    Replaced(Box<Connection>),
+}
+
+struct Link {
+    shared: Arc<Shared>,
+    peer: DeviceId,
+    handle: LinkHandle,
+    nonce: LinkNonce,
+    peer_nonce: Option<LinkNonce>,
+    /// Taken by the first primary connection.
+    primary_queues: Option<WriteQueues>,
+    lane_piece_queue: async_channel::Receiver<Arc<dyn OutgoingPiece>>,
+    inbound_queue: mpsc::Receiver<Box<Connection>>,
+    dials: JoinSet<Result<Box<Connection>, CloseReason>>,
+    connections: JoinSet<io::Result<()>>,
+    /// Only a side whose dial succeeded opens lanes, since it may accept no inbound connections.
+    can_dial_lanes: bool,
+    silent_interval_count: u32,
+    idle_interval_count: u32,
+}
+
+impl Link {
+    async fn run(mut self, should_dial: bool) {
+        if should_dial {
+            self.start_dial(false);
+        }
+        let Err(reason) = self.serve().await;
+        let (shared, peer) = (self.shared.clone(), self.peer);
+        self.connections.shutdown().await;
+        match &reason {
+            CloseReason::Refused => drop(shared.control_events.send(LinkEvent::Refused(peer)).await),
+            CloseReason::Failed(error) => tracing::debug!(%peer, %error, "link failed"),
+            _ => {}
+        }
+        // The events are sent under the lock, so that they precede every event of the next link and
+        // follow every message that is lost with this one.
+        let permits = (shared.control_events.reserve().await, shared.swarm_events.reserve().await);
+        {
+            let mut links = shared.links.lock();
+            links.remove(&peer);
+            if let (Ok(control_permit), Ok(swarm_permit)) = permits {
+                control_permit.send(LinkEvent::Disconnected(peer));
+                swarm_permit.send(SwarmEvent::Disconnected(peer));
+            }
+        }
+        if let CloseReason::Replaced(connection) = reason {
+            attach_inbound(&shared, peer, connection);
+        }
+    }
+
+    async fn serve(&mut self) -> Result<std::convert::Infallible, CloseReason> {
+        let state = self.handle.state.clone();
+        let mut checks = interval_at(Instant::now() + CHECK_INTERVAL, CHECK_INTERVAL);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(connection) = self.inbound_queue.recv() => self.attach(connection).await?,
+                Some(Ok(result)) = self.dials.join_next() => match result {
+                    Ok(connection) => self.attach(connection).await?,
+                    Err(reason) if self.peer_nonce.is_none() => return Err(reason),
+                    Err(_) => {}
+                },
+                Some(result) = self.connections.join_next() => {
+                    let error = result.map_or_else(|error| Some(error.into()), Result::err);
+                    return Err(error.map_or(CloseReason::Requested, CloseReason::Failed));
+                }
+                () = state.lanes_required.notified(), if self.can_dial_lanes => {
+                    self.can_dial_lanes = false;
+                    let lane_count = if self.update_site() { LAN_LANE_COUNT } else { WAN_LANE_COUNT };
+                    (0..lane_count).for_each(|_| self.start_dial(true));
+                }
+                () = state.close_requested.notified() => return Err(CloseReason::Requested),
+                _ = checks.tick() => self.check_activity()?,
+            }
+        }
+    }
+
+    /// Returns whether the peer is in this site. A new device's site may become known after its link opens.
+    fn update_site(&self) -> bool {
+        let is_same_site = self.shared.directory.locate_peer(self.peer).is_some_and(|location| location.is_same_site);
+        self.handle.state.is_same_site.store(is_same_site, Ordering::Relaxed);
+        is_same_site
+    }
+
+    fn check_membership(&self) -> Result<(), CloseReason> {
+        if self.shared.directory.is_current(self.peer) { Ok(()) } else { Err(CloseReason::Requested) }
+    }
+
+    fn start_dial(&mut self, is_lane: bool) {
+        let (shared, peer) = (self.shared.clone(), self.peer);
+        let hello = if is_lane { Hello::Lane(self.nonce) } else { Hello::Primary(self.nonce) };
+        self.dials.spawn(async move {
+            let addresses = shared.directory.locate_peer(peer).unwrap_or_default().addresses;
+            match dial_peer(&shared.tls, &addresses, peer, hello).await.map_err(CloseReason::Failed)? {
+                (stream, HelloReply::Accepted(peer_nonce)) => {
+                    Ok(Box::new(Connection { stream, peer_nonce, is_lane, is_inbound: false }))
+                }
+                (_, HelloReply::Refused) => Err(CloseReason::Refused),
+            }
+        });
+    }
+
+    async fn attach(&mut self, connection: Box<Connection>) -> Result<(), CloseReason> {
+        self.check_membership()?;
+        let is_same_link = self.peer_nonce == Some(connection.peer_nonce);
+        if connection.is_lane && !is_same_link {
+            return Ok(());
+        }
+        if self.peer_nonce.is_none() {
+            self.peer_nonce = Some(connection.peer_nonce);
+            let _ = self.shared.control_events.send(LinkEvent::Connected(self.peer)).await;
+        } else if !is_same_link {
+            return Err(if connection.is_inbound { CloseReason::Replaced(connection) } else { CloseReason::Requested });
+        }
+        if self.connections.len() == MAX_CONNECTION_COUNT {
+            return Ok(());
+        }
+        let Connection { mut stream, is_lane, is_inbound, .. } = *connection;
+        let is_same_site = self.update_site();
+        let queues = if is_lane {
+            configure_lane(stream.get_ref().0, is_same_site).map_err(CloseReason::Failed)?;
+            self.handle.state.has_lanes.store(true, Ordering::Relaxed);
+            Some(WriteQueues { messages: None, pieces: self.lane_piece_queue.clone() })
+        } else {
+            self.can_dial_lanes |= !is_inbound;
+            self.primary_queues.take()
+        };
+        let (shared, state, peer, nonce) = (self.shared.clone(), self.handle.state.clone(), self.peer, self.nonce);
+        self.connections.spawn(async move {
+            if is_inbound {
+                write_handshake(&mut stream, HelloReply::Accepted(nonce)).await?;
+            }
+            run_connection(&shared, &state, peer, stream, queues).await
+        });
+        Ok(())
+    }
+
+    fn check_activity(&mut self) -> Result<(), CloseReason> {
+        self.check_membership()?;
+        self.update_site();
+        let state = &self.handle.state;
+        let [has_sent, has_received, has_received_keepalive] =
+            [&state.has_sent_data, &state.has_received_data, &state.has_received_keepalive]
+                .map(|flag| flag.swap(false, Ordering::Relaxed));
+        if has_received && !has_sent {
+            self.handle.queue_message(FrameKind::Keepalive, Vec::new());
+        }
+        if has_received || has_received_keepalive {
+            self.silent_interval_count = 0;
+        } else if has_sent || self.silent_interval_count > 0 {
+            self.silent_interval_count += 1;
+        }
+        let is_active = has_sent || has_received || has_received_keepalive;
+        self.idle_interval_count = if is_active { 0 } else { self.idle_interval_count + 1 };
+        if self.silent_interval_count >= MAX_SILENT_INTERVAL_COUNT {
+            Err(CloseReason::Failed(io::ErrorKind::TimedOut.into()))
+        } else if self.idle_interval_count >= MAX_IDLE_INTERVAL_COUNT {
+            Err(CloseReason::Idle)
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Accepts connections and hands each one to a link or to the guest handler.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use super::frame::{FrameKind, read_payload, write_frame};
+use super::handshake::{GUEST_TIMEOUT, HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, write_handshake};
+use super::link::{self, Connection};
+use super::socket::configure_socket;
+use super::{GuestRequest, Shared};
+
+/// Connections that have not proved membership yet. At the limit the oldest one is closed, so
+/// connections that stay silent cannot lock members out.
+const MAX_PENDING_CONNECTION_COUNT: usize = 256;
+/// Prevents a busy loop while the process is out of descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
+    let mut pending_tasks = VecDeque::<JoinHandle<()>>::new();
+    loop {
+        let (socket, remote_address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        pending_tasks.retain(|task| !task.is_finished());
+        if pending_tasks.len() == MAX_PENDING_CONNECTION_COUNT
+            && let Some(oldest_task) = pending_tasks.pop_front()
+        {
+            oldest_task.abort();
+        }
+        let shared = shared.clone();
+        pending_tasks.push_back(tokio::spawn(async move {
+            if let Err(error) = handle_connection(&shared, socket).await {
+                tracing::debug!(%remote_address, %error, "inbound connection failed");
+            }
+        }));
+    }
+}
+
+async fn handle_connection(shared: &Arc<Shared>, socket: TcpStream) -> io::Result<()> {
+    configure_socket(&socket)?;
+    let remote_address = socket.peer_addr()?;
+    let (mut stream, peer) = timeout(HANDSHAKE_TIMEOUT, shared.tls.accept(socket)).await??;
+    match timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream)).await?? {
+        Hello::Guest => {
+            let exchange = async {
+                let payload = read_payload(&mut stream, FrameKind::GuestRequest).await?;
+                let (reply, response) = oneshot::channel();
+                let request = GuestRequest { peer, remote_address, payload, reply };
+                shared.guest_requests.send(request).await.map_err(io::Error::other)?;
+                write_frame(&mut stream, FrameKind::GuestResponse, &response.await.map_err(io::Error::other)?).await?;
+                stream.shutdown().await
+            };
+            timeout(GUEST_TIMEOUT, exchange).await?
+        }
+        _ if !shared.directory.is_current(peer) => write_handshake(&mut stream, HelloReply::Refused).await,
+        hello @ (Hello::Primary(peer_nonce) | Hello::Lane(peer_nonce)) => {
+            let is_lane = matches!(hello, Hello::Lane(_));
+            link::attach_inbound(shared, peer, Box::new(Connection { stream, peer_nonce, is_lane, is_inbound: true }));
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Mutual TLS 1.3 between device keys.
+//!
+//! A *link* is everything that connects this device to one peer: a primary connection for messages
+//! and small pieces, and *lanes*, which are further connections that carry only large pieces.
+//! Links are dialed on demand. Delivery is ordered per link and best effort: every loss of a
+//! message is followed by [`LinkEvent::Disconnected`].
+//!
+//! Invariant: only a device that [`PeerDirectory::is_current`] accepts gets a link. Any other
+//! device gets at most one bounded request and response as a *guest*.
+
+mod connection;
+mod frame;
+mod handshake;
+mod link;
+mod listener;
+mod rate_limit;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use reelswarm_crypto::{DeviceId, SigningKey};
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot};
+
+use self::frame::FrameKind;
+pub use self::frame::{MAX_CONTROL_MESSAGE_BYTES, MAX_GUEST_REQUEST_BYTES, MAX_GUEST_RESPONSE_BYTES};
+pub use self::handshake::request_as_guest;
+use self::link::LinkHandle;
+use self::rate_limit::RateLimiters;
+pub use self::rate_limit::RateLimits;
+
+/// Capacity of each event channel. When one is full, connections stop reading from their sockets.
+const EVENT_QUEUE_LENGTH: usize = 64;
+
+/// What the transport needs to know about the group. Calls must not block.
+pub trait PeerDirectory: Send + Sync + 'static {
+    fn is_current(&self, peer: DeviceId) -> bool;
+    /// Returns `None` if the site and addresses of `peer` are unknown.
+    fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation>;
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct PeerLocation {
+    /// `HOST:PORT` strings, which are dialed concurrently.
+    pub addresses: Vec<String>,
+    pub is_same_site: bool,
+}
+
+#[derive(Debug)]
+pub enum LinkEvent {
+    Connected(DeviceId),
+    /// The link closed or the dial failed. Messages may have been lost.
+    Disconnected(DeviceId),
+    /// The peer does not count this device as current. `Disconnected` follows.
+    Refused(DeviceId),
+    Message(DeviceId, Vec<u8>),
+}
+
+#[derive(Debug)]
+pub enum SwarmEvent {
+    Disconnected(DeviceId),
+    Message(DeviceId, Vec<u8>),
+    Piece { peer: DeviceId, header: Vec<u8>, payload: Vec<u8> },
+}
+
+/// A request from a device that proved possession of the key `peer` and may not be a member.
+#[derive(Debug)]
+pub struct GuestRequest {
+    pub peer: DeviceId,
+    pub remote_address: SocketAddr,
+    pub payload: Vec<u8>,
+    pub reply: oneshot::Sender<Vec<u8>>,
+}
+
+/// A piece that is queued for a peer. It is loaded only when a connection is ready to write it, so
+/// queued pieces take no memory. It is dropped once it is written or its link has closed.
+pub trait OutgoingPiece: Send + Sync + 'static {
+    /// Returns the header and the payload, or `None` to send nothing. May block on the disk.
+    fn load(&self) -> Option<(Vec<u8>, Vec<u8>)>;
+}
+
+pub struct TransportEvents {
+    pub control: mpsc::Receiver<LinkEvent>,
+    pub swarm: mpsc::Receiver<SwarmEvent>,
+    pub guests: mpsc::Receiver<GuestRequest>,
+}
+
+/// Totals since the start of the daemon, without TLS and TCP overhead.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TransportStatistics {
+    pub link_count: usize,
+    pub sent_message_bytes: u64,
+    pub received_message_bytes: u64,
+    pub sent_piece_bytes: u64,
+    pub received_piece_bytes: u64,
+}
+
+#[derive(Default)]
+struct ByteCounters {
+    messages: AtomicU64,
+    pieces: AtomicU64,
+}
+
+struct Shared {
+    tls: tls::TlsIdentity,
+    directory: Arc<dyn PeerDirectory>,
+    links: Mutex<HashMap<DeviceId, LinkHandle>>,
+    rate_limiters: RateLimiters,
+    sent_bytes: ByteCounters,
+    received_bytes: ByteCounters,
+    control_events: mpsc::Sender<LinkEvent>,
+    swarm_events: mpsc::Sender<SwarmEvent>,
+    guest_requests: mpsc::Sender<GuestRequest>,
+    runtime: tokio::runtime::Handle,
+}
+
+#[derive(Clone)]
+pub struct Transport(Arc<Shared>);
+
+impl Transport {
+    /// Starts accepting connections on `listener`. Must be called inside a tokio runtime.
+    pub fn start(
+        listener: TcpListener,
+        signing_key: &SigningKey,
+        directory: Arc<dyn PeerDirectory>,
+        rate_limits: RateLimits,
+    ) -> (Self, TransportEvents) {
+        let (control_events, control) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let (swarm_events, swarm) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let (guest_requests, guests) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let shared = Arc::new(Shared {
+            tls: tls::TlsIdentity::new(signing_key),
+            directory,
+            links: Mutex::default(),
+            rate_limiters: RateLimiters::new(rate_limits),
+            sent_bytes: ByteCounters::default(),
+            received_bytes: ByteCounters::default(),
+            control_events,
+            swarm_events,
+            guest_requests,
+            runtime: tokio::runtime::Handle::current(),
+        });
+        tokio::spawn(listener::accept_connections(shared.clone(), listener));
+        (Self(shared), TransportEvents { control, swarm, guests })
+    }
+
+    /// Queues a message of at most [`MAX_CONTROL_MESSAGE_BYTES`]. Never blocks and never calls the
+    /// [`PeerDirectory`]. A full queue closes the link.
+    pub fn send_control(&self, peer: DeviceId, payload: Vec<u8>) {
+        link::with_link(&self.0, peer, |link| link.queue_message(FrameKind::Control, payload));
+    }
+
+    /// As [`Self::send_control`], for messages that arrive as [`SwarmEvent::Message`].
+    pub fn send_swarm(&self, peer: DeviceId, payload: Vec<u8>) {
+        link::with_link(&self.0, peer, |link| link.queue_message(FrameKind::Swarm, payload));
+    }
+
+    pub fn send_piece(&self, peer: DeviceId, piece_bytes: usize, piece: Arc<dyn OutgoingPiece>) {
+        link::with_link(&self.0, peer, |link| link.queue_piece(piece_bytes, piece));
+    }
+
+    /// Closes the link to `peer` at once, discarding whatever is queued.
+    pub fn disconnect(&self, peer: DeviceId) {
+        if let Some(link) = self.0.links.lock().get(&peer) {
+            link.close();
+        }
+    }
+
+    /// Returns the peers that have a link, open or being dialed.
+    pub fn list_peers(&self) -> Vec<DeviceId> {
+        self.0.links.lock().keys().copied().collect()
+    }
+
+    pub fn get_statistics(&self) -> TransportStatistics {
+        TransportStatistics {
+            link_count: self.0.links.lock().len(),
+            sent_message_bytes: self.0.sent_bytes.messages.load(Ordering::Relaxed),
+            received_message_bytes: self.0.received_bytes.messages.load(Ordering::Relaxed),
+            sent_piece_bytes: self.0.sent_bytes.pieces.load(Ordering::Relaxed),
+            received_piece_bytes: self.0.received_bytes.pieces.load(Ordering::Relaxed),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+use std::collections::BTreeMap;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::io::AsyncWriteExt;
+
+use super::frame::read_frame;
+use super::handshake::{Hello, dial_peer};
+use super::*;
+
+#[derive(Default)]
+struct StaticDirectory(Mutex<BTreeMap<DeviceId, String>>);
+
+impl PeerDirectory for StaticDirectory {
+    fn is_current(&self, peer: DeviceId) -> bool {
+        self.0.lock().contains_key(&peer)
+    }
+
+    fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
+        Some(PeerLocation { addresses: vec![self.0.lock().get(&peer)?.clone()], is_same_site: true })
+    }
+}
+
+struct Endpoint {
+    key: SigningKey,
+    id: DeviceId,
+    address: String,
+    directory: Arc<StaticDirectory>,
+    transport: Transport,
+    events: TransportEvents,
+}
+
+impl Endpoint {
+    async fn start(seed: u64) -> Self {
+        let key = SigningKey::generate(&mut StdRng::seed_from_u64(seed));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let directory = Arc::new(StaticDirectory::default());
+        let (transport, events) = Transport::start(listener, &key, directory.clone(), RateLimits::default());
+        Self { id: key.device_id(), key, address, directory, transport, events }
+    }
+
+    fn admit(&self, other: &Self) {
+        self.directory.0.lock().insert(other.id, other.address.clone());
+    }
+
+    async fn receive_message(&mut self) -> Vec<u8> {
+        loop {
+            if let LinkEvent::Message(_, payload) = self.events.control.recv().await.unwrap() {
+                return payload;
+            }
+        }
+    }
+
+    async fn wait_for_disconnect(&mut self) {
+        while !matches!(self.events.control.recv().await.unwrap(), LinkEvent::Disconnected(_)) {}
+    }
+}
+
+async fn start_pair() -> (Endpoint, Endpoint) {
+    let (first, second) = (Endpoint::start(1).await, Endpoint::start(2).await);
+    first.admit(&second);
+    second.admit(&first);
+    (first, second)
+}
+
+struct FilledPiece(u8);
+
+impl OutgoingPiece for FilledPiece {
+    fn load(&self) -> Option<(Vec<u8>, Vec<u8>)> {
+        Some((vec![self.0], vec![self.0; 1 << 18]))
+    }
+}
+
+#[tokio::test]
+async fn simultaneous_dials_keep_every_message_in_order() {
+    let (mut first, mut second) = start_pair().await;
+    for number in 0..50 {
+        first.transport.send_control(second.id, vec![number]);
+        second.transport.send_control(first.id, vec![number]);
+    }
+    for number in 0..50 {
+        assert_eq!(first.receive_message().await, [number]);
+        assert_eq!(second.receive_message().await, [number]);
+    }
+}
+
+#[tokio::test]
+async fn device_that_is_not_current_is_refused_but_may_ask_as_guest() {
+    let (mut outsider, mut member) = (Endpoint::start(1).await, Endpoint::start(2).await);
+    outsider.admit(&member);
+    outsider.transport.send_control(member.id, vec![1]);
+    assert!(matches!(outsider.events.control.recv().await, Some(LinkEvent::Refused(_))));
+    assert!(member.events.control.try_recv().is_err());
+
+    let addresses = [member.address.clone()];
+    let (response, ()) = tokio::join!(request_as_guest(&outsider.key, &addresses, member.id, b"request"), async {
+        let request = member.events.guests.recv().await.unwrap();
+        assert_eq!((request.peer, request.payload.as_slice()), (outsider.id, b"request".as_slice()));
+        request.reply.send(b"response".to_vec()).unwrap();
+    });
+    assert_eq!(response.unwrap(), b"response");
+}
+
+#[tokio::test]
+async fn other_device_at_the_expected_address_receives_nothing() {
+    let (mut first, mut second) = start_pair().await;
+    let absent_id = Endpoint::start(3).await.id;
+    first.directory.0.lock().insert(absent_id, second.address.clone());
+    first.transport.send_control(absent_id, vec![1]);
+    assert!(matches!(first.events.control.recv().await, Some(LinkEvent::Disconnected(_))));
+    assert!(second.events.control.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn restarted_peer_replaces_its_stale_link() {
+    let (mut first, second) = start_pair().await;
+    second.transport.send_control(first.id, vec![1]);
+    assert_eq!(first.receive_message().await, [1]);
+    let mut restarted = Endpoint::start(2).await;
+    restarted.admit(&first);
+    restarted.transport.send_control(first.id, vec![2]);
+    assert_eq!(first.receive_message().await, [2]);
+    first.transport.send_control(restarted.id, vec![3]);
+    assert_eq!(restarted.receive_message().await, [3]);
+}
+
+#[tokio::test]
+async fn large_pieces_reach_a_device_that_only_dials_out() {
+    let (mut sender, mut receiver) = start_pair().await;
+    sender.directory.0.lock().insert(receiver.id, String::new());
+    receiver.transport.send_control(sender.id, vec![1]);
+    sender.receive_message().await;
+    for number in 0..20 {
+        sender.transport.send_piece(receiver.id, 1 << 18, Arc::new(FilledPiece(number)));
+        let Some(SwarmEvent::Piece { header, payload, .. }) = receiver.events.swarm.recv().await else { panic!() };
+        assert!((header, payload) == FilledPiece(number).load().unwrap());
+    }
+}
+
+#[tokio::test]
+async fn peer_that_never_reads_or_sends_an_oversized_frame_is_disconnected() {
+    for should_send_frame in [false, true] {
+        let (mut first, second) = start_pair().await;
+        let identity = tls::TlsIdentity::new(&second.key);
+        let addresses = [first.address.clone()];
+        let (mut stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8])).await.unwrap();
+        if should_send_frame {
+            stream.write_all(&[FrameKind::Control as u8, 0xff, 0xff, 0xff]).await.unwrap();
+        } else {
+            (0..32).for_each(|_| first.transport.send_control(second.id, vec![0; MAX_CONTROL_MESSAGE_BYTES]));
+        }
+        first.wait_for_disconnect().await;
+        assert!(first.transport.list_peers().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn random_and_truncated_frames_are_errors_or_exact() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..20_000 {
+        let bytes: Vec<u8> = (0..rng.random_range(0..12)).map(|_| rng.random_range(0..6)).collect();
+        match read_frame(&mut bytes.as_slice(), &[FrameKind::Control, FrameKind::Handshake], || ()).await {
+            Ok((_, payload)) => assert_eq!(payload, bytes[4..4 + usize::from(bytes[3])]),
+            Err(error) => assert!(matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::Other)),
+        }
+    }
+}
