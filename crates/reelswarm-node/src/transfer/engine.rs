@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_crypto::{DeviceId, FileId, Signature};
 use reelswarm_proto::swarm::{PieceHeader, Role, Swarm, SwarmAction, SwarmId, TICK_INTERVAL};
 use reelswarm_store::StoredCopy;
 use tokio::sync::{mpsc, oneshot};
@@ -75,7 +75,7 @@ impl OpenFile {
             && let Some(piece) = self.received_pieces.pop_front()
         {
             self.worker_count += 1;
-            let (session, peer, index) = (self.session.clone(), piece.peer, piece.header.index);
+            let (session, peer, index) = (self.session.clone(), piece.peer, piece.index);
             spawn_blocking(move || {
                 session.report_event(SessionEvent::Received { peer, index, result: store_piece(&session, piece) });
             });
@@ -167,9 +167,11 @@ impl Engine {
             SwarmEvent::Message(peer, bytes) => {
                 (peer, postcard::from_bytes(&bytes).map(|message| self.swarm.handle_message(peer, message, self.now)))
             }
-            SwarmEvent::Piece { peer, header, payload } => {
-                (peer, postcard::from_bytes(&header).map(|header| self.handle_piece(peer, header, payload)))
-            }
+            SwarmEvent::Piece { peer, header, payload } => (
+                peer,
+                postcard::from_bytes(&header)
+                    .map(|(header, signature)| self.handle_piece(peer, &header, signature, payload)),
+            ),
         };
         if let Err(error) = result {
             tracing::warn!(%peer, %error, "malformed swarm message");
@@ -177,11 +179,11 @@ impl Engine {
         }
     }
 
-    fn handle_piece(&mut self, peer: DeviceId, header: PieceHeader, ciphertext: Vec<u8>) {
+    fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, signature: Signature, ciphertext: Vec<u8>) {
         if let Some(file) = self.files.get_mut(&header.swarm_id)
             && self.swarm.handle_piece(peer, &header, self.now)
         {
-            file.received_pieces.push_back(ReceivedPiece { peer, header, ciphertext });
+            file.received_pieces.push_back(ReceivedPiece { peer, index: header.index, signature, ciphertext });
             file.start_workers();
         }
     }
@@ -211,10 +213,10 @@ impl Engine {
             return;
         };
         match event {
-            SessionEvent::Sealed(indexes) => {
-                file.unsynced_bytes += (indexes.len() * layout.piece_bytes()) as u64;
+            SessionEvent::Sealed(index) => {
+                file.unsynced_bytes += layout.ciphertext_len(index) as u64;
                 file.last_download_time = now;
-                self.swarm.handle_stored_pieces(swarm_id, indexes, now);
+                self.swarm.handle_stored_pieces(swarm_id, [index], now);
                 self.update_result(session);
             }
             SessionEvent::Received { peer, index, result: Ok(verdict) } => {
@@ -258,7 +260,7 @@ impl Engine {
         if self.files.get(&swarm_id).is_some_and(|file| !Arc::ptr_eq(&file.session.copy, &copy)) {
             self.close_file(swarm_id, NodeError::other(format!("the stored copy of file {file_id} was deleted")));
         }
-        let is_complete = copy.list_present_pieces().len() == copy.layout().piece_count() as usize;
+        let is_complete = copy.is_complete();
         let needs_restart =
             self.files.get(&swarm_id).is_none_or(|file| file.get_phase() == Phase::Serving && !is_complete);
         let file = self.files.entry(swarm_id).or_insert_with(|| OpenFile {
@@ -349,14 +351,10 @@ impl Engine {
             SwarmAction::Send { peer, message } => {
                 context.transport.send_swarm(peer, postcard::to_stdvec(&message).expect("a message is serializable"));
             }
-            SwarmAction::SendPiece { peer, header, needs_batch, .. } => {
+            SwarmAction::SendPiece { peer, header, .. } => {
                 let Some(session) = self.files.get(&header.swarm_id).map(|file| file.session.clone()) else { return };
                 let piece_bytes = session.copy.layout().piece_bytes();
-                context.transport.send_piece(
-                    peer,
-                    piece_bytes,
-                    Arc::new(ClaimedPiece { session, peer, header, needs_batch }),
-                );
+                context.transport.send_piece(peer, piece_bytes, Arc::new(ClaimedPiece { session, peer, header }));
             }
             SwarmAction::LoadFile(file_id) => {
                 let Transfers { context, engine, .. } = self.transfers.clone();

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use reelswarm_crypto::{Digest, FileId, FileKey, PIECES_PER_BATCH, PieceLayout, SealedDigest};
+use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
 use reelswarm_store::{StagedOutput, StoreError, StoredCopy};
 
 use super::plaintext::PlaintextWriter;
@@ -15,6 +15,8 @@ use crate::error::{ErrorKind, NodeError};
 
 /// A copy that loses pieces this many times during one fetch is on a failing disk.
 const MAX_ATTEMPT_COUNT: usize = 4;
+/// Stored pieces are decrypted in jobs of this size, between which a fetch can be cancelled.
+const PIECES_PER_JOB: usize = 16;
 
 impl Transfers {
     /// Waits for the entry and for seeders. Dropping the future removes the staged output and keeps the pieces.
@@ -48,7 +50,7 @@ impl Transfers {
         output_path: PathBuf,
     ) -> Result<FetchOutcome, NodeError> {
         let store = self.context.store.clone();
-        let copy = run_blocking(move || store.open_copy(file_id)).await?.filter(|copy| is_complete(copy));
+        let copy = run_blocking(move || store.open_copy(file_id)).await?.filter(|copy| copy.is_complete());
         let (Some(copy), Some((_, sealed_digest))) = (copy, &info.manifest) else {
             return Err(NodeError::new(
                 ErrorKind::UnknownFile,
@@ -125,7 +127,7 @@ impl Transfers {
                     control.report_copy_complete(file_id, writer.is_some()).await;
                     return Ok(sealed_digest);
                 }
-                Err(error) if is_complete(&guard.session.copy) || attempt_count == MAX_ATTEMPT_COUNT => {
+                Err(error) if guard.session.copy.is_complete() || attempt_count == MAX_ATTEMPT_COUNT => {
                     return Err(error);
                 }
                 Err(_) => guard.session.report_event(SessionEvent::Damaged),
@@ -143,7 +145,7 @@ impl Transfers {
             let Some(writer) = writer.cloned() else { return Ok(()) };
             decrypt_stored_pieces(&session.copy, &writer).await?;
             decrypt_stored_pieces(&session.copy, &writer).await?;
-            if !is_complete(&session.copy) {
+            if !session.copy.is_complete() {
                 return Err(NodeError::other(format!("the stored copy of file {} is damaged", session.file_id)));
             }
             tokio::task::spawn_blocking(move || writer.sync_output()).await.map_err(NodeError::other)
@@ -156,10 +158,6 @@ impl Transfers {
         };
         Ok(tokio::try_join!(finish_output, commit)?.1)
     }
-}
-
-fn is_complete(copy: &StoredCopy) -> bool {
-    copy.list_present_pieces().len() == copy.layout().piece_count() as usize
 }
 
 /// Waits until every piece is stored, and meanwhile decrypts those that were stored earlier.
@@ -178,13 +176,13 @@ async fn download_pieces(session: &Arc<Session>, writer: Option<&Arc<PlaintextWr
 async fn decrypt_stored_pieces(copy: &Arc<StoredCopy>, writer: &Arc<PlaintextWriter>) -> Result<(), NodeError> {
     let mut indexes = copy.list_present_pieces();
     indexes.retain(|index| !writer.has_piece(*index));
-    let chunks: Vec<Vec<u32>> = indexes.chunks(PIECES_PER_BATCH as usize).map(<[u32]>::to_vec).collect();
+    let chunks: Vec<Vec<u32>> = indexes.chunks(PIECES_PER_JOB).map(<[u32]>::to_vec).collect();
     let jobs = stream::iter(chunks).map(|indexes| {
         let (copy, writer) = (copy.clone(), writer.clone());
         tokio::task::spawn_blocking(move || {
             let mut buffer = Vec::new();
             let decrypt_piece =
-                |index| copy.read_piece(index, &mut buffer).map(|()| writer.write_piece(index, &mut buffer));
+                |index| copy.read_piece(index, &mut buffer).map(|_| writer.write_piece(index, &mut buffer));
             indexes.into_iter().map(decrypt_piece).fold(Ok(()), Result::and)
         })
     });

@@ -1,14 +1,13 @@
-//! Seals a source into the piece store, and serves each batch of pieces as soon as it is signed.
+//! Seals a source into the piece store, and serves each piece as soon as it is signed.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use reelswarm_crypto::{
-    Digest, FileId, FileKey, HashBatch, PIECES_PER_BATCH, PieceCipher, PieceLayout, SigningKey, SubtreeHash,
-    combine_subtrees, compute_manifest_root, hash_piece, hash_plaintext_piece,
+    FileId, FileKey, PieceCipher, PieceLayout, SignedHash, SigningKey, SubtreeHash, combine_subtrees, hash_piece,
+    hash_plaintext_piece,
 };
 use reelswarm_store::Source;
 
@@ -67,7 +66,6 @@ impl Transfers {
             signing_key: self.context.signing_key.clone(),
             next_index: AtomicU32::new(0),
             subtree_hashes: Mutex::new(vec![SubtreeHash::default(); layout.piece_count() as usize]),
-            open_batches: Mutex::default(),
         });
         let workers = (0..*WORKER_COUNT).map(|_| {
             let sealer = sealer.clone();
@@ -78,8 +76,7 @@ impl Transfers {
         result?;
         let (manifest_root, digest) = run_blocking(move || {
             sealer.source.verify_unchanged()?;
-            let piece_hashes = (0..layout.piece_count()).filter_map(|index| copy.get_piece_hash(index));
-            let manifest_root = compute_manifest_root(layout, piece_hashes);
+            let manifest_root = copy.compute_manifest_root();
             copy.commit(manifest_root)
                 .map(|()| (manifest_root, combine_subtrees(layout, &sealer.subtree_hashes.lock())))
         })
@@ -96,8 +93,6 @@ struct Sealer {
     /// Each index is taken once, so no nonce seals two plaintexts (invariant I8).
     next_index: AtomicU32,
     subtree_hashes: Mutex<Vec<SubtreeHash>>,
-    /// The sealed pieces of each batch that is not complete.
-    open_batches: Mutex<HashMap<u32, Vec<(u32, Digest)>>>,
 }
 
 impl Sealer {
@@ -113,32 +108,10 @@ impl Sealer {
             let subtree_hash = hash_plaintext_piece(layout, index, &buffer);
             self.subtree_hashes.lock()[index as usize] = subtree_hash;
             self.cipher.seal_piece(index, &mut buffer);
-            let piece_hash = hash_piece(&buffer);
-            self.session.copy.write_piece(index, &buffer)?;
-            self.add_to_batch(index, piece_hash);
+            let signed_hash =
+                SignedHash::sign(&self.signing_key, self.session.file_id, layout, index, hash_piece(&buffer));
+            self.session.copy.write_piece(index, &buffer, signed_hash)?;
+            self.session.report_event(SessionEvent::Sealed(index));
         }
-    }
-
-    fn add_to_batch(&self, index: u32, piece_hash: Digest) {
-        let (layout, batch_index) = (self.session.copy.layout(), index / PIECES_PER_BATCH);
-        let batch_pieces = layout.get_batch_pieces(batch_index);
-        let mut open_batches = self.open_batches.lock();
-        let mut sealed_pieces = open_batches.remove(&batch_index).unwrap_or_default();
-        sealed_pieces.push((index, piece_hash));
-        if sealed_pieces.len() < batch_pieces.len() {
-            open_batches.insert(batch_index, sealed_pieces);
-            return;
-        }
-        drop(open_batches);
-        sealed_pieces.sort_unstable();
-        let hashes = sealed_pieces.into_iter().map(|(_, hash)| hash).collect();
-        self.session.copy.store_batch(&HashBatch::sign(
-            &self.signing_key,
-            self.session.file_id,
-            layout,
-            batch_index,
-            hashes,
-        ));
-        self.session.report_event(SessionEvent::Sealed(batch_pieces));
     }
 }

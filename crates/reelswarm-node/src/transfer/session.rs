@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use reelswarm_crypto::FileId;
+use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_proto::swarm::SwarmId;
 use reelswarm_store::StoredCopy;
 use tokio::sync::{oneshot, watch};
@@ -27,14 +27,14 @@ pub struct Session {
 
 /// What a blocking thread or a command reports about a session.
 pub enum SessionEvent {
-    Sealed(std::ops::Range<u32>),
+    Sealed(u32),
     Received {
-        peer: reelswarm_crypto::DeviceId,
+        peer: DeviceId,
         index: u32,
         result: Result<PieceVerdict, NodeError>,
     },
     Sent {
-        peer: reelswarm_crypto::DeviceId,
+        peer: DeviceId,
         index: u32,
     },
     /// The copy has lost pieces that it had.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use reelswarm_crypto::{DeviceId, PIECES_PER_BATCH, PieceLayout};
+use reelswarm_crypto::{DeviceId, PieceLayout};
 
 use super::exchange::Exchange;
 use super::message::{Answer, PieceHeader};
@@ -30,8 +30,9 @@ pub struct Download {
     covered_pieces: PieceSet,
     /// Pieces that have arrived and that the driver is verifying and writing.
     storing_pieces: PieceSet,
-    /// The batches whose hashes are stored or arriving.
-    known_batches: PieceSet,
+    /// Pieces that came from outside the mesh, and those of them that came straight from a source.
+    pub imported_pieces: PieceSet,
+    pub pieces_from_source: PieceSet,
     claim_latency: SmoothedDuration,
 }
 
@@ -44,7 +45,8 @@ impl Download {
             last_progress_time: now,
             covered_pieces: PieceSet::new(layout.piece_count()),
             storing_pieces: PieceSet::new(layout.piece_count()),
-            known_batches: PieceSet::new(layout.batch_count()),
+            imported_pieces: PieceSet::new(layout.piece_count()),
+            pieces_from_source: PieceSet::new(layout.piece_count()),
             claim_latency: SmoothedDuration(INITIAL_CLAIM_LATENCY),
         }
     }
@@ -52,7 +54,6 @@ impl Download {
     pub fn record_stored_piece(&mut self, index: u32, now: Duration) {
         self.covered_pieces.insert(index);
         self.storing_pieces.remove(index);
-        self.known_batches.insert(index / PIECES_PER_BATCH);
         self.last_progress_time = now;
     }
 }
@@ -72,6 +73,12 @@ impl Exchange {
                 self.download.claim_latency.add_sample(latency);
                 self.download.window.record_piece(peer.base_round_trip_time(), now);
                 self.download.is_mesh_stalled &= !peer.is_mesh();
+                if !peer.is_mesh() {
+                    self.download.imported_pieces.insert(index);
+                }
+                if peer.is_source {
+                    self.download.pieces_from_source.insert(index);
+                }
                 if header.is_offer && peer.received_offers.len() < MAX_WINDOW_PIECES {
                     peer.received_offers.push_back(None);
                 }
@@ -131,8 +138,7 @@ impl Exchange {
                         load.add(peer.is_mesh(), 1);
                         self.download.covered_pieces.insert(index);
                         peer.claims.push_back(PieceInFlight { index, time: context.now });
-                        let needs_batch = !self.download.known_batches.contains(index / PIECES_PER_BATCH);
-                        Answer::Claim { index, needs_batch }
+                        Answer::Claim(index)
                     }
                 };
                 peer.pending_update.answers.push(answer);

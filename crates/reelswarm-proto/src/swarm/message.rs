@@ -1,6 +1,6 @@
 //! The messages of the swarm protocol. `docs/formats/swarm.md` specifies them.
 
-use reelswarm_crypto::{DeviceId, FileId, HashBatch};
+use reelswarm_crypto::{DeviceId, FileId};
 use serde::{Deserialize, Serialize};
 
 use super::piece_set::{PieceRuns, STRIPE_COUNT, Stripes};
@@ -60,10 +60,7 @@ pub struct Update {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
-    Claim {
-        index: u32,
-        needs_batch: bool,
-    },
+    Claim(u32),
     /// Every piece announced so far is stored, or claimed from another peer.
     NothingNeeded,
     /// The download window is full.
@@ -77,8 +74,6 @@ pub struct PieceHeader {
     /// The piece also counts as a new offer.
     pub is_offer: bool,
     pub new_pieces: PieceRuns,
-    /// The driver attaches the batch that holds the piece's hash, if the claim asked for it.
-    pub batch: Option<Box<HashBatch>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

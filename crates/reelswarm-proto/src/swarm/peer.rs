@@ -45,7 +45,7 @@ pub struct Peer {
     /// Claimed pieces that are not written yet and are not counted in `sent_offers`.
     pub uploads: VecDeque<PieceInFlight>,
     pub answer_latency: SmoothedDuration,
-    pub busy_until: Duration,
+    pub next_offer_time: Duration,
 
     /// The stripes that this device accepts from it.
     pub accepted_stripes: Stripes,
@@ -72,7 +72,7 @@ impl Peer {
             sent_offers: VecDeque::new(),
             uploads: VecDeque::new(),
             answer_latency: SmoothedDuration::default(),
-            busy_until: Duration::ZERO,
+            next_offer_time: Duration::ZERO,
             accepted_stripes: Stripes::NONE,
             received_offers: VecDeque::new(),
             claims: VecDeque::new(),

@@ -47,7 +47,7 @@ impl Peer {
     }
 
     fn can_take_offer(&self, now: Duration) -> bool {
-        self.count_unoffered_pieces() > 0 && now >= self.busy_until && !self.has_late_upload(now)
+        self.count_unoffered_pieces() > 0 && now >= self.next_offer_time && !self.has_late_upload(now)
     }
 }
 
@@ -56,15 +56,21 @@ impl Exchange {
         if self.is_source {
             self.upload.unsent_pieces.insert(index);
         }
+        let is_from_source = self.is_source || self.download.pieces_from_source.contains(index);
+        let is_imported = self.download.imported_pieces.contains(index);
         for peer in &mut self.peers {
             add_useful_piece(peer, index);
+            // Nobody else can have offered such a piece to the peer.
+            if peer.useful_pieces.contains(index) && (is_from_source || (is_imported && peer.is_mesh())) {
+                peer.next_offer_time = Duration::ZERO;
+            }
         }
     }
 
     pub fn set_peer_interest(&mut self, peer_index: usize, interest: Stripes) {
         let peer = &mut self.peers[peer_index];
         peer.interest = interest;
-        peer.busy_until = Duration::ZERO;
+        peer.next_offer_time = Duration::ZERO;
         peer.useful_pieces = PieceSet::from_words(self.stored_pieces.subtract(&peer.pieces, interest));
     }
 
@@ -79,14 +85,16 @@ impl Exchange {
         peer.answer_latency.add_sample(context.now - offer.time);
         peer.min_latency = peer.min_latency.min(context.now - offer.time);
         match answer {
-            Answer::Claim { index, .. } if !self.stored_pieces.contains(index) => return Err(ProtocolViolation),
-            Answer::Claim { index, needs_batch } => self.send_piece(peer_index, index, needs_batch, context),
+            Answer::Claim(index) if !self.stored_pieces.contains(index) => return Err(ProtocolViolation),
+            Answer::Claim(index) => self.send_piece(peer_index, index, context),
             Answer::NothingNeeded => {
+                peer.next_offer_time = context.now
+                    + Duration::from_secs_f64(if peer.is_mesh() { tune!("QM", 0.25) } else { tune!("QI", 2.0) });
                 peer.useful_pieces.clear();
                 self.stored_order[offer.announced_count..].iter().for_each(|index| add_useful_piece(peer, *index));
             }
             Answer::Busy => {
-                peer.busy_until = context.now + Duration::from_secs_f64(tune!("BUSY", 0.5));
+                peer.next_offer_time = context.now + Duration::from_secs_f64(tune!("BUSY", 0.5));
                 if let Some(index) = offer.suggested_index {
                     self.upload.unsent_pieces.insert(index);
                 }
@@ -164,7 +172,7 @@ impl Exchange {
         None
     }
 
-    fn send_piece(&mut self, peer_index: usize, index: u32, needs_batch: bool, context: &mut Context<'_>) {
+    fn send_piece(&mut self, peer_index: usize, index: u32, context: &mut Context<'_>) {
         let now = context.now;
         // A decline can overtake the announcement in a piece's header, and then covers too much.
         if !self.peers[peer_index].useful_pieces.contains(index) {
@@ -186,8 +194,8 @@ impl Exchange {
             peer.uploads.push_back(PieceInFlight { index, time: now });
         }
         let new_pieces = peer.take_announcement(&self.stored_order);
-        let header = PieceHeader { swarm_id: self.swarm_id, index, is_offer, new_pieces, batch: None };
-        context.actions.push_back(SwarmAction::SendPiece { peer: peer.id, file_id: self.file_id, header, needs_batch });
+        let header = PieceHeader { swarm_id: self.swarm_id, index, is_offer, new_pieces };
+        context.actions.push_back(SwarmAction::SendPiece { peer: peer.id, file_id: self.file_id, header });
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use reelswarm_crypto::{DeviceId, FileId, FileKey, PIECES_PER_BATCH, PieceLayout, ShareNumber};
+use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
 use reelswarm_proto::swarm::{
     Answer, PieceHeader, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage, TICK_INTERVAL,
 };
@@ -25,7 +25,7 @@ const SHARER_INDEX: usize = 0;
 const HANDSHAKE_STEP_COUNT: u8 = 6;
 const HANDSHAKE_STEP_BYTES: usize = 150;
 const FRAME_HEADER_BYTES: usize = 4;
-const BATCH_BYTES: usize = 32 * PIECES_PER_BATCH as usize + 68;
+const SIGNATURE_BYTES: usize = 64;
 /// Receivers acknowledge batches of segments of about this size.
 const ACKNOWLEDGED_BYTES: usize = 15_000;
 const LAN_DELAY: Duration = Duration::from_micros(200);
@@ -249,14 +249,14 @@ impl Simulation {
             let (peer, payload_bytes, content) = match action {
                 SwarmAction::Send { peer, message } => {
                     if let SwarmMessage::Update(_, update) = &message {
-                        let is_decline = |answer: &&Answer| !matches!(answer, Answer::Claim { .. });
+                        let is_decline = |answer: &&Answer| !matches!(answer, Answer::Claim(_));
                         self.decline_count += update.answers.iter().filter(is_decline).count();
                     }
                     (peer, measure_frame(&message), Content::Message(message))
                 }
-                SwarmAction::SendPiece { peer, header, needs_batch, .. } => {
+                SwarmAction::SendPiece { peer, header, .. } => {
                     let piece_bytes = FRAME_HEADER_BYTES + self.layout.ciphertext_len(header.index);
-                    let header_bytes = measure_frame(&header) + usize::from(needs_batch) * BATCH_BYTES;
+                    let header_bytes = measure_frame(&header) + SIGNATURE_BYTES;
                     (peer, header_bytes + piece_bytes, Content::Piece(header))
                 }
                 SwarmAction::LoadFile(file_id) => {
