@@ -1,0 +1,136 @@
+//! What a requester knows about one device that it has asked about one file.
+
+use std::time::Duration;
+
+use super::{Claim, HolderStatus, Operation, PinId, Refusal};
+
+/// Interval between repetitions of a request that is unanswered or in progress.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// A device that leaves requests unanswered for this long is unreachable. Round trips reach 2 s on saturated links.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(6);
+/// A fetch that gains less than `MIN_PROGRESS_BYTES` in this time has stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_PROGRESS_BYTES: u64 = 256 << 10;
+/// The slowest disk for which a verification or a final sync is not taken for a stall.
+const MIN_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
+
+pub(super) struct Contact {
+    /// Any other operation than `Query` makes the device a replica of this collection.
+    pub operation: Operation,
+    /// The log or an earlier receipt says that the device has a pin.
+    pub is_holder: bool,
+    pub is_unreachable: bool,
+    pub status: Option<HolderStatus>,
+    pub claim: Option<Claim>,
+    /// Whether `status` and `claim` answer the collection's present nonce.
+    pub is_fresh: bool,
+    pub needs_request: bool,
+    pub last_request_time: Duration,
+    pub last_reply_time: Duration,
+    pub unanswered_since: Option<Duration>,
+    pub completed_bytes: u64,
+    /// How often the device was made a replica. One that is a candidate again has failed each time.
+    pub selection_count: u32,
+    last_progress_time: Duration,
+}
+
+impl Contact {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            operation: Operation::Query,
+            is_holder: false,
+            is_unreachable: false,
+            status: None,
+            claim: None,
+            is_fresh: false,
+            needs_request: true,
+            last_request_time: now,
+            last_reply_time: now,
+            unanswered_since: None,
+            completed_bytes: 0,
+            selection_count: 0,
+            last_progress_time: now,
+        }
+    }
+
+    pub fn get_pin_id(&self) -> Option<PinId> {
+        self.claim?.pin_id
+    }
+
+    pub fn is_replica(&self) -> bool {
+        self.operation != Operation::Query
+    }
+
+    pub fn is_awaiting_reply(&self) -> bool {
+        !self.is_unreachable && (self.needs_request || self.unanswered_since.is_some())
+    }
+
+    /// Whether a holder's receipt for its pin can be expected without a new placement.
+    pub fn is_awaited_holder(&self, size_bytes: u64, now: Duration) -> bool {
+        let is_verifying = self.status == Some(HolderStatus::Verifying) && !self.is_stalled(size_bytes, now);
+        self.is_holder
+            && !self.is_replica()
+            && self.get_pin_id().is_none()
+            && (is_verifying || self.is_awaiting_reply())
+    }
+
+    pub fn get_idle_time(&self, size_bytes: u64, now: Duration) -> Duration {
+        let is_disk_bound = self.status == Some(HolderStatus::Verifying) || self.completed_bytes >= size_bytes;
+        let disk_time = Duration::from_secs(if is_disk_bound { size_bytes / MIN_DISK_BYTES_PER_SECOND } else { 0 });
+        now.saturating_sub(self.last_progress_time + disk_time)
+    }
+
+    pub fn is_stalled(&self, size_bytes: u64, now: Duration) -> bool {
+        self.is_unreachable || self.get_idle_time(size_bytes, now) >= STALL_TIMEOUT
+    }
+
+    pub fn start_replica(&mut self, operation: Operation, now: Duration) {
+        self.operation = operation;
+        self.selection_count += 1;
+        self.needs_request = true;
+        self.completed_bytes = 0;
+        self.last_progress_time = now;
+    }
+
+    pub fn record_reply(&mut self, status: HolderStatus, claim: Option<Claim>, size_bytes: u64, now: Duration) {
+        if let HolderStatus::Fetching { completed_bytes } = status {
+            let completed_bytes = completed_bytes.min(size_bytes);
+            let threshold_bytes = (self.completed_bytes + MIN_PROGRESS_BYTES).min(size_bytes);
+            if completed_bytes >= threshold_bytes && completed_bytes > self.completed_bytes {
+                (self.completed_bytes, self.last_progress_time) = (completed_bytes, now);
+            }
+        } else if !self.is_replica() && self.status != Some(status) {
+            self.last_progress_time = now;
+        }
+        (self.status, self.claim, self.is_fresh) = (Some(status), claim, true);
+        (self.is_unreachable, self.unanswered_since, self.last_reply_time) = (false, None, now);
+        self.is_holder |= self.get_pin_id().is_some();
+        // A replica that restarts is syncing for a moment, and then resumes with the pieces that it has.
+        let is_refused = matches!(status, HolderStatus::Refused(refusal) if refusal != Refusal::Syncing);
+        if is_refused || self.get_pin_id().is_some() {
+            self.operation = Operation::Query;
+        }
+    }
+
+    pub fn mark_unreachable(&mut self) {
+        (self.is_unreachable, self.unanswered_since, self.status, self.claim) = (true, None, None, None);
+    }
+
+    pub fn apply_timeout(&mut self, now: Duration) {
+        if self.unanswered_since.is_some_and(|time| now >= time + REPLY_TIMEOUT) {
+            self.mark_unreachable();
+        }
+    }
+
+    /// Returns whether a request is due, and records it as sent.
+    pub fn poll_request(&mut self, now: Duration) -> bool {
+        let is_polled = self.is_replica() || self.is_awaiting_reply() || self.status == Some(HolderStatus::Verifying);
+        let is_due =
+            std::mem::take(&mut self.needs_request) || (is_polled && now >= self.last_request_time + POLL_INTERVAL);
+        if is_due {
+            self.last_request_time = now;
+            self.unanswered_since.get_or_insert(now);
+        }
+        is_due
+    }
+}

@@ -1,0 +1,237 @@
+//! The responding side: accepts requests to pin a file, and issues receipts.
+
+use std::collections::BTreeMap;
+use std::mem::{Discriminant, discriminant};
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::FileState;
+
+use super::records::Pin;
+use super::{
+    Claim, Context, Durability, DurabilityMessage, HolderStatus, Nonce, Operation, Output, Receipt, ReceiptScope,
+    Refusal,
+};
+
+/// Open requests of one peer. Further ones are refused as `Busy`.
+const MAX_REQUESTS_PER_PEER: usize = 256;
+/// Files that have open requests. Requests for further files are refused as `Busy`.
+const MAX_REQUESTED_FILES: usize = 4096;
+/// Running fetches at which this device refuses further replicas as `Busy`.
+const MAX_REPLICA_FETCHES: usize = 32;
+/// How long a request stays open without being repeated.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
+/// The same for an accepted request to pin. Progress of the fetch also renews it.
+const ACCEPTED_REQUEST_LIFETIME: Duration = Duration::from_mins(10);
+
+/// A request whose answer may still change.
+#[derive(Clone, Copy)]
+pub(super) struct OpenRequest {
+    nonce: Nonce,
+    /// The requester's statement, used only until the file's entry arrives.
+    size_bytes: u64,
+    operation: Operation,
+    /// Space is allocated, and the copy will be pinned when it is complete.
+    is_accepted: bool,
+    renewal_time: Duration,
+    last_answer: Option<(Discriminant<HolderStatus>, Option<Claim>)>,
+}
+
+impl OpenRequest {
+    fn get_expiry_time(&self) -> Duration {
+        self.renewal_time + if self.is_accepted { ACCEPTED_REQUEST_LIFETIME } else { REQUEST_LIFETIME }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RequestTable {
+    requests: BTreeMap<FileId, BTreeMap<DeviceId, OpenRequest>>,
+    request_counts: BTreeMap<DeviceId, usize>,
+}
+
+impl RequestTable {
+    /// Returns `false` if a limit is reached.
+    pub fn insert_request(
+        &mut self,
+        file_id: FileId,
+        peer: DeviceId,
+        nonce: Nonce,
+        size_bytes: u64,
+        operation: Operation,
+        now: Duration,
+    ) -> bool {
+        let was_accepted = self.remove_request(file_id, peer).is_some_and(|request| request.is_accepted);
+        let has_capacity = self.request_counts.get(&peer).is_none_or(|&count| count < MAX_REQUESTS_PER_PEER)
+            && (self.has_file(file_id) || self.requests.len() < MAX_REQUESTED_FILES);
+        if has_capacity {
+            let is_accepted = was_accepted && operation != Operation::Query;
+            let request =
+                OpenRequest { nonce, size_bytes, operation, is_accepted, renewal_time: now, last_answer: None };
+            self.requests.entry(file_id).or_default().insert(peer, request);
+            *self.request_counts.entry(peer).or_default() += 1;
+        }
+        has_capacity
+    }
+
+    pub fn remove_request(&mut self, file_id: FileId, peer: DeviceId) -> Option<OpenRequest> {
+        let requests = self.requests.get_mut(&file_id)?;
+        let request = requests.remove(&peer)?;
+        if requests.is_empty() {
+            self.requests.remove(&file_id);
+        }
+        self.request_counts.entry(peer).and_modify(|count| *count -= 1);
+        Some(request)
+    }
+
+    pub fn has_file(&self, file_id: FileId) -> bool {
+        self.requests.contains_key(&file_id)
+    }
+
+    pub fn has_accepted_request(&self, file_id: FileId) -> bool {
+        self.requests.get(&file_id).is_some_and(|requests| requests.values().any(|request| request.is_accepted))
+    }
+
+    pub fn iter_files(&self) -> impl Iterator<Item = FileId> {
+        self.requests.keys().copied()
+    }
+
+    pub fn renew_requests(&mut self, file_id: FileId, now: Duration) {
+        let requests = self.requests.get_mut(&file_id).into_iter().flat_map(BTreeMap::values_mut);
+        requests.filter(|request| request.is_accepted).for_each(|request| request.renewal_time = now);
+    }
+
+    fn list_requests(&self, file_id: FileId) -> Vec<(DeviceId, OpenRequest)> {
+        self.requests.get(&file_id).into_iter().flatten().map(|(peer, request)| (*peer, *request)).collect()
+    }
+
+    fn get_request(&mut self, file_id: FileId, peer: DeviceId) -> &mut OpenRequest {
+        self.requests.get_mut(&file_id).and_then(|requests| requests.get_mut(&peer)).expect("the request was listed")
+    }
+}
+
+impl Durability {
+    pub(super) fn refuse_request(&mut self, file_id: FileId, peer: DeviceId, nonce: Nonce, refusal: Refusal) {
+        let status = HolderStatus::Refused(refusal);
+        self.outputs.push(Output::Send(peer, DurabilityMessage::Reply { file_id, nonce, status, receipt: None }));
+    }
+
+    pub(super) fn refuse_pin_requests(&mut self, file_id: FileId, refusal: Refusal) {
+        for (peer, request) in self.requests.list_requests(file_id) {
+            if request.is_accepted {
+                self.requests.remove_request(file_id, peer);
+                self.refuse_request(file_id, peer, request.nonce, refusal);
+            }
+        }
+    }
+
+    /// Expires requests, allocates space for those that ask for a pin, and pins a complete copy for the first of them.
+    pub(super) fn accept_requests(&mut self, file_id: FileId, state: FileState, context: Context) {
+        for (peer, request) in self.requests.list_requests(file_id) {
+            if context.now >= request.get_expiry_time() || !context.log.is_current(peer) {
+                self.requests.remove_request(file_id, peer);
+                continue;
+            }
+            let is_accepted = request.operation != Operation::Query
+                && matches!(state, FileState::Offered | FileState::Live)
+                && !self.copies.get(&file_id).is_some_and(|copy| copy.get_complete_pin_id().is_some())
+                && self.find_refusal(file_id, &request, context).is_none();
+            self.requests.get_request(file_id, peer).is_accepted = is_accepted;
+            if !is_accepted {
+                continue;
+            }
+            if !self.copies.contains_key(&file_id) {
+                let size_bytes = self.get_size(file_id, context.log).unwrap_or(request.size_bytes);
+                let copy = self.allocate_copy(file_id, size_bytes, self.get_replica_margin(), context.now);
+                copy.expect("`find_refusal` has checked the space").is_provisional = true;
+            }
+            if context.log.has_dependencies(file_id) && self.ensure_verified(file_id, context.now) {
+                match request.operation {
+                    Operation::Takeover(pin_id) => {
+                        self.set_pin(file_id, Pin { pin_id, takeover: Some((peer, request.nonce)) })
+                    }
+                    _ => self.create_pin(file_id),
+                }
+            }
+        }
+    }
+
+    /// Returns why this device would not take a new pin of `file_id`.
+    fn find_refusal(&self, file_id: FileId, request: &OpenRequest, context: Context) -> Option<Refusal> {
+        // A copy that the user gave up is pinned again to replace a lost one, but not for another holder's convenience.
+        let is_declined_takeover = matches!(request.operation, Operation::Takeover(_))
+            && self.copies.get(&file_id).is_some_and(|copy| copy.record.is_release_requested || copy.is_pinned());
+        if context.refusal.is_some() {
+            context.refusal
+        } else if self.is_draining || is_declined_takeover {
+            Some(Refusal::Releasing)
+        } else if self.copies.contains_key(&file_id) {
+            None
+        } else if self.fetches.len() >= MAX_REPLICA_FETCHES {
+            Some(Refusal::Busy)
+        } else {
+            let size_bytes = self.get_size(file_id, context.log).unwrap_or(request.size_bytes);
+            self.select_evictions(file_id, size_bytes, self.get_replica_margin()).is_err().then_some(Refusal::NoSpace)
+        }
+    }
+
+    /// Replies to each request whose answer has changed, and closes those whose answer is final.
+    pub(super) fn answer_requests(&mut self, file_id: FileId, state: FileState, context: Context) {
+        for (peer, request) in self.requests.list_requests(file_id) {
+            let status = self.derive_status(file_id, &request, context);
+            let claim = (context.refusal.is_none() && context.log.has_dependencies(file_id)).then(|| {
+                let pin = self
+                    .copies
+                    .get(&file_id)
+                    .and_then(|copy| copy.record.pin)
+                    .filter(|_| status == HolderStatus::Pinned);
+                Claim {
+                    has_key: context.keyring.unwrap_file_key(context.log, file_id).is_some(),
+                    pin_id: pin.map(|pin| pin.pin_id),
+                    is_takeover: pin.is_some_and(|pin| pin.takeover == Some((peer, request.nonce))),
+                }
+            });
+            let answer = Some((discriminant(&status), claim));
+            if std::mem::replace(&mut self.requests.get_request(file_id, peer).last_answer, answer) != answer {
+                let nonce = request.nonce;
+                let scope = ReceiptScope { group_id: context.log.group_id(), requester: peer, file_id, nonce };
+                let receipt = claim.map(|claim| Receipt::sign(context.signing_key, scope, claim));
+                let reply = DurabilityMessage::Reply { file_id, nonce, status, receipt };
+                self.outputs.push(if claim.is_some() {
+                    Output::SendAfterWrite(peer, reply)
+                } else {
+                    Output::Send(peer, reply)
+                });
+            }
+            let is_in_progress = matches!(status, HolderStatus::Fetching { .. } | HolderStatus::Verifying);
+            if state == FileState::Retracted || (claim.is_some() && !is_in_progress) {
+                self.requests.remove_request(file_id, peer);
+            } else {
+                self.timers.schedule_timer(file_id, request.get_expiry_time());
+            }
+        }
+    }
+
+    fn derive_status(&mut self, file_id: FileId, request: &OpenRequest, context: Context) -> HolderStatus {
+        let copy = self.copies.get(&file_id);
+        let is_complete = copy.is_some_and(|copy| copy.is_complete);
+        if let Some(refusal) = context.refusal {
+            HolderStatus::Refused(refusal)
+        } else if self.is_collecting_for_release(file_id) {
+            HolderStatus::Refused(Refusal::Releasing)
+        } else if copy.is_some_and(|copy| copy.get_complete_pin_id().is_some()) {
+            if self.ensure_verified(file_id, context.now) { HolderStatus::Pinned } else { HolderStatus::Verifying }
+        } else if let Some(refusal) = self.find_refusal(file_id, request, context) {
+            HolderStatus::Refused(refusal)
+        } else if !self.requests.has_accepted_request(file_id) && !copy.is_some_and(|copy| copy.is_pinned()) {
+            HolderStatus::Available {
+                free_bytes: self.get_available_bytes(),
+                has_copy: is_complete || copy.is_some_and(|copy| copy.lease_count > 0),
+                fetch_count: self.fetches.len() as u32,
+            }
+        } else if is_complete {
+            HolderStatus::Verifying
+        } else {
+            HolderStatus::Fetching { completed_bytes: self.fetches.get(&file_id).copied().unwrap_or(0) }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Wire messages of the durability protocol. Every field has a fixed maximum size.
+
+use reelswarm_crypto::{DeviceId, FileId, Signature, SigningKey, verify_signature};
+use reelswarm_log::GroupId;
+use serde::{Deserialize, Serialize};
+
+use super::records::encode_value;
+
+const RECEIPT_CONTEXT: &str = "reelswarm v1 receipt";
+
+/// Random bytes that bind replies to one round of one requester. Never persisted by the requester.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nonce(pub [u8; 16]);
+
+/// Identifies a pin across handovers, so that a pin that moves during a round is not counted twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PinId(pub [u8; 8]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DurabilityMessage {
+    /// Replaces the sender's earlier request for `file_id`. It is answered at once, and again when the answer changes.
+    Request {
+        file_id: FileId,
+        nonce: Nonce,
+        size_bytes: u64,
+        operation: Operation,
+    },
+    Reply {
+        file_id: FileId,
+        nonce: Nonce,
+        status: HolderStatus,
+        receipt: Option<Receipt>,
+    },
+    /// Withdraws the sender's request. It never releases a pin.
+    Cancel {
+        file_id: FileId,
+    },
+    Ping,
+    Pong,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Asks for the status and a receipt, and changes nothing.
+    Query,
+    /// Asks the receiver to fetch and pin the file.
+    Store,
+    /// Like `Store`, but the new pin succeeds the sender's pin.
+    Takeover(PinId),
+}
+
+/// Guides placement. Unlike a [`Receipt`], it never counts toward durability.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HolderStatus {
+    /// The sender would accept a `Store`.
+    Available {
+        free_bytes: u64,
+        has_copy: bool,
+        fetch_count: u32,
+    },
+    /// The sender will pin the file when its fetch ends.
+    Fetching {
+        completed_bytes: u64,
+    },
+    /// The sender is rereading its copy before it issues a receipt for it.
+    Verifying,
+    Pinned,
+    Refused(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Refusal {
+    Syncing,
+    Cloned,
+    WriteFailure,
+    NoSpace,
+    Busy,
+    Releasing,
+    FetchFailure,
+}
+
+impl Refusal {
+    pub(super) fn describe_cause(self) -> &'static str {
+        match self {
+            Self::Syncing => "still syncing",
+            Self::Cloned => "running a cloned data directory",
+            Self::WriteFailure => "unable to write to disk",
+            Self::NoSpace => "without enough space",
+            Self::Busy => "busy with other replicas",
+            Self::Releasing => "draining or releasing the file",
+            Self::FetchFailure => "unable to fetch the file",
+        }
+    }
+}
+
+/// What a receipt states beyond its base meaning: the `Share` entry and its dependencies are on the issuer's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The issuer unwrapped the file key and checked its commitment.
+    pub has_key: bool,
+    /// The issuer has the complete, recently verified ciphertext under this pin, and is not releasing it.
+    pub pin_id: Option<PinId>,
+    /// The issuer went from unpinned to pinned for exactly this requester and nonce.
+    pub is_takeover: bool,
+}
+
+/// The values that a receipt's signature covers besides its claim.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ReceiptScope {
+    pub group_id: GroupId,
+    pub requester: DeviceId,
+    pub file_id: FileId,
+    pub nonce: Nonce,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub claim: Claim,
+    pub signature: Signature,
+}
+
+impl Receipt {
+    pub fn sign(signing_key: &SigningKey, scope: ReceiptScope, claim: Claim) -> Self {
+        Self { claim, signature: signing_key.sign(RECEIPT_CONTEXT, &encode_value(&(scope, claim))) }
+    }
+
+    /// Returns the claim if `issuer` signed it for `scope`.
+    pub fn verify_claim(&self, issuer: DeviceId, scope: ReceiptScope) -> Option<Claim> {
+        let message = encode_value(&(scope, self.claim));
+        verify_signature(issuer, RECEIPT_CONTEXT, &message, &self.signature).is_ok().then_some(self.claim)
+    }
+}

@@ -1,0 +1,377 @@
+//! Keeps each live file on the number of devices that its sharer asked for.
+//!
+//! The module is level-triggered. Every input marks the files that it affects, and [`Durability::evaluate_files`]
+//! derives the next step of each marked or due file from its current state. Idle files cost nothing.
+//!
+//! Invariants:
+//! - A receipt leaves only as [`Output::SendAfterWrite`], so everything that it claims is on disk first.
+//! - A pin of a file that is not retracted ends only in `policy::advance_release`, against receipts.
+//! - A device reports its pin to nobody while it collects receipts to release that pin.
+
+mod absence;
+mod collection;
+mod contact;
+mod copies;
+mod holder;
+mod message;
+mod placement;
+mod policy;
+mod queries;
+mod quota;
+mod records;
+mod shares;
+mod status;
+mod timers;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use reelswarm_crypto::{DeviceId, FileId, SigningKey};
+use reelswarm_log::{Keyring, Log, LogChange};
+
+use self::absence::AbsenceMonitor;
+use self::copies::CopyState;
+use self::holder::RequestTable;
+pub use self::message::{
+    Claim, DurabilityMessage, HolderStatus, Nonce, Operation, PinId, Receipt, ReceiptScope, Refusal,
+};
+use self::policy::Plan;
+pub(crate) use self::records::encode_value;
+use self::records::{DeviceRecord, RecordKey, ShareRecord, decode_record};
+pub use self::status::{
+    CopyLocation, FileDurability, LocalCopy, RecoverableFile, ShareState, ShareStatus, StorageStatus,
+};
+use self::timers::TimerSet;
+use crate::replica::{Action, ReplicaError, Settings, StoredState};
+use crate::sync::{SyncState, Synchronizer};
+
+/// Every file has at least this many pinned copies, whatever its entry asks for.
+pub const MIN_COPY_COUNT: u8 = 2;
+/// Bounds the storage that one share can claim from the group.
+pub const MAX_COPY_COUNT: u8 = 16;
+
+/// Bounds on the interval between writes of the uptime. A restart extends the timers by at most one interval.
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_mins(10);
+
+/// The parts of the replica that durability reads.
+#[derive(Clone, Copy)]
+pub(crate) struct Context<'a> {
+    pub device_id: DeviceId,
+    pub signing_key: &'a SigningKey,
+    pub keyring: &'a Keyring,
+    pub log: &'a Log,
+    pub synchronizer: &'a Synchronizer,
+    /// Whether this process has completed a reconciliation.
+    pub has_reconciled: bool,
+    /// Why this device must not issue receipts at present.
+    pub refusal: Option<Refusal>,
+    pub now: Duration,
+}
+
+impl<'a> Context<'a> {
+    fn is_ready(&self) -> bool {
+        self.synchronizer.get_state() == SyncState::Ready
+    }
+
+    fn get_site(&self, device_id: DeviceId) -> &'a str {
+        self.log.get_device_info(device_id).map_or("", |info| &info.site)
+    }
+
+    fn is_storage(&self, device_id: DeviceId) -> bool {
+        self.log.get_device_info(device_id).is_some_and(|info| info.is_storage)
+    }
+}
+
+pub(crate) enum Output {
+    Act(Action),
+    Send(DeviceId, DurabilityMessage),
+    /// Must be sent only after every change so far is durable, and dropped if that write fails.
+    SendAfterWrite(DeviceId, DurabilityMessage),
+    /// The log disagrees with [`Durability::get_holding`].
+    PublishHolding {
+        file_id: FileId,
+        is_urgent: bool,
+    },
+}
+
+pub(crate) struct Durability {
+    device_id: DeviceId,
+    /// The run ID of this process's share numbers.
+    run_id: u64,
+    settings: Settings,
+    rng: StdRng,
+    outputs: Vec<Output>,
+    has_visible_change: bool,
+
+    start_time: Duration,
+    start_uptime: Duration,
+    next_checkpoint_time: Duration,
+    dirty_keys: BTreeSet<RecordKey>,
+    /// The keys of the outstanding write.
+    writing_keys: BTreeSet<RecordKey>,
+
+    is_draining: bool,
+    copies: BTreeMap<FileId, CopyState>,
+    /// Completed bytes of each outstanding [`Action::FetchCopy`].
+    fetches: BTreeMap<FileId, u64>,
+    used_bytes: u64,
+    free_bytes: u64,
+    needs_quota_check: bool,
+    shares: BTreeMap<FileId, ShareRecord>,
+    requests: RequestTable,
+    absence: AbsenceMonitor,
+
+    plans: BTreeMap<FileId, Plan>,
+    /// Files that have a collection, and the subset that counts toward `policy::MAX_BACKGROUND_COLLECTIONS`.
+    collecting_files: BTreeSet<FileId>,
+    background_files: BTreeSet<FileId>,
+    /// Files that wait for a background slot, by the time at which they began to wait.
+    queued_files: TimerSet<FileId>,
+    marked_files: BTreeSet<FileId>,
+    timers: TimerSet<FileId>,
+}
+
+impl Durability {
+    pub fn new(
+        device_id: DeviceId,
+        run_id: u64,
+        settings: Settings,
+        stored: &StoredState,
+        rng: StdRng,
+        now: Duration,
+    ) -> Result<Self, ReplicaError> {
+        let mut device = DeviceRecord::default();
+        let mut copies = BTreeMap::new();
+        let mut shares = BTreeMap::new();
+        for (key, value) in &stored.local_records {
+            match RecordKey::decode_key(key)? {
+                Some(RecordKey::Device) => device = decode_record(value)?,
+                Some(RecordKey::Copy(file_id)) => _ = copies.insert(file_id, CopyState::new(decode_record(value)?)),
+                Some(RecordKey::Share(file_id)) => _ = shares.insert(file_id, decode_record(value)?),
+                None => {}
+            }
+        }
+        // Only the piece store decides whether a copy is complete, since it may be older or newer than the records.
+        for info in &stored.copies {
+            let copy = copies.entry(info.file_id).or_insert_with(|| CopyState::without_record(info.size_bytes));
+            copy.is_complete = info.is_committed;
+        }
+        Ok(Self {
+            device_id,
+            run_id,
+            settings,
+            rng,
+            outputs: Vec::new(),
+            has_visible_change: false,
+            start_time: now,
+            start_uptime: device.uptime,
+            next_checkpoint_time: now + MIN_CHECKPOINT_INTERVAL,
+            dirty_keys: BTreeSet::new(),
+            writing_keys: BTreeSet::new(),
+            is_draining: device.is_draining,
+            used_bytes: copies.values().map(|copy| copy.record.size_bytes).sum(),
+            marked_files: copies.keys().copied().collect(),
+            copies,
+            fetches: BTreeMap::new(),
+            free_bytes: stored.free_bytes,
+            needs_quota_check: true,
+            shares,
+            requests: RequestTable::default(),
+            absence: AbsenceMonitor::new(device.unreachable_since, now),
+            plans: BTreeMap::new(),
+            collecting_files: BTreeSet::new(),
+            background_files: BTreeSet::new(),
+            queued_files: TimerSet::default(),
+            timers: TimerSet::default(),
+        })
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Returns whether a query result may have changed since the last call.
+    pub fn take_visible_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_visible_change)
+    }
+
+    /// Covers the timers of files. Pings and checkpoints are coarse, and run at the synchronizer's ticks.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        self.timers.get_next_deadline()
+    }
+
+    pub fn handle_log_change(&mut self, change: &LogChange, context: Context) {
+        for entry in &change.dropped {
+            self.retain_dropped_entry(entry, context);
+        }
+        if change.is_validity_changed {
+            self.mark_all_files(context.log);
+        }
+        for &file_id in &change.changed_files {
+            if file_id.device() == self.device_id
+                || self.copies.contains_key(&file_id)
+                || self.requests.has_file(file_id)
+            {
+                self.mark_file(file_id);
+            }
+        }
+        if change.is_membership_changed {
+            self.update_collections(|collection| collection.expedite_probes(context.now));
+        }
+    }
+
+    pub fn handle_message(&mut self, peer: DeviceId, message: DurabilityMessage, context: Context) {
+        match message {
+            DurabilityMessage::Request { file_id, nonce, size_bytes, operation } => {
+                if self.requests.insert_request(file_id, peer, nonce, size_bytes, operation, context.now) {
+                    self.mark_file(file_id);
+                } else {
+                    self.refuse_request(file_id, peer, nonce, Refusal::Busy);
+                }
+            }
+            DurabilityMessage::Reply { file_id, nonce, status, receipt } => {
+                if let Some(collection) = self.plans.get_mut(&file_id).and_then(|plan| plan.collection.as_mut()) {
+                    collection.handle_reply(peer, nonce, status, receipt, context);
+                    self.mark_file(file_id);
+                }
+            }
+            DurabilityMessage::Cancel { file_id } => {
+                if self.requests.remove_request(file_id, peer).is_some() {
+                    self.mark_file(file_id);
+                }
+            }
+            DurabilityMessage::Ping => self.outputs.push(Output::Send(peer, DurabilityMessage::Pong)),
+            DurabilityMessage::Pong => {}
+        }
+    }
+
+    /// Records that a message of any protocol arrived from `peer`.
+    pub fn record_contact(&mut self, peer: DeviceId) {
+        self.absence.record_contact(peer, &mut self.marked_files);
+    }
+
+    pub fn handle_connect(&mut self, peer: DeviceId, now: Duration) {
+        self.update_collections(|collection| collection.handle_connect(peer, now));
+    }
+
+    pub fn handle_disconnect(&mut self, peer: DeviceId) {
+        self.update_collections(|collection| collection.handle_disconnect(peer));
+    }
+
+    /// Applies `update` to every collection, and marks the files for which it returns `true`.
+    fn update_collections(&mut self, mut update: impl FnMut(&mut collection::Collection) -> bool) {
+        for file_id in &self.collecting_files {
+            if self.plans.get_mut(file_id).and_then(|plan| plan.collection.as_deref_mut()).is_some_and(&mut update) {
+                self.marked_files.insert(*file_id);
+            }
+        }
+    }
+
+    pub fn mark_file(&mut self, file_id: FileId) {
+        self.marked_files.insert(file_id);
+    }
+
+    /// For the rare changes that affect every file: a removal, a drain, or a change of this device's state.
+    pub fn mark_all_files(&mut self, log: &Log) {
+        self.marked_files.extend(self.copies.keys().chain(self.shares.keys()));
+        self.marked_files.extend(self.requests.iter_files());
+        self.marked_files.extend(log.list_device_files(self.device_id));
+    }
+
+    pub fn set_draining(&mut self, is_draining: bool, log: &Log) {
+        self.is_draining = is_draining;
+        self.mark_record(RecordKey::Device);
+        self.mark_all_files(log);
+    }
+
+    /// Advances every file that was marked or whose timer is due.
+    pub fn evaluate_files(&mut self, context: Context) {
+        self.send_due_pings(context);
+        self.checkpoint_uptime(context.now);
+        while let Some(file_id) = self.timers.pop_due(context.now) {
+            self.mark_file(file_id);
+        }
+        loop {
+            while let Some(file_id) = self.marked_files.pop_first() {
+                self.evaluate_file(file_id, context);
+            }
+            if !(context.has_reconciled && std::mem::take(&mut self.needs_quota_check)) {
+                return;
+            }
+            self.enforce_quota();
+        }
+    }
+
+    fn evaluate_file(&mut self, file_id: FileId, context: Context) {
+        self.timers.cancel_timer(file_id);
+        let state = context.log.get_file_state(file_id);
+        self.prune_share_record(file_id, context.log);
+        self.apply_file_state(file_id, state, context);
+        self.accept_requests(file_id, state, context);
+        self.advance_plan(file_id, state, context);
+        self.update_fetch(file_id, state, context.now);
+        self.answer_requests(file_id, state, context);
+        self.delete_obsolete_copy(file_id, state);
+
+        let (announced, actual) =
+            (context.log.get_holding(self.device_id, file_id), self.derive_holding(file_id, state));
+        if announced != actual {
+            // Only the announcement of a fetched copy may wait; a crowd produces hundreds of them at once.
+            self.outputs.push(Output::PublishHolding { file_id, is_urgent: announced.is_held() || actual.is_pinned });
+        }
+    }
+
+    fn get_uptime(&self, now: Duration) -> Duration {
+        self.start_uptime + now.saturating_sub(self.start_time)
+    }
+
+    fn checkpoint_uptime(&mut self, now: Duration) {
+        if now >= self.next_checkpoint_time {
+            let interval = self.settings.grace_period.min(self.settings.absence_delay) / 16;
+            self.next_checkpoint_time = now + interval.clamp(MIN_CHECKPOINT_INTERVAL, MAX_CHECKPOINT_INTERVAL);
+            if !self.copies.is_empty() {
+                self.dirty_keys.insert(RecordKey::Device);
+            }
+        }
+    }
+
+    fn mark_record(&mut self, key: RecordKey) {
+        self.dirty_keys.insert(key);
+        self.has_visible_change = true;
+    }
+
+    pub fn has_dirty_records(&self) -> bool {
+        !self.dirty_keys.is_empty()
+    }
+
+    /// Whether a user is waiting for a dirty record: the final state of a share.
+    pub fn has_urgent_records(&self) -> bool {
+        matches!(self.dirty_keys.last(), Some(RecordKey::Share(_)))
+    }
+
+    /// Encodes the dirty records for one write, whose result [`Self::finish_write`] must report.
+    pub fn start_write(&mut self, now: Duration) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+        self.writing_keys = std::mem::take(&mut self.dirty_keys);
+        let encode_record = |key| match key {
+            RecordKey::Device => Some(encode_value(&DeviceRecord {
+                uptime: self.get_uptime(now),
+                is_draining: self.is_draining,
+                unreachable_since: self.absence.list_unreachable_devices(),
+            })),
+            RecordKey::Copy(file_id) => self.copies.get(&file_id).map(|copy| encode_value(&copy.record)),
+            RecordKey::Share(file_id) => self.shares.get(&file_id).map(encode_value),
+        };
+        self.writing_keys.iter().map(|&key| (key.encode_key(), encode_record(key))).collect()
+    }
+
+    pub fn finish_write(&mut self, is_durable: bool) {
+        let keys = std::mem::take(&mut self.writing_keys);
+        self.has_visible_change |= matches!(keys.last(), Some(RecordKey::Share(_)));
+        if !is_durable {
+            self.dirty_keys.extend(keys);
+            self.revert_unwritten_saves();
+        }
+    }
+}

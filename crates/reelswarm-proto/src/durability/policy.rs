@@ -1,0 +1,325 @@
+//! Decides for each file whether this device has to save, repair or release it, and when that is complete.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::RngExt;
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{FileDescription, FileState};
+
+use super::collection::{Collection, Purpose, Tally};
+use super::placement::{Demand, compute_affinity};
+use super::{Context, Durability, MAX_COPY_COUNT, MIN_COPY_COUNT, Operation};
+use crate::sync::SyncState;
+
+/// Repairs, releases and resumed shares that run at once. It bounds the traffic that one lost device causes.
+const MAX_BACKGROUND_COLLECTIONS: usize = 8;
+const COLLECTION_TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// A background collection that finds no replica for this long yields its slot.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
+/// The mean delay before a background collection is repeated. It also lets new pins reach the log.
+const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// Lets the two holdings entries of a handover arrive in either order.
+const REPAIR_DELAY: Duration = Duration::from_secs(3);
+/// Added for each holder that precedes this device, so that normally only the first one repairs.
+const REPAIR_STAGGER: Duration = Duration::from_secs(10);
+const SURPLUS_RELEASE_DELAY: Duration = Duration::from_mins(1);
+/// The seeders of a file that monitor its pins, and pin their cached copy if none is left.
+const STANDBY_SEEDER_COUNT: usize = 3;
+const STANDBY_DELAY: Duration = Duration::from_secs(20);
+/// Limits how often a seeder reads a file's holders, which change hundreds of times during a crowd.
+const STANDBY_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Plan {
+    pub collection: Option<Box<Collection>>,
+    /// A condition that needs action, and since when it has held.
+    trigger: Option<(Purpose, Duration)>,
+    /// The purpose of the last collection, and the earliest time for another one with it.
+    retry: Option<(Purpose, Duration)>,
+    next_review_time: Duration,
+    /// The log has listed enough pins at some time, so a shortage is not just a holdings entry in transit.
+    was_fully_replicated: bool,
+}
+
+pub(super) fn get_required_copy_count(description: &FileDescription) -> usize {
+    description.copy_count.clamp(MIN_COPY_COUNT, MAX_COPY_COUNT).into()
+}
+
+pub(super) fn list_other_pinners(file_id: FileId, context: Context) -> Vec<DeviceId> {
+    let mut device_ids = context.log.list_pinners(file_id);
+    device_ids.retain(|&device_id| device_id != context.device_id);
+    device_ids
+}
+
+/// Counts the devices that precede this one in the order of `file_id`.
+fn compute_own_rank(file_id: FileId, device_ids: &[DeviceId], context: Context) -> usize {
+    let own_affinity = compute_affinity(file_id, context.device_id);
+    device_ids.iter().filter(|&&device_id| compute_affinity(file_id, device_id) > own_affinity).count()
+}
+
+/// Whether this device is among the `copy_count` best of itself and `other_holders`: distinct sites, then distinct
+/// members, storage devices and seeders.
+fn is_preferred_holder(file_id: FileId, other_holders: &[DeviceId], copy_count: usize, context: Context) -> bool {
+    let mut holders = [other_holders, &[context.device_id]].concat();
+    holders.sort_by_cached_key(|&device_id| {
+        let is_seeded = context.log.get_holding(device_id, file_id).is_seeded;
+        Reverse((context.is_storage(device_id), is_seeded, compute_affinity(file_id, device_id)))
+    });
+    let (mut sites, mut members) = (BTreeSet::new(), BTreeSet::new());
+    let rank_holder = |device_id| {
+        let novelty = (sites.insert(context.get_site(device_id)), members.insert(context.log.get_member_id(device_id)));
+        (Reverse(novelty), device_id)
+    };
+    let mut ranked: Vec<_> = holders.into_iter().map(rank_holder).collect();
+    ranked.sort_by_key(|&(novelty, _)| novelty);
+    ranked.iter().take(copy_count).any(|&(_, device_id)| device_id == context.device_id)
+}
+
+impl Durability {
+    pub(super) fn get_collection(&self, file_id: FileId) -> Option<&Collection> {
+        self.plans.get(&file_id)?.collection.as_deref()
+    }
+
+    pub(super) fn is_collecting_for_release(&self, file_id: FileId) -> bool {
+        self.get_collection(file_id)
+            .is_some_and(|collection| matches!(collection.purpose, Purpose::Release | Purpose::ReleaseSurplus))
+    }
+
+    pub(super) fn advance_plan(&mut self, file_id: FileId, state: FileState, context: Context) {
+        let mut plan = self.plans.remove(&file_id).unwrap_or_default();
+        let is_connected = context.has_reconciled && context.synchronizer.get_state() != SyncState::Isolated;
+        let is_available =
+            matches!(state, FileState::Offered | FileState::Live) && context.log.is_current(self.device_id);
+        if !is_available {
+            self.monitor_holders(file_id, &[], context);
+            self.end_collection(file_id, &mut plan);
+            plan.trigger = None;
+        } else if is_connected {
+            let purpose = self.choose_purpose(file_id, state, &mut plan, context);
+            if plan.collection.as_ref().map(|collection| collection.purpose) != purpose {
+                self.end_collection(file_id, &mut plan);
+                plan.collection = purpose.and_then(|purpose| self.start_collection(file_id, purpose, &plan, context));
+            }
+            self.advance_collection(file_id, state, &mut plan, context);
+        }
+        if plan.collection.is_some()
+            || (is_available && (self.copies.contains_key(&file_id) || self.is_unsaved_share(file_id, state)))
+        {
+            self.plans.insert(file_id, plan);
+        }
+        // Each evaluation wakes one waiting file, which in turn wakes the next while slots are free.
+        if self.background_files.len() < MAX_BACKGROUND_COLLECTIONS {
+            self.marked_files.extend(self.queued_files.pop_due(context.now));
+        }
+    }
+
+    fn choose_purpose(
+        &mut self,
+        file_id: FileId,
+        state: FileState,
+        plan: &mut Plan,
+        context: Context,
+    ) -> Option<Purpose> {
+        if self.is_unsaved_share(file_id, state) {
+            return Some(Purpose::Save);
+        }
+        let copy = self.copies.get(&file_id).filter(|_| state == FileState::Live);
+        let Some(copy) = copy.filter(|copy| copy.is_pinned() || (copy.is_complete && copy.record.is_seeded)) else {
+            self.monitor_holders(file_id, &[], context);
+            plan.trigger = None;
+            return None;
+        };
+        if !copy.is_pinned() {
+            self.review_standby(file_id, plan, context);
+            return None;
+        }
+        let (is_complete, should_release) = (copy.is_complete, copy.record.is_release_requested || self.is_draining);
+        self.monitor_holders(file_id, &list_other_pinners(file_id, context), context);
+        if should_release {
+            return Some(Purpose::Release);
+        }
+        let other_holders = self.list_present_pinners(file_id, context);
+        let required_count = get_required_copy_count(&context.log.get_file(file_id)?.description);
+        let holder_count = other_holders.len() + 1;
+        plan.was_fully_replicated |= holder_count >= required_count;
+        // A damaged holder is no source for others. It repairs its own copy, and the intact holders do the rest.
+        let condition = if is_complete && holder_count < required_count {
+            let rank = compute_own_rank(file_id, &other_holders, context) as u32;
+            Some((Purpose::Repair, REPAIR_DELAY + REPAIR_STAGGER * rank))
+        } else if holder_count > required_count
+            && !(is_complete && is_preferred_holder(file_id, &other_holders, required_count, context))
+        {
+            Some((Purpose::ReleaseSurplus, SURPLUS_RELEASE_DELAY))
+        } else {
+            None
+        };
+        self.debounce_condition(file_id, plan, condition, context.now)
+    }
+
+    /// Returns the purpose of `condition` once it has held without interruption for its delay.
+    fn debounce_condition(
+        &mut self,
+        file_id: FileId,
+        plan: &mut Plan,
+        condition: Option<(Purpose, Duration)>,
+        now: Duration,
+    ) -> Option<Purpose> {
+        let previous = plan.trigger.take();
+        let (purpose, delay) = condition?;
+        let start_time = previous.filter(|&(other, _)| other == purpose).map_or(now, |(_, start_time)| start_time);
+        plan.trigger = Some((purpose, start_time));
+        if now < start_time + delay {
+            self.timers.schedule_timer(file_id, start_time + delay);
+            return None;
+        }
+        Some(purpose)
+    }
+
+    fn list_present_pinners(&self, file_id: FileId, context: Context) -> Vec<DeviceId> {
+        let mut device_ids = list_other_pinners(file_id, context);
+        device_ids.retain(|&device_id| !self.absence.is_absent(device_id));
+        device_ids
+    }
+
+    /// Pins a seeded copy if the file has lost all its pins. Repair then restores the others.
+    fn review_standby(&mut self, file_id: FileId, plan: &mut Plan, context: Context) {
+        if context.now < plan.next_review_time {
+            return self.timers.schedule_timer(file_id, plan.next_review_time);
+        }
+        plan.next_review_time = context.now + STANDBY_REVIEW_INTERVAL;
+        let seeders = context.log.list_seeders(file_id);
+        let is_standby =
+            seeders.contains(&self.device_id) && compute_own_rank(file_id, &seeders, context) < STANDBY_SEEDER_COUNT;
+        let pinners = if is_standby { list_other_pinners(file_id, context) } else { Vec::new() };
+        self.monitor_holders(file_id, &pinners, context);
+        let is_unpinned = is_standby && pinners.iter().all(|&device_id| self.absence.is_absent(device_id));
+        let condition = is_unpinned.then_some((Purpose::Repair, STANDBY_DELAY));
+        if self.debounce_condition(file_id, plan, condition, context.now).is_some() {
+            self.create_pin(file_id);
+        }
+    }
+
+    fn start_collection(
+        &mut self,
+        file_id: FileId,
+        purpose: Purpose,
+        plan: &Plan,
+        context: Context,
+    ) -> Option<Box<Collection>> {
+        if let Some((_, retry_time)) = plan.retry.filter(|&(other, time)| other == purpose && context.now < time) {
+            self.timers.schedule_timer(file_id, retry_time);
+            return None;
+        }
+        let description = context.log.get_file(file_id)?.description;
+        if purpose != Purpose::Save || !self.is_from_this_run(file_id) {
+            if self.background_files.len() >= MAX_BACKGROUND_COLLECTIONS {
+                self.queued_files.schedule_timer(file_id, context.now);
+                return None;
+            }
+            self.background_files.insert(file_id);
+        }
+        self.collecting_files.insert(file_id);
+        let copy_count = get_required_copy_count(&description);
+        Some(Box::new(Collection::new(
+            file_id,
+            description.size_bytes,
+            copy_count,
+            purpose,
+            &mut self.rng,
+            context.now,
+        )))
+    }
+
+    fn end_collection(&mut self, file_id: FileId, plan: &mut Plan) {
+        if let Some(collection) = plan.collection.take() {
+            collection.cancel_replicas(&mut self.outputs);
+            self.collecting_files.remove(&file_id);
+            self.background_files.remove(&file_id);
+        }
+    }
+
+    fn advance_collection(&mut self, file_id: FileId, state: FileState, plan: &mut Plan, context: Context) {
+        let Some(collection) = plan.collection.as_deref_mut() else { return };
+        collection.expire_contacts(context);
+        let purpose = collection.purpose;
+        let is_finished = match purpose {
+            Purpose::Save => self.advance_save(collection, state, context),
+            Purpose::Repair => self.advance_repair(collection, plan.was_fully_replicated, context),
+            Purpose::Release | Purpose::ReleaseSurplus => self.advance_release(collection, context),
+        };
+        // A release also pauses without contention, because its pin confirms nothing to others while it runs.
+        let should_yield = purpose == Purpose::Release || self.queued_files.get_next_deadline().is_some();
+        let is_fruitless = !collection.has_replicas() && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
+        if is_finished || (is_fruitless && should_yield && self.background_files.contains(&file_id)) {
+            self.end_collection(file_id, plan);
+            let retry_time = context.now + self.rng.random_range(RETRY_DELAY / 2..RETRY_DELAY * 3 / 2);
+            plan.retry = Some((purpose, retry_time));
+            self.mark_file(file_id);
+        } else {
+            collection.send_requests(&mut self.outputs, context.now);
+            self.timers.schedule_timer(file_id, context.now + COLLECTION_TICK_INTERVAL);
+        }
+    }
+
+    pub(super) fn meet_demand(&mut self, collection: &mut Collection, demand: &Demand, context: Context) {
+        if let Some(deadline) = collection.place_replicas(demand, &mut self.rng, &mut self.outputs, context) {
+            self.timers.schedule_timer(collection.file_id, deadline);
+        }
+    }
+
+    /// Returns whether the file has enough pins. Holders in the log count without being asked, since they may sleep.
+    fn advance_repair(&mut self, collection: &mut Collection, was_fully_replicated: bool, context: Context) -> bool {
+        let (file_id, sharer_id) = (collection.file_id, collection.file_id.device());
+        let mut holders = BTreeSet::from_iter(self.list_present_pinners(file_id, context));
+        holders.insert(self.device_id);
+        if !was_fully_replicated && !holders.contains(&sharer_id) && context.log.is_current(sharer_id) {
+            collection.query_holders(&[sharer_id], context.now);
+        }
+        holders.extend(collection.tally_receipts(context.log).pinning_devices);
+        let missing_count = collection.required_copy_count.saturating_sub(holders.len());
+        let replica_count = missing_count.saturating_sub(collection.count_awaited_holders(context.now));
+        let holders = &Vec::from_iter(holders);
+        self.meet_demand(
+            collection,
+            &Demand { replica_count, operation: Operation::Store, needs_receipts: false, holders },
+            context,
+        );
+        missing_count == 0
+    }
+
+    /// Releases the pin against a takeover receipt, or against fresh receipts for enough other pins. Returns whether
+    /// the collection is over. `docs/formats/durability.md` has the safety argument.
+    fn advance_release(&mut self, collection: &mut Collection, context: Context) -> bool {
+        let (file_id, required_count) = (collection.file_id, collection.required_copy_count);
+        let pin_id = self.copies[&file_id].record.pin.expect("`choose_purpose` releases only pinned copies").pin_id;
+        let mut holders = self.list_present_pinners(file_id, context);
+        if holders.len() >= required_count {
+            collection.query_holders(&holders, context.now);
+        }
+        // A member can admit any number of devices, so its statements alone must not release every other copy.
+        let is_surplus = |tally: &Tally| tally.pin_ids.len() >= required_count && tally.pinning_members.len() >= 2;
+        let tally = collection.tally_receipts(context.log);
+        let is_handed_over = collection.purpose == Purpose::Release && tally.takeover_pin_id == Some(pin_id);
+        if is_handed_over
+            || (is_surplus(&tally) && is_surplus(&collection.tally_fresh_receipts(&mut self.rng, context)))
+        {
+            self.update_record(file_id, |record| record.pin = None);
+            self.needs_quota_check = true;
+            return true;
+        }
+        let may_be_surplus = is_surplus(&tally) || collection.count_awaited_holders(context.now) > 0;
+        if collection.purpose == Purpose::ReleaseSurplus {
+            return !may_be_surplus;
+        }
+        holders.extend(tally.pinning_devices);
+        let (replica_count, operation) = (usize::from(!may_be_surplus), Operation::Takeover(pin_id));
+        self.meet_demand(
+            collection,
+            &Demand { replica_count, operation, needs_receipts: may_be_surplus, holders: &holders },
+            context,
+        );
+        false
+    }
+}

@@ -1,0 +1,82 @@
+//! The local records of durability. `docs/formats/durability.md` specifies their encoding.
+
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::message::{Nonce, PinId};
+use crate::replica::ReplicaError;
+
+const KEY_PREFIX: &[u8] = b"replica/";
+
+/// A later format of a value gets a new variant, so an older program refuses the record instead of misreading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum RecordKey {
+    Device,
+    Copy(FileId),
+    Share(FileId),
+}
+
+impl RecordKey {
+    pub fn encode_key(self) -> Vec<u8> {
+        [KEY_PREFIX, &encode_value(&self)].concat()
+    }
+
+    /// Returns `None` for a key of another component.
+    pub fn decode_key(bytes: &[u8]) -> Result<Option<Self>, ReplicaError> {
+        bytes.strip_prefix(KEY_PREFIX).map(decode_record).transpose()
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct DeviceRecord {
+    /// Total running time of all daemon processes. It never exceeds real time, whatever the wall clock does.
+    pub uptime: Duration,
+    pub is_draining: bool,
+    /// The uptime of the first unanswered ping to each unreachable holder.
+    pub unreachable_since: Vec<(DeviceId, Duration)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CopyRecord {
+    pub size_bytes: u64,
+    pub last_use_uptime: Duration,
+    pub is_seeded: bool,
+    pub pin: Option<Pin>,
+    /// Set by `unseed` and by the quota.
+    pub is_release_requested: bool,
+    pub retention: Option<Retention>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Pin {
+    pub pin_id: PinId,
+    /// The only releaser and nonce for which this pin yields a takeover receipt.
+    pub takeover: Option<(DeviceId, Nonce)>,
+}
+
+/// The grace period of a pinned copy whose file is retracted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Retention {
+    pub start_uptime: Duration,
+    /// The `Share` and `Grant` entries that compaction dropped, which recovery needs.
+    pub entries: Vec<ByteBuf>,
+}
+
+/// The final state of a share of this device. A live share without a record is pending.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ShareRecord {
+    Saved,
+    Failed { reason: String },
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("postcard encodes every message and record")
+}
+
+pub(super) fn decode_record<Record: DeserializeOwned>(bytes: &[u8]) -> Result<Record, ReplicaError> {
+    postcard::from_bytes(bytes).map_err(ReplicaError::InvalidRecord)
+}

@@ -1,0 +1,79 @@
+//! Results of durability queries.
+
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, Digest, FileId, SealedDigest, ShareKind};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShareState {
+    Pending,
+    Saved,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShareStatus {
+    pub state: ShareState,
+    /// What a pending share lacks, or why it failed. `None` once it is saved.
+    pub reason: Option<String>,
+}
+
+/// One announced copy of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopyLocation {
+    pub device_id: DeviceId,
+    pub site: String,
+    pub is_pinned: bool,
+    pub is_seeded: bool,
+    /// The holder has not answered this device's latest requests. Known only for files that this device holds.
+    pub is_unreachable: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileDurability {
+    pub file_id: FileId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub required_copy_count: usize,
+    pub pinned_copy_count: usize,
+    /// Sorted by site, then by device.
+    pub copies: Vec<CopyLocation>,
+    /// Why the file is at risk, if it is.
+    pub risk: Option<String>,
+}
+
+/// A copy in this device's piece store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LocalCopy {
+    pub file_id: FileId,
+    pub size_bytes: u64,
+    pub is_complete: bool,
+    pub is_seeded: bool,
+    pub is_pinned: bool,
+    /// The pin waits for a successor.
+    pub is_releasing: bool,
+    pub is_fetching: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StorageStatus {
+    pub quota_bytes: Option<u64>,
+    pub used_bytes: u64,
+    pub pinned_bytes: u64,
+    pub copy_count: usize,
+    /// Pins of files that are not retracted. A drain is complete when this is 0.
+    pub pinned_copy_count: usize,
+    pub is_draining: bool,
+}
+
+/// A retracted file whose pinned copy is still in its grace period.
+#[derive(Clone, Debug)]
+pub struct RecoverableFile {
+    pub file_id: FileId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub kind: ShareKind,
+    pub manifest_root: Digest,
+    pub sealed_digest: SealedDigest,
+    pub remaining_grace_period: Duration,
+}

@@ -1,0 +1,206 @@
+//! Inputs and outputs of [`Replica`](super::Replica).
+
+use std::{sync::Arc, time::Duration};
+
+use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
+use reelswarm_log::{DeviceInfo, EntryId, FileDescription, JoinRequest, Log, RemovalTarget};
+
+use super::{ReplicaError, VerificationJob, VerifiedBatch};
+
+/// The secret keys of this device.
+#[derive(Clone)]
+pub struct Identity {
+    pub signing_key: Arc<SigningKey>,
+    pub agreement_key: Arc<AgreementKey>,
+}
+
+/// Local storage policy. The site and the storage role come from [`Command::SetDeviceInfo`].
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Upper bound on the total size of stored copies. `None` leaves only the bound of the volume.
+    pub quota_bytes: Option<u64>,
+    /// Replicas are refused if they would leave less free space than this on the store's volume.
+    pub min_free_bytes: u64,
+    /// Daemon uptime for which a pinned copy outlives the retraction of its file.
+    pub grace_period: Duration,
+    /// Daemon uptime for which a workstation may be unreachable before its pinned copies are replaced.
+    pub absence_delay: Duration,
+    /// The same for a device with the storage role. The lower of the two delays applies to it.
+    pub storage_absence_delay: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            quota_bytes: None,
+            min_free_bytes: 16 << 20,
+            grace_period: Duration::from_hours(7 * 24),
+            absence_delay: Duration::from_hours(72),
+            storage_absence_delay: Duration::from_hours(1),
+        }
+    }
+}
+
+/// The contents of the data directory at start.
+pub struct StoredState {
+    /// The log, loaded with every stored entry.
+    pub log: Log,
+    /// The local key-value table. Keys without the prefix `replica/` are ignored.
+    pub local_records: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Every copy in the piece store.
+    pub copies: Vec<StoredCopyInfo>,
+    /// Free space on the piece store's volume.
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct StoredCopyInfo {
+    pub file_id: FileId,
+    pub size_bytes: u64,
+    pub is_committed: bool,
+}
+
+/// Chosen by the driver to match [`Action::CompleteCommand`] to its command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CommandId(pub u64);
+
+/// A request of the local user. Except for `ReserveSpace` and `CollectGarbage`, which must work on a full disk, it
+/// succeeds only after its effects are durable.
+pub enum Command {
+    /// Publishes an offer. Output: [`CommandOutput::ShareBegun`].
+    BeginShare(FileDescription),
+    /// Publishes the share and pins the local copy, which must be committed.
+    FinishShare {
+        file_id: FileId,
+        manifest_root: Digest,
+        sealed_digest: SealedDigest,
+    },
+    /// Withdraws an offer whose sealing failed.
+    FailShare {
+        file_id: FileId,
+        reason: String,
+    },
+    Retract(FileId),
+    Reshare(FileId),
+    /// Announces the copy, after fetching it with [`Action::FetchCopy`] if necessary. Succeeds once the intent is on
+    /// disk; [`LocalCopy::is_complete`](super::LocalCopy) reports the end of the fetch.
+    Seed(FileId),
+    Unseed(FileId),
+    /// Succeeds for a device that is current already. `root_key` is required to admit an admin.
+    Admit {
+        request: JoinRequest,
+        root_key: Option<Arc<SigningKey>>,
+    },
+    /// `root_key` is required to remove an admin.
+    Remove {
+        target: RemovalTarget,
+        root_key: Option<Arc<SigningKey>>,
+    },
+    /// Restores a share that a removal voided.
+    RestoreShare {
+        file_id: FileId,
+        root_key: Option<Arc<SigningKey>>,
+    },
+    /// Sets the site, addresses and storage role. Send it at every start; it publishes only a difference.
+    SetDeviceInfo(DeviceInfo),
+    /// Applies the quota, evicting cached copies, and takes a lease that protects the copy from deletion.
+    ReserveSpace {
+        file_id: FileId,
+        size_bytes: u64,
+    },
+    /// Output: [`CommandOutput::FreedBytes`].
+    CollectGarbage,
+    /// While draining, the device hands over every pin and accepts none. The setting survives restarts.
+    SetDraining(bool),
+}
+
+#[derive(Debug)]
+pub enum CommandOutput {
+    Done,
+    ShareBegun { file_id: FileId, file_key: FileKey },
+    FreedBytes(u64),
+}
+
+/// An observation of the driver.
+#[derive(Clone, Debug)]
+pub enum Event {
+    Connected(DeviceId),
+    /// The link closed or the dial failed.
+    Disconnected(DeviceId),
+    Message {
+        peer: DeviceId,
+        bytes: Vec<u8>,
+    },
+    /// Encoded entries that arrived outside gossip, such as an admission chain. They are verified here.
+    EntriesReceived(Vec<Vec<u8>>),
+    /// The result of an [`Action::VerifyEntries`].
+    EntriesVerified(VerifiedBatch),
+    /// The outstanding [`Action::Persist`] is durable.
+    WriteCompleted,
+    /// The outstanding [`Action::Persist`] failed. The replica retries with a later batch.
+    WriteFailed {
+        reason: String,
+        is_out_of_space: bool,
+    },
+    /// Verified bytes of an [`Action::FetchCopy`]. Report about once a second: requesters replace a stalled replica.
+    CopyProgress {
+        file_id: FileId,
+        completed_bytes: u64,
+    },
+    /// The copy matches the share's manifest root and is synced. Also the positive answer to [`Action::VerifyCopy`].
+    CopyCompleted {
+        file_id: FileId,
+        should_seed: bool,
+    },
+    /// An [`Action::FetchCopy`] ended with an error.
+    FetchFailed {
+        file_id: FileId,
+        is_out_of_space: bool,
+    },
+    /// A piece of a complete copy is corrupt or missing. Also the negative answer to [`Action::VerifyCopy`].
+    CopyDamaged(FileId),
+    /// Free space on the piece store's volume. Report it every few seconds and before [`Command::ReserveSpace`].
+    FreeSpace {
+        free_bytes: u64,
+    },
+}
+
+/// An obligation of the driver. Actions on one copy must take effect in order.
+#[derive(Debug)]
+pub enum Action {
+    Send {
+        peer: DeviceId,
+        bytes: Vec<u8>,
+    },
+    /// Close the links to a device that was removed, timed out or violated the protocol.
+    Disconnect(DeviceId),
+    /// Run the job off the event loop, and report [`Event::EntriesVerified`]. The outstanding bytes are bounded.
+    VerifyEntries(VerificationJob),
+    /// Write atomically and durably, then report [`Event::WriteCompleted`] or [`Event::WriteFailed`]. At most one
+    /// batch is outstanding, which yields group commit.
+    Persist(WriteBatch),
+    CompleteCommand {
+        command_id: CommandId,
+        result: Result<CommandOutput, ReplicaError>,
+    },
+    /// Fetch or repair the ciphertext, then report [`Event::CopyCompleted`] or [`Event::FetchFailed`].
+    FetchCopy(FileId),
+    /// Stop an [`Action::FetchCopy`] without reporting a result.
+    CancelFetch(FileId),
+    DeleteCopy(FileId),
+    /// Read and check every piece, then report [`Event::CopyCompleted`] or [`Event::CopyDamaged`].
+    VerifyCopy(FileId),
+    /// Query results may have changed: wake the callers that wait on them.
+    NotifyChange {
+        is_membership_changed: bool,
+    },
+}
+
+/// One transaction. No entry ID or key occurs twice in it.
+#[derive(Clone, Debug, Default)]
+pub struct WriteBatch {
+    pub inserted_entries: Vec<(EntryId, Vec<u8>)>,
+    pub deleted_entries: Vec<EntryId>,
+    /// `None` deletes the key.
+    pub local_records: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+}

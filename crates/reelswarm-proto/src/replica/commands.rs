@@ -1,0 +1,127 @@
+//! Executes the commands of the local user.
+//!
+//! Each write carries at most one command, so every command is checked against a log that has its predecessors.
+
+use reelswarm_crypto::{FileId, FileKey, MAX_FILE_BYTES, SigningKey};
+use reelswarm_log::{Author, AuthorError, FileDescription, FileState, Manifest, VerifiedEntry};
+
+use super::{Action, Command, CommandId, CommandOutput, MAX_COPY_COUNT, MIN_COPY_COUNT, Replica, ReplicaError};
+
+/// Commands that wait for the disk. Further ones fail.
+const MAX_QUEUED_COMMANDS: usize = 4096;
+
+/// The reply to a command, and the entries that have to be durable before it.
+type CommandResult = Result<(CommandOutput, Vec<VerifiedEntry>), ReplicaError>;
+
+fn attach_root_key<'a>(author: Author<'a>, root_key: Option<&'a SigningKey>) -> Author<'a> {
+    root_key.map_or(author, |root_key| author.with_root_key(root_key))
+}
+
+impl Replica {
+    pub(super) fn enqueue_command(&mut self, command_id: CommandId, command: Command) {
+        if matches!(command, Command::ReserveSpace { .. } | Command::CollectGarbage) {
+            let result = self.execute_command(command).map(|(output, _)| output);
+            // The deletions that the command caused precede its completion.
+            self.advance_durability();
+            self.complete_command(command_id, result);
+        } else if self.commands.len() >= MAX_QUEUED_COMMANDS {
+            self.complete_command(command_id, Err(ReplicaError::TooManyCommands(MAX_QUEUED_COMMANDS)));
+        } else {
+            self.commands.push_back((command_id, command));
+        }
+    }
+
+    pub(super) fn complete_command(&mut self, command_id: CommandId, result: Result<CommandOutput, ReplicaError>) {
+        self.actions.push_back(Action::CompleteCommand { command_id, result });
+    }
+
+    pub(super) fn execute_command(&mut self, command: Command) -> CommandResult {
+        let (author, log) = (self.core.get_author(), &self.core.log);
+        let entries = match command {
+            Command::BeginShare(description) => return self.begin_share(description),
+            Command::FinishShare { file_id, manifest_root, sealed_digest } => {
+                self.finish_share(file_id, Manifest { root: manifest_root, sealed_digest })?
+            }
+            Command::FailShare { file_id, reason } => {
+                let is_sealing = self.durability.is_sealing(file_id, log.get_file_state(file_id));
+                self.durability.fail_share(file_id, reason, log);
+                if is_sealing { author.abandon_offer(file_id)? } else { Vec::new() }
+            }
+            Command::Retract(file_id) => {
+                self.require_state(file_id, |state| state.is_listed() || state == FileState::Offered)?;
+                author.retract_files(&[file_id])?
+            }
+            Command::Reshare(file_id) => author.grant_file(file_id, &mut self.rng)?,
+            Command::Seed(file_id) => {
+                self.require_state(file_id, |state| state == FileState::Live)?;
+                self.durability.seed_file(file_id, self.core.get_context())?;
+                self.registers.expedite_holdings(&self.core);
+                Vec::new()
+            }
+            Command::Unseed(file_id) => {
+                self.require_state(file_id, |state| state.is_listed() || state == FileState::Voided)?;
+                self.durability.unseed_file(file_id);
+                Vec::new()
+            }
+            Command::Admit { request, .. } if log.is_current(request.device_id) => Vec::new(),
+            Command::Admit { request, root_key } => {
+                attach_root_key(author, root_key.as_deref()).admit_device(request, &mut self.rng)?
+            }
+            Command::Remove { target, root_key } => {
+                attach_root_key(author, root_key.as_deref()).remove_target(target)?
+            }
+            Command::RestoreShare { file_id, root_key } => {
+                attach_root_key(author, root_key.as_deref()).restore_share(file_id)?
+            }
+            Command::SetDeviceInfo(info) => {
+                self.registers.set_device_info(info.clone());
+                author.set_device_info(info)?
+            }
+            Command::ReserveSpace { file_id, size_bytes } => {
+                self.durability.reserve_space(file_id, size_bytes, self.core.now)?;
+                Vec::new()
+            }
+            Command::CollectGarbage => {
+                return Ok((CommandOutput::FreedBytes(self.durability.collect_garbage()), Vec::new()));
+            }
+            Command::SetDraining(is_draining) => {
+                self.durability.set_draining(is_draining, log);
+                Vec::new()
+            }
+        };
+        Ok((CommandOutput::Done, entries))
+    }
+
+    /// Fails unless this device is current and the state of `file_id` passes `is_allowed`.
+    fn require_state(&self, file_id: FileId, is_allowed: impl Fn(FileState) -> bool) -> Result<(), ReplicaError> {
+        if !self.core.log.is_current(self.core.device_id) {
+            return Err(AuthorError::NotCurrent.into());
+        }
+        let state = self.core.log.get_file_state(file_id);
+        is_allowed(state).then_some(()).ok_or(ReplicaError::FileNotLive { file_id, state })
+    }
+
+    fn begin_share(&mut self, description: FileDescription) -> CommandResult {
+        if !(MIN_COPY_COUNT..=MAX_COPY_COUNT).contains(&description.copy_count) {
+            return Err(ReplicaError::InvalidCopyCount(description.copy_count));
+        }
+        if description.size_bytes > MAX_FILE_BYTES {
+            return Err(ReplicaError::FileTooLarge { size_bytes: description.size_bytes });
+        }
+        let file_key = FileKey::generate(&mut self.rng);
+        let file_id = file_key.compute_file_id(self.next_share_number);
+        let entries = self.core.get_author().offer_file(file_id, &file_key, description, &mut self.rng)?;
+        self.next_share_number.counter += 1;
+        Ok((CommandOutput::ShareBegun { file_id, file_key }, entries))
+    }
+
+    fn finish_share(&mut self, file_id: FileId, manifest: Manifest) -> Result<Vec<VerifiedEntry>, ReplicaError> {
+        self.require_state(file_id, |state| self.durability.is_sealing(file_id, state))?;
+        let description = self.core.log.get_file(file_id).expect("an offered file has an entry").description;
+        let (file_key, size_bytes) = (self.unwrap_file_key(file_id)?, description.size_bytes);
+        let entries = self.core.get_author().share_file(file_id, &file_key, description, manifest, &mut self.rng)?;
+        self.durability.finish_share(file_id, size_bytes, self.core.now);
+        self.registers.schedule_publication(self.core.now);
+        Ok(entries)
+    }
+}

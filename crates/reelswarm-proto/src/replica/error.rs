@@ -1,0 +1,62 @@
+//! Errors of commands, queries and startup.
+
+use reelswarm_crypto::{FileId, MAX_FILE_BYTES};
+use reelswarm_log::{AuthorError, FileState};
+
+use crate::durability::{MAX_COPY_COUNT, MIN_COPY_COUNT};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplicaError {
+    #[error(transparent)]
+    Author(#[from] AuthorError),
+    #[error("copy count is {0}, expected {MIN_COPY_COUNT} to {MAX_COPY_COUNT}")]
+    InvalidCopyCount(u8),
+    #[error("file size is {size_bytes} bytes, expected at most {MAX_FILE_BYTES}")]
+    FileTooLarge { size_bytes: u64 },
+    #[error("file {file_id} is {state}")]
+    FileNotLive { file_id: FileId, state: FileState },
+    #[error("this device has no key for file {0}; ask its sharer to run `reelswarm reshare`")]
+    NoFileKey(FileId),
+    #[error("this device has no complete copy of file {0} in its grace period; try another device that pinned it")]
+    NotRecoverable(FileId),
+    #[error(
+        "a copy of {size_bytes} bytes exceeds the quota of {quota_bytes} bytes by {missing_bytes} bytes, even without \
+         the cached copies; raise the quota or unseed pinned files"
+    )]
+    QuotaExceeded { size_bytes: u64, missing_bytes: u64, quota_bytes: u64 },
+    #[error("a copy of {size_bytes} bytes needs {missing_bytes} more bytes on the store's volume; free some space")]
+    VolumeFull { size_bytes: u64, missing_bytes: u64 },
+    #[error("the entry database cannot be written: {reason}")]
+    WriteFailed { reason: String, is_out_of_space: bool },
+    #[error("{0} commands are waiting for the disk; try again later")]
+    TooManyCommands(usize),
+    #[error("a local record cannot be decoded ({0}); a later version of reelswarm may have written it")]
+    InvalidRecord(postcard::Error),
+}
+
+/// The categories that the command line maps to exit codes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorClass {
+    Other,
+    Usage,
+    NotPermitted,
+    UnknownFile,
+    NoSpace,
+}
+
+impl ReplicaError {
+    pub fn classify(&self) -> ErrorClass {
+        match self {
+            Self::Author(error) if error.is_permission_error() => ErrorClass::NotPermitted,
+            Self::NoFileKey(_) => ErrorClass::NotPermitted,
+            Self::Author(AuthorError::Invalid(_)) | Self::InvalidCopyCount(_) => ErrorClass::Usage,
+            Self::Author(AuthorError::UnexpectedFileState { .. })
+            | Self::FileNotLive { .. }
+            | Self::NotRecoverable(_) => ErrorClass::UnknownFile,
+            Self::QuotaExceeded { .. } | Self::VolumeFull { .. } | Self::WriteFailed { is_out_of_space: true, .. } => {
+                ErrorClass::NoSpace
+            }
+            _ => ErrorClass::Other,
+        }
+    }
+}

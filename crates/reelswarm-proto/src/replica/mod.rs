@@ -1,0 +1,288 @@
+//! The control-plane state machine of one device. The daemon and the simulator run it unchanged.
+//!
+//! The driver passes in commands, events and ticks, and drains [`Replica::poll_action`] after each of them.
+//!
+//! Invariants:
+//! - An entry of this device enters the log only after it is durable, so no peer or query sees one that a crash loses.
+//! - Holdings and receipts wait for the first reconciliation of each process, because its disk may be old.
+
+mod api;
+mod commands;
+mod entries;
+mod error;
+mod maintenance;
+mod message;
+mod queries;
+mod registers;
+mod writer;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use reelswarm_crypto::{DeviceId, FileId, ShareNumber, SigningKey};
+use reelswarm_log::{Author, Keyring, Log};
+
+pub use self::api::{
+    Action, Command, CommandId, CommandOutput, Event, Identity, Settings, StoredCopyInfo, StoredState, WriteBatch,
+};
+pub use self::entries::{VerificationJob, VerifiedBatch};
+pub use self::error::{ErrorClass, ReplicaError};
+use self::maintenance::Maintenance;
+pub use self::message::ControlMessage;
+use self::registers::RegisterPublisher;
+use self::writer::Writer;
+use crate::durability::{Context, Durability, Output, Refusal};
+pub use crate::durability::{
+    CopyLocation, FileDurability, LocalCopy, MAX_COPY_COUNT, MIN_COPY_COUNT, RecoverableFile, ShareState, ShareStatus,
+    StorageStatus,
+};
+use crate::sync::rate_limit::{Rate, RateLimiter};
+use crate::sync::{EntryOrigin, SyncAction, SyncState, Synchronizer};
+
+/// Durability messages from one peer. The excess is dropped, and its sender repeats it.
+const DURABILITY_MESSAGE_RATE: Rate = Rate { burst_tokens: 2048, tokens_per_second: 512 };
+
+/// The log, with the keys that read and extend it and the synchronizer that mirrors it.
+struct Core {
+    device_id: DeviceId,
+    signing_key: Arc<SigningKey>,
+    keyring: Keyring,
+    log: Log,
+    synchronizer: Synchronizer,
+    has_reconciled: bool,
+    /// Why this device issues no receipts at present.
+    refusal: Option<Refusal>,
+    now: Duration,
+}
+
+impl Core {
+    fn get_context(&self) -> Context<'_> {
+        let &Self { device_id, ref signing_key, ref keyring, ref log, ref synchronizer, has_reconciled, refusal, now } =
+            self;
+        Context { device_id, signing_key, keyring, log, synchronizer, has_reconciled, refusal, now }
+    }
+
+    fn get_author(&self) -> Author<'_> {
+        Author::new(&self.log, &self.signing_key, &self.keyring)
+    }
+}
+
+pub struct Replica {
+    core: Core,
+    rng: StdRng,
+    next_share_number: ShareNumber,
+    /// The current devices as last mirrored into the synchronizer.
+    mirrored_devices: BTreeSet<DeviceId>,
+    reported_sync_state: SyncState,
+    durability: Durability,
+    durability_limiter: RateLimiter,
+    registers: RegisterPublisher,
+    maintenance: Maintenance,
+    writer: Writer,
+    commands: VecDeque<(CommandId, Command)>,
+    actions: VecDeque<Action>,
+    /// The pending [`Action::NotifyChange`], with its `is_membership_changed`.
+    pending_notification: Option<bool>,
+}
+
+impl Replica {
+    pub fn new(
+        identity: Identity,
+        settings: Settings,
+        stored: StoredState,
+        mut rng: StdRng,
+        now: Duration,
+    ) -> Result<Self, ReplicaError> {
+        let (device_id, run_id) = (identity.signing_key.device_id(), rng.random());
+        let durability = Durability::new(device_id, run_id, settings, &stored, StdRng::from_rng(&mut rng), now)?;
+        let mut synchronizer = Synchronizer::new(device_id, StdRng::from_rng(&mut rng), now);
+        for entry in stored.log.iter_entries() {
+            synchronizer.insert_entry(entry.into(), EntryOrigin::Disk);
+        }
+        let core = Core {
+            device_id,
+            signing_key: identity.signing_key,
+            keyring: Keyring::new(device_id, Arc::unwrap_or_clone(identity.agreement_key)),
+            log: stored.log,
+            synchronizer,
+            has_reconciled: false,
+            refusal: Some(Refusal::Syncing),
+            now,
+        };
+        let mut replica = Self {
+            maintenance: Maintenance::new(&core),
+            core,
+            rng,
+            next_share_number: ShareNumber { device: device_id, run_id, counter: 0 },
+            mirrored_devices: BTreeSet::new(),
+            reported_sync_state: SyncState::Syncing,
+            durability,
+            durability_limiter: RateLimiter::new(DURABILITY_MESSAGE_RATE),
+            registers: RegisterPublisher::new(),
+            writer: Writer::default(),
+            commands: VecDeque::new(),
+            actions: VecDeque::new(),
+            pending_notification: None,
+        };
+        replica.mirror_all_devices();
+        replica.advance_state();
+        Ok(replica)
+    }
+
+    /// Exactly one [`Action::CompleteCommand`] with `command_id` follows.
+    pub fn handle_command(&mut self, command_id: CommandId, command: Command, now: Duration) {
+        self.advance_clock(now);
+        self.enqueue_command(command_id, command);
+        self.advance_state();
+    }
+
+    pub fn handle_event(&mut self, event: Event, now: Duration) {
+        let now = self.advance_clock(now);
+        match event {
+            Event::Connected(peer) => self.durability.handle_connect(peer, now),
+            Event::Disconnected(peer) => {
+                self.core.synchronizer.handle_disconnect(peer, now);
+                self.durability.handle_disconnect(peer);
+            }
+            Event::Message { peer, bytes } => self.handle_message(peer, &bytes),
+            Event::EntriesReceived(encodings) => self.insert_external_entries(&encodings),
+            Event::EntriesVerified(batch) => self.insert_verified_batch(batch),
+            Event::WriteCompleted => self.complete_write(),
+            Event::WriteFailed { reason, is_out_of_space } => self.fail_write(reason, is_out_of_space),
+            Event::CopyProgress { file_id, completed_bytes } => {
+                self.durability.handle_copy_progress(file_id, completed_bytes, now)
+            }
+            Event::CopyCompleted { file_id, should_seed } => {
+                self.durability.handle_copy_completed(file_id, should_seed, self.core.get_context());
+            }
+            Event::FetchFailed { file_id, is_out_of_space } => {
+                self.durability.handle_fetch_failure(file_id, is_out_of_space, now)
+            }
+            Event::CopyDamaged(file_id) => self.durability.handle_copy_damaged(file_id),
+            Event::FreeSpace { free_bytes } => self.durability.set_free_bytes(free_bytes),
+        }
+        self.advance_state();
+    }
+
+    /// Must be called at [`Self::get_next_deadline`] or soon after. Further calls are harmless.
+    pub fn handle_tick(&mut self, now: Duration) {
+        self.advance_clock(now);
+        self.advance_state();
+    }
+
+    /// Ends the lease of one successful [`Command::ReserveSpace`].
+    pub fn release_lease(&mut self, file_id: FileId) {
+        self.durability.release_lease(file_id);
+        self.advance_state();
+    }
+
+    /// Starts the delayed write of received entries now, for a clean shutdown.
+    pub fn flush_writes(&mut self, now: Duration) {
+        let now = self.advance_clock(now);
+        self.writer.schedule_write(now);
+        self.advance_state();
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Every input can move the deadline. Timers that tolerate the synchronizer's poll interval are not part of it.
+    pub fn get_next_deadline(&self) -> Duration {
+        let poll_time = self.core.now + self.core.synchronizer.get_poll_interval();
+        self.durability.get_next_deadline().map_or(poll_time, |deadline| deadline.min(poll_time))
+    }
+
+    /// Threads that read the clock before they take the driver's lock can report times out of order.
+    fn advance_clock(&mut self, now: Duration) -> Duration {
+        self.core.now = self.core.now.max(now);
+        self.core.now
+    }
+
+    fn handle_message(&mut self, peer: DeviceId, bytes: &[u8]) {
+        if peer == self.core.device_id || !self.core.log.is_current(peer) {
+            return;
+        }
+        self.durability.record_contact(peer);
+        let core = &mut self.core;
+        match ControlMessage::from_bytes(bytes) {
+            Some(ControlMessage::Sync(message)) => core.synchronizer.handle_message(peer, message, &core.log, core.now),
+            Some(ControlMessage::Durability(message)) if self.durability_limiter.take_tokens(peer, 1, core.now) => {
+                self.durability.handle_message(peer, message, core.get_context());
+            }
+            _ => {}
+        }
+    }
+
+    fn send_message(&mut self, peer: DeviceId, message: &ControlMessage) {
+        if self.core.log.is_current(peer) {
+            self.actions.push_back(Action::Send { peer, bytes: message.to_bytes() });
+        }
+    }
+
+    fn notify_change(&mut self, is_membership_changed: bool) {
+        *self.pending_notification.get_or_insert(false) |= is_membership_changed;
+    }
+
+    /// Derives every action that the last input and the elapsed time have made due.
+    fn advance_state(&mut self) {
+        for action in self.core.synchronizer.poll_actions(&self.core.log, self.core.now) {
+            match action {
+                SyncAction::Send { peer, message } => self.send_message(peer, &ControlMessage::Sync(message)),
+                SyncAction::Disconnect { peer } => self.actions.push_back(Action::Disconnect(peer)),
+                SyncAction::Verify { batch_id, entries } => {
+                    let job = VerificationJob { batch_id, group_id: self.core.log.group_id(), encodings: entries };
+                    self.actions.push_back(Action::VerifyEntries(job));
+                }
+            }
+        }
+        self.update_device_state();
+        self.advance_durability();
+        while self.is_write_due() {
+            self.start_write();
+        }
+        if self.durability.take_visible_change() {
+            self.notify_change(false);
+        }
+        if let Some(is_membership_changed) = self.pending_notification.take() {
+            self.actions.push_back(Action::NotifyChange { is_membership_changed });
+        }
+    }
+
+    fn update_device_state(&mut self) {
+        let sync_state = self.get_sync_state();
+        self.core.has_reconciled |= sync_state == SyncState::Ready;
+        self.registers.expire_conflicts(self.core.now);
+        let refusal = if !self.core.has_reconciled || !self.core.log.is_current(self.core.device_id) {
+            Some(Refusal::Syncing)
+        } else if self.writer.get_error().is_some() {
+            Some(Refusal::WriteFailure)
+        } else {
+            self.is_clone_detected().then_some(Refusal::Cloned)
+        };
+        if (sync_state, refusal) != (self.reported_sync_state, self.core.refusal) {
+            (self.reported_sync_state, self.core.refusal) = (sync_state, refusal);
+            self.durability.mark_all_files(&self.core.log);
+            self.notify_change(false);
+        }
+    }
+
+    fn advance_durability(&mut self) {
+        self.durability.evaluate_files(self.core.get_context());
+        for output in self.durability.take_outputs() {
+            match output {
+                Output::Act(action) => self.actions.push_back(action),
+                Output::Send(peer, message) => self.send_message(peer, &ControlMessage::Durability(message)),
+                Output::SendAfterWrite(peer, message) => {
+                    self.writer.defer_message(peer, ControlMessage::Durability(message))
+                }
+                Output::PublishHolding { file_id, is_urgent } => {
+                    self.registers.schedule_holding(file_id, is_urgent, &self.core, &mut self.rng);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Read-only access to a replica's state.
+
+use reelswarm_crypto::{DeviceId, FileId, FileKey};
+use reelswarm_log::{Author, Log};
+
+use super::{FileDurability, LocalCopy, RecoverableFile, Replica, ReplicaError, ShareStatus, StorageStatus};
+use crate::sync::{SyncState, Synchronizer};
+
+impl Replica {
+    pub fn device_id(&self) -> DeviceId {
+        self.core.device_id
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.core.log
+    }
+
+    pub fn synchronizer(&self) -> &Synchronizer {
+        &self.core.synchronizer
+    }
+
+    /// For checks such as [`Author::check_invitation`]. Only commands add entries.
+    pub fn get_author(&self) -> Author<'_> {
+        self.core.get_author()
+    }
+
+    pub fn get_sync_state(&self) -> SyncState {
+        self.core.synchronizer.get_state()
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.core.log.is_removed(self.core.device_id)
+    }
+
+    /// Whether another running process has this device's keys.
+    pub fn is_clone_detected(&self) -> bool {
+        self.registers.is_clone_detected()
+    }
+
+    /// Returns the cause if the last write failed.
+    pub fn get_write_error(&self) -> Option<&str> {
+        self.writer.get_error()
+    }
+
+    pub fn unwrap_file_key(&self, file_id: FileId) -> Result<FileKey, ReplicaError> {
+        self.core.keyring.unwrap_file_key(&self.core.log, file_id).ok_or(ReplicaError::NoFileKey(file_id))
+    }
+
+    /// Whether the local copy may be served: this device is sealing the file, or seeds or pins it while it is live.
+    pub fn may_serve(&self, file_id: FileId) -> bool {
+        self.durability.may_serve(file_id, &self.core.log)
+    }
+
+    /// Returns `None` unless this device shared `file_id`.
+    pub fn get_share_status(&self, file_id: FileId) -> Option<ShareStatus> {
+        self.durability.get_share_status(file_id, self.core.get_context())
+    }
+
+    pub fn list_pending_shares(&self) -> Vec<FileId> {
+        self.durability.list_pending_shares(&self.core.log)
+    }
+
+    pub fn get_file_durability(&self, file_id: FileId) -> Option<FileDurability> {
+        self.core.log.get_file(file_id).map(|file| self.durability.describe_file(file, self.core.get_context()))
+    }
+
+    /// Reads every live file, so it is meant for a user's request and not for a timer.
+    pub fn list_files_at_risk(&self) -> Vec<FileDurability> {
+        self.durability.list_files_at_risk(self.core.get_context())
+    }
+
+    pub fn get_local_copy(&self, file_id: FileId) -> Option<LocalCopy> {
+        self.durability.get_local_copy(file_id)
+    }
+
+    pub fn list_local_copies(&self) -> Vec<LocalCopy> {
+        self.durability.list_local_copies()
+    }
+
+    pub fn get_storage_status(&self) -> StorageStatus {
+        self.durability.get_storage_status(&self.core.log)
+    }
+
+    pub fn list_recoverable_files(&self) -> Vec<RecoverableFile> {
+        self.durability.list_recoverable_files(self.core.get_context())
+    }
+
+    /// Returns what is needed to decrypt the local copy of a retracted file during its grace period.
+    pub fn get_recovery(&self, file_id: FileId) -> Result<(RecoverableFile, FileKey), ReplicaError> {
+        self.durability.get_recovery(file_id, self.core.get_context())
+    }
+}

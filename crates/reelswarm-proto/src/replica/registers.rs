@@ -1,0 +1,161 @@
+//! Publishes this device's `Holdings` and `DeviceInfo` registers, and detects a clone that writes them too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use reelswarm_crypto::FileId;
+use reelswarm_log::{DeviceInfo, Payload, VerifiedEntry};
+
+use super::Core;
+use crate::durability::Durability;
+use crate::sync::rate_limit::{Rate, RateLimiter};
+
+/// Publications without delay. Changes beyond this rate wait for `COALESCING_DELAY`.
+const IMMEDIATE_PUBLICATION_RATE: Rate = Rate { burst_tokens: 8, tokens_per_second: 1 };
+const COALESCING_DELAY: Duration = Duration::from_millis(500);
+/// Up to this group size a fetched copy is announced at once.
+const MAX_UNDELAYED_DEVICE_COUNT: usize = 16;
+/// In a larger group it waits for a random time in this range for each device: 5 to 40 s for 1,000 devices. The
+/// announcements of a crowd would otherwise compete with the pieces of its last fetchers.
+const FETCH_DELAY_PER_DEVICE: std::ops::Range<Duration> = Duration::from_millis(5)..Duration::from_millis(40);
+const MAX_DELAYING_DEVICE_COUNT: usize = 2000;
+/// Overwrites of one register that indicate a running clone. A restored disk meets one for each stale version that
+/// another partition has kept.
+const CLONE_CONFLICT_COUNT: u32 = 4;
+/// Conflicts are forgotten after this time without one, so a device resumes once its clone is gone.
+const CONFLICT_LIFETIME: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RegisterKey {
+    DeviceInfo,
+    HoldingsSlot(u16),
+}
+
+pub(super) struct RegisterPublisher {
+    device_info: Option<DeviceInfo>,
+    changed_files: BTreeSet<FileId>,
+    /// The files of the outstanding write.
+    published_files: BTreeSet<FileId>,
+    /// The log may differ from the true state in more than `changed_files`.
+    needs_full_publication: bool,
+    publication_time: Option<Duration>,
+    limiter: RateLimiter,
+    /// The registers whose latest value this process wrote.
+    written_registers: BTreeSet<RegisterKey>,
+    conflict_counts: BTreeMap<RegisterKey, u32>,
+    conflict_expiry_time: Duration,
+    is_suspended: bool,
+}
+
+impl RegisterPublisher {
+    pub fn new() -> Self {
+        Self {
+            device_info: None,
+            changed_files: BTreeSet::new(),
+            published_files: BTreeSet::new(),
+            needs_full_publication: true,
+            publication_time: Some(Duration::ZERO),
+            limiter: RateLimiter::new(IMMEDIATE_PUBLICATION_RATE),
+            written_registers: BTreeSet::new(),
+            conflict_counts: BTreeMap::new(),
+            conflict_expiry_time: Duration::ZERO,
+            is_suspended: false,
+        }
+    }
+
+    pub fn set_device_info(&mut self, info: DeviceInfo) {
+        self.device_info = Some(info);
+    }
+
+    pub fn schedule_holding(&mut self, file_id: FileId, is_urgent: bool, core: &Core, rng: &mut StdRng) {
+        let (is_new, device_count) = (self.changed_files.insert(file_id), core.log.current_device_count());
+        if is_urgent || device_count <= MAX_UNDELAYED_DEVICE_COUNT {
+            self.expedite_holdings(core);
+        } else if is_new {
+            let delay = rng.random_range(FETCH_DELAY_PER_DEVICE) * device_count.min(MAX_DELAYING_DEVICE_COUNT) as u32;
+            self.schedule_publication(core.now + delay);
+        }
+    }
+
+    /// Publishes with the next write, unless changes arrive in a burst.
+    pub fn expedite_holdings(&mut self, core: &Core) {
+        if self.publication_time.is_none_or(|time| time > core.now) {
+            let is_immediate = self.limiter.take_tokens(core.device_id, 1, core.now);
+            self.schedule_publication(core.now + if is_immediate { Duration::ZERO } else { COALESCING_DELAY });
+        }
+    }
+
+    /// Keeps an earlier publication time.
+    pub fn schedule_publication(&mut self, time: Duration) {
+        self.publication_time = Some(self.publication_time.map_or(time, |other| other.min(time)));
+    }
+
+    pub fn schedule_full_publication(&mut self, now: Duration) {
+        self.needs_full_publication = true;
+        self.schedule_publication(now + COALESCING_DELAY);
+    }
+
+    /// Records an inserted entry with this device's signature. Unless `is_authored_here`, it comes from a process that
+    /// ran after this disk was backed up, or from a clone, and the true state has to be published above it.
+    pub fn record_own_entry(&mut self, entry: &VerifiedEntry, is_authored_here: bool, now: Duration) {
+        let key = match entry.decode_payload() {
+            Some(Payload::DeviceInfo { .. }) => RegisterKey::DeviceInfo,
+            Some(Payload::Holdings(holdings)) => RegisterKey::HoldingsSlot(holdings.slot),
+            _ => return,
+        };
+        if is_authored_here {
+            self.written_registers.insert(key);
+            return;
+        }
+        if self.written_registers.remove(&key) {
+            *self.conflict_counts.entry(key).or_default() += 1;
+            self.conflict_expiry_time = now + CONFLICT_LIFETIME;
+        }
+        self.schedule_full_publication(now);
+    }
+
+    pub fn is_clone_detected(&self) -> bool {
+        self.conflict_counts.values().any(|&count| count >= CLONE_CONFLICT_COUNT)
+    }
+
+    /// A suspended device publishes once per `CONFLICT_LIFETIME`, and resumes if that is not overwritten.
+    pub fn expire_conflicts(&mut self, now: Duration) {
+        if now >= self.conflict_expiry_time {
+            if std::mem::take(&mut self.is_suspended) {
+                self.conflict_expiry_time = now + 2 * CONFLICT_LIFETIME;
+            } else {
+                self.conflict_counts.clear();
+            }
+        }
+    }
+
+    pub fn is_due(&self, core: &Core) -> bool {
+        core.has_reconciled && !self.is_suspended && self.publication_time.is_some_and(|time| core.now >= time)
+    }
+
+    pub fn author_entries(&mut self, core: &Core, durability: &Durability) -> Vec<VerifiedEntry> {
+        if !self.is_due(core) {
+            return Vec::new();
+        }
+        self.publication_time = None;
+        self.published_files = std::mem::take(&mut self.changed_files);
+        // Authoring fails for a removed device and beyond two million holdings. A retry would change neither.
+        let author = core.get_author();
+        if !std::mem::take(&mut self.needs_full_publication) {
+            let changes =
+                self.published_files.iter().map(|&file_id| (file_id, durability.get_holding(file_id, &core.log)));
+            return author.update_holdings(changes).unwrap_or_default();
+        }
+        // This last publication takes the clone's count to the threshold as well, so that both report the conflict.
+        self.is_suspended = self.is_clone_detected();
+        let mut entries = author.set_holdings(durability.list_holdings(&core.log)).unwrap_or_default();
+        entries.extend(self.device_info.clone().and_then(|info| author.set_device_info(info).ok()).unwrap_or_default());
+        entries
+    }
+
+    pub fn take_published_files(&mut self) -> BTreeSet<FileId> {
+        std::mem::take(&mut self.published_files)
+    }
+}

@@ -1,0 +1,158 @@
+//! Group commit: collects changes into one transaction at a time, and holds back whatever depends on it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reelswarm_crypto::DeviceId;
+use reelswarm_log::{EntryId, EntryKind, VerifiedEntry};
+
+use super::{Action, CommandId, CommandOutput, ControlMessage, Replica, ReplicaError, WriteBatch};
+use crate::sync::EntryOrigin;
+
+/// Changes that nothing waits for, such as received entries, share one sync per this interval.
+const LAZY_WRITE_DELAY: Duration = Duration::from_millis(500);
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Receipts that wait for the disk. Further ones are dropped, and their requesters ask again.
+const MAX_DEFERRED_MESSAGES: usize = 4096;
+
+#[derive(Default)]
+struct Transaction {
+    /// Changes that the log in memory already has. `None` deletes the entry.
+    entry_changes: BTreeMap<EntryId, Option<VerifiedEntry>>,
+    /// Entries of this device, which enter the log after the commit.
+    authored_entries: Vec<VerifiedEntry>,
+    deferred_messages: Vec<(DeviceId, ControlMessage)>,
+    command: Option<(CommandId, CommandOutput)>,
+}
+
+#[derive(Default)]
+pub(super) struct Writer {
+    next: Transaction,
+    outstanding: Option<Transaction>,
+    write_time: Option<Duration>,
+    /// The cause of the last write's failure, and the time of the next attempt.
+    failure: Option<(String, Duration)>,
+}
+
+impl Writer {
+    pub fn insert_entry(&mut self, entry: VerifiedEntry) {
+        self.next.entry_changes.insert(entry.id(), Some(entry));
+    }
+
+    pub fn delete_entry(&mut self, entry_id: EntryId) {
+        self.next.entry_changes.insert(entry_id, None);
+    }
+
+    pub fn defer_message(&mut self, peer: DeviceId, message: ControlMessage) {
+        if self.next.deferred_messages.len() < MAX_DEFERRED_MESSAGES {
+            self.next.deferred_messages.push((peer, message));
+        }
+    }
+
+    pub fn schedule_write(&mut self, time: Duration) {
+        self.write_time = Some(self.write_time.map_or(time, |other| other.min(time)));
+    }
+
+    pub fn get_error(&self) -> Option<&str> {
+        self.failure.as_ref().map(|(reason, _)| reason.as_str())
+    }
+}
+
+impl Replica {
+    pub(super) fn is_write_due(&mut self) -> bool {
+        let (writer, now) = (&mut self.writer, self.core.now);
+        if !writer.next.entry_changes.is_empty() || self.durability.has_dirty_records() {
+            writer.schedule_write(now + LAZY_WRITE_DELAY);
+        }
+        match &writer.failure {
+            _ if writer.outstanding.is_some() => false,
+            _ if !self.commands.is_empty() => true,
+            Some((_, retry_time)) => now >= *retry_time,
+            None => {
+                !writer.next.deferred_messages.is_empty()
+                    || writer.write_time.is_some_and(|time| now >= time)
+                    || self.durability.has_urgent_records()
+                    || self.registers.is_due(&self.core)
+                    || self.maintenance.is_due(&self.core)
+            }
+        }
+    }
+
+    pub(super) fn start_write(&mut self) {
+        let mut authored_entries = self.maintenance.author_entries(&self.core, &self.durability, &mut self.rng);
+        if authored_entries.is_empty()
+            && let Some((command_id, command)) = self.commands.pop_front()
+        {
+            match self.execute_command(command) {
+                Ok((output, entries)) => {
+                    (self.writer.next.command, authored_entries) = (Some((command_id, output)), entries)
+                }
+                Err(error) => self.complete_command(command_id, Err(error)),
+            }
+            self.advance_durability();
+        }
+        // Holdings are committed together with the records that they announce.
+        authored_entries.extend(self.registers.author_entries(&self.core, &self.durability));
+
+        let mut transaction = Transaction { authored_entries, ..std::mem::take(&mut self.writer.next) };
+        let mut batch =
+            WriteBatch { local_records: self.durability.start_write(self.core.now), ..WriteBatch::default() };
+        for entry in &transaction.authored_entries {
+            transaction.entry_changes.remove(&entry.id());
+        }
+        let inserted_entries = transaction.entry_changes.values().flatten().chain(&transaction.authored_entries);
+        batch.inserted_entries.extend(inserted_entries.map(|entry| (entry.id(), entry.as_bytes().to_vec())));
+        batch
+            .deleted_entries
+            .extend(transaction.entry_changes.iter().filter_map(|(id, entry)| entry.is_none().then_some(id)));
+
+        (self.writer.outstanding, self.writer.write_time) = (Some(transaction), None);
+        if batch.inserted_entries.is_empty() && batch.deleted_entries.is_empty() && batch.local_records.is_empty() {
+            self.complete_write();
+        } else {
+            self.actions.push_back(Action::Persist(batch));
+        }
+    }
+
+    pub(super) fn complete_write(&mut self) {
+        let transaction = self.writer.outstanding.take().expect("the driver reports only a write that it was given");
+        self.writer.failure = None;
+        self.durability.finish_write(true);
+        for entry in transaction.authored_entries {
+            self.insert_entry(entry, EntryOrigin::Local);
+        }
+        // A copy may have changed again while its announcement was being written.
+        for file_id in self.registers.take_published_files() {
+            self.durability.mark_file(file_id);
+        }
+        for (peer, message) in &transaction.deferred_messages {
+            self.send_message(*peer, message);
+        }
+        if let Some((command_id, output)) = transaction.command {
+            self.complete_command(command_id, Ok(output));
+        }
+    }
+
+    /// Discards the receipts and authored entries of the failed write, and keeps its other changes for the next one.
+    pub(super) fn fail_write(&mut self, reason: String, is_out_of_space: bool) {
+        let mut transaction =
+            self.writer.outstanding.take().expect("the driver reports only a write that it was given");
+        let error = ReplicaError::WriteFailed { reason: reason.clone(), is_out_of_space };
+        self.writer.failure = Some((reason, self.core.now + WRITE_RETRY_DELAY));
+        transaction.entry_changes.append(&mut self.writer.next.entry_changes);
+        self.writer.next = Transaction { entry_changes: transaction.entry_changes, ..Transaction::default() };
+        self.durability.finish_write(false);
+        for entry in &transaction.authored_entries {
+            // A commit whose sync failed may still reach the disk.
+            self.writer.next.entry_changes.insert(entry.id(), self.core.log.get_entry(entry.id()).cloned());
+            if let Some(file_id) = entry.file_id().filter(|_| entry.kind() == EntryKind::Share) {
+                self.durability.fail_share(file_id, error.to_string(), &self.core.log);
+            }
+        }
+        self.registers.schedule_full_publication(self.core.now);
+        self.maintenance.handle_write_failure(&transaction.authored_entries, &self.core);
+        if let Some((command_id, _)) = transaction.command {
+            self.complete_command(command_id, Err(error));
+        }
+    }
+}
