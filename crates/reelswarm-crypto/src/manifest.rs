@@ -21,8 +21,8 @@ impl HashBatch {
         Self { index, hashes, signature }
     }
 
-    /// Checks the index, the hash count, and the signature under the device key in `file_id`.
-    pub fn verify(&self, file_id: FileId, layout: PieceLayout) -> Result<(), CryptoError> {
+    /// Checks that `layout` has a batch with this index and hash count.
+    pub fn check_length(&self, layout: PieceLayout) -> Result<(), CryptoError> {
         if self.hashes.is_empty() || self.hashes.len() != layout.get_batch_pieces(self.index).len() {
             return Err(CryptoError::InvalidBatchLength {
                 batch_index: self.index,
@@ -30,6 +30,12 @@ impl HashBatch {
                 piece_count: layout.piece_count(),
             });
         }
+        Ok(())
+    }
+
+    /// Checks the index, the hash count, and the signature under the device key in `file_id`.
+    pub fn verify(&self, file_id: FileId, layout: PieceLayout) -> Result<(), CryptoError> {
+        self.check_length(layout)?;
         let message = encode_batch_message(file_id, layout, self.index, &self.hashes);
         verify_signature(file_id.device(), BATCH_CONTEXT, &message, &self.signature)
     }

@@ -1,1 +1,14 @@
 //! Entry database, piece store, source reading and output staging.
+
+mod error;
+mod listing;
+mod output;
+mod pieces;
+mod platform;
+mod source;
+
+pub use error::StoreError;
+pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};
+pub use output::{StagedOutput, WriteOutcome};
+pub use pieces::{CopySummary, PieceStore, StoredCopy, estimate_copy_bytes};
+pub use source::Source;

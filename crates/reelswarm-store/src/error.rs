@@ -1,0 +1,109 @@
+//! The errors of the piece store, sources and outputs.
+//!
+//! Paths are formatted with `{:?}`, which escapes control characters: a peer chooses the names in a directory share.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use reelswarm_crypto::{CryptoError, Digest, FileId};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("output path {path:?} already exists; choose another path or move the existing file")]
+    OutputExists { path: PathBuf },
+    #[error(
+        "not enough space on the volume of {path:?}: {needed_bytes} bytes needed, {available_bytes} bytes available; \
+         free some space and retry"
+    )]
+    InsufficientSpace { path: PathBuf, needed_bytes: u64, available_bytes: u64 },
+    #[error("cannot {operation} {path:?}: the volume is full or over its quota; free some space and retry")]
+    VolumeFull { operation: &'static str, path: PathBuf },
+    #[error("the file system of {path:?} has no atomic no-replace operation for this output; fetch to another volume")]
+    AtomicPublishUnsupported { path: PathBuf },
+    #[error("output {path:?} is incomplete: {written_bytes} of {size_bytes} bytes were written")]
+    IncompleteOutput { path: PathBuf, written_bytes: u64, size_bytes: u64 },
+    #[error("an earlier fsync of {path:?} failed, so its content is unreliable; check the disk and retry")]
+    EarlierSyncFailed { path: PathBuf },
+    #[error(
+        "{first:?} and {second:?} are the same name on the destination volume; \
+         fetch to a volume that distinguishes case and Unicode normalization"
+    )]
+    NameCollision { first: PathBuf, second: PathBuf },
+    #[error("invalid directory listing: {reason}")]
+    InvalidListing { reason: String },
+    #[error("range of {length} bytes at offset {offset} exceeds the size of {size_bytes} bytes")]
+    OutOfRange { offset: u64, length: usize, size_bytes: u64 },
+
+    #[error("source {path:?} changed while it was being sealed; share it again when nothing is writing to it")]
+    SourceChanged { path: PathBuf },
+    #[error("cannot share {path:?}: {reason}")]
+    UnsupportedSource { path: PathBuf, reason: String },
+
+    #[error("piece store {path:?} is unavailable; reconnect its volume")]
+    StoreUnavailable { path: PathBuf },
+    #[error("{path:?} has format version {version}, which this release cannot read; upgrade reelswarm")]
+    UnsupportedVersion { path: PathBuf, version: u32 },
+    #[error("stored piece {piece_index} of file {file_id:.12} is corrupt or was deleted")]
+    CorruptPiece { file_id: FileId, piece_index: u32 },
+    #[error("piece {piece_index} of file {file_id:.12} is not stored")]
+    MissingPiece { file_id: FileId, piece_index: u32 },
+    /// The handle is permanently invalid. `PieceStore::create_copy` returns a new one with whatever is still durable.
+    #[error("the stored copy of file {file_id:.12} was deleted, truncated or lost to a disk error")]
+    CopyLost { file_id: FileId },
+    #[error("data for file {file_id:.12} does not match its stored copy: {reason}")]
+    CopyMismatch { file_id: FileId, reason: String },
+    #[error("the stored piece hashes have manifest root {actual}, expected {expected}")]
+    ManifestMismatch { expected: Digest, actual: Digest },
+
+    #[error("cannot write an ASC MHL manifest for {path:?}: {reason}")]
+    MhlFailed { path: PathBuf, reason: String },
+    #[error(transparent)]
+    Crypto(#[from] CryptoError),
+    #[error("cannot {operation} {path:?}: {cause}")]
+    Io { operation: &'static str, path: PathBuf, cause: io::Error },
+}
+
+impl StoreError {
+    pub fn is_out_of_space(&self) -> bool {
+        matches!(self, Self::InsufficientSpace { .. } | Self::VolumeFull { .. })
+    }
+
+    /// Whether a stored copy lost data and needs repair.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::CorruptPiece { .. } | Self::CopyLost { .. })
+    }
+}
+
+pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+pub(crate) trait IoContext<T> {
+    /// Converts an I/O error. `operation` completes the phrase "cannot ... `path`".
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|error| {
+            let (cause, path) = (error.into(), path.to_owned());
+            match cause.kind() {
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::VolumeFull { operation, path },
+                _ => StoreError::Io { operation, path, cause },
+            }
+        })
+    }
+}
+
+/// Maps the errors of a path that does not exist to `None`.
+pub(crate) fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(crate) fn check_range(offset: u64, length: usize, size_bytes: u64) -> Result<()> {
+    if offset.checked_add(length as u64).is_none_or(|end| end > size_bytes) {
+        return Err(StoreError::OutOfRange { offset, length, size_bytes });
+    }
+    Ok(())
+}

@@ -1,0 +1,158 @@
+//! Stages the plaintext of a fetch on the destination volume and publishes it atomically.
+//!
+//! Invariant: nothing appears at the output path until every byte is written and synced, and the operation that
+//! makes it appear fails if the path exists. The parent of the output path is never created.
+
+mod ranges;
+mod staging;
+#[cfg(test)]
+mod tests;
+mod tree;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use reelswarm_crypto::ShareKind;
+
+use self::ranges::RangeSet;
+use self::staging::StagingDirectory;
+pub(crate) use self::staging::remove_registered_staging;
+use self::tree::StagedTree;
+use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
+use crate::platform;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteOutcome {
+    Written,
+    /// Nothing was written, because part of a directory's listing before this offset has not been written yet.
+    /// Retry in ascending order of offset after another write succeeds.
+    Deferred,
+}
+
+/// Dropping it removes whatever has not been published.
+pub struct StagedOutput {
+    path: PathBuf,
+    parent_directory: PathBuf,
+    size_bytes: u64,
+    content: Content,
+    /// `None` for an unnamed file. Declared after `content`, because NFS cannot remove a directory with an open file.
+    staging: Option<StagingDirectory>,
+    written_ranges: Mutex<RangeSet>,
+    /// The kernel reports a writeback error once, so syncs are serialized and a failure is permanent.
+    has_sync_failed: Mutex<bool>,
+}
+
+enum Content {
+    File(File),
+    Tree(StagedTree),
+}
+
+impl StagedOutput {
+    /// Fails if `path` exists, if `size_bytes` do not fit, or if the volume cannot publish atomically.
+    pub fn create(path: impl AsRef<Path>, kind: ShareKind, size_bytes: u64) -> Result<Self> {
+        Self::create_registered(path.as_ref(), kind, size_bytes, None)
+    }
+
+    /// Records named staging in `registry_directory`, for [`remove_registered_staging`].
+    pub(crate) fn create_registered(
+        path: &Path,
+        kind: ShareKind,
+        size_bytes: u64,
+        registry_directory: Option<&Path>,
+    ) -> Result<Self> {
+        let (path, parent_directory) = resolve_output_path(path)?;
+        let unnamed_file = match kind {
+            ShareKind::File => platform::allow_unsupported(platform::create_unnamed_file(&parent_directory))
+                .add_context("create a file in", &parent_directory)?,
+            ShareKind::Directory => None,
+        };
+        let (staging, content) = match unnamed_file {
+            Some(file) => (None, Content::File(file)),
+            None => {
+                let staging = StagingDirectory::create(&parent_directory, kind, registry_directory)?;
+                let content = match kind {
+                    ShareKind::File => File::create_new(staging.content_path()).map(Content::File),
+                    ShareKind::Directory => StagedTree::create(&staging.content_path(), size_bytes).map(Content::Tree),
+                };
+                (Some(staging), content.add_context("stage", &path)?)
+            }
+        };
+        platform::check_free_space(&parent_directory, size_bytes)?;
+        if let Content::File(file) = &content {
+            platform::allocate_file(file, size_bytes).add_context("allocate", &path)?;
+        }
+        let (written_ranges, has_sync_failed) = Default::default();
+        Ok(Self { path, parent_directory, size_bytes, content, staging, written_ranges, has_sync_failed })
+    }
+
+    /// Writes `bytes` at `offset` of the file or of the directory's packed stream.
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
+        check_range(offset, bytes.len(), self.size_bytes)?;
+        match &self.content {
+            Content::File(file) => platform::write_at(file, offset, bytes).add_context("write", &self.path)?,
+            Content::Tree(tree) => {
+                if tree.write_at(offset, bytes)? == WriteOutcome::Deferred {
+                    return Ok(WriteOutcome::Deferred);
+                }
+            }
+        }
+        self.written_ranges.lock().insert(offset..offset + bytes.len() as u64);
+        Ok(WriteOutcome::Written)
+    }
+
+    /// Writes dirty pages to disk, so that [`Self::publish`] has few left. Runs concurrently with writes.
+    pub fn sync(&self) -> Result<()> {
+        let mut has_sync_failed = self.has_sync_failed.lock();
+        if *has_sync_failed {
+            return Err(StoreError::EarlierSyncFailed { path: self.path.clone() });
+        }
+        let result = match &self.content {
+            Content::File(file) => platform::sync_file(file),
+            Content::Tree(tree) => tree.sync_entries(),
+        };
+        *has_sync_failed = result.is_err();
+        result.add_context("sync", &self.path)
+    }
+
+    /// Makes the output durable and visible. The caller has verified the digest, and no write is in progress.
+    pub fn publish(&self) -> Result<()> {
+        let (written_bytes, size_bytes) = (self.written_ranges.lock().count_bytes(), self.size_bytes);
+        if written_bytes != size_bytes {
+            return Err(StoreError::IncompleteOutput { path: self.path.clone(), written_bytes, size_bytes });
+        }
+        if let Content::Tree(tree) = &self.content {
+            tree.restore_modification_times()?;
+        }
+        self.sync()?;
+        let result = match (&self.staging, &self.content) {
+            (Some(staging), _) => staging.publish_content(&self.path),
+            // The second sync persists the link count, which was 0 during the first.
+            (None, Content::File(file)) => {
+                platform::link_unnamed_file(file, &self.path).and_then(|()| platform::sync_file(file))
+            }
+            (None, Content::Tree(_)) => unreachable!("a tree always has a staging directory"),
+        };
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                return Err(StoreError::OutputExists { path: self.path.clone() });
+            }
+            result => result.add_context("publish", &self.path)?,
+        }
+        platform::sync_directory(&self.parent_directory)
+    }
+}
+
+/// Returns the absolute form of `path` and its parent directory. The existence test only saves a futile download;
+/// publishing does not rely on it.
+pub(crate) fn resolve_output_path(path: &Path) -> Result<(PathBuf, PathBuf)> {
+    // Collecting the components drops a trailing slash, with which `lstat` would follow a symbolic link.
+    let path: PathBuf = std::path::absolute(path).add_context("resolve", path)?.components().collect();
+    let is_existing = allow_missing(fs::symlink_metadata(&path)).add_context("inspect", &path)?.is_some();
+    let Some(parent_directory) = path.parent().filter(|_| !is_existing).map(Path::to_owned) else {
+        return Err(StoreError::OutputExists { path });
+    };
+    fs::read_dir(&parent_directory).add_context("open the output directory", &parent_directory)?;
+    Ok((path, parent_directory))
+}

@@ -1,0 +1,150 @@
+//! Unpacks a directory's packed stream directly into a staged tree, in any order once the listing is complete.
+//!
+//! Every entry is created exclusively before any content is written. A name that the volume considers equal to an
+//! earlier one therefore fails early, and no path can traverse a symbolic link. A file is open only during a write.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT};
+
+use super::WriteOutcome;
+use crate::error::{IoContext, Result, StoreError};
+use crate::listing::{self, Entry, EntryKind, Listing};
+use crate::platform;
+
+pub(super) struct StagedTree {
+    root: File,
+    size_bytes: u64,
+    /// The start of the stream, until it contains the whole listing.
+    stream_prefix: Mutex<Vec<u8>>,
+    created: OnceLock<CreatedEntries>,
+}
+
+struct CreatedEntries {
+    listing: Listing,
+    /// For each entry, whether it changed after its last flush.
+    dirty_flags: Vec<AtomicBool>,
+}
+
+impl StagedTree {
+    pub fn create(path: &Path, size_bytes: u64) -> io::Result<Self> {
+        fs::create_dir(path)?;
+        Ok(Self { root: File::open(path)?, size_bytes, stream_prefix: Mutex::default(), created: OnceLock::new() })
+    }
+
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
+        if self.created.get().is_none() && self.extend_prefix(offset, bytes)? == WriteOutcome::Deferred {
+            return Ok(WriteOutcome::Deferred);
+        }
+        // While the listing is incomplete, `bytes` lies entirely inside it.
+        let Some(created) = self.created.get() else { return Ok(WriteOutcome::Written) };
+        for segment in created.listing.split_range(offset, bytes.len()) {
+            let entry = &created.listing.entries()[segment.entry_index];
+            self.open_entry(entry, OFlags::WRONLY, Mode::empty())
+                .and_then(|file| platform::write_at(&file, segment.file_offset, &bytes[segment.buffer_range]))
+                .add_context("write", entry.relative_path())?;
+            created.dirty_flags[segment.entry_index].store(true, Ordering::Release);
+        }
+        Ok(WriteOutcome::Written)
+    }
+
+    /// Must follow the last write. Also fails if an entry was removed from the staged tree.
+    pub fn restore_modification_times(&self) -> Result<()> {
+        let created = self.created.get().ok_or_else(|| listing::build_error("the stream ends inside the listing"))?;
+        for (entry, is_dirty) in created.listing.entries().iter().zip(&created.dirty_flags) {
+            let times = Timestamps {
+                last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+                last_modification: Timespec {
+                    tv_sec: entry.modified_seconds,
+                    tv_nsec: entry.modified_nanoseconds.into(),
+                },
+            };
+            rustix::fs::utimensat(&self.root, entry.relative_path(), &times, AtFlags::SYMLINK_NOFOLLOW)
+                .add_context("set the modification time of", entry.relative_path())?;
+            is_dirty.store(true, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    pub fn sync_entries(&self) -> io::Result<()> {
+        let Some(created) = self.created.get() else { return Ok(()) };
+        if platform::allow_unsupported(platform::sync_volume(&self.root))?.is_none() {
+            for (entry, is_dirty) in created.listing.entries().iter().zip(&created.dirty_flags) {
+                if !matches!(entry.kind, EntryKind::Symlink { .. }) && is_dirty.swap(false, Ordering::AcqRel) {
+                    match platform::flush_file(&self.open_entry(entry, OFlags::RDONLY, Mode::empty())?) {
+                        Err(error) if entry.kind == EntryKind::Directory && platform::is_unsupported(&error) => {}
+                        result => result?,
+                    }
+                }
+            }
+        }
+        platform::allow_unsupported(platform::sync_file(&self.root)).map(drop)
+    }
+
+    /// Appends to the buffered start of the stream, and creates the entries once that contains the listing.
+    fn extend_prefix(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
+        let mut prefix = self.stream_prefix.lock();
+        if self.created.get().is_some() {
+            return Ok(WriteOutcome::Written);
+        }
+        let Some(overlap_bytes) = (prefix.len() as u64).checked_sub(offset) else { return Ok(WriteOutcome::Deferred) };
+        prefix.extend_from_slice(bytes.get(overlap_bytes as usize..).unwrap_or_default());
+        if let Some(header) = prefix.first_chunk()
+            && let Some(encoded_listing) = prefix.get(..listing::decode_header(header)?.0)
+        {
+            let listing = Listing::decode(encoded_listing)?;
+            self.create_entries(&listing)?;
+            let dirty_flags = listing.entries().iter().map(|_| AtomicBool::new(false)).collect();
+            self.created.get_or_init(|| CreatedEntries { listing, dirty_flags });
+            *prefix = Vec::new();
+        }
+        Ok(WriteOutcome::Written)
+    }
+
+    fn create_entries(&self, listing: &Listing) -> Result<()> {
+        if listing.stream_bytes() != self.size_bytes {
+            let reason = format!("it describes {} bytes, expected {}", listing.stream_bytes(), self.size_bytes);
+            return Err(listing::build_error(reason));
+        }
+        for (entry_index, entry) in listing.entries().iter().enumerate().skip(1) {
+            self.create_entry(entry, &listing.entries()[..entry_index])?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn create_entry(&self, entry: &Entry, earlier_entries: &[Entry]) -> Result<()> {
+        let path = entry.relative_path();
+        let result = match &entry.kind {
+            EntryKind::Directory => {
+                rustix::fs::mkdirat(&self.root, path, Mode::from_raw_mode(0o777)).map_err(Into::into)
+            }
+            EntryKind::Symlink { target } => rustix::fs::symlinkat(&target[..], &self.root, path).map_err(Into::into),
+            EntryKind::File { is_executable, .. } => {
+                let mode = Mode::from_raw_mode(if *is_executable { 0o777 } else { 0o666 });
+                self.open_entry(entry, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, mode).map(drop)
+            }
+        };
+        // The volume decides which names are equal, so the other name is found by inode and not by case folding.
+        if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists)
+            && let Some(inode) = self.get_inode(entry)
+            && let Some(first) = earlier_entries.iter().find(|earlier| self.get_inode(earlier) == Some(inode))
+        {
+            return Err(StoreError::NameCollision { first: first.relative_path().to_owned(), second: path.to_owned() });
+        }
+        result.add_context("create", path)
+    }
+
+    fn get_inode(&self, entry: &Entry) -> Option<u64> {
+        rustix::fs::statat(&self.root, entry.relative_path(), AtFlags::SYMLINK_NOFOLLOW).ok().map(|stat| stat.st_ino)
+    }
+
+    fn open_entry(&self, entry: &Entry, flags: OFlags, mode: Mode) -> io::Result<File> {
+        let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        Ok(rustix::fs::openat(&self.root, entry.relative_path(), flags, mode)?.into())
+    }
+}

@@ -1,0 +1,306 @@
+//! One partial or complete ciphertext copy.
+//!
+//! Piece reads and writes are positional and hold no lock during I/O. A handle becomes permanently invalid when an
+//! fsync fails, because the kernel may then serve data that is not on disk, or when its file is deleted or truncated.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use reelswarm_crypto::{Digest, FileId, HashBatch, PieceLayout, compute_manifest_root, hash_piece};
+
+use super::format::{self, Record, Tag};
+use super::state::CopyState;
+use crate::error::{IoContext, Result, StoreError, allow_missing};
+use crate::platform;
+
+/// Dropping the last handle discards the progress made after the last [`Self::checkpoint`].
+pub struct StoredCopy {
+    file_id: FileId,
+    layout: PieceLayout,
+    path: PathBuf,
+    file: File,
+    /// The device and inode numbers of `file`.
+    identity: (u64, u64),
+    is_invalid: AtomicBool,
+    state: Mutex<CopyState>,
+    /// The end offset of the last marker. Its lock serializes log appends, and is acquired before `state`.
+    log_end: Mutex<u64>,
+}
+
+impl StoredCopy {
+    /// Replays the log of `file` and removes whatever follows its last marker.
+    pub(super) fn load(file: File, path: PathBuf, file_id: FileId, layout: PieceLayout) -> Result<Self> {
+        let (state, log_end) = CopyState::replay_log(&file, file_id, layout).add_context("read", &path)?;
+        let metadata = file.metadata().add_context("inspect", &path)?;
+        if metadata.len() != log_end {
+            // Without the sync, power loss could bring back an old marker behind new, unsynced records.
+            file.set_len(log_end).and_then(|()| platform::sync_file(&file)).add_context("resize", &path)?;
+        }
+        Ok(Self {
+            file_id,
+            layout,
+            path,
+            file,
+            identity: (metadata.dev(), metadata.ino()),
+            is_invalid: AtomicBool::new(false),
+            state: Mutex::new(state),
+            log_end: Mutex::new(log_end),
+        })
+    }
+
+    pub fn file_id(&self) -> FileId {
+        self.file_id
+    }
+
+    pub fn layout(&self) -> PieceLayout {
+        self.layout
+    }
+
+    /// Adds `batch`, whose signature the caller has verified. Performs no I/O.
+    pub fn store_batch(&self, batch: &HashBatch) -> Result<()> {
+        batch.check_length(self.layout)?;
+        let mut state = self.state.lock();
+        match state.get_batch(batch.index) {
+            Some(stored) if stored.hashes == batch.hashes => Ok(()),
+            Some(_) => {
+                Err(self.build_mismatch(format!("the sharer signed two versions of hash batch {}", batch.index)))
+            }
+            None => {
+                state.batches[batch.index as usize] = Some(batch.clone());
+                state.dirty_batches.push(batch.index);
+                Ok(())
+            }
+        }
+    }
+
+    pub fn get_batch(&self, batch_index: u32) -> Option<HashBatch> {
+        self.state.lock().get_batch(batch_index).cloned()
+    }
+
+    pub fn get_piece_hash(&self, piece_index: u32) -> Option<Digest> {
+        self.state.lock().get_piece_hash(piece_index)
+    }
+
+    pub fn has_piece(&self, piece_index: u32) -> bool {
+        self.is_valid() && self.state.lock().get_tag(piece_index).is_some()
+    }
+
+    pub fn list_present_pieces(&self) -> Vec<u32> {
+        let state = self.state.lock();
+        (0..self.layout.piece_count()).filter(|&index| self.is_valid() && state.get_tag(index).is_some()).collect()
+    }
+
+    /// Whether the copy was committed and no damage has been detected since. Performs no I/O.
+    pub fn is_committed(&self) -> bool {
+        self.is_valid() && self.state.lock().is_committed
+    }
+
+    /// If this is false, replace the handle by calling `PieceStore::create_copy`.
+    pub fn is_valid(&self) -> bool {
+        !self.is_invalid.load(Ordering::Acquire)
+    }
+
+    /// Stores `ciphertext`, which includes the tag and which the caller has checked against its signed hash.
+    pub fn write_piece(&self, piece_index: u32, ciphertext: &[u8]) -> Result<()> {
+        self.check_valid()?;
+        if piece_index >= self.layout.piece_count() || ciphertext.len() != self.layout.ciphertext_len(piece_index) {
+            return Err(self.build_mismatch(format!("it has no piece {piece_index} of {} bytes", ciphertext.len())));
+        }
+        if self.has_piece(piece_index) {
+            return Ok(());
+        }
+        let (data, tag) = ciphertext.split_last_chunk().expect("ciphertext_len includes the tag");
+        platform::write_at(&self.file, format::get_piece_offset(self.layout, piece_index), data)
+            .add_context("write", &self.path)?;
+        self.state.lock().set_tag(piece_index, Some(Tag::new(*tag)));
+        Ok(())
+    }
+
+    /// Replaces the content of `buffer` with the verified ciphertext of a piece, including its tag.
+    ///
+    /// Damage of any kind makes the piece absent and the copy uncommitted, and returns [`StoreError::CorruptPiece`].
+    pub fn read_piece(&self, piece_index: u32, buffer: &mut Vec<u8>) -> Result<()> {
+        let file_id = self.file_id;
+        let corrupt_piece = StoreError::CorruptPiece { file_id, piece_index };
+        match self.check_file(format::get_log_offset(self.layout)) {
+            Err(StoreError::CopyLost { .. }) => return Err(corrupt_piece),
+            result => result?,
+        }
+        let (tag, expected_hash) = self.get_tag_and_hash(&self.state.lock(), piece_index)?;
+        if self.read_piece_data(piece_index, buffer).is_ok() {
+            buffer.extend_from_slice(tag.as_slice());
+            if hash_piece(buffer) == expected_hash {
+                return Ok(());
+            }
+        }
+        buffer.clear();
+        self.discard_piece(piece_index);
+        Err(corrupt_piece)
+    }
+
+    /// Makes the batches and pieces stored so far survive power loss.
+    pub fn checkpoint(&self) -> Result<()> {
+        self.persist_changes(None)
+    }
+
+    /// Checks that every piece is present and that the hashes match `manifest_root`, then makes the copy durable.
+    pub fn commit(&self, manifest_root: Digest) -> Result<()> {
+        self.persist_changes(Some(manifest_root))
+    }
+
+    /// Checks with one `stat` that the file was not deleted, replaced or truncated.
+    pub fn verify_presence(&self) -> Result<()> {
+        self.check_file(*self.log_end.lock())
+    }
+
+    /// Reads the header and the log again, to detect damage to metadata that this handle has cached.
+    /// A scrub is this call and [`Self::read_piece`] for each piece.
+    pub fn verify_metadata(&self) -> Result<()> {
+        let log_end = self.log_end.lock();
+        self.check_file(*log_end)?;
+        let (_, replayed_end) =
+            CopyState::replay_log(&self.file, self.file_id, self.layout).add_context("read", &self.path)?;
+        if replayed_end != *log_end || format::read_header(&self.file, self.file_id, &self.path)? != Some(self.layout) {
+            self.mark_invalid();
+        }
+        self.check_valid()
+    }
+
+    /// Invalidates this handle and waits for its log append, so that another handle can own the file.
+    pub(super) fn revoke_handle(&self) {
+        self.mark_invalid();
+        drop(self.log_end.lock());
+    }
+
+    fn mark_invalid(&self) {
+        self.is_invalid.store(true, Ordering::Release);
+    }
+
+    fn check_valid(&self) -> Result<()> {
+        if self.is_valid() { Ok(()) } else { Err(StoreError::CopyLost { file_id: self.file_id }) }
+    }
+
+    /// Inspects the path, not the descriptor: a descriptor still reads a file that was unlinked or moved away.
+    pub(super) fn check_file(&self, min_file_bytes: u64) -> Result<()> {
+        let metadata = allow_missing(fs::metadata(&self.path)).add_context("inspect", &self.path)?;
+        if !metadata.is_some_and(|found| (found.dev(), found.ino()) == self.identity && found.len() >= min_file_bytes) {
+            self.mark_invalid();
+        }
+        self.check_valid()
+    }
+
+    /// Like [`Self::verify_presence`], but never waits for a running checkpoint, which checks the log length itself.
+    pub(super) fn is_file_intact(&self) -> bool {
+        let log_end = self.log_end.try_lock().map(|log_end| *log_end);
+        self.check_file(log_end.unwrap_or(format::get_log_offset(self.layout))).is_ok()
+    }
+
+    fn get_tag_and_hash(&self, state: &CopyState, piece_index: u32) -> Result<(Tag, Digest)> {
+        let tag_and_hash = state.get_tag(piece_index).zip(state.get_piece_hash(piece_index));
+        tag_and_hash.ok_or(StoreError::MissingPiece { file_id: self.file_id, piece_index })
+    }
+
+    fn read_piece_data(&self, piece_index: u32, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let offset = format::get_piece_offset(self.layout, piece_index);
+        let data_bytes = self.layout.plaintext_len(piece_index);
+        let mut filled_bytes = 0;
+        // Reading into spare capacity avoids zeroing it, but reads the whole capacity, so that must not be much larger.
+        if buffer.len() < data_bytes && buffer.capacity() <= data_bytes + data_bytes / 8 {
+            buffer.clear();
+            buffer.reserve_exact(self.layout.ciphertext_len(piece_index));
+            let read_bytes = rustix::io::retry_on_intr(|| {
+                rustix::io::pread(&self.file, rustix::buffer::spare_capacity(buffer), offset)
+            })?;
+            filled_bytes = read_bytes.min(data_bytes);
+        }
+        buffer.resize(data_bytes, 0);
+        self.file.read_exact_at(&mut buffer[filled_bytes..], offset + filled_bytes as u64)
+    }
+
+    fn discard_piece(&self, piece_index: u32) {
+        let was_committed = {
+            let mut state = self.state.lock();
+            let was_committed = state.is_committed;
+            state.set_tag(piece_index, None);
+            was_committed
+        };
+        if was_committed {
+            // Supersedes the commit marker. If this fails, the first read after a restart detects the damage again.
+            let _ = self.checkpoint();
+        }
+    }
+
+    /// Appends the dirty metadata, then a commit marker if `manifest_root` is given or a checkpoint marker otherwise.
+    fn persist_changes(&self, manifest_root: Option<Digest>) -> Result<()> {
+        let mut log_end = self.log_end.lock();
+        self.check_file(*log_end)?;
+        let (records, batch_count, piece_count) = {
+            let state = self.state.lock();
+            if let Some(expected_root) = manifest_root {
+                self.check_complete(&state, expected_root)?;
+            }
+            let records = state.build_dirty_records();
+            if records.is_empty() && (manifest_root.is_none() || state.is_committed) {
+                return Ok(());
+            }
+            (records, state.dirty_batches.len(), state.dirty_pieces.len())
+        };
+        let marker = if manifest_root.is_some() { Record::CommitMarker } else { Record::CheckpointMarker };
+        // The truncation keeps a later handle from reading a marker that is only in the page cache.
+        *log_end = self.append_transaction(*log_end, &records, &marker).inspect_err(|_| {
+            if self.file.set_len(*log_end).is_err() {
+                self.mark_invalid();
+            }
+        })?;
+        self.check_file(*log_end)?;
+
+        let mut state = self.state.lock();
+        state.dirty_batches.drain(..batch_count);
+        state.dirty_pieces.drain(..piece_count);
+        // Every piece was present above, so a piece that is dirty now was found corrupt during the sync.
+        if let (Some(_), Some(&piece_index)) = (manifest_root, state.dirty_pieces.first()) {
+            return Err(StoreError::CorruptPiece { file_id: self.file_id, piece_index });
+        }
+        state.is_committed = manifest_root.is_some();
+        Ok(())
+    }
+
+    fn check_complete(&self, state: &CopyState, expected: Digest) -> Result<()> {
+        (0..self.layout.piece_count()).try_for_each(|index| self.get_tag_and_hash(state, index).map(drop))?;
+        let hashes = state.batches.iter().flatten().flat_map(|batch| batch.hashes.iter().copied());
+        let actual = compute_manifest_root(self.layout, hashes);
+        if actual == expected { Ok(()) } else { Err(StoreError::ManifestMismatch { expected, actual }) }
+    }
+
+    /// Returns the end offset of `marker`.
+    fn append_transaction(&self, offset: u64, records: &[Record], marker: &Record) -> Result<u64> {
+        let marker_offset = records.iter().try_fold(offset, |offset, record| self.append_record(offset, record))?;
+        // The disk may reorder writes: without this sync the marker could survive power loss and the pieces not.
+        self.sync_file()?;
+        if offset == format::get_log_offset(self.layout) {
+            let directory = self.path.parent().expect("a copy is inside the store directory");
+            platform::sync_directory(directory).inspect_err(|_| self.mark_invalid())?;
+        }
+        let end = self.append_record(marker_offset, marker)?;
+        self.sync_file()?;
+        Ok(end)
+    }
+
+    fn append_record(&self, offset: u64, record: &Record) -> Result<u64> {
+        let frame = format::encode_record(self.file_id, offset, record);
+        platform::write_at(&self.file, offset, &frame).add_context("write", &self.path)?;
+        Ok(offset + frame.len() as u64)
+    }
+
+    fn sync_file(&self) -> Result<()> {
+        platform::sync_file(&self.file).inspect_err(|_| self.mark_invalid()).add_context("sync", &self.path)
+    }
+
+    fn build_mismatch(&self, reason: String) -> StoreError {
+        StoreError::CopyMismatch { file_id: self.file_id, reason }
+    }
+}

@@ -1,0 +1,117 @@
+//! The disk format of a stored copy: a header, the piece data without tags, then an append-only metadata log.
+//!
+//! Invariant: a marker record is written only after everything before it is durable. Replay therefore trusts the
+//! records up to the last marker without reading piece data, and ignores the rest.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use reelswarm_crypto::{FileId, HashBatch, PieceLayout, TAG_BYTES};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{IoContext, Result, StoreError};
+
+const MAGIC: &[u8; 8] = b"RSWMCOPY";
+const FORMAT_VERSION: u32 = 1;
+const CHECKSUM_BYTES: usize = 16;
+const LENGTH_BYTES: usize = size_of::<u32>();
+/// The log starts on its own page, so a torn append cannot damage piece data.
+const LOG_ALIGNMENT_BYTES: u64 = 4096;
+/// Bounds the allocation that a corrupt length field can cause.
+const MAX_PAYLOAD_BYTES: usize = 1 << 20;
+/// An encoded batch has at most 600 bytes, so a record stays under `MAX_PAYLOAD_BYTES`.
+pub(super) const MAX_RECORD_ITEM_COUNT: usize = 1024;
+/// An upper bound on the log bytes of one piece: its hash, its tag, and its part of a signature and of the framing.
+const LOG_BYTES_PER_PIECE: u64 = 64;
+const MARKER_FRAME_BYTES: u64 = (LENGTH_BYTES + 1 + CHECKSUM_BYTES) as u64;
+
+pub(super) type Tag = serde_bytes::ByteArray<TAG_BYTES>;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Record {
+    Batches(Vec<HashBatch>),
+    /// The tag of each piece that became present, or `None` for one that became absent.
+    Pieces(Vec<(u32, Option<Tag>)>),
+    CheckpointMarker,
+    CommitMarker,
+}
+
+/// The first piece-sized slot holds the header, so each piece is aligned to the piece size.
+pub(super) fn get_piece_offset(layout: PieceLayout, piece_index: u32) -> u64 {
+    layout.piece_bytes() as u64 + layout.plaintext_offset(piece_index)
+}
+
+/// At least one byte separates the data from the log, so no piece write can restore the length of a truncated file.
+pub(super) fn get_log_offset(layout: PieceLayout) -> u64 {
+    (get_piece_offset(layout, 0) + layout.size_bytes() + 1).next_multiple_of(LOG_ALIGNMENT_BYTES)
+}
+
+/// Returns the disk space of a complete copy, with its metadata.
+pub fn estimate_copy_bytes(layout: PieceLayout) -> u64 {
+    get_log_offset(layout) + u64::from(layout.piece_count()) * LOG_BYTES_PER_PIECE + LOG_ALIGNMENT_BYTES
+}
+
+pub(super) fn encode_header(file_id: FileId, layout: PieceLayout) -> Vec<u8> {
+    encode_frame(file_id, 0, &[MAGIC, &FORMAT_VERSION.to_le_bytes()[..], &layout.size_bytes().to_le_bytes()].concat())
+}
+
+/// Returns `None` if the header is torn or corrupt.
+pub(super) fn read_header(file: &File, file_id: FileId, path: &Path) -> Result<Option<PieceLayout>> {
+    let Some((payload, _)) = read_frame(file, file_id, 0).add_context("read", path)? else { return Ok(None) };
+    let Some((version, size)) = payload.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk) else {
+        return Ok(None);
+    };
+    match u32::from_le_bytes(*version) {
+        FORMAT_VERSION => Ok(size.try_into().ok().and_then(|size| PieceLayout::new(u64::from_le_bytes(size)).ok())),
+        version => Err(StoreError::UnsupportedVersion { path: path.to_owned(), version }),
+    }
+}
+
+pub(super) fn encode_record(file_id: FileId, offset: u64, record: &Record) -> Vec<u8> {
+    encode_frame(file_id, offset, &postcard::to_stdvec(record).expect("encoding into a Vec cannot fail"))
+}
+
+/// Returns the record at `offset` and its end offset, or `None` if no valid record starts there.
+pub(super) fn read_record(file: &File, file_id: FileId, offset: u64) -> io::Result<Option<(Record, u64)>> {
+    Ok(read_frame(file, file_id, offset)?.and_then(|(payload, end)| Some((postcard::from_bytes(&payload).ok()?, end))))
+}
+
+/// Tests for a commit without replaying the log.
+pub(super) fn ends_with_commit_marker(file: &File, file_id: FileId, file_bytes: u64) -> io::Result<bool> {
+    let last_record = read_record(file, file_id, file_bytes.saturating_sub(MARKER_FRAME_BYTES))?;
+    Ok(matches!(last_record, Some((Record::CommitMarker, _))))
+}
+
+pub(super) fn encode_frame(file_id: FileId, offset: u64, payload: &[u8]) -> Vec<u8> {
+    assert!(payload.len() <= MAX_PAYLOAD_BYTES, "frame payload has {} bytes", payload.len());
+    [&(payload.len() as u32).to_le_bytes(), payload, &compute_checksum(file_id, offset, payload)].concat()
+}
+
+fn read_frame(file: &File, file_id: FileId, offset: u64) -> io::Result<Option<(Vec<u8>, u64)>> {
+    let try_read = |buffer: &mut [u8], offset| match file.read_exact_at(buffer, offset) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        result => result.map(|()| true),
+    };
+    let mut length = [0; LENGTH_BYTES];
+    if !try_read(&mut length, offset)? || u32::from_le_bytes(length) as usize > MAX_PAYLOAD_BYTES {
+        return Ok(None);
+    }
+    let payload_bytes = u32::from_le_bytes(length) as usize;
+    let mut payload = vec![0; payload_bytes + CHECKSUM_BYTES];
+    if !try_read(&mut payload, offset + LENGTH_BYTES as u64)? {
+        return Ok(None);
+    }
+    let end = offset + (LENGTH_BYTES + payload.len()) as u64;
+    let checksum = payload.split_off(payload_bytes);
+    Ok((checksum == compute_checksum(file_id, offset, &payload)).then_some((payload, end)))
+}
+
+/// Covers `file_id` and `offset`, so a stale block of another file or position is not a valid frame.
+fn compute_checksum(file_id: FileId, offset: u64, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut checksum = [0; CHECKSUM_BYTES];
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(file_id.as_bytes()).update(&offset.to_le_bytes()).update(payload).finalize_xof().fill(&mut checksum);
+    checksum
+}

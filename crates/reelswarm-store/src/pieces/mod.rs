@@ -1,0 +1,252 @@
+//! The piece store: a directory with one file for each stored share.
+//!
+//! Only [`PieceStore::open`] creates a directory. A marker file distinguishes a store whose copies were deleted from
+//! the mount point of an unplugged volume.
+
+mod copy;
+mod format;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use parking_lot::{Mutex, MutexGuard};
+use reelswarm_crypto::{FileId, PieceLayout, ShareKind};
+
+pub use self::copy::StoredCopy;
+pub use self::format::estimate_copy_bytes;
+use crate::error::{IoContext, Result, StoreError, allow_missing};
+use crate::output::{self, StagedOutput};
+use crate::platform;
+
+const MARKER_FILE_NAME: &str = "reelswarm-store";
+const COPY_SUFFIX: &str = ".copy";
+/// Loading a copy holds the lock of its shard, so it delays the lookup of only 1 in 64 other copies.
+const SHARD_COUNT: usize = 64;
+
+type OpenCopies = HashMap<FileId, Weak<StoredCopy>>;
+
+pub struct PieceStore {
+    directory: PathBuf,
+    /// The device number of the volume when the store was opened.
+    device: u64,
+    shards: [Mutex<OpenCopies>; SHARD_COUNT],
+}
+
+/// What the header and the last record of a stored copy say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopySummary {
+    pub file_id: FileId,
+    /// The plaintext size, or the file length if the header is unreadable.
+    pub size_bytes: u64,
+    pub allocated_bytes: u64,
+    pub is_committed: bool,
+}
+
+impl PieceStore {
+    /// Opens the store in `directory`, or creates it if its parent exists.
+    /// Use [`Self::open_existing`] for a store on another volume once it has been created.
+    pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
+        let directory = directory.as_ref();
+        let marker_path = directory.join(MARKER_FILE_NAME);
+        if !marker_path.exists() {
+            if !directory.is_dir() {
+                allow_missing(DirBuilder::new().mode(0o700).create(directory))
+                    .add_context("create", directory)?
+                    .ok_or_else(|| StoreError::StoreUnavailable { path: directory.to_owned() })?;
+            }
+            platform::sync_directory(&directory.join(".."))?;
+            open_private_file(&marker_path, true).add_context("create", &marker_path)?;
+        }
+        Self::open_existing(directory)
+    }
+
+    /// Opens the store in `directory`. Returns [`StoreError::StoreUnavailable`] if there is none.
+    pub fn open_existing(directory: impl AsRef<Path>) -> Result<Self> {
+        let directory = std::path::absolute(&directory).add_context("resolve", directory.as_ref())?;
+        let Ok(marker) = fs::metadata(directory.join(MARKER_FILE_NAME)) else {
+            return Err(StoreError::StoreUnavailable { path: directory });
+        };
+        let store = Self { directory, device: marker.dev(), shards: std::array::from_fn(|_| Mutex::default()) };
+        // A killed process can leave a commit marker in the page cache. It must be durable before it backs a receipt.
+        for file_id in store.list_file_ids()? {
+            let path = store.get_copy_path(file_id);
+            File::open(&path).and_then(|file| platform::flush_file(&file)).add_context("sync", &path)?;
+        }
+        platform::sync_directory(&store.directory)?;
+        output::remove_registered_staging(&store.directory);
+        Ok(store)
+    }
+
+    /// Opens the copy of `file_id`, or creates it. Fails early if the rest of the copy does not fit on the volume.
+    pub fn create_copy(&self, file_id: FileId, layout: PieceLayout) -> Result<Arc<StoredCopy>> {
+        let mut shard = self.lock_shard(file_id);
+        let existing_copy = self.find_copy(&mut shard, file_id)?;
+        if let Some(copy) = existing_copy.as_ref().filter(|copy| copy.layout() != layout) {
+            let reason = format!("size is {} bytes, expected {}", layout.size_bytes(), copy.layout().size_bytes());
+            return Err(StoreError::CopyMismatch { file_id, reason });
+        }
+        platform::check_free_space(&self.directory, self.count_unallocated_bytes(file_id, layout))?;
+        if let Some(copy) = existing_copy {
+            return Ok(copy);
+        }
+        // An existing file has a torn or corrupt header. Writing it again recovers the pieces that its log lists.
+        let path = self.get_copy_path(file_id);
+        let file = open_private_file(&path, true).add_context("create", &path)?;
+        if file.metadata().add_context("inspect", &path)?.len() == 0 {
+            platform::allocate_file(&file, format::get_log_offset(layout))
+                .inspect_err(|_| drop(fs::remove_file(&path)))
+                .add_context("allocate", &path)?;
+        }
+        platform::write_at(&file, 0, &format::encode_header(file_id, layout)).add_context("write", &path)?;
+        Ok(register_copy(&mut shard, StoredCopy::load(file, path, file_id, layout)?))
+    }
+
+    /// Returns the same handle while one is alive and valid. A copy holds one descriptor until its last handle drops.
+    pub fn open_copy(&self, file_id: FileId) -> Result<Option<Arc<StoredCopy>>> {
+        self.find_copy(&mut self.lock_shard(file_id), file_id)
+    }
+
+    /// Lists the copies in file ID order, without replaying their logs. An unreadable copy is listed as uncommitted.
+    pub fn list_copies(&self) -> Result<Vec<CopySummary>> {
+        self.list_file_ids()?.into_iter().filter_map(|file_id| self.get_copy_summary(file_id).transpose()).collect()
+    }
+
+    pub fn get_copy_summary(&self, file_id: FileId) -> Result<Option<CopySummary>> {
+        let shard = self.lock_shard(file_id);
+        let open_copy = shard.get(&file_id).and_then(Weak::upgrade);
+        let Some((file, path)) = self.open_copy_file(file_id)? else { return Ok(None) };
+        let metadata = file.metadata().add_context("inspect", &path)?;
+        let layout = match format::read_header(&file, file_id, &path) {
+            Err(StoreError::Io { .. }) => None,
+            result => result?,
+        };
+        // During a commit the marker is readable before it is durable, so an open handle has to agree.
+        let is_committed = layout.is_some()
+            && format::ends_with_commit_marker(&file, file_id, metadata.len()).unwrap_or(false)
+            && open_copy.is_none_or(|copy| copy.is_committed());
+        let size_bytes = layout.map_or(metadata.len(), |layout| layout.size_bytes());
+        Ok(Some(CopySummary { file_id, size_bytes, allocated_bytes: get_allocated_bytes(&metadata), is_committed }))
+    }
+
+    /// Durably deletes the copy of `file_id`, if there is one, and invalidates its handles.
+    pub fn delete_copy(&self, file_id: FileId) -> Result<()> {
+        self.check_available()?;
+        let mut shard = self.lock_shard(file_id);
+        if let Some(copy) = shard.remove(&file_id).and_then(|copy| copy.upgrade()) {
+            copy.revoke_handle();
+        }
+        let path = self.get_copy_path(file_id);
+        allow_missing(fs::remove_file(&path)).add_context("delete", &path)?;
+        drop(shard);
+        platform::sync_directory(&self.directory)
+    }
+
+    pub fn get_free_bytes(&self) -> Result<u64> {
+        self.check_available()?;
+        platform::get_free_bytes(&self.directory)
+    }
+
+    /// Checks that the ciphertext that is not yet allocated and the plaintext both fit, as a sum if the store and
+    /// `output_path` are on one volume. Call it before the output is staged.
+    pub fn check_fetch_space(&self, file_id: FileId, layout: PieceLayout, output_path: &Path) -> Result<()> {
+        self.check_available()?;
+        let (_, output_directory) = output::resolve_output_path(output_path)?;
+        let ciphertext_bytes = self.count_unallocated_bytes(file_id, layout);
+        let get_device = |path: &Path| fs::metadata(path).map(|metadata| metadata.dev()).add_context("inspect", path);
+        if get_device(&self.directory)? == get_device(&output_directory)? {
+            return platform::check_free_space(&output_directory, ciphertext_bytes + layout.size_bytes());
+        }
+        platform::check_free_space(&self.directory, ciphertext_bytes)?;
+        platform::check_free_space(&output_directory, layout.size_bytes())
+    }
+
+    /// Combines [`Self::check_fetch_space`] and [`StagedOutput::create`], and records any named staging so that the
+    /// next [`Self::open`] removes it after a crash.
+    pub fn stage_output(
+        &self,
+        file_id: FileId,
+        layout: PieceLayout,
+        kind: ShareKind,
+        output_path: &Path,
+    ) -> Result<StagedOutput> {
+        self.check_fetch_space(file_id, layout, output_path)?;
+        StagedOutput::create_registered(output_path, kind, layout.size_bytes(), Some(&self.directory))
+    }
+
+    fn find_copy(&self, shard: &mut OpenCopies, file_id: FileId) -> Result<Option<Arc<StoredCopy>>> {
+        if let Some(copy) = shard.get(&file_id).and_then(Weak::upgrade) {
+            if copy.is_file_intact() {
+                return Ok(Some(copy));
+            }
+            copy.revoke_handle();
+        }
+        let Some((file, path)) = self.open_copy_file(file_id)? else { return Ok(None) };
+        let Some(layout) = format::read_header(&file, file_id, &path)? else { return Ok(None) };
+        Ok(Some(register_copy(shard, StoredCopy::load(file, path, file_id, layout)?)))
+    }
+
+    fn open_copy_file(&self, file_id: FileId) -> Result<Option<(File, PathBuf)>> {
+        self.check_available()?;
+        let path = self.get_copy_path(file_id);
+        Ok(allow_missing(open_private_file(&path, false)).add_context("open", &path)?.map(|file| (file, path)))
+    }
+
+    /// Returns 0 once the piece data is allocated, so that a full volume does not prevent opening a complete copy.
+    fn count_unallocated_bytes(&self, file_id: FileId, layout: PieceLayout) -> u64 {
+        match fs::metadata(self.get_copy_path(file_id)).map(|metadata| get_allocated_bytes(&metadata)) {
+            Ok(allocated_bytes) if allocated_bytes > layout.size_bytes() => 0,
+            allocated_bytes => estimate_copy_bytes(layout) - allocated_bytes.unwrap_or(0),
+        }
+    }
+
+    fn list_file_ids(&self) -> Result<Vec<FileId>> {
+        self.check_available()?;
+        let mut file_ids = Vec::new();
+        for entry in fs::read_dir(&self.directory).add_context("list", &self.directory)? {
+            let name = entry.add_context("list", &self.directory)?.file_name();
+            file_ids.extend(name.to_str().and_then(|name| name.strip_suffix(COPY_SUFFIX)?.parse::<FileId>().ok()));
+        }
+        file_ids.sort_unstable();
+        Ok(file_ids)
+    }
+
+    /// After an unmount the path is missing, or is an empty mount point on another device.
+    fn check_available(&self) -> Result<()> {
+        let is_same_volume = || fs::metadata(&self.directory).is_ok_and(|metadata| metadata.dev() == self.device);
+        if self.directory.join(MARKER_FILE_NAME).exists() || is_same_volume() {
+            return Ok(());
+        }
+        Err(StoreError::StoreUnavailable { path: self.directory.clone() })
+    }
+
+    fn get_copy_path(&self, file_id: FileId) -> PathBuf {
+        self.directory.join(format!("{file_id}{COPY_SUFFIX}"))
+    }
+
+    fn lock_shard(&self, file_id: FileId) -> MutexGuard<'_, OpenCopies> {
+        self.shards[usize::from(file_id.as_bytes()[0]) % SHARD_COUNT].lock()
+    }
+}
+
+fn register_copy(shard: &mut OpenCopies, copy: StoredCopy) -> Arc<StoredCopy> {
+    let copy = Arc::new(copy);
+    shard.retain(|_, handle| handle.strong_count() > 0);
+    shard.insert(copy.file_id(), Arc::downgrade(&copy));
+    copy
+}
+
+fn open_private_file(path: &Path, should_create: bool) -> io::Result<File> {
+    File::options().read(true).write(true).create(should_create).truncate(false).mode(0o600).open(path)
+}
+
+fn get_allocated_bytes(metadata: &fs::Metadata) -> u64 {
+    const STAT_BLOCK_BYTES: u64 = 512;
+    metadata.blocks() * STAT_BLOCK_BYTES
+}

@@ -1,0 +1,52 @@
+//! The Linux implementation of the platform calls.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use rustix::io::Errno;
+
+// Values of `f_type`, from <linux/magic.h>.
+const BTRFS_MAGIC: u32 = 0x9123_683e;
+const EXT4_MAGIC: u32 = 0xef53;
+const TMPFS_MAGIC: u32 = 0x0102_1994;
+const XFS_MAGIC: u32 = 0x5846_5342;
+
+pub(super) fn sync_file(file: &File) -> io::Result<()> {
+    file.sync_all()
+}
+
+/// `syncfs` can succeed on FUSE without reaching the server, so only local file systems use it.
+pub(super) fn sync_volume(file: &File) -> io::Result<()> {
+    match get_file_system_type(file)? {
+        BTRFS_MAGIC | EXT4_MAGIC | TMPFS_MAGIC | XFS_MAGIC => Ok(rustix::fs::syncfs(file)?),
+        _ => Err(Errno::NOTSUP.into()),
+    }
+}
+
+/// On tmpfs, `fallocate` allocates every page, which would delay the first piece in proportion to the size.
+pub(super) fn should_preallocate(file: &File) -> io::Result<bool> {
+    Ok(matches!(get_file_system_type(file)?, BTRFS_MAGIC | EXT4_MAGIC | XFS_MAGIC))
+}
+
+pub(super) fn create_unnamed_file(directory: &Path) -> io::Result<File> {
+    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(directory, flags, Mode::from_raw_mode(0o666))?);
+    // Without /proc the file could not be linked after the download.
+    if get_descriptor_path(&file).exists() { Ok(file) } else { Err(Errno::NOTSUP.into()) }
+}
+
+/// Gives an unnamed file the name `destination`, or fails with `EEXIST`.
+pub(crate) fn link_unnamed_file(file: &File, destination: &Path) -> io::Result<()> {
+    Ok(rustix::fs::linkat(CWD, get_descriptor_path(file), CWD, destination, AtFlags::SYMLINK_FOLLOW)?)
+}
+
+fn get_descriptor_path(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+fn get_file_system_type(file: &File) -> io::Result<u32> {
+    Ok(rustix::fs::fstatfs(file)?.f_type as u32)
+}

@@ -1,0 +1,33 @@
+//! The macOS implementation of the platform calls. macOS has neither unnamed files nor `syncfs`.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use rustix::io::Errno;
+
+/// `fsync` leaves data in the drive's cache; `F_FULLFSYNC` flushes it. SMB mounts may support only `fsync`.
+/// An I/O error is never retried, because the retry could succeed without the data.
+pub(super) fn sync_file(file: &File) -> io::Result<()> {
+    match rustix::io::retry_on_intr(|| rustix::fs::fcntl_fullfsync(file)).map_err(io::Error::from) {
+        Err(error) if super::is_unsupported(&error) => super::flush_file(file),
+        result => result,
+    }
+}
+
+pub(super) fn sync_volume(_file: &File) -> io::Result<()> {
+    Err(Errno::NOTSUP.into())
+}
+
+/// `rustix::fs::fallocate` is `F_PREALLOCATE` followed by `ftruncate`.
+pub(super) fn should_preallocate(_file: &File) -> io::Result<bool> {
+    Ok(true)
+}
+
+pub(super) fn create_unnamed_file(_directory: &Path) -> io::Result<File> {
+    Err(Errno::NOTSUP.into())
+}
+
+pub(crate) fn link_unnamed_file(_file: &File, _destination: &Path) -> io::Result<()> {
+    Err(Errno::NOTSUP.into())
+}

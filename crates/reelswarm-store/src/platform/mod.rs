@@ -1,0 +1,110 @@
+//! Every file system call whose behaviour differs between Linux and macOS, or between file systems.
+
+#[cfg(test)]
+pub(crate) mod fault_injection;
+#[cfg_attr(target_os = "linux", path = "linux.rs")]
+#[cfg_attr(target_os = "macos", path = "macos.rs")]
+mod system;
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rustix::fs::{CWD, FallocateFlags, RenameFlags};
+use rustix::io::Errno;
+
+use crate::error::{IoContext, Result, StoreError};
+pub(crate) use system::link_unnamed_file;
+
+/// In unit tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
+macro_rules! fail_if_injected {
+    ($call:ident) => {
+        #[cfg(test)]
+        fault_injection::intercept_call(fault_injection::SystemCall::$call)?;
+    };
+}
+
+/// Whether `error` means that the file system lacks the operation. `link` reports that as `EPERM`.
+pub(crate) fn is_unsupported(error: &io::Error) -> bool {
+    let codes = [Errno::NOTSUP, Errno::OPNOTSUPP, Errno::NOSYS, Errno::INVAL, Errno::NOTTY, Errno::PERM];
+    Errno::from_io_error(error).is_some_and(|code| codes.contains(&code))
+}
+
+/// Maps the errors of [`is_unsupported`] to `None`.
+pub(crate) fn allow_unsupported<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if is_unsupported(&error) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(crate) fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fail_if_injected!(Write);
+    file.write_all_at(bytes, offset)
+}
+
+/// Makes `file` survive power loss, including a flush of the drive's cache.
+pub(crate) fn sync_file(file: &File) -> io::Result<()> {
+    fail_if_injected!(Sync);
+    system::sync_file(file)
+}
+
+/// Writes `file` to its drive. It is durable after the next [`sync_file`] on the same volume.
+pub(crate) fn flush_file(file: &File) -> io::Result<()> {
+    fail_if_injected!(Sync);
+    Ok(rustix::io::retry_on_intr(|| rustix::fs::fsync(file))?)
+}
+
+/// Makes the entries of `directory` durable. Network file systems that reject this update entries synchronously.
+pub(crate) fn sync_directory(directory: &Path) -> Result<()> {
+    let handle = File::open(directory).add_context("open directory", directory)?;
+    allow_unsupported(sync_file(&handle)).map(drop).add_context("sync directory", directory)
+}
+
+/// Makes every file on the volume of `file` durable with one call. May be unsupported.
+pub(crate) fn sync_volume(file: &File) -> io::Result<()> {
+    fail_if_injected!(SyncVolume);
+    system::sync_volume(file)
+}
+
+/// Extends the empty `file` to `size_bytes`, and reserves its blocks where that takes no pass over the data.
+pub(crate) fn allocate_file(file: &File, size_bytes: u64) -> io::Result<()> {
+    if size_bytes > 0 && system::should_preallocate(file)? {
+        allow_unsupported(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size_bytes).map_err(Into::into))?;
+    }
+    file.set_len(size_bytes)
+}
+
+/// Creates a file on the volume of `directory` that the kernel deletes unless it is linked. May be unsupported.
+pub(crate) fn create_unnamed_file(directory: &Path) -> io::Result<File> {
+    fail_if_injected!(CreateUnnamed);
+    system::create_unnamed_file(directory)
+}
+
+/// `renameat2(RENAME_NOREPLACE)` on Linux, `renameatx_np(RENAME_EXCL)` on macOS. May be unsupported.
+pub(crate) fn rename_no_replace(source: &Path, destination: &Path) -> io::Result<()> {
+    fail_if_injected!(RenameNoReplace);
+    Ok(rustix::fs::renameat_with(CWD, source, CWD, destination, RenameFlags::NOREPLACE)?)
+}
+
+/// Never replaces `destination`. May be unsupported.
+pub(crate) fn create_hard_link(source: &Path, destination: &Path) -> io::Result<()> {
+    fail_if_injected!(HardLink);
+    fs::hard_link(source, destination)
+}
+
+/// Returns the bytes that an unprivileged process can allocate on the volume of `path`.
+pub(crate) fn get_free_bytes(path: &Path) -> Result<u64> {
+    let volume = rustix::fs::statvfs(path).add_context("read the free space of", path)?;
+    // A volume that reports no capacity (unlimited tmpfs, FUSE without statfs) has no known limit.
+    Ok(if volume.f_blocks == 0 { u64::MAX } else { volume.f_bavail.saturating_mul(volume.f_frsize) })
+}
+
+pub(crate) fn check_free_space(path: &Path, needed_bytes: u64) -> Result<()> {
+    let available_bytes = get_free_bytes(path)?;
+    if needed_bytes > available_bytes {
+        return Err(StoreError::InsufficientSpace { path: path.to_owned(), needed_bytes, available_bytes });
+    }
+    Ok(())
+}

@@ -1,0 +1,217 @@
+//! Reads the plaintext of a share, and detects a source that changes while it is being sealed.
+//!
+//! Detection compares the inode, the size, the mtime and the ctime. Restoring an mtime advances the ctime.
+
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use reelswarm_crypto::{PieceLayout, ShareKind};
+use rustix::fs::{Mode, OFlags};
+
+use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
+use crate::listing::{Entry, EntryKind, Listing, MAX_DIRECTORY_ENTRY_COUNT, encode_listing};
+
+/// Twice the longest kernel tick. Two writes within one tick can get the same ctime.
+const FINE_TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
+/// The resolution of FAT, assumed for every ctime without a fractional part.
+const COARSE_TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
+
+/// A regular file, or a directory presented as its packed stream.
+pub struct Source {
+    path: PathBuf,
+    content: Content,
+}
+
+enum Content {
+    File {
+        file: File,
+        version: FileVersion,
+    },
+    /// `versions` has one element for each entry of `listing`. No descriptor stays open between reads.
+    Directory {
+        encoded_listing: Vec<u8>,
+        listing: Listing,
+        versions: Vec<FileVersion>,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct FileVersion {
+    device: u64,
+    inode: u64,
+    size_bytes: u64,
+    modified_time: (i64, i64),
+    changed_time: (i64, i64),
+}
+
+impl From<&Metadata> for FileVersion {
+    fn from(metadata: &Metadata) -> Self {
+        Self {
+            device: metadata.dev(),
+            inode: metadata.ino(),
+            size_bytes: metadata.len(),
+            modified_time: (metadata.mtime(), metadata.mtime_nsec()),
+            changed_time: (metadata.ctime(), metadata.ctime_nsec()),
+        }
+    }
+}
+
+impl Source {
+    /// Follows `path` if it is a symbolic link, but no link below it.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let path = fs::canonicalize(&path).add_context("open", path.as_ref())?;
+        // Check the type before opening: opening a device can have side effects.
+        let metadata = fs::metadata(&path).add_context("inspect", &path)?;
+        let content = if read_entry_kind(&path, &metadata)? == EntryKind::Directory {
+            pack_directory(&path)?
+        } else {
+            Content::File { file: open_for_reading(&path).add_context("open", &path)?, version: (&metadata).into() }
+        };
+        wait_for_timestamp_tick(match &content {
+            Content::File { version, .. } => std::slice::from_ref(version),
+            Content::Directory { versions, .. } => versions,
+        });
+        let source = Self { path, content };
+        PieceLayout::new(source.size_bytes())?;
+        Ok(source)
+    }
+
+    pub fn kind(&self) -> ShareKind {
+        match self.content {
+            Content::File { .. } => ShareKind::File,
+            Content::Directory { .. } => ShareKind::Directory,
+        }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        match &self.content {
+            Content::File { version, .. } => version.size_bytes,
+            Content::Directory { listing, .. } => listing.stream_bytes(),
+        }
+    }
+
+    /// Fills `buffer` from `offset`. Fails if a file that it read has changed since [`Self::open`].
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        check_range(offset, buffer.len(), self.size_bytes())?;
+        match &self.content {
+            Content::File { file, version } => read_unchanged(file, &self.path, version, offset, buffer),
+            Content::Directory { encoded_listing, listing, versions } => {
+                if let Some(remainder) = encoded_listing.get(offset as usize..) {
+                    let length = remainder.len().min(buffer.len());
+                    buffer[..length].copy_from_slice(&remainder[..length]);
+                }
+                listing.split_range(offset, buffer.len()).try_for_each(|segment| {
+                    let path = self.path.join(listing.entries()[segment.entry_index].relative_path());
+                    let version = &versions[segment.entry_index];
+                    let file = open_for_reading(&path).or_else(|error| {
+                        check_version(fs::symlink_metadata(&path), &path, version)?;
+                        Err(error).add_context("open", &path)
+                    })?;
+                    read_unchanged(&file, &path, version, segment.file_offset, &mut buffer[segment.buffer_range])
+                })
+            }
+        }
+    }
+
+    /// Fails if anything was modified, replaced, added or removed since [`Self::open`]. Call it after the last read.
+    pub fn verify_unchanged(&self) -> Result<()> {
+        match &self.content {
+            Content::File { version, .. } => check_version(fs::metadata(&self.path), &self.path, version),
+            Content::Directory { listing, versions, .. } => {
+                listing.entries().iter().zip(versions).try_for_each(|(entry, version)| {
+                    let path = self.path.join(entry.relative_path());
+                    check_version(fs::symlink_metadata(&path), &path, version)
+                })
+            }
+        }
+    }
+}
+
+/// `O_NONBLOCK` and `O_NOFOLLOW` cover a regular file that was replaced by a FIFO or a link after its inspection.
+pub(crate) fn open_for_reading(path: &Path) -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
+}
+
+fn read_unchanged(file: &File, path: &Path, version: &FileVersion, offset: u64, buffer: &mut [u8]) -> Result<()> {
+    let result = file.read_exact_at(buffer, offset);
+    // A write updates the ctime before the data, so a check after the read covers the bytes that were read.
+    check_version(file.metadata(), path, version)?;
+    result.add_context("read", path)
+}
+
+fn check_version(metadata: io::Result<Metadata>, path: &Path, expected: &FileVersion) -> Result<()> {
+    match allow_missing(metadata).add_context("inspect", path)? {
+        Some(metadata) if FileVersion::from(&metadata) == *expected => Ok(()),
+        _ => Err(StoreError::SourceChanged { path: path.to_owned() }),
+    }
+}
+
+/// Sleeps until a new write would get a different ctime than each of `versions`. Older files cause no delay.
+fn wait_for_timestamp_tick(versions: &[FileVersion]) {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let delays = versions.iter().map(|version| {
+        let (seconds, nanoseconds) = version.changed_time;
+        let resolution = if nanoseconds == 0 { COARSE_TIMESTAMP_RESOLUTION } else { FINE_TIMESTAMP_RESOLUTION };
+        resolution.saturating_sub(now.abs_diff(Duration::new(seconds.max(0) as u64, nanoseconds as u32)))
+    });
+    std::thread::sleep(delays.max().unwrap_or_default());
+}
+
+fn pack_directory(root: &Path) -> Result<Content> {
+    let (entries, versions): (Vec<_>, _) = scan_tree(root, |metadata| FileVersion::from(metadata))?.into_iter().unzip();
+    let encoded_listing = encode_listing(&entries);
+    drop(entries);
+    match Listing::decode(&encoded_listing) {
+        Err(StoreError::InvalidListing { reason }) => Err(StoreError::UnsupportedSource { path: root.into(), reason }),
+        result => Ok(Content::Directory { listing: result?, encoded_listing, versions }),
+    }
+}
+
+/// Returns `root` and everything below it in path order, each with the result of `summarize` for its metadata.
+pub(crate) fn scan_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Result<Vec<(Entry, T)>> {
+    let mut entries = Vec::new();
+    let mut pending_paths = vec![PathBuf::new()];
+    while let Some(relative_path) = pending_paths.pop() {
+        let path = root.join(&relative_path);
+        // A directory is inspected before it is listed, so an entry added in between changes its version.
+        let metadata = fs::symlink_metadata(&path).add_context("inspect", &path)?;
+        if metadata.is_dir() {
+            for child in fs::read_dir(&path).add_context("list", &path)? {
+                pending_paths.push(relative_path.join(child.add_context("list", &path)?.file_name()));
+                if entries.len() + pending_paths.len() >= MAX_DIRECTORY_ENTRY_COUNT {
+                    let reason = format!("it has over {MAX_DIRECTORY_ENTRY_COUNT} entries; share its subdirectories");
+                    return Err(StoreError::UnsupportedSource { path: root.to_owned(), reason });
+                }
+            }
+        }
+        let entry = Entry {
+            path: relative_path.into_os_string().into_vec(),
+            modified_seconds: metadata.mtime(),
+            modified_nanoseconds: metadata.mtime_nsec() as u32,
+            kind: read_entry_kind(&path, &metadata)?,
+        };
+        entries.push((entry, summarize(&metadata)));
+    }
+    entries.sort_unstable_by(|(left, _), (right, _)| left.path.cmp(&right.path));
+    Ok(entries)
+}
+
+fn read_entry_kind(path: &Path, metadata: &Metadata) -> Result<EntryKind> {
+    if metadata.is_file() {
+        Ok(EntryKind::File { size_bytes: metadata.len(), is_executable: metadata.mode() & 0o100 != 0 })
+    } else if metadata.is_dir() {
+        Ok(EntryKind::Directory)
+    } else if metadata.is_symlink() {
+        Ok(EntryKind::Symlink {
+            target: fs::read_link(path).add_context("read link", path)?.into_os_string().into_vec(),
+        })
+    } else {
+        let reason = "it is a FIFO, socket or device; only regular files and directories can be shared".into();
+        Err(StoreError::UnsupportedSource { path: path.to_owned(), reason })
+    }
+}
