@@ -1,0 +1,91 @@
+//! A typed client of the local API. It starts no thread, so a command's start-up stays short.
+
+use std::cell::Cell;
+use std::io;
+
+use axum::body::{Body, Bytes, to_bytes};
+use axum::http::header::{CONTENT_TYPE, HOST};
+use axum::http::{Method, Request, Response};
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use tokio::net::UnixStream;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::messages::ErrorReply;
+use super::routes::{ApiRequest, ISOLATED_HEADER};
+use super::socket::connect_socket;
+use crate::data_directory::DataDirectory;
+use crate::error::{ErrorKind, NodeError};
+
+pub struct Client {
+    directory: DataDirectory,
+    is_isolated: Cell<bool>,
+}
+
+impl Client {
+    pub fn new(directory: DataDirectory) -> Self {
+        Self { directory, is_isolated: Cell::new(false) }
+    }
+
+    /// Whether the daemon was isolated when it sent its latest reply.
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated.get()
+    }
+
+    /// Sends `request` on a new connection. Dropping the future disconnects, which cancels the request.
+    pub async fn send_request<R: ApiRequest>(&self, request: R) -> Result<R::Reply, NodeError> {
+        let request = encode_request(&request).map_err(NodeError::other)?;
+        let stream = connect_socket(&self.directory).await.map_err(|error| self.describe_connect_error(&error))?;
+        let response = exchange_messages(stream, request).await.map_err(|error| {
+            let message = format!("the daemon stopped before it replied ({error}); start it with `reelswarm daemon`");
+            NodeError::new(ErrorKind::DaemonNotRunning, message)
+        })?;
+        self.is_isolated.set(response.headers().contains_key(ISOLATED_HEADER));
+        if response.status().is_success() {
+            decode_reply(response.body())
+        } else {
+            Err(decode_reply::<ErrorReply>(response.body())?.error)
+        }
+    }
+
+    fn describe_connect_error(&self, error: &io::Error) -> NodeError {
+        let path = self.directory.path().display();
+        match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused | io::ErrorKind::ConnectionReset => {
+                let correction = if self.directory.identity_path().exists() {
+                    "start it with `reelswarm daemon`"
+                } else {
+                    "that directory holds no device, so run `reelswarm init` or `reelswarm join`, or set --data-dir"
+                };
+                NodeError::new(ErrorKind::DaemonNotRunning, format!("no daemon is running on {path}; {correction}"))
+            }
+            io::ErrorKind::PermissionDenied => NodeError::new(
+                ErrorKind::NotPermitted,
+                format!("cannot reach the daemon of {path}: {error}; run the command as the directory's owner"),
+            ),
+            _ => NodeError::other(format!("cannot reach the daemon of {path}: {error}")),
+        }
+    }
+}
+
+fn encode_request<R: ApiRequest>(request: &R) -> Result<Request<Body>, axum::BoxError> {
+    let builder = Request::builder().method(R::METHOD).header(HOST, "localhost");
+    Ok(if R::METHOD == Method::GET {
+        builder.uri(format!("{}?{}", R::PATH, serde_urlencoded::to_string(request)?)).body(Body::empty())?
+    } else {
+        builder.uri(R::PATH).header(CONTENT_TYPE, "application/json").body(serde_json::to_vec(request)?.into())?
+    })
+}
+
+async fn exchange_messages(stream: UnixStream, request: Request<Body>) -> Result<Response<Bytes>, axum::BoxError> {
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    let _connection_task = AbortOnDropHandle::new(tokio::spawn(connection));
+    let (head, body) = sender.send_request(request).await?.into_parts();
+    Ok(Response::from_parts(head, to_bytes(Body::new(body), usize::MAX).await?))
+}
+
+fn decode_reply<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {
+    serde_json::from_slice(body).map_err(|error| {
+        NodeError::other(format!("cannot decode the daemon's reply: {error}; restart the daemon after an upgrade"))
+    })
+}

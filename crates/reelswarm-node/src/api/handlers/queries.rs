@@ -1,0 +1,55 @@
+//! Read-only views of the index and of the running transfers.
+
+use crate::api::Services;
+use crate::api::messages::{
+    FilePage, FileProgress, GetProgress, GetStatus, ListFiles, ListSeeders, ListTransfers, SeederList, TransferList,
+    TransferSummary,
+};
+use crate::api::search::FileFilter;
+use crate::control::{FileLookup, NodeStatus};
+use crate::error::NodeError;
+use crate::transfer::TransferProgress;
+
+pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus, NodeError> {
+    Ok(services.control.get_status())
+}
+
+pub async fn list_files(services: &Services, request: ListFiles) -> Result<FilePage, NodeError> {
+    services.control.wait_until_synced().await;
+    let control = services.control.clone();
+    // A scan of a large index would delay the transfers that share this worker thread.
+    let search = tokio::task::spawn_blocking(move || {
+        let filter = FileFilter::new(&request);
+        let matches = control.search_files(|file| filter.is_match(file));
+        let match_count = matches.len();
+        let files = matches.into_iter().skip(request.offset).take(request.limit.unwrap_or(usize::MAX)).collect();
+        FilePage { files, match_count }
+    });
+    search.await.map_err(NodeError::other)
+}
+
+pub async fn list_seeders(services: &Services, request: ListSeeders) -> Result<SeederList, NodeError> {
+    let file_id = services.resolve_file(&request.file).await?;
+    let control = &services.control;
+    let seeders =
+        if request.should_probe { control.probe_seeders(file_id).await } else { control.list_seeders(file_id) };
+    Ok(SeederList { seeders: seeders? })
+}
+
+pub async fn list_transfers(services: &Services, _: ListTransfers) -> Result<TransferList, NodeError> {
+    let transfers = services.transfers.list_progress().into_iter();
+    Ok(TransferList { transfers: transfers.map(|progress| summarize_transfer(services, progress)).collect() })
+}
+
+pub async fn get_progress(services: &Services, request: GetProgress) -> Result<FileProgress, NodeError> {
+    let file_id = services.control.resolve_file(&request.file)?;
+    Ok(FileProgress { file_id, transfer: services.get_progress(file_id) })
+}
+
+fn summarize_transfer(services: &Services, progress: TransferProgress) -> TransferSummary {
+    let name = match services.control.get_file(progress.file_id) {
+        FileLookup::Offered(file) | FileLookup::Shared(file) => Some(file.name),
+        _ => None,
+    };
+    TransferSummary { name, progress }
+}

@@ -1,0 +1,66 @@
+//! Operations on this device's stored copies.
+
+use super::Deadline;
+use crate::api::Services;
+use crate::api::messages::{
+    CollectGarbage, FetchedFile, FileList, FileReference, GarbageReport, GetDrainStatus, ListAtRiskFiles,
+    ListRecoverable, RecoverFile, ScrubStore, SeedFile, SetDraining, UnseedFile,
+};
+use crate::control::{AtRiskFile, DrainStatus, FileLookup, RecoverableFile, ScrubReport};
+use crate::error::{ErrorKind, NodeError};
+
+pub async fn seed_file(services: &Services, request: SeedFile) -> Result<FileReference, NodeError> {
+    let deadline = Deadline::new(request.timeout_seconds);
+    services.wait_until_synced(deadline).await?;
+    let file_id = services.control.resolve_file(&request.file)?;
+    if matches!(services.control.get_file(file_id), FileLookup::Unknown) {
+        let message = format!("file {file_id} is not in the index; `reelswarm list` shows the live files");
+        return Err(NodeError::new(ErrorKind::UnknownFile, message));
+    }
+    services.run_transfer(file_id, deadline, services.transfers.fetch_ciphertext(file_id)).await?;
+    services.control.seed_file(file_id).await.map(|()| FileReference { file_id })
+}
+
+pub async fn unseed_file(services: &Services, request: UnseedFile) -> Result<FileReference, NodeError> {
+    let file_id = services.resolve_file(&request.file).await?;
+    services.control.unseed_file(file_id).await.map(|()| FileReference { file_id })
+}
+
+pub async fn collect_garbage(services: &Services, _: CollectGarbage) -> Result<GarbageReport, NodeError> {
+    Ok(GarbageReport { freed_bytes: services.control.collect_garbage().await? })
+}
+
+pub async fn scrub_store(services: &Services, _: ScrubStore) -> Result<ScrubReport, NodeError> {
+    services.control.scrub_store().await
+}
+
+pub async fn list_at_risk_files(services: &Services, _: ListAtRiskFiles) -> Result<FileList<AtRiskFile>, NodeError> {
+    services.control.wait_until_synced().await;
+    Ok(FileList { files: services.control.list_at_risk_files() })
+}
+
+pub async fn set_draining(services: &Services, request: SetDraining) -> Result<DrainStatus, NodeError> {
+    services.control.set_draining(request.is_draining).await
+}
+
+pub async fn get_drain_status(services: &Services, request: GetDrainStatus) -> Result<DrainStatus, NodeError> {
+    if request.should_wait {
+        Deadline::new(request.timeout_seconds).run_future(services.control.wait_until_drained()).await;
+    }
+    Ok(services.control.get_drain_status())
+}
+
+pub async fn list_recoverable_files(
+    services: &Services,
+    _: ListRecoverable,
+) -> Result<FileList<RecoverableFile>, NodeError> {
+    services.control.wait_until_synced().await;
+    Ok(FileList { files: services.control.list_recoverable_files() })
+}
+
+pub async fn recover_file(services: &Services, request: RecoverFile) -> Result<FetchedFile, NodeError> {
+    services.control.wait_until_synced().await;
+    let (file_id, file, file_key) = services.control.prepare_recovery(&request.file)?;
+    let outcome = services.transfers.recover_file(file_id, file, file_key, request.path.to_path_buf()).await?;
+    Ok(FetchedFile { file_id, path: request.path, size_bytes: outcome.size_bytes, digest: outcome.digest })
+}

@@ -1,0 +1,298 @@
+//! Requests and replies of the local API. The route table pairs them.
+//!
+//! A field named `file` is a file ID, a unique prefix of one, or a unique name.
+
+use std::time::Duration;
+
+pub use reelswarm_crypto::{Digest, FileId};
+use serde::{Deserialize, Serialize};
+
+use crate::control::{FileSummary, Invitee, MemberSummary, SeederSummary};
+use crate::error::NodeError;
+use crate::jobs::{Job, JobAction, JobId};
+pub use crate::local_path::LocalPath;
+pub use crate::transfer::{Phase, TransferProgress};
+
+/// A duration, encoded as a non-negative number of seconds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(try_from = "f64", into = "f64")]
+pub struct Seconds(pub Duration);
+
+/// 100 years, which keeps every computed deadline far from overflow.
+const MAX_SECONDS: f64 = 100.0 * 365.0 * 86_400.0;
+
+impl TryFrom<f64> for Seconds {
+    type Error = String;
+
+    fn try_from(seconds: f64) -> Result<Self, String> {
+        if !(0.0..=MAX_SECONDS).contains(&seconds) {
+            return Err(format!("a duration of {seconds} seconds is not between 0 seconds and 100 years"));
+        }
+        Ok(Self(Duration::from_secs_f64(seconds)))
+    }
+}
+
+impl From<Seconds> for f64 {
+    fn from(seconds: Seconds) -> Self {
+        seconds.0.as_secs_f64()
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetStatus {}
+
+/// Every filter that is present must match.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListFiles {
+    /// Words that the name must all contain, ignoring case and Unicode normalization.
+    pub search: Option<String>,
+    pub sharer: Option<String>,
+    pub tag: Option<String>,
+    pub min_size_bytes: Option<u64>,
+    pub max_size_bytes: Option<u64>,
+    /// Inclusive bounds on the sharer's timestamp, in seconds since the Unix epoch.
+    pub min_shared_at: Option<u64>,
+    pub max_shared_at: Option<u64>,
+    /// Whether this device seeds or pins the file.
+    pub is_held: Option<bool>,
+    #[serde(default)]
+    pub offset: usize,
+    pub limit: Option<usize>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListSeeders {
+    pub file: String,
+    #[serde(default)]
+    pub should_probe: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListTransfers {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetProgress {
+    pub file: String,
+}
+
+/// Returns once the file ID exists.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShareFile {
+    pub path: LocalPath,
+    pub name: Option<String>,
+    #[serde(default)]
+    pub tags: Vec<String>,
+    pub copy_count: Option<u8>,
+    /// Bounds the wait for the catch-up that precedes the share.
+    pub timeout_seconds: Option<Seconds>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetShareStatus {
+    pub file: String,
+    /// Delays the reply until the share is saved or failed, or until the timeout.
+    #[serde(default)]
+    pub should_wait: bool,
+    pub timeout_seconds: Option<Seconds>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RetractFile {
+    pub file: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReshareFile {
+    pub file: String,
+}
+
+/// Returns once the verified file is at `path`. Disconnecting cancels the fetch.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FetchFile {
+    pub file: String,
+    pub path: LocalPath,
+    pub timeout_seconds: Option<Seconds>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListJobs {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateJob {
+    pub file: String,
+    pub path: LocalPath,
+    #[serde(default)]
+    pub priority: i32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UpdateJob {
+    pub job_id: JobId,
+    pub action: JobAction,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SeedFile {
+    pub file: String,
+    pub timeout_seconds: Option<Seconds>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UnseedFile {
+    pub file: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CollectGarbage {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScrubStore {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListAtRiskFiles {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetDraining {
+    pub is_draining: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetDrainStatus {
+    /// Delays the reply until no pinned copy is left, or until the timeout.
+    #[serde(default)]
+    pub should_wait: bool,
+    pub timeout_seconds: Option<Seconds>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListRecoverable {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecoverFile {
+    pub file: String,
+    pub path: LocalPath,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListMembers {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateInvitation {
+    pub invitee: Invitee,
+    pub lifetime_seconds: Option<Seconds>,
+}
+
+/// Removes `device` if it is present, and otherwise every device of `member`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RemoveMember {
+    pub member: Option<String>,
+    pub device: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListVoidedFiles {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreFile {
+    pub file: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ErrorReply {
+    pub error: NodeError,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct EmptyReply {}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FileReference {
+    pub file_id: FileId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FilePage {
+    pub files: Vec<FileSummary>,
+    /// The number of matches before `offset` and `limit` apply.
+    pub match_count: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FileList<T> {
+    pub files: Vec<T>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SeederList {
+    pub seeders: Vec<SeederSummary>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MemberList {
+    pub members: Vec<MemberSummary>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct JobList {
+    pub jobs: Vec<Job>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GarbageReport {
+    pub freed_bytes: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchedFile {
+    pub file_id: FileId,
+    pub path: LocalPath,
+    pub size_bytes: u64,
+    pub digest: Digest,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TransferList {
+    pub transfers: Vec<TransferSummary>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FileProgress {
+    pub file_id: FileId,
+    /// Absent while this device is not transferring the file.
+    pub transfer: Option<TransferProgress>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TransferSummary {
+    /// Absent if the file is not in the index.
+    pub name: Option<String>,
+    #[serde(flatten)]
+    pub progress: TransferProgress,
+}

@@ -1,0 +1,129 @@
+//! The route table, from which both the router and the client's request types derive.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequest, Query, Request, State};
+use axum::http::{HeaderValue, Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodFilter, on};
+use axum::{Json, Router};
+use futures_util::FutureExt;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Services;
+use super::handlers::{fetching, membership, queries, sharing, storage};
+use super::messages::*;
+use crate::control::{
+    AtRiskFile, DrainStatus, FileSummary, Invitation, NodeState, NodeStatus, RecoverableFile, ScrubReport, ShareStatus,
+};
+use crate::error::{ErrorKind, NodeError};
+use crate::jobs::Job;
+
+/// Present on a reply that was computed while no other device answered. It is not part of the body, so that equal
+/// indexes give byte-identical bodies.
+pub(super) const ISOLATED_HEADER: &str = "reelswarm-isolated";
+
+/// The parameters of one route: the query string of a `GET`, or the JSON body of a `POST`.
+pub trait ApiRequest: Serialize + DeserializeOwned {
+    const METHOD: Method;
+    const PATH: &'static str;
+    type Reply: Serialize + DeserializeOwned;
+}
+
+macro_rules! define_routes {
+    ($($method:ident $path:literal $request:ty => $reply:ty, $handler:path;)*) => {
+        $(impl ApiRequest for $request {
+            const METHOD: Method = Method::$method;
+            const PATH: &'static str = $path;
+            type Reply = $reply;
+        })*
+
+        /// The router performs no authentication: that is the job of the listener that serves it.
+        pub(super) fn build_router(services: Arc<Services>) -> Router {
+            Router::new()
+                $(.route($path, on(MethodFilter::$method, |State(services): State<Arc<Services>>, request: Request| {
+                    async move {
+                        let result = async { $handler(&services, parse_request::<$request>(request).await?).await };
+                        build_response::<$reply>(&services, result.await)
+                    }
+                })))*
+                .fallback(reject_unknown_route)
+                .method_not_allowed_fallback(reject_unknown_route)
+                .with_state(services)
+        }
+    };
+}
+
+define_routes! {
+    GET  "/v1/status"        GetStatus        => NodeStatus,                queries::get_status;
+    GET  "/v1/files"         ListFiles        => FilePage,                  queries::list_files;
+    GET  "/v1/seeders"       ListSeeders      => SeederList,                queries::list_seeders;
+    GET  "/v1/transfers"     ListTransfers    => TransferList,              queries::list_transfers;
+    GET  "/v1/progress"      GetProgress      => FileProgress,              queries::get_progress;
+    POST "/v1/share"         ShareFile        => ShareStatus,               sharing::share_file;
+    GET  "/v1/share"         GetShareStatus   => ShareStatus,               sharing::get_share_status;
+    POST "/v1/retract"       RetractFile      => FileReference,             sharing::retract_file;
+    POST "/v1/reshare"       ReshareFile      => FileReference,             sharing::reshare_file;
+    POST "/v1/fetch"         FetchFile        => FetchedFile,               fetching::fetch_file;
+    GET  "/v1/jobs"          ListJobs         => JobList,                   fetching::list_jobs;
+    POST "/v1/jobs"          CreateJob        => Job,                       fetching::create_job;
+    POST "/v1/jobs/update"   UpdateJob        => Job,                       fetching::update_job;
+    POST "/v1/seed"          SeedFile         => FileReference,             storage::seed_file;
+    POST "/v1/unseed"        UnseedFile       => FileReference,             storage::unseed_file;
+    POST "/v1/gc"            CollectGarbage   => GarbageReport,             storage::collect_garbage;
+    POST "/v1/scrub"         ScrubStore       => ScrubReport,               storage::scrub_store;
+    GET  "/v1/at-risk"       ListAtRiskFiles  => FileList<AtRiskFile>,      storage::list_at_risk_files;
+    POST "/v1/drain"         SetDraining      => DrainStatus,               storage::set_draining;
+    GET  "/v1/drain"         GetDrainStatus   => DrainStatus,               storage::get_drain_status;
+    GET  "/v1/recoverable"   ListRecoverable  => FileList<RecoverableFile>, storage::list_recoverable_files;
+    POST "/v1/recover"       RecoverFile      => FetchedFile,               storage::recover_file;
+    GET  "/v1/members"       ListMembers      => MemberList,                membership::list_members;
+    POST "/v1/invite"        CreateInvitation => Invitation,                membership::create_invitation;
+    POST "/v1/remove"        RemoveMember     => EmptyReply,                membership::remove_member;
+    GET  "/v1/voided"        ListVoidedFiles  => FileList<FileSummary>,     membership::list_voided_files;
+    POST "/v1/restore"       RestoreFile      => FileReference,             membership::restore_file;
+}
+
+/// `Json` limits the body to 2 MiB.
+async fn parse_request<R: ApiRequest>(request: Request) -> Result<R, NodeError> {
+    let result = if R::METHOD == Method::GET {
+        Query::try_from_uri(request.uri()).map(|query| query.0).map_err(|rejection| rejection.body_text())
+    } else {
+        Json::from_request(request, &()).await.map(|body| body.0).map_err(|rejection| rejection.body_text())
+    };
+    result.map_err(|message| NodeError::new(ErrorKind::Usage, message))
+}
+
+fn build_response<T: Serialize>(services: &Services, result: Result<T, NodeError>) -> Response {
+    let mut response = match result {
+        Ok(reply) => Json(reply).into_response(),
+        Err(error) => (get_status_code(error.kind), Json(ErrorReply { error })).into_response(),
+    };
+    if services.control.wait_until_synced().now_or_never() == Some(NodeState::Isolated) {
+        response.headers_mut().insert(ISOLATED_HEADER, HeaderValue::from_static("true"));
+    }
+    response
+}
+
+fn get_status_code(kind: ErrorKind) -> StatusCode {
+    match kind {
+        ErrorKind::Other => StatusCode::INTERNAL_SERVER_ERROR,
+        ErrorKind::Usage => StatusCode::BAD_REQUEST,
+        ErrorKind::Timeout => StatusCode::GATEWAY_TIMEOUT,
+        ErrorKind::OutputExists => StatusCode::CONFLICT,
+        ErrorKind::NotPermitted => StatusCode::FORBIDDEN,
+        ErrorKind::UnknownFile => StatusCode::NOT_FOUND,
+        ErrorKind::NoSpace => StatusCode::INSUFFICIENT_STORAGE,
+        ErrorKind::DaemonNotRunning => StatusCode::SERVICE_UNAVAILABLE,
+    }
+}
+
+async fn reject_unknown_route(method: Method, uri: Uri) -> (StatusCode, Json<ErrorReply>) {
+    let message = format!(
+        "daemon version {} has no route {method} {}; if reelswarm was upgraded, restart the daemon",
+        env!("CARGO_PKG_VERSION"),
+        uri.path()
+    );
+    (StatusCode::NOT_FOUND, Json(ErrorReply { error: NodeError::new(ErrorKind::Usage, message) }))
+}

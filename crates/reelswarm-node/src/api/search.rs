@@ -1,0 +1,93 @@
+//! The filters of a file listing.
+
+use std::ops::RangeInclusive;
+
+use unicode_normalization::UnicodeNormalization;
+
+use super::messages::ListFiles;
+use crate::control::FileAttributes;
+
+/// All text is stored folded.
+pub(super) struct FileFilter {
+    words: Vec<String>,
+    sharer: Option<String>,
+    tag: Option<String>,
+    size_bytes: RangeInclusive<u64>,
+    shared_at: RangeInclusive<u64>,
+    is_held: Option<bool>,
+}
+
+impl FileFilter {
+    pub(super) fn new(request: &ListFiles) -> Self {
+        Self {
+            words: request.search.iter().flat_map(|search| search.split_whitespace()).map(fold_text).collect(),
+            sharer: request.sharer.as_deref().map(fold_text),
+            tag: request.tag.as_deref().map(fold_text),
+            size_bytes: request.min_size_bytes.unwrap_or(0)..=request.max_size_bytes.unwrap_or(u64::MAX),
+            shared_at: request.min_shared_at.unwrap_or(0)..=request.max_shared_at.unwrap_or(u64::MAX),
+            is_held: request.is_held,
+        }
+    }
+
+    pub(super) fn is_match(&self, file: &FileAttributes) -> bool {
+        self.size_bytes.contains(&file.size_bytes)
+            && self.shared_at.contains(&file.shared_at)
+            && self.is_held.is_none_or(|is_held| is_held == file.is_held)
+            && self.sharer.as_ref().is_none_or(|sharer| *sharer == fold_text(file.sharer))
+            && self.tag.as_ref().is_none_or(|expected| file.tags.iter().any(|tag| *expected == fold_text(tag)))
+            && (self.words.is_empty() || self.contains_words(&fold_text(file.name)))
+    }
+
+    fn contains_words(&self, folded_name: &str) -> bool {
+        self.words.iter().all(|word| folded_name.contains(word))
+    }
+}
+
+/// Maps strings that differ only in case or Unicode normalization to one string.
+fn fold_text(text: &str) -> String {
+    if text.is_ascii() {
+        return text.to_ascii_lowercase();
+    }
+    // Both conversions are needed to unite ẞ, ß and ss, and the three forms of sigma.
+    let uppercase = text.nfkd().flat_map(char::to_lowercase).flat_map(char::to_uppercase);
+    uppercase.map(|character| character.to_ascii_lowercase()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_match(query: &str, name: &str) -> bool {
+        let tags = ["Dailies".to_owned()];
+        let file = FileAttributes { name, sharer: "Zoë", size_bytes: 10, tags: &tags, shared_at: 50, is_held: false };
+        FileFilter::new(&serde_urlencoded::from_str(query).unwrap()).is_match(&file)
+    }
+
+    #[test]
+    fn search_ignores_case_and_normalization() {
+        let pairs =
+            [("caf\u{e9}", "CAFE\u{301}"), ("STRASSE", "Straße"), ("ẞ", "ss"), ("οδος", "ΟΔΟΣ"), ("ｒｅｅｌ", "Reel")];
+        for (left, right) in pairs {
+            assert!(is_match(&format!("search={left}"), right), "{left} {right}");
+            assert!(is_match(&format!("search={right}"), left), "{right} {left}");
+        }
+    }
+
+    #[test]
+    fn every_filter_must_match() {
+        let cases = [
+            ("search=mov+reel", "search=mov+wav"),
+            ("sharer=ZOË", "sharer=zo"),
+            ("tag=dailies", "tag=final"),
+            ("min_size_bytes=10", "min_size_bytes=11"),
+            ("max_size_bytes=10", "max_size_bytes=9"),
+            ("min_shared_at=50", "min_shared_at=51"),
+            ("max_shared_at=50", "max_shared_at=49"),
+            ("is_held=false", "is_held=true&search=reel"),
+        ];
+        for (matching_query, other_query) in cases {
+            assert!(is_match(matching_query, "Reel 4.mov"), "{matching_query}");
+            assert!(!is_match(other_query, "Reel 4.mov"), "{other_query}");
+        }
+    }
+}

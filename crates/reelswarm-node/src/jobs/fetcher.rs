@@ -1,0 +1,104 @@
+//! What a job needs from the rest of the daemon, and one attempt at a job.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use reelswarm_crypto::FileId;
+use reelswarm_store::Source;
+use tokio_util::sync::CancellationToken;
+
+use crate::control::{Control, FileLookup};
+use crate::error::{ErrorKind, NodeError};
+use crate::transfer::{FetchOutcome, Transfers};
+
+const HASH_BUFFER_BYTES: usize = 1 << 20;
+
+pub(crate) trait Fetcher: Send + Sync + 'static {
+    fn fetch_file(&self, file_id: FileId, path: PathBuf) -> impl Future<Output = FetchResult> + Send;
+
+    /// Returns the size and digest that a fetch would produce, once the share's entry is known.
+    fn wait_for_expected_content(&self, file_id: FileId) -> impl Future<Output = FetchResult> + Send;
+
+    fn get_completed_bytes(&self, file_id: FileId) -> u64;
+}
+
+pub(super) type FetchResult = Result<FetchOutcome, NodeError>;
+
+pub(crate) struct SwarmFetcher {
+    pub(crate) control: Control,
+    pub(crate) transfers: Transfers,
+}
+
+impl Fetcher for SwarmFetcher {
+    async fn fetch_file(&self, file_id: FileId, path: PathBuf) -> FetchResult {
+        self.transfers.fetch_file(file_id, path).await
+    }
+
+    async fn wait_for_expected_content(&self, file_id: FileId) -> FetchResult {
+        let mut changes = self.control.subscribe_changes();
+        loop {
+            if let Some(content) = get_expected_content(&self.control, file_id)? {
+                return Ok(content);
+            }
+            changes.changed().await.map_err(NodeError::other)?;
+        }
+    }
+
+    fn get_completed_bytes(&self, file_id: FileId) -> u64 {
+        self.transfers.get_progress(file_id).map_or(0, |progress| progress.completed_bytes)
+    }
+}
+
+/// Returns `None` until the share's entry arrives, and an error if this device cannot fetch the file.
+pub(crate) fn get_expected_content(control: &Control, file_id: FileId) -> Result<Option<FetchOutcome>, NodeError> {
+    let reject_file = |state| Err(NodeError::new(ErrorKind::UnknownFile, format!("file {file_id} is {state}")));
+    let file = match control.get_file(file_id) {
+        FileLookup::Unknown => return Ok(None),
+        FileLookup::Withdrawn => return reject_file("retracted or voided; ask its sharer to share it again"),
+        FileLookup::Conflicted => return reject_file("conflicted; ask its sharer to share it again"),
+        FileLookup::Offered(file) | FileLookup::Shared(file) => file,
+    };
+    let Some((_, sealed_digest)) = &file.manifest else { return Ok(None) };
+    let digest = control.unwrap_file_key(file_id)?.open_digest(sealed_digest).map_err(NodeError::other)?;
+    Ok(Some(FetchOutcome { size_bytes: file.size_bytes, digest }))
+}
+
+/// An earlier attempt may have published the output just before it was interrupted. If `is_retry` is set, an existing
+/// output with the expected content therefore completes the job.
+pub(super) async fn run_attempt(
+    fetcher: Arc<impl Fetcher>,
+    file_id: FileId,
+    path: PathBuf,
+    is_retry: bool,
+) -> FetchResult {
+    match fetcher.fetch_file(file_id, path.clone()).await {
+        Err(error) if is_retry && error.kind == ErrorKind::OutputExists => {
+            let expected = fetcher.wait_for_expected_content(file_id).await?;
+            let cancellation = CancellationToken::new();
+            let _guard = cancellation.clone().drop_guard();
+            let verify = move || verify_output(&path, &expected, &cancellation).map(|()| expected);
+            tokio::task::spawn_blocking(verify).await.map_err(NodeError::other)?.ok_or(error)
+        }
+        result => result,
+    }
+}
+
+/// Returns `Some` if `path` has the `expected` content and its directory entry is durable.
+fn verify_output(path: &Path, expected: &FetchOutcome, cancellation: &CancellationToken) -> Option<()> {
+    let source = Source::open(path).ok().filter(|source| source.size_bytes() == expected.size_bytes)?;
+    let mut hasher = blake3::Hasher::new();
+    let mut buffer = vec![0; HASH_BUFFER_BYTES];
+    for offset in (0..expected.size_bytes).step_by(HASH_BUFFER_BYTES) {
+        if cancellation.is_cancelled() {
+            return None;
+        }
+        let chunk = &mut buffer[..(expected.size_bytes - offset).min(HASH_BUFFER_BYTES as u64) as usize];
+        source.read_at(offset, chunk).ok()?;
+        hasher.update(chunk);
+    }
+    if hasher.finalize().as_bytes() != expected.digest.as_bytes() {
+        return None;
+    }
+    File::open(path.parent()?).and_then(|directory| directory.sync_all()).ok()
+}

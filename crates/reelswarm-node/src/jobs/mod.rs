@@ -1,0 +1,126 @@
+//! The queue of background fetches.
+//!
+//! A job is on disk before its creation or change is acknowledged. Pausing or preempting a job drops its fetch; the
+//! piece store keeps the verified pieces, so the next attempt downloads only the rest.
+
+mod fetcher;
+mod scheduler;
+mod storage;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use reelswarm_crypto::{Digest, FileId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use self::fetcher::Fetcher;
+pub(crate) use self::fetcher::{SwarmFetcher, get_expected_content};
+use self::scheduler::{Command, Scheduler};
+use self::storage::JobStorage;
+use crate::data_directory::DataDirectory;
+use crate::error::{ErrorKind, NodeError};
+use crate::local_path::LocalPath;
+
+/// Callers wait while this many commands are outstanding.
+const COMMAND_QUEUE_CAPACITY: usize = 64;
+
+/// Increases in order of creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct JobId(pub u64);
+
+impl fmt::Display for JobId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    Queued,
+    Running,
+    Paused,
+    Completed,
+    Failed,
+    Cancelled,
+}
+
+impl JobState {
+    fn is_finished(self) -> bool {
+        matches!(self, Self::Completed | Self::Failed | Self::Cancelled)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobAction {
+    Pause,
+    /// Also retries a failed job.
+    Resume,
+    Cancel,
+    SetPriority(i32),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub job_id: JobId,
+    pub file_id: FileId,
+    pub path: LocalPath,
+    pub state: JobState,
+    /// Higher values run first.
+    pub priority: i32,
+    /// Present once the job is completed, like `digest`.
+    pub size_bytes: Option<u64>,
+    pub digest: Option<Digest>,
+    /// Why the job failed.
+    pub reason: Option<String>,
+}
+
+/// A handle on the [`Scheduler`]. A command takes effect even if the caller's future is dropped after sending it.
+#[derive(Clone)]
+pub(crate) struct JobQueue {
+    commands: mpsc::Sender<Command>,
+}
+
+impl JobQueue {
+    /// Loads the stored jobs. They run while the caller polls [`Scheduler::run`].
+    pub(crate) fn open<F: Fetcher>(directory: &DataDirectory, fetcher: F) -> Result<(Self, Scheduler<F>), NodeError> {
+        let (commands, receiver) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
+        Ok((Self { commands }, Scheduler::new(JobStorage::new(directory), fetcher, receiver)?))
+    }
+
+    pub(crate) async fn create_job(&self, file_id: FileId, path: LocalPath, priority: i32) -> Result<Job, NodeError> {
+        check_output_path(&path).await?;
+        self.send_command(|reply| Command::Create { file_id, path, priority, reply }).await?
+    }
+
+    pub(crate) async fn update_job(&self, job_id: JobId, action: JobAction) -> Result<Job, NodeError> {
+        self.send_command(|reply| Command::Update { job_id, action, reply }).await?
+    }
+
+    pub(crate) async fn list_jobs(&self) -> Result<Vec<Job>, NodeError> {
+        self.send_command(|reply| Command::List { reply }).await
+    }
+
+    async fn send_command<T>(&self, build_command: impl FnOnce(oneshot::Sender<T>) -> Command) -> Result<T, NodeError> {
+        let (reply, receiver) = oneshot::channel();
+        // A failed send drops `reply`, which the receiver reports.
+        drop(self.commands.send(build_command(reply)).await);
+        receiver.await.map_err(|_| NodeError::new(ErrorKind::DaemonNotRunning, "the daemon is stopping"))
+    }
+}
+
+/// Reports a bad `path` to the caller early. The atomic publication of the output is what prevents an overwrite.
+pub(crate) async fn check_output_path(path: &std::path::Path) -> Result<(), NodeError> {
+    if tokio::fs::symlink_metadata(path).await.is_ok() {
+        let message = format!("the output path {path:?} exists; choose another path");
+        return Err(NodeError::new(ErrorKind::OutputExists, message));
+    }
+    let parent = path.parent().unwrap_or(path);
+    if !tokio::fs::metadata(parent).await.is_ok_and(|metadata| metadata.is_dir()) {
+        return Err(NodeError::other(format!("{parent:?} is not an accessible directory; create or mount it first")));
+    }
+    Ok(())
+}

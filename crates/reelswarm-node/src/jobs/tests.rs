@@ -1,0 +1,159 @@
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::JobState::{Cancelled, Completed, Failed, Paused, Queued, Running};
+use super::fetcher::FetchResult;
+use super::scheduler::{MAX_ACTIVE_JOBS, MAX_FINISHED_JOBS};
+use super::*;
+use crate::transfer::FetchOutcome;
+
+const CONTENT: &[u8] = b"final cut";
+
+#[derive(Clone, Copy, PartialEq)]
+enum FetchMode {
+    Stalled,
+    Progressing,
+    Completing,
+}
+
+struct MockFetcher(watch::Receiver<FetchMode>);
+
+impl Fetcher for MockFetcher {
+    async fn fetch_file(&self, file_id: FileId, path: PathBuf) -> FetchResult {
+        self.0.clone().wait_for(|mode| *mode == FetchMode::Completing).await.map_err(NodeError::other)?;
+        let mut file = File::create_new(path).map_err(|_| NodeError::new(ErrorKind::OutputExists, "output exists"))?;
+        file.write_all(CONTENT).unwrap();
+        self.wait_for_expected_content(file_id).await
+    }
+
+    async fn wait_for_expected_content(&self, _: FileId) -> FetchResult {
+        Ok(FetchOutcome { size_bytes: CONTENT.len() as u64, digest: Digest::from_bytes(blake3::hash(CONTENT).into()) })
+    }
+
+    fn get_completed_bytes(&self, _: FileId) -> u64 {
+        if *self.0.borrow() == FetchMode::Stalled { 0 } else { rand::random() }
+    }
+}
+
+struct Fixture {
+    directory: TempDir,
+    mode: watch::Sender<FetchMode>,
+    queue: JobQueue,
+    scheduler: AbortOnDropHandle<()>,
+}
+
+impl Fixture {
+    fn new(mode: FetchMode) -> Self {
+        Self::open(TempDir::new().unwrap(), mode)
+    }
+
+    fn open(directory: TempDir, mode: FetchMode) -> Self {
+        let (mode, receiver) = watch::channel(mode);
+        let (queue, scheduler) = JobQueue::open(&DataDirectory::new(directory.path()), MockFetcher(receiver)).unwrap();
+        Self { directory, mode, queue, scheduler: AbortOnDropHandle::new(tokio::spawn(scheduler.run())) }
+    }
+
+    async fn restart_queue(self, mode: FetchMode) -> Self {
+        self.scheduler.abort();
+        self.scheduler.await.unwrap_err();
+        Self::open(self.directory, mode)
+    }
+
+    async fn create_job(&self, name: &str, priority: i32) -> Result<Job, NodeError> {
+        let path = LocalPath::resolve(self.directory.path().join(name)).unwrap();
+        self.queue.create_job(FileId::from_bytes([1; _]), path, priority).await
+    }
+
+    async fn wait_for_states(&self, expected: &[JobState]) {
+        let mut states = Vec::new();
+        for _ in 0..3000 {
+            states = self.queue.list_jobs().await.unwrap().iter().map(|job| job.state).collect();
+            if states == expected {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        panic!("job states are {states:?}, expected {expected:?}");
+    }
+}
+
+#[tokio::test]
+async fn active_jobs_are_limited_and_stalled_jobs_do_not_block_the_queue() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    for index in 0..=MAX_ACTIVE_JOBS {
+        fixture.create_job(&index.to_string(), 0).await.unwrap();
+    }
+    fixture.wait_for_states(&[Running, Running, Running, Running, Queued]).await;
+    fixture.mode.send_replace(FetchMode::Stalled);
+    fixture.wait_for_states(&[Running; 5]).await;
+    fixture.mode.send_replace(FetchMode::Completing);
+    fixture.wait_for_states(&[Completed; 5]).await;
+}
+
+#[tokio::test]
+async fn higher_priority_preempts_lower_priority() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    let first = fixture.create_job("first", 0).await.unwrap();
+    fixture.create_job("second", 1).await.unwrap();
+    fixture.wait_for_states(&[Queued, Running]).await;
+    fixture.queue.update_job(first.job_id, JobAction::SetPriority(2)).await.unwrap();
+    fixture.wait_for_states(&[Running, Queued]).await;
+}
+
+#[tokio::test]
+async fn states_survive_a_restart_beside_a_damaged_record() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    for (name, action) in [("a", JobAction::Pause), ("b", JobAction::Cancel), ("c", JobAction::Resume)] {
+        let job = fixture.create_job(name, 0).await.unwrap();
+        fixture.queue.update_job(job.job_id, action).await.unwrap();
+    }
+    fs::write(fixture.directory.path().join("jobs/9.json"), "{").unwrap();
+    let fixture = fixture.restart_queue(FetchMode::Completing).await;
+    fixture.wait_for_states(&[Paused, Cancelled, Completed]).await;
+    fixture.queue.update_job(JobId(1), JobAction::Resume).await.unwrap();
+    fixture.queue.update_job(JobId(2), JobAction::Resume).await.unwrap_err();
+    fixture.wait_for_states(&[Completed, Cancelled, Completed]).await;
+}
+
+#[tokio::test]
+async fn output_published_before_a_crash_completes_the_job_only_if_its_digest_matches() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    let published = fixture.create_job("published", 0).await.unwrap();
+    let foreign = fixture.create_job("foreign", 0).await.unwrap();
+    fs::write(&*published.path, CONTENT).unwrap();
+    fs::write(&*foreign.path, b"other cut").unwrap();
+    let fixture = fixture.restart_queue(FetchMode::Completing).await;
+    fixture.wait_for_states(&[Completed, Failed]).await;
+    assert_eq!(fs::read(&*foreign.path).unwrap(), b"other cut");
+
+    fs::remove_file(&*foreign.path).unwrap();
+    fixture.queue.update_job(foreign.job_id, JobAction::Resume).await.unwrap();
+    fixture.wait_for_states(&[Completed, Completed]).await;
+}
+
+#[tokio::test]
+async fn second_job_for_one_path_is_refused() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    fixture.create_job("output", 0).await.unwrap();
+    assert_eq!(fixture.create_job("output", 0).await.unwrap_err().kind, ErrorKind::OutputExists);
+}
+
+#[tokio::test]
+async fn oldest_finished_jobs_are_pruned() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    let template = fixture.create_job("output", 0).await.unwrap();
+    let jobs_directory = fixture.directory.path().join("jobs");
+    for job_id in (2..MAX_FINISHED_JOBS as u64 + 3).map(JobId) {
+        let record = serde_json::to_vec(&Job { job_id, state: Cancelled, ..template.clone() }).unwrap();
+        fs::write(jobs_directory.join(format!("{job_id}.json")), record).unwrap();
+    }
+    let fixture = fixture.restart_queue(FetchMode::Progressing).await;
+    fixture.wait_for_states(&[&[Running][..], &[Cancelled; MAX_FINISHED_JOBS]].concat()).await;
+    assert!(!jobs_directory.join("2.json").exists());
+}

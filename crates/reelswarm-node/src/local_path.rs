@@ -1,0 +1,75 @@
+//! Paths in JSON documents.
+
+use std::ffi::OsString;
+use std::ops::Deref;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{self, Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+/// An absolute path. In JSON it is a string, or an array of bytes if it is not UTF-8.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "EncodedPath", into = "EncodedPath")]
+pub struct LocalPath(PathBuf);
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a path as a string or an array of bytes")]
+enum EncodedPath {
+    Text(String),
+    Bytes(Vec<u8>),
+}
+
+impl LocalPath {
+    /// Resolves `path` against the working directory, without following symbolic links.
+    pub fn resolve(path: impl AsRef<Path>) -> std::io::Result<Self> {
+        path::absolute(path).map(Self)
+    }
+}
+
+impl Deref for LocalPath {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.0
+    }
+}
+
+impl From<LocalPath> for EncodedPath {
+    fn from(path: LocalPath) -> Self {
+        match path.to_str() {
+            Some(text) => Self::Text(text.to_owned()),
+            None => Self::Bytes(path.as_os_str().as_bytes().to_vec()),
+        }
+    }
+}
+
+impl TryFrom<EncodedPath> for LocalPath {
+    type Error = String;
+
+    fn try_from(encoded_path: EncodedPath) -> Result<Self, String> {
+        let path = match encoded_path {
+            EncodedPath::Text(text) => PathBuf::from(text),
+            EncodedPath::Bytes(bytes) => OsString::from_vec(bytes).into(),
+        };
+        if path.is_absolute() { Ok(Self(path)) } else { Err(format!("path {path:?} must be absolute")) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_and_byte_encodings_round_trip() {
+        for json in [r#""/a/é""#, "[47,255]"] {
+            let path: LocalPath = serde_json::from_str(json).unwrap();
+            assert_eq!(serde_json::to_string(&path).unwrap(), json);
+        }
+    }
+
+    #[test]
+    fn relative_path_is_rejected() {
+        let error = serde_json::from_str::<LocalPath>(r#""cut.mov""#).unwrap_err();
+        assert!(error.to_string().contains("must be absolute"), "{error}");
+    }
+}
