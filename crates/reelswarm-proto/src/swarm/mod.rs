@@ -64,7 +64,6 @@ pub enum SwarmAction {
         peer: DeviceId,
         file_id: FileId,
         header: PieceHeader,
-        needs_batch: bool,
     },
     /// A peer asks for a file. The driver answers with [`Swarm::add_file`] or [`Swarm::remove_file`].
     LoadFile(FileId),
