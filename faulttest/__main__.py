@@ -1,0 +1,67 @@
+"""Runs reelswarm daemons under load and faults, then checks the recorded history. Requires root."""
+
+import argparse
+import os
+import resource
+import signal
+import sys
+import time
+import traceback
+from contextlib import closing
+from pathlib import Path
+
+from faulttest.checker.report import report_history
+from faulttest.driver import Driver
+from faulttest.group import create_group
+from faulttest.history import HISTORY_FILE_NAME, HistoryWriter
+
+# With one member removed and two at their quota, three machines can still hold a file shared with --copies 3.
+MIN_NODE_COUNT = 6
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "python3 -m faulttest", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("binary", type=Path, help="the reelswarm executable")
+    parser.add_argument("--output-dir", type=Path, required=True, help="a new directory for the history and the logs")
+    parser.add_argument("--node-count", type=int, default=MIN_NODE_COUNT, help="number of daemons")
+    parser.add_argument("--duration-s", type=float, default=60, help="minimum duration")
+    parser.add_argument("--min-fault-count", type=int, default=0, help="minimum number of faults")
+    parser.add_argument("--seed", type=int, default=1, help="seed of the fault schedule and the workload")
+    parser.add_argument("--work-dir", type=Path, default=Path("/var/tmp"), help="parent directory of the disk images")
+    arguments = parser.parse_args()
+    if os.geteuid():
+        parser.error("network namespaces and loop devices require root")
+    if not (arguments.binary.is_file() and os.access(arguments.binary, os.X_OK)):
+        parser.error(f"{arguments.binary} is not an executable file")
+    if arguments.node_count < MIN_NODE_COUNT:
+        parser.error(f"--node-count is {arguments.node_count}, expected at least {MIN_NODE_COUNT}")
+    if (arguments.output_dir / HISTORY_FILE_NAME).exists():
+        parser.error(f"{arguments.output_dir} already contains a history; choose another --output-dir")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    output_directory, work_directory = arguments.output_dir, arguments.work_dir.resolve()
+    output_directory.mkdir(parents=True, exist_ok=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    with closing(HistoryWriter(output_directory / HISTORY_FILE_NAME)) as history:
+        history.record_event("start", seed=arguments.seed, node_count=arguments.node_count, unix_time=time.time())
+        try:
+            with create_group(
+                arguments.binary, arguments.node_count, work_directory, output_directory, history
+            ) as group:
+                Driver(group, arguments.seed).run_rounds(arguments.duration_s, arguments.min_fault_count)
+            history.record_event("finish")
+        except (Exception, KeyboardInterrupt):
+            # The partial history is still checked. Without a `finish` event it cannot pass.
+            traceback.print_exc()
+    return report_history(output_directory)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,51 @@
+"""Counts the copies of saved files on the disks themselves, without asking a daemon."""
+
+from collections import Counter
+
+from bench.concurrency import map_concurrently
+from faulttest.catalog import SharedFile
+from faulttest.group import Group
+from faulttest.stores import hash_copy, read_entry_database
+
+REQUIRED_COPY_COUNT = 2
+# A scan is not atomic, so it can miss a copy that is handed over to a machine which it has already read.
+MAX_SCAN_COUNT = 3
+
+
+def has_required_copies(hashes_by_node: dict[int, str]) -> bool:
+    return max(Counter(hashes_by_node.values()).values(), default=0) >= REQUIRED_COPY_COUNT
+
+
+def find_copies(group: Group, file: SharedFile) -> dict[int, str]:
+    """Returns ciphertext hashes by node index. Stops at the first two equal copies."""
+    # The damaged node is read last, since the checker disregards its copy until the repair.
+    nodes = sorted(group.list_current_nodes(), key=lambda node: node is group.damaged_node)
+    for _ in range(MAX_SCAN_COUNT):
+        hashes_by_node = {}
+        for node in nodes:
+            if ciphertext_hash := hash_copy(node, file.file_id, file.size_bytes):
+                hashes_by_node[node.index] = ciphertext_hash
+                if has_required_copies(hashes_by_node):
+                    return hashes_by_node
+    return hashes_by_node
+
+
+def scan_copies(group: Group, files: list[SharedFile]) -> dict[str, dict[int, str]]:
+    return dict(map_concurrently(lambda file: (file.file_id, find_copies(group, file)), files, 4))
+
+
+def audit_copies(group: Group, files: list[SharedFile], trigger: str) -> None:
+    start = group.history.get_time()
+    group.history.record_event("copy_audit", None, start, trigger=trigger, copies=scan_copies(group, files))
+
+
+def audit_entries(group: Group, files: list[SharedFile]) -> None:
+    """Records which members' databases contain each file's unique name. The daemons must be stopped."""
+    start = group.history.get_time()
+    members: dict[str, list[str]] = {file.file_id: [] for file in files}
+    for node in group.list_current_nodes():
+        database = read_entry_database(node)
+        for file in files:
+            if file.name.encode() in database:
+                members[file.file_id].append(node.member)
+    group.history.record_event("entry_audit", None, start, members=members)

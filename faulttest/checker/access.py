@@ -1,0 +1,104 @@
+"""P2: members speak only for themselves, and exactly the entitled members can decrypt."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from faulttest.checker.model import Model, Violation
+from faulttest.history import Call, Event, ExitCode
+
+
+def check_foreign_retractions(model: Model) -> Iterator[Violation]:
+    for call in model.calls["retract"]:
+        if call.is_success and (share := model.shares.get(call.operand)) and share.call.member != call.member:
+            yield Violation(call, f"{call.member} retracted {call.operand}, which {share.call.member} shared")
+
+
+def check_seeders(model: Model) -> Iterator[Violation]:
+    """An agreed seeder has itself shared, fetched or seeded the file, and has not unseeded it since."""
+    requests = defaultdict(list)
+    for call in model.calls["fetch"] + model.calls["seed"] + model.calls["unseed"]:
+        requests[call.member, call.operand].append(call)
+    for convergence in model.convergences:
+        for query, (call, *_) in convergence.identical_sweeps.items():
+            if query[0] == "seeders":
+                for member in (seeder["member"] for seeder in call.reply.get("seeders", [])):
+                    if not _may_seed(model, member, call.operand, requests[member, call.operand], convergence.event):
+                        yield Violation(call, f"{member} is listed as a seeder of {call.operand} against its requests")
+
+
+def check_late_joiners(model: Model) -> Iterator[Violation]:
+    reshares = _index_reshares(model)
+    for call in model.calls["fetch"]:
+        if call.is_success and (share := model.shares.get(call.operand)):
+            invitation_time = model.get_request_time("invite", call.member)
+            # The daemon may execute a request after its client was killed.
+            may_be_granted = any(
+                reshare.start < call.end and (reshare.end > invitation_time or reshare.exit_code is None)
+                for reshare in reshares[call.operand]
+            )
+            if share.saved_time < invitation_time < math.inf and not may_be_granted:
+                yield Violation(call, f"{call.member} decrypted {call.operand}, which was saved before its invitation")
+
+
+def check_removed_members(model: Model) -> Iterator[Violation]:
+    # The driver repeats `remove` until the member is gone, so the last request for a member took effect.
+    removal_times = {call.operand: model.get_propagation_time(call.end) for call in model.calls["remove"]}
+    for call in model.calls["fetch"] + model.calls["seed"]:
+        share = model.shares.get(call.operand)
+        if call.is_success and share and removal_times.get(call.member, math.inf) < share.call.start:
+            yield Violation(call, f"{call.member} received {call.operand}, which was shared after its removal")
+
+
+def check_refusals(model: Model) -> Iterator[Violation]:
+    """A fetch of a saved file may time out, but must not claim that the file or the member's key does not exist."""
+    reshares = _index_reshares(model)
+    for call in model.calls["fetch"]:
+        share = model.shares.get(call.operand)
+        if call.exit_code not in (ExitCode.UNKNOWN_FILE, ExitCode.NOT_PERMITTED) or not share:
+            continue
+        if not share.must_exist_during(call) or model.get_request_time("remove", call.member) < call.end:
+            continue
+        if call.exit_code == ExitCode.UNKNOWN_FILE:
+            # A share that its sharer's removal missed is void until the admin restores it.
+            removal_time = model.get_request_time("remove", share.call.member)
+            restoration_time = model.get_propagation_time(model.get_request_time("restore", call.operand))
+            may_be_missed = removal_time < min(call.end, model.get_propagation_time(share.saved_time))
+            is_wrong = not ((may_be_missed or restoration_time < math.inf) and call.start < restoration_time)
+        else:
+            admission_time = model.get_admission_time(call.member)
+            # A sharer with an old or empty disk may not know every member.
+            is_wrong = (admission_time < share.call.start and not model.may_be_lost(share.call)) or any(
+                reshare.is_success
+                and admission_time < reshare.start
+                and model.get_propagation_time(reshare.end) < call.start
+                and not model.may_be_lost(reshare)
+                for reshare in reshares[call.operand]
+            )
+        if is_wrong:
+            yield Violation(call, f"fetch of saved file {call.operand} exited {call.exit_code}: {call.stderr}")
+
+
+def _may_seed(model: Model, member: str, file_id: str, requests: list[Call], interval: Event) -> bool:
+    """`requests` are the `fetch`, `seed` and `unseed` calls of `member` for `file_id`."""
+    seed_times = [
+        math.inf if call.exit_code is None else call.end
+        for call in requests
+        if call.command != "unseed" and call.start < interval.end
+    ]
+    if model.shares[file_id].call.member == member:
+        seed_times.append(model.shares[file_id].saved_time)
+    if not seed_times:
+        return False
+    # A restored or cloned disk brings back the state from before an `unseed`.
+    faults = [fault for fault in model.destructive_faults if fault.details["member"] == member]
+    latest_time = max(seed_times + [fault.end for fault in faults if fault.start < interval.end])
+    unseeds = [call for call in requests if call.command == "unseed" and call.is_success]
+    return not any(latest_time < call.start and call.end < interval.start for call in unseeds)
+
+
+def _index_reshares(model: Model) -> dict[str, list[Call]]:
+    reshares = defaultdict(list)
+    for call in model.calls["reshare"]:
+        reshares[call.operand].append(call)
+    return reshares

@@ -1,0 +1,76 @@
+"""P3: a saved share has two copies and three entries, keeps them, and regains them after a loss."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from faulttest.checker.model import Model, Violation
+from faulttest.history import Phase
+
+REQUIRED_COPY_COUNT = 2
+REQUIRED_OTHER_MEMBER_COUNT = 2
+
+
+def check_saved_files_listed(model: Model) -> Iterator[Violation]:
+    reported_ids: set[str] = set()
+    for convergence in model.convergences:
+        if convergence.event.details["trigger"] == "repair" and (agreed_list := convergence.get_agreed_list()):
+            for file_id in model.shares.keys() - agreed_list.list_file_ids() - reported_ids:
+                if model.shares[file_id].must_exist_during(convergence.event):
+                    reported_ids.add(file_id)
+                    yield Violation(agreed_list, f"saved file {file_id} is listed by no member")
+
+
+def check_copy_counts(model: Model) -> Iterator[Violation]:
+    """The machine that a fault has damaged is assumed to have held a copy; the other copy must exist."""
+    for audit in model.events["copy_audit"]:
+        fault = model.find_unrepaired_fault(audit)
+        expected_count = REQUIRED_COPY_COUNT - bool(fault)
+        for file_id, hashes in audit.details["copies"].items():
+            count = _count_equal_copies(value for node, value in hashes.items() if not fault or int(node) != fault.node)
+            if count < expected_count and model.shares[file_id].must_exist_during(audit):
+                yield Violation(
+                    audit,
+                    f"saved file {file_id} has {count} intact copies after {audit.details['trigger']}, "
+                    f"expected {expected_count}; ciphertext hashes by node: {hashes}",
+                )
+
+
+def check_entry_counts(model: Model) -> Iterator[Violation]:
+    for audit in model.events["entry_audit"]:
+        fault = model.find_unrepaired_fault(audit)
+        damaged_members = {fault.details["member"]} if fault else set()
+        for file_id, members in audit.details["members"].items():
+            share = model.shares[file_id]
+            other_members = (set(members) | damaged_members) - {share.call.member}
+            if len(other_members) < REQUIRED_OTHER_MEMBER_COUNT and share.must_exist_during(audit):
+                yield Violation(audit, f"after a power loss the entry of saved file {file_id} is only at {members}")
+
+
+def check_repairs(model: Model) -> Iterator[Violation]:
+    for repair in model.events["repair"]:
+        suffix = f"after {repair.end - repair.start:.0f} s without faults"
+        for file_id, hashes in repair.details["copies"].items():
+            if (count := _count_equal_copies(hashes.values())) < REQUIRED_COPY_COUNT:
+                yield Violation(repair, f"saved file {file_id} has {count} intact copies {suffix}: {hashes}")
+        for file_id in repair.details["at_risk"]:
+            yield Violation(repair, f"saved file {file_id} is still at risk {suffix}")
+        for node, file_ids in repair.details["false_holdings"].items():
+            for file_id in file_ids:
+                yield Violation(repair, f"node {node} announces {file_id} without an intact copy {suffix}")
+
+
+def check_pending_shares(model: Model) -> Iterator[Violation]:
+    for call in model.calls["share"] + model.calls["status"]:
+        if call.reply.get("state") == "pending" and not call.reply.get("reason"):
+            yield Violation(call, f"{call.reply['file_id']} is pending without a reason")
+    for call in model.calls["share"]:
+        if call.is_success and "--no-wait" not in call.arguments and call.reply.get("state") != "saved":
+            yield Violation(call, f"share exited 0 in state {call.reply.get('state')}, expected saved")
+    last_polls = {call.operand: call for call in model.calls["status"] if call.phase == Phase.RESOLVE}
+    for file_id, call in last_polls.items():
+        if call.reply.get("state") == "pending":
+            yield Violation(call, f"{file_id} stays pending without faults: {call.reply.get('reason')}")
+
+
+def _count_equal_copies(hashes: Iterable[str]) -> int:
+    return max(Counter(hashes).values(), default=0)

@@ -1,0 +1,77 @@
+"""P4: a fetch publishes the right bytes or nothing, and never overwrites."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from faulttest.checker.model import Model, Violation
+from faulttest.history import ABSENT, Call, Event, ExitCode
+
+# With these exit codes the client did not receive the result, so the daemon may have published the output.
+INDETERMINATE_EXIT_CODES = (None, ExitCode.DAEMON_NOT_RUNNING)
+
+
+def check_fetched_bytes(model: Model) -> Iterator[Violation]:
+    digests: dict[str, str] = {}
+    for output, calls in _list_outputs(model):
+        for call in calls:
+            if call.is_success:
+                share = model.shares[call.operand]
+                actual = (output.details["final"], call.reply["size_bytes"], call.reply["digest"])
+                expected = (share.content, share.size_bytes, digests.setdefault(share.content, call.reply["digest"]))
+                if actual != expected:
+                    yield Violation(call, f"{call.operand} has (content, size, digest) {actual}, expected {expected}")
+
+
+def check_overwrites(model: Model) -> Iterator[Violation]:
+    for output, calls in _list_outputs(model):
+        path, existing, final = (output.details[key] for key in ("path", "existing", "final"))
+        writer_count = sum(call.is_success for call in calls) + (existing != ABSENT)
+        if writer_count > 1:
+            yield Violation(output, f"{writer_count} writers created {path}, expected at most 1")
+        elif any(content not in (ABSENT, final) for content in (existing, output.details["first"])):
+            yield Violation(output, f"the content of {path} changed: {output.details}")
+        elif final == ABSENT and all(call.exit_code == ExitCode.OUTPUT_EXISTS for call in calls):
+            yield Violation(output, f"every fetch reported that {path} exists, but it does not")
+
+
+def check_partial_outputs(model: Model) -> Iterator[Violation]:
+    for output, calls in _list_outputs(model):
+        allowed_contents = {ABSENT, output.details["existing"], *_list_publishable_contents(model, calls)}
+        if not {output.details["first"], output.details["final"]} <= allowed_contents:
+            exit_codes = [call.exit_code for call in calls]
+            yield Violation(output, f"fetches with exit codes {exit_codes} wrote {output.details}")
+
+
+def check_output_directories(model: Model) -> Iterator[Violation]:
+    """At the end of a round, outputs are unchanged by power loss and retraction, and no staging file remains."""
+    outputs_by_node = defaultdict(list)
+    for output, calls in _list_outputs(model):
+        outputs_by_node[output.node].append((output, calls))
+    previous_times: dict[int | None, float] = defaultdict(float)
+    for inspection in model.events["output_directory"]:
+        contents = dict(inspection.details["contents"])
+        for output, calls in outputs_by_node[inspection.node]:
+            if previous_times[inspection.node] < output.end <= inspection.start:
+                path, expected = output.details["path"], output.details["final"]
+                actual = contents.pop(path, ABSENT)
+                is_published_late = expected == ABSENT and actual in _list_publishable_contents(model, calls)
+                # Only an output that no client was told about may be lost in a power loss.
+                is_acknowledged = output.details["existing"] != ABSENT or any(call.is_success for call in calls)
+                may_be_absent = not (is_acknowledged and output.details["is_retained"])
+                if actual != expected and not is_published_late and not (actual == ABSENT and may_be_absent):
+                    yield Violation(output, f"{path} is {actual} at {inspection.end:.1f} s, expected {expected}")
+        for path in contents:
+            yield Violation(inspection, f"{path} was left behind and is the output of no fetch")
+        previous_times[inspection.node] = inspection.end
+
+
+def _list_outputs(model: Model) -> list[tuple[Event, list[Call]]]:
+    calls_by_path = defaultdict(list)
+    for call in model.calls["fetch"]:
+        calls_by_path[call.get_option("--output")].append(call)
+    return [(output, calls_by_path[output.details["path"]]) for output in model.events["output"]]
+
+
+def _list_publishable_contents(model: Model, calls: list[Call]) -> set[str]:
+    publishers = [call for call in calls if call.is_success or call.exit_code in INDETERMINATE_EXIT_CODES]
+    return {model.shares[call.operand].content for call in publishers}

@@ -1,0 +1,39 @@
+"""Daemons and clients keep working, and the run itself is valid evidence."""
+
+from collections.abc import Iterator
+
+from faulttest.checker.model import Model, Violation
+from faulttest.history import ExitCode, Phase
+
+
+def check_availability(model: Model) -> Iterator[Violation]:
+    """Without faults every request succeeds. This includes the final fetch of every saved file."""
+    for call in model.all_calls:
+        if call.phase == Phase.VERIFY and not call.is_success:
+            yield Violation(
+                call, f"{call.command} {call.operand} exited {call.exit_code} without faults: {call.stderr}"
+            )
+
+
+def check_crashes(model: Model) -> Iterator[Violation]:
+    for crash in model.events["crash"]:
+        yield Violation(crash, f"daemon failure: {crash.details['message']}")
+
+
+def check_reply_formats(model: Model) -> Iterator[Violation]:
+    """The driver sends only valid commands, so a usage error is as wrong as an undocumented exit code."""
+    valid_exit_codes = {None, *range(ExitCode.DAEMON_NOT_RUNNING + 1)} - {ExitCode.USAGE}
+    for call in model.all_calls:
+        if call.exit_code not in valid_exit_codes or "malformed_stdout" in call.reply:
+            yield Violation(call, f"{call.command} exited {call.exit_code} with {call.reply}: {call.stderr}")
+
+
+def check_run_validity(model: Model) -> Iterator[Violation]:
+    start = model.events["start"][0]
+    if not model.events["finish"]:
+        yield Violation(start, "the run ended before its final verification")
+    if not any(call.phase == Phase.VERIFY for call in model.calls["fetch"]):
+        yield Violation(start, "no saved file was verified")
+    for control in model.events["control_file"]:
+        if not control.details["is_reverted"]:
+            yield Violation(control, "the power loss did not drop the unsynced write to the control file")

@@ -1,0 +1,101 @@
+"""Runs every check and summarizes a history."""
+
+import json
+import math
+import statistics
+import sys
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from faulttest.checker import access, durability, fetches, lists, processes
+from faulttest.checker.model import Model, Violation
+from faulttest.history import ABSENT, HISTORY_FILE_NAME, read_history
+
+MAX_PRINTED_VIOLATIONS_PER_CHECK = 3
+MAX_SAVED_VIOLATIONS_PER_CHECK = 200
+
+CHECKS = [
+    lists.check_convergence,
+    lists.check_index_digests,
+    lists.check_listed_files,
+    lists.check_stale_lists,
+    lists.check_retractions,
+    access.check_foreign_retractions,
+    access.check_seeders,
+    access.check_late_joiners,
+    access.check_removed_members,
+    access.check_refusals,
+    durability.check_saved_files_listed,
+    durability.check_copy_counts,
+    durability.check_entry_counts,
+    durability.check_repairs,
+    durability.check_pending_shares,
+    fetches.check_fetched_bytes,
+    fetches.check_overwrites,
+    fetches.check_partial_outputs,
+    fetches.check_output_directories,
+    processes.check_availability,
+    processes.check_crashes,
+    processes.check_reply_formats,
+    processes.check_run_validity,
+]
+
+
+def find_violations(model: Model) -> dict[str, list[Violation]]:
+    """Returns the violations of each failed check, by its name without the `check_` prefix."""
+    return {check.__name__.removeprefix("check_"): found for check in CHECKS if (found := list(check(model)))}
+
+
+def report_history(output_directory: Path) -> int:
+    """Writes violations.txt and summary.json, prints the summary last, and returns the exit code."""
+    model = Model(*read_history(output_directory / HISTORY_FILE_NAME))
+    violations = find_violations(model)
+    with open(output_directory / "violations.txt", "w") as file:
+        for name, found in violations.items():
+            lines = [
+                f"{name}: {record.start:.2f} to {record.end:.2f} s, node {record.node}: {' '.join(message.split())}\n"
+                for record, message in found[:MAX_SAVED_VIOLATIONS_PER_CHECK]
+            ]
+            file.writelines(lines)
+            sys.stderr.writelines(lines[:MAX_PRINTED_VIOLATIONS_PER_CHECK])
+    counts = {name: len(found) for name, found in violations.items()}
+    summary = json.dumps(summarize_run(model) | {"violations": counts, "passed": not counts}, separators=(",", ":"))
+    (output_directory / "summary.json").write_text(summary + "\n")
+    print(summary)
+    return 1 if violations else 0
+
+
+def summarize_run(model: Model) -> dict[str, Any]:
+    faults, settings = model.events["fault"], model.events["start"][0].details
+    heals = [convergence for convergence in model.convergences if convergence.event.details["trigger"] == "heal"]
+    return {
+        "seed": settings["seed"],
+        "node_count": settings["node_count"],
+        "duration_s": round(max((call.end for call in model.all_calls), default=0)),
+        "load_duration_s": round(sum(load.end - load.start for load in model.events["load"])),
+        "fault_count": len(faults),
+        "faults": Counter(sorted(fault.details["name"] for fault in faults)),
+        "reverted_control_file_count": sum(event.details["is_reverted"] for event in model.events["control_file"]),
+        "call_count": len(model.all_calls),
+        "exit_codes": {
+            command: Counter(sorted(str(call.exit_code) for call in model.calls[command]))
+            for command in ("share", "fetch")
+        },
+        "saved_share_count": sum(share.saved_time < math.inf for share in model.shares.values()),
+        "fetched_bytes": sum(call.reply["size_bytes"] for call in model.calls["fetch"] if call.is_success),
+        "existing_output_count": sum(output.details["existing"] != ABSENT for output in model.events["output"]),
+        "partition_s": _summarize_durations(
+            [fault.end - fault.start for fault in faults if "blocked" in fault.details]
+        ),
+        "convergence_s": _summarize_durations([heal.compute_duration_s() for heal in heals]),
+        "repair_s": _summarize_durations([repair.end - repair.start for repair in model.events["repair"]]),
+    }
+
+
+def _summarize_durations(durations_s: list[float]) -> dict[str, float | None]:
+    """An infinite duration, which JSON cannot represent, becomes null."""
+    if not durations_s:
+        return {"count": 0}
+    values = {"count": len(durations_s), "p50": statistics.median(durations_s), "max": max(durations_s)}
+    return {name: round(value, 2) if value < math.inf else None for name, value in values.items()}

@@ -1,0 +1,144 @@
+"""One machine under test: its daemon, its volume and its recorded command line."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import threading
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from bench.cluster import PORT, Cluster
+from bench.network import Host
+from faulttest.history import Call, HistoryWriter, Phase, hash_bytes
+from faulttest.volume import Volume, write_durably
+
+# Longer than every --timeout that the driver passes.
+CLIENT_TIMEOUT_S = 90.0
+MAX_STDERR_CHARACTERS = 600
+# The defaults are days. These values make repair, scrubbing and expiry happen many times in one run.
+COMMON_SETTINGS = {"repair_delay": "60s", "grace_period": "20s", "scrub_interval": "10s"}
+
+
+def select_settings(node_index: int) -> dict[str, str]:
+    """Nodes 0 and 1 verify every file and have no quota. A third of the nodes are under constant quota pressure."""
+    if node_index < 2:
+        return COMMON_SETTINGS
+    if node_index % 6 == 3:
+        return COMMON_SETTINGS | {"storage_role": "storage"}
+    return COMMON_SETTINGS | {"quota": "8 MB" if node_index % 3 == 2 else "128 MB"}
+
+
+class VolumeCluster(Cluster):
+    """Keeps each data directory on the node's volume, and the daemon's log outside it."""
+
+    def get_data_directory(self, host: Host) -> Path:
+        return self.directories[host.index] / "volume" / "data"
+
+
+class Node:
+    def __init__(self, host: Host, cluster: VolumeCluster, history: HistoryWriter) -> None:
+        self.host, self.index = host, host.index
+        self.directory = cluster.directories[host.index]
+        self.volume = Volume(self.directory)
+        self.data_directory = cluster.get_data_directory(host)
+        self.listen_address = f"{host.address}:{PORT}"
+        # Empty while the machine has no identity. A member name is never reused.
+        self.member = ""
+        # Held for the duration of a fault, so that faults on one machine never overlap.
+        self.fault_lock = threading.Lock()
+        self._cluster, self._history = cluster, history
+
+    def run_command(
+        self, *arguments: object, phase: Phase = Phase.LOAD, kill_after_s: float = CLIENT_TIMEOUT_S, **context: Any
+    ) -> Call:
+        """Runs the command line on this machine and records the call."""
+        member, start = self.member, self._history.get_time()
+        command = self._cluster.build_command(self.host, *arguments)
+        try:
+            result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=kill_after_s)
+            exit_code, stdout, stderr = result.returncode, result.stdout, result.stderr
+        except subprocess.TimeoutExpired as error:
+            exit_code, stdout, stderr = None, b"{}", error.stderr or b""
+        try:
+            reply = dict(json.loads(stdout))
+        except (ValueError, TypeError):
+            reply = {"malformed_stdout": stdout.decode(errors="replace")}
+        call = Call(
+            start=start,
+            end=self._history.get_time(),
+            node=self.index,
+            member=member,
+            phase=phase,
+            arguments=[str(argument) for argument in arguments],
+            exit_code=exit_code,
+            reply=reply,
+            reply_hash=hash_bytes(stdout),
+            stderr=stderr.decode(errors="replace")[:MAX_STDERR_CHARACTERS],
+            context=context,
+        )
+        self._history.record_call(call)
+        return call
+
+    def create_device(self, member: str, phase: Phase, *arguments: str) -> None:
+        """Runs `init` or `join`, given in `arguments`. On success, configures and starts the daemon."""
+        options = ["--site", f"site{self.host.site_index}", "--listen", self.listen_address]
+        if self.run_command(*arguments, *options, phase=phase).is_success:
+            self.update_config(select_settings(self.index))
+            self.start_daemon()
+            self.member = member
+
+    def update_config(self, settings: dict[str, str]) -> None:
+        path = self.data_directory / "config.toml"
+        text = path.read_text()
+        for key, value in settings.items():
+            text = re.sub(rf"(?m)^{key} *=.*\n", "", text) + f'\n{key} = "{value}"\n'
+        write_durably(path, text.encode())
+
+    def start_daemon(self) -> None:
+        self._cluster.start_daemon(self.host)
+
+    def signal_daemon(self, signal_number: signal.Signals) -> None:
+        """Records a daemon that has exited by itself, and signals its replacement."""
+        self.restart_if_exited()
+        self._cluster.signal_daemon(self.host, signal_number)
+
+    def wait_for_exit(self) -> None:
+        """Follows `signal_daemon` with SIGKILL."""
+        self._cluster.stop_daemon(self.host)
+
+    def kill_daemon(self) -> None:
+        self.signal_daemon(signal.SIGKILL)
+        self.wait_for_exit()
+
+    def restart_if_exited(self) -> None:
+        if (exit_status := self._cluster.processes[self.index].poll()) is not None:
+            log_tail = self._cluster.get_log_path(self.host).read_text(errors="replace")[-MAX_STDERR_CHARACTERS:]
+            self._history.record_event("crash", self.index, message=f"exit status {exit_status}: {log_tail}")
+            self.start_daemon()
+
+    def copy_data_directory(self, destination: Path) -> None:
+        """Takes a crash-consistent snapshot, by stopping the daemon for the duration of the copy."""
+        self.signal_daemon(signal.SIGSTOP)
+        with suppress(ChildProcessError):
+            os.waitid(os.P_PID, self._cluster.processes[self.index].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        copy_directory(self.data_directory, destination)
+        self.signal_daemon(signal.SIGCONT)
+
+    def delete_data_directory(self) -> None:
+        with self.volume.lock:
+            if self.data_directory.exists():
+                shutil.rmtree(self.data_directory)
+
+    def retire_device(self) -> None:
+        """Leaves the machine without a daemon, an identity or data."""
+        self.kill_daemon()
+        self.member = ""
+        self.delete_data_directory()
+
+
+def copy_directory(source: Path, destination: Path) -> None:
+    subprocess.run(["cp", "--archive", "--no-target-directory", source, destination], check=True)

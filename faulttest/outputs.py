@@ -1,0 +1,116 @@
+"""Runs fetches and observes their output paths before, during and after the command."""
+
+import errno
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from dataclasses import dataclass
+from pathlib import Path
+
+from faulttest.group import Group
+from faulttest.history import ABSENT, Phase, hash_bytes
+from faulttest.node import CLIENT_TIMEOUT_S, Node
+from faulttest.volume import sync_path, write_durably
+
+POLL_INTERVAL_S = 0.02
+# Outputs stay on the volume until the end of the round, exposed to later faults, up to this size per node.
+MAX_RETAINED_BYTES = 48 << 20
+
+
+@dataclass(frozen=True)
+class ExistingOutput:
+    """A user's own file at the output path. With `delay_s` 0 it is created before the fetch starts."""
+
+    is_symlink: bool
+    delay_s: float
+
+
+def describe_content(node: Node, path: Path) -> str:
+    with node.volume.lock:
+        try:
+            return f"symlink:{os.readlink(path)}" if path.is_symlink() else hash_bytes(path.read_bytes())
+        except FileNotFoundError:
+            return ABSENT
+
+
+class OutputObserver:
+    def __init__(self, group: Group) -> None:
+        self._group = group
+        self._retained_bytes = [0] * len(group.machines)
+        for node in group.machines:
+            self._get_output_directory(node).mkdir()
+            sync_path(node.volume.path)
+
+    def fetch_files(
+        self,
+        node: Node,
+        file_ids: list[str],
+        timeout_s: float,
+        phase: Phase = Phase.LOAD,
+        existing: ExistingOutput | None = None,
+        kill_after_s: float = CLIENT_TIMEOUT_S,
+    ) -> None:
+        """Fetches all of `file_ids` concurrently to one new path."""
+        history = self._group.history
+        path = self._get_output_directory(node) / f"output-{self._group.allocate_number()}"
+        start, existing_content, first_content = history.get_time(), ABSENT, ABSENT
+        if existing and not existing.delay_s:
+            existing_content = self._create_existing_output(node, path, existing)
+        options = ["--output", path, "--timeout", timeout_s]
+        with ThreadPoolExecutor(len(file_ids)) as pool:
+            fetches = [
+                pool.submit(node.run_command, "fetch", file_id, *options, phase=phase, kill_after_s=kill_after_s)
+                for file_id in file_ids
+            ]
+            if existing and existing.delay_s:
+                time.sleep(existing.delay_s)
+                existing_content = self._create_existing_output(node, path, existing)
+            while first_content == ABSENT and wait(fetches, POLL_INTERVAL_S).not_done:
+                first_content = describe_content(node, path)
+            for fetch in fetches:
+                fetch.result()
+        with node.volume.lock:
+            contents = {"existing": existing_content, "first": first_content, "final": describe_content(node, path)}
+            is_retained = self._retain_or_delete(node, path)
+        history.record_event("output", node.index, start, path=str(path), is_retained=is_retained, **contents)
+
+    def inspect_directory(self, node: Node) -> None:
+        """Records and deletes every file in the output directory of `node`. No fetch may be running."""
+        paths = list(self._get_output_directory(node).iterdir())
+        contents = {str(path): describe_content(node, path) for path in paths}
+        self._group.history.record_event("output_directory", node.index, contents=contents)
+        for path in paths:
+            path.unlink()
+        sync_path(self._get_output_directory(node))
+        self._retained_bytes[node.index] = 0
+
+    def _get_output_directory(self, node: Node) -> Path:
+        return node.volume.path / "outputs"
+
+    def _retain_or_delete(self, node: Node, path: Path) -> bool:
+        size_bytes = path.stat().st_size if path.exists() else 0
+        if self._retained_bytes[node.index] + size_bytes > MAX_RETAINED_BYTES:
+            path.unlink()
+            return False
+        self._retained_bytes[node.index] += size_bytes
+        return True
+
+    def _create_existing_output(self, node: Node, path: Path, existing: ExistingOutput) -> str:
+        """Creates `path` atomically. Returns its content, or ABSENT if the fetch was first or the disk is full."""
+        staging_path = node.volume.path / f"staged-{path.name}"
+        with node.volume.lock:
+            try:
+                if existing.is_symlink:
+                    staging_path.symlink_to(f"{path.name}-target")
+                else:
+                    write_durably(staging_path, f"user data at {path}".encode())
+                content = describe_content(node, staging_path)
+                os.link(staging_path, path, follow_symlinks=False)
+            except OSError as error:
+                if error.errno not in (errno.EEXIST, errno.ENOSPC):
+                    raise
+                return ABSENT
+            finally:
+                staging_path.unlink(missing_ok=True)
+            sync_path(path.parent)
+            return content

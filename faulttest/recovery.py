@@ -1,0 +1,189 @@
+"""What the driver does and records between the end of one round's faults and the start of the next round.
+
+Nothing here decides whether a promise held. A wait that times out leaves its evidence in the history.
+"""
+
+import random
+import time
+from collections.abc import Callable
+
+from bench.concurrency import map_concurrently
+from faulttest.audit import has_required_copies, scan_copies
+from faulttest.catalog import SharedFile
+from faulttest.group import Group
+from faulttest.history import Call, ExitCode, Phase, are_replies_identical
+from faulttest.node import Node
+from faulttest.schedule import PERMANENT_NODE_COUNT
+from faulttest.stores import hash_copy
+from faulttest.workload import Workload
+
+# Twice the promised 30 s, so that a miss is measured rather than only detected.
+CONVERGENCE_TIMEOUT_S = 60
+# Covers `repair_delay`, a scrub pass and the transfers.
+REPAIR_TIMEOUT_S = 120
+VERIFY_TIMEOUT_S = 60
+SAMPLE_FILE_COUNT = 8
+
+
+def poll_until(predicate: Callable[[], bool], deadline: float, interval_s: float) -> None:
+    """Calls `predicate` at least once. `deadline` is a value of `time.monotonic`."""
+    while not predicate() and time.monotonic() < deadline:
+        time.sleep(interval_s)
+
+
+class Recovery:
+    def __init__(self, group: Group, workload: Workload, rng: random.Random) -> None:
+        self._group, self._workload, self._rng = group, workload, rng
+        self._catalog, self._history, self._admin = group.catalog, group.history, group.admin
+
+    def measure_convergence(self, trigger: str) -> None:
+        """Repeats each query on every current node until all replies to it are identical."""
+        start, deadline = self._history.get_time(), time.monotonic() + CONVERGENCE_TIMEOUT_S
+        nodes = self._group.list_current_nodes()
+        for node in nodes:
+            node.restart_if_exited()
+        queries = [["status"], ["list"], ["members"]]
+        replies = [self._sweep_until_identical(nodes, query, deadline) for query in queries]
+        listed_ids = replies[1].list_file_ids()
+        file_ids = [file.file_id for file in self._catalog.list_live_files() if file.file_id in listed_ids]
+        # The oldest and the newest files are the most popular, so their seeders change most often.
+        sample = {*file_ids[:2], *file_ids[-2:], *self._rng.sample(file_ids, min(len(file_ids), 4))}
+        for file_id in sorted(sample):
+            queries.append(["seeders", file_id])
+            self._sweep_until_identical(nodes, queries[-1], deadline)
+        self._sweep_nodes(nodes, ["status"])
+        members = [node.member for node in nodes]
+        self._history.record_event("convergence", None, start, trigger=trigger, members=members, queries=queries)
+
+    def restore_group(self) -> None:
+        """Does an admin's work after the faults, then waits for the daemons to restore full redundancy."""
+        self._group.admit_vacant_nodes()
+        if self._group.removed_node:
+            self._complete_removal()
+        self._reconcile_catalog()
+        self._resolve_pending_shares()
+        self.wait_for_repair([node for node in self._group.list_current_nodes() if node is self._group.damaged_node])
+        self.measure_convergence("repair")
+
+    def wait_for_repair(self, inspected_nodes: list[Node]) -> None:
+        """Waits until saved files have their copies, and `inspected_nodes` store every copy that they announce."""
+        start = self._history.get_time()
+        files = {file.file_id: file for file in self._catalog.list_live_files("saved")}
+        copies: dict[str, dict[int, str]] = {}
+        false_holdings: dict[int, list[str]] = {}
+        at_risk_ids: set[str] = set()
+        unrepaired_ids = set(files)
+
+        def list_false_holdings(node: Node) -> tuple[int, list[str]]:
+            held_ids = node.run_command("list", "--held", phase=Phase.VERIFY).list_file_ids() & files.keys()
+            hashes = {file_id: hash_copy(node, file_id, files[file_id].size_bytes) for file_id in held_ids}
+            return node.index, [file_id for file_id in held_ids if hashes[file_id] not in copies[file_id].values()]
+
+        def is_repaired() -> bool:
+            nonlocal at_risk_ids, unrepaired_ids
+            copies.update(scan_copies(self._group, [files[file_id] for file_id in unrepaired_ids]))
+            false_holdings.update(map_concurrently(list_false_holdings, inspected_nodes))
+            at_risk_ids = self._admin.run_command("at-risk", phase=Phase.VERIFY).list_file_ids() & files.keys()
+            unrepaired_ids = {file_id for file_id in files if not has_required_copies(copies[file_id])}
+            unrepaired_ids.update(at_risk_ids, *false_holdings.values())
+            return not unrepaired_ids
+
+        poll_until(is_repaired, time.monotonic() + REPAIR_TIMEOUT_S, 1)
+        self._history.record_event(
+            "repair", None, start, copies=copies, at_risk=sorted(at_risk_ids), false_holdings=false_holdings
+        )
+        self._group.damaged_node = None
+
+    def verify_files(self, is_exhaustive: bool) -> None:
+        """Fetches saved files on a member that has every key, preferring one without a local copy."""
+        files = self._catalog.list_live_files("saved")
+        if not is_exhaustive:
+            files = self._rng.sample(files, min(len(files), SAMPLE_FILE_COUNT))
+
+        def verify_file(file: SharedFile) -> None:
+            verifiers = self._group.machines[:PERMANENT_NODE_COUNT]
+            node = min(verifiers, key=lambda node: bool(hash_copy(node, file.file_id, file.size_bytes)))
+            self._workload.outputs.fetch_files(node, [file.file_id], VERIFY_TIMEOUT_S, Phase.VERIFY)
+
+        map_concurrently(verify_file, files, 4)
+
+    def probe_late_joiner(self, joiner: Node, earlier_files: list[SharedFile]) -> None:
+        """Fetches a file that was saved before `joiner` was invited, before and after `reshare`."""
+        # Clients never reshare permanent files.
+        candidates = [(file, self._group.find_node(file.sharer)) for file in earlier_files if file.is_permanent]
+        for file, sharer in reversed(candidates):
+            if sharer:
+                self._workload.outputs.fetch_files(joiner, [file.file_id], VERIFY_TIMEOUT_S)
+                sharer.run_command("reshare", file.file_id, phase=Phase.VERIFY)
+                self.measure_convergence("reshare")
+                self._workload.outputs.fetch_files(joiner, [file.file_id], VERIFY_TIMEOUT_S)
+                return
+
+    def retire_removed_node(self) -> None:
+        """A removed device that is still running tries to fetch a new file, and is then erased."""
+        node = self._group.removed_node
+        if node and node.member:
+            options = ("--timeout", VERIFY_TIMEOUT_S)
+            file = self._workload.share_file(self._admin, 1000, self._rng, *options, phase=Phase.VERIFY)
+            self._workload.outputs.fetch_files(node, [file.file_id], 2)
+            node.retire_device()
+        self._group.removed_node = None
+
+    def _sweep_nodes(self, nodes: list[Node], query: list[str]) -> list[Call]:
+        sweep = self._group.allocate_number()
+
+        def run_query(node: Node) -> Call:
+            return node.run_command(*query, phase=Phase.SWEEP, kill_after_s=CONVERGENCE_TIMEOUT_S, sweep=sweep)
+
+        return map_concurrently(run_query, nodes, len(nodes))
+
+    def _sweep_until_identical(self, nodes: list[Node], query: list[str], deadline: float) -> Call:
+        """Returns the first node's call in the last sweep."""
+        calls: list[Call] = []
+
+        def is_identical() -> bool:
+            calls[:] = self._sweep_nodes(nodes, query)
+            return are_replies_identical(calls)
+
+        poll_until(is_identical, deadline, 0.25)
+        return calls[0]
+
+    def _complete_removal(self) -> None:
+        members = self._admin.run_command("members", phase=Phase.VERIFY).reply.get("members", [])
+        if any(member["name"] == self._group.removed_member for member in members):
+            self._admin.run_command("remove", self._group.removed_member, phase=Phase.VERIFY)
+        self.measure_convergence("removal")
+        for file_id in self._admin.run_command("voided", phase=Phase.VERIFY).list_file_ids():
+            self._admin.run_command("restore", file_id, phase=Phase.VERIFY)
+
+    def _reconcile_catalog(self) -> None:
+        """Learns the IDs of shares whose command was interrupted, and repeats interrupted retractions."""
+        listed_files = self._admin.run_command("list", phase=Phase.VERIFY).reply.get("files", [])
+        ids_by_name = {file["name"]: file["file_id"] for file in listed_files}
+        for file in self._catalog.list_files():
+            if file.name in ids_by_name:
+                file.file_id = ids_by_name[file.name]
+                if file.is_retraction_requested and (sharer := self._group.find_node(file.sharer)):
+                    sharer.run_command("retract", file.file_id)
+
+    def _resolve_pending_shares(self) -> None:
+        def poll_share(file: SharedFile) -> None:
+            sharer = self._group.find_node(file.sharer)
+            # The damaged node may have lost the only copy of a pending share, which then stays pending.
+            must_resolve = sharer is not None and sharer is not self._group.damaged_node
+            if sharer:
+                call = sharer.run_command("status", file.file_id, phase=Phase.RESOLVE if must_resolve else Phase.LOAD)
+                self._workload.update_file(file, call)
+                must_resolve &= call.exit_code != ExitCode.UNKNOWN_FILE
+            if file.state == "pending" and not must_resolve:
+                file.state = "untracked"
+
+        def is_resolved() -> bool:
+            map_concurrently(poll_share, self._catalog.list_live_files("pending"))
+            return not self._catalog.list_live_files("pending")
+
+        poll_until(is_resolved, time.monotonic() + REPAIR_TIMEOUT_S, 1)
+        for file in self._catalog.list_files():
+            file.source_path.unlink(missing_ok=True)
+            if file.state == "pending":
+                file.state = "untracked"

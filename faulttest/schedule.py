@@ -1,0 +1,101 @@
+"""The seeded fault schedule. It has no I/O and depends on nothing that the daemons do.
+
+Two copies survive the loss of one, so each round destroys data on one machine only, its target. Faults that destroy
+nothing which was synced are unrestricted, and may hit every machine at once.
+"""
+
+import itertools
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+ROUND_DURATION_S = 25.0
+# Every eighth round has a partition that outlasts `repair_delay` and every connection timeout.
+LONG_ROUND_PERIOD = 8
+LONG_ROUND_DURATION_S = 200.0
+LONG_PAUSE_S = 75.0
+FAULTS_PER_NODE_SECOND = 1 / 45
+MIN_FAULTS_PER_SECOND = 0.3
+# Nodes below this index are never removed, so they can unwrap every file key. Node 0 is the admin.
+PERMANENT_NODE_COUNT = 2
+
+TRANSIENT_FAULTS = ["kill", "pause", "power_loss", "offline", "full_disk", "full_disk_power_loss"]
+TRANSIENT_FAULT_WEIGHTS = [3, 3, 4, 2, 2, 1]
+REMOVAL_FAULTS = ["remove_member", "destroy_machine"]
+DESTRUCTIVE_FAULTS = ["corrupt_store", "delete_store", "old_disk", "empty_disk", "cloned_disk", *REMOVAL_FAULTS]
+PARTITIONS = ["split", "one_way", "site", "bridge", "outbound_only"]
+
+
+@dataclass(frozen=True)
+class Fault:
+    name: str
+    offset_s: float
+    duration_s: float
+    # For a partition, every node in random order: the topology takes its sides from this order.
+    nodes: tuple[int, ...]
+    seed: int
+
+    def overlaps(self, other: "Fault") -> bool:
+        start, end = self.offset_s, self.offset_s + self.duration_s
+        is_concurrent = start < other.offset_s + other.duration_s and other.offset_s < end
+        return is_concurrent and not set(self.nodes).isdisjoint(other.nodes)
+
+
+@dataclass(frozen=True)
+class Round:
+    index: int
+    duration_s: float
+    partition: Fault
+    destructive_fault: Fault
+    # Includes `destructive_fault`. No two overlap on one node.
+    node_faults: list[Fault]
+
+
+def plan_rounds(seed: int, node_count: int) -> Iterator[Round]:
+    """Cycles through the destructive faults and the partitions, so that seven rounds contain every kind."""
+    rng = random.Random(seed)
+    destructive_names = itertools.cycle(rng.sample(DESTRUCTIVE_FAULTS, len(DESTRUCTIVE_FAULTS)))
+    partition_names = itertools.cycle(rng.sample(PARTITIONS, len(PARTITIONS)))
+    vacant_node = None
+    for index in itertools.count():
+        plan = _plan_round(rng, index, node_count, next(destructive_names), next(partition_names), vacant_node)
+        vacant_node = plan.destructive_fault.nodes[0] if plan.destructive_fault.name in REMOVAL_FAULTS else None
+        yield plan
+
+
+def _plan_round(
+    rng: random.Random, index: int, node_count: int, destructive_name: str, partition_name: str, vacant_node: int | None
+) -> Round:
+    is_long = index % LONG_ROUND_PERIOD == LONG_ROUND_PERIOD - 1
+    round_duration_s = LONG_ROUND_DURATION_S if is_long else ROUND_DURATION_S
+    nodes = [node for node in range(node_count) if node != vacant_node]
+
+    def draw_fault(name: str, duration_s: float, *fault_nodes: int) -> Fault:
+        return Fault(name, rng.uniform(2, round_duration_s - duration_s), duration_s, fault_nodes, rng.getrandbits(32))
+
+    target = rng.choice(nodes[PERMANENT_NODE_COUNT:] if destructive_name in REMOVAL_FAULTS else nodes)
+    destructive_fault = draw_fault(destructive_name, 12 if destructive_name == "cloned_disk" else 2, target)
+    faults = [destructive_fault]
+    if destructive_name == "destroy_machine":
+        nodes.remove(target)
+    if vacant_node is not None:
+        faults.append(draw_fault("late_join", 10, vacant_node))
+
+    def add_fault(name: str, duration_s: float, *fault_nodes: int) -> None:
+        candidates = (draw_fault(name, duration_s, *fault_nodes) for _ in range(20))
+        if fault := next((fault for fault in candidates if not any(map(fault.overlaps, faults))), None):
+            faults.append(fault)
+
+    if index % 3 == 1:
+        add_fault("group_power_loss", 4, *nodes)
+    if target in nodes and rng.random() < 0.5:
+        add_fault("corrupt_store", 1, target)
+    for _ in range(round(round_duration_s * max(MIN_FAULTS_PER_SECOND, node_count * FAULTS_PER_NODE_SECOND))):
+        (name,) = rng.choices(TRANSIENT_FAULTS, TRANSIENT_FAULT_WEIGHTS)
+        is_long_pause = is_long and name == "pause" and rng.random() < 0.15
+        add_fault(name, LONG_PAUSE_S if is_long_pause else rng.uniform(0.1, 8), rng.choice(nodes))
+
+    offset_s = rng.uniform(5, 15)
+    order = tuple(rng.sample(range(node_count + 1), node_count + 1))  # The last index is the host of clones.
+    partition = Fault(partition_name, offset_s, round_duration_s - offset_s, order, rng.getrandbits(32))
+    return Round(index, round_duration_s, partition, destructive_fault, faults)

@@ -1,0 +1,99 @@
+"""Reads and damages a data directory behind its daemon. Only this module knows the formats on disk."""
+
+import os
+import random
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+from faulttest.history import hash_bytes
+from faulttest.node import Node
+from faulttest.volume import sync_path
+
+STORE_DIRECTORY_NAME = "store"
+DATABASE_FILE_NAME = "entries.redb"
+IDENTITY_FILE_NAMES = {"identity", "contacts", "root.key", "config.toml"}
+
+# A copy has a header in its first piece-sized slot, then the piece data, then a page-aligned metadata log.
+HEADER_BYTES = 40
+HEADER_SIZE_FIELD = slice(16, 24)
+LOG_ALIGNMENT_BYTES = 4096
+COMMIT_FRAME_BYTES = 21
+COMMIT_FRAME_PREFIX = b"\x01\x00\x00\x00\x03"
+# Metadata logs differ between intact copies, so damage to one is recognized by this content instead of by its hash.
+LOG_DAMAGE = b"FAULTTEST-DAMAGE"
+
+
+def hash_copy(node: Node, file_id: str, size_bytes: int) -> str | None:
+    """Returns the hash of the header and piece data of a committed copy, or None if `node` has none."""
+    with node.volume.lock:
+        try:
+            content = (node.data_directory / STORE_DIRECTORY_NAME / f"{file_id}.copy").read_bytes()
+        except FileNotFoundError:
+            return None
+    data_offset, log_offset = _compute_offsets(size_bytes)
+    log = content[log_offset:]
+    if not log[-COMMIT_FRAME_BYTES:].startswith(COMMIT_FRAME_PREFIX) or LOG_DAMAGE in log:
+        return None
+    return hash_bytes(content[:HEADER_BYTES] + content[data_offset : data_offset + size_bytes])
+
+
+def read_entry_database(node: Node) -> bytes:
+    with node.volume.lock, suppress(FileNotFoundError):
+        return (node.data_directory / DATABASE_FILE_NAME).read_bytes()
+    return b""
+
+
+def corrupt_files(node: Node, rng: random.Random) -> dict[str, str]:
+    """Damages about two thirds of the copies. Returns the kind of damage by file ID."""
+    damage = {}
+    with node.volume.lock:
+        for path in sorted((node.data_directory / STORE_DIRECTORY_NAME).glob("*.copy")):
+            if kind := rng.choice([None, None, None, "data", "data", "header", "log", "truncation", "deletion"]):
+                with suppress(FileNotFoundError):
+                    _damage_copy(path, kind, rng)
+                    damage[path.stem] = kind
+        sync_path(node.data_directory)
+    return damage
+
+
+def delete_files(node: Node) -> None:
+    """Deletes the store directory. The running daemon may add a file meanwhile, which then keeps the directory."""
+    with node.volume.lock:
+        shutil.rmtree(node.data_directory / STORE_DIRECTORY_NAME, ignore_errors=True)
+        sync_path(node.data_directory)
+
+
+def delete_state(node: Node) -> None:
+    """Deletes everything except the identity and the configuration. The daemon must be stopped."""
+    with node.volume.lock:
+        for path in node.data_directory.iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
+            elif path.name not in IDENTITY_FILE_NAMES:
+                path.unlink()
+
+
+def _compute_offsets(size_bytes: int) -> tuple[int, int]:
+    """Returns the offsets of the piece data and of the log. Files of up to 32 MiB have 16 KiB pieces."""
+    data_offset = 16 << 10
+    return data_offset, ((data_offset + size_bytes) // LOG_ALIGNMENT_BYTES + 1) * LOG_ALIGNMENT_BYTES
+
+
+def _damage_copy(path: Path, kind: str, rng: random.Random) -> None:
+    with open(path, "r+b", buffering=0) as file:
+        descriptor, content = file.fileno(), file.read()
+        size_bytes = int.from_bytes(content[HEADER_SIZE_FIELD], "little")
+        data_offset, log_offset = _compute_offsets(size_bytes)
+        if kind == "data" and size_bytes and len(content) >= log_offset:
+            offset = data_offset + rng.randrange(size_bytes)
+            os.pwrite(descriptor, bytes([content[offset] ^ (1 << rng.randrange(8))]), offset)
+        elif kind == "log" and len(content) > log_offset + len(LOG_DAMAGE):
+            os.pwrite(descriptor, LOG_DAMAGE, rng.randrange(log_offset, len(content) - len(LOG_DAMAGE)))
+        elif kind == "header":
+            os.pwrite(descriptor, bytes(HEADER_BYTES), 0)
+        elif kind == "truncation":
+            file.truncate(rng.randint(0, len(content)))
+        elif kind == "deletion":
+            path.unlink()
+        os.fsync(descriptor)

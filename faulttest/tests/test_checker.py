@@ -1,0 +1,300 @@
+"""Each check fails on a history that breaks its promise, and accepts the nearest history that does not."""
+
+import io
+import json
+import tempfile
+import unittest
+from contextlib import closing, redirect_stderr, redirect_stdout
+from pathlib import Path
+
+from faulttest.checker.model import Model
+from faulttest.checker.report import CHECKS, find_violations, report_history
+from faulttest.history import ABSENT, HISTORY_FILE_NAME, HistoryWriter, Phase
+from faulttest.tests.builder import FILE_ID, HistoryBuilder, build_list, build_status, get_content
+
+CONTENT = get_content(FILE_ID)
+
+
+class CheckerTestCase(unittest.TestCase):
+    def setUp(self) -> None:
+        self.history = HistoryBuilder()
+
+    def assert_failed_checks(self, *expected: str) -> None:
+        violations = find_violations(Model(self.history.calls, self.history.events))
+        self.assertEqual(set(violations), set(expected), violations)
+
+
+class ListTests(CheckerTestCase):
+    def test_slow_convergence(self) -> None:
+        self.history.add_convergence(("list", [build_list(FILE_ID)] * 3), delay_s=27)
+        self.assert_failed_checks()
+        self.history.add_convergence(("list", [build_list(FILE_ID)] * 3), delay_s=28)
+        self.assert_failed_checks("convergence")
+
+    def test_divergent_lists(self) -> None:
+        self.history.add_convergence(("list", [build_list(FILE_ID), build_list(FILE_ID), build_list()]))
+        self.assert_failed_checks("convergence")
+
+    def test_sweep_that_omits_a_member(self) -> None:
+        self.history.add_convergence(("list", [build_list(FILE_ID)] * 2))
+        self.assert_failed_checks("convergence")
+
+    def test_equal_digests_on_isolated_nodes(self) -> None:
+        self.history.add_convergence(("status", [build_status("d1", "isolated")] * 3))
+        self.assert_failed_checks("convergence")
+
+    def test_different_lists_at_one_digest(self) -> None:
+        lists = [("list", [build_list(FILE_ID), build_list(), build_list()]), ("list", [build_list(FILE_ID)] * 3)]
+        first_status, second_status = (("status", [build_status(digest)] * 3) for digest in ("d1", "d2"))
+        self.history.add_convergence(first_status, *lists, second_status)
+        self.assert_failed_checks()
+        self.history = HistoryBuilder()
+        self.history.add_convergence(first_status, *lists, first_status)
+        self.assert_failed_checks("index_digests")
+
+    def test_invented_or_altered_file(self) -> None:
+        for reply in (build_list("f9"), build_list(FILE_ID, sharer="bob"), build_list(FILE_ID, is_conflicted=True)):
+            self.history = HistoryBuilder()
+            self.history.add_call(1, "list", reply)
+            self.assert_failed_checks("listed_files")
+
+    def test_stale_list_without_isolation_warning(self) -> None:
+        self.history.agree_on_list(FILE_ID)
+        self.history.add_call(2, "list", build_list(), stderr="warning: this device is isolated")
+        self.assert_failed_checks()
+        self.history.add_call(2, "list", build_list())
+        self.assert_failed_checks("stale_lists")
+
+    def test_retracted_file_is_listed_again(self) -> None:
+        self.history.agree_on_list(FILE_ID)
+        self.history.add_call(0, f"retract {FILE_ID}")
+        self.history.agree_on_list()
+        self.assert_failed_checks()
+        self.history.add_call(2, "list", build_list(FILE_ID))
+        self.assert_failed_checks("stale_lists")
+
+    def test_lost_retraction(self) -> None:
+        self.history.add_call(0, f"retract {FILE_ID}", exit_code=8)
+        self.history.agree_on_list(FILE_ID)
+        self.assert_failed_checks()
+        self.history.add_call(0, f"retract {FILE_ID}")
+        self.history.agree_on_list(FILE_ID)
+        self.assert_failed_checks("retractions")
+
+    def test_retraction_may_be_lost_with_its_disk(self) -> None:
+        self.history.add_call(0, f"retract {FILE_ID}")
+        self.history.destroy_disk(0)
+        self.history.agree_on_list(FILE_ID)
+        self.assert_failed_checks()
+
+
+class AccessTests(CheckerTestCase):
+    def admit_late_joiner(self) -> None:
+        self.history.add_call(0, "invite dee")
+        self.history.current_nodes.append(3)
+        self.history.agree_on_list(FILE_ID)
+
+    def test_foreign_retraction(self) -> None:
+        self.history.add_call(1, f"retract {FILE_ID}", exit_code=5)
+        self.assert_failed_checks()
+        self.history.add_call(1, f"retract {FILE_ID}")
+        self.assert_failed_checks("foreign_retractions")
+
+    def test_seeder_without_request(self) -> None:
+        self.history.agree_on_seeder(1)
+        self.assert_failed_checks()
+        self.history.agree_on_seeder(2)
+        self.assert_failed_checks("seeders")
+
+    def test_seeder_after_unseed(self) -> None:
+        self.history.add_call(1, f"unseed {FILE_ID}")
+        self.history.agree_on_seeder(1)
+        self.assert_failed_checks("seeders")
+
+    def test_late_joiner_decrypts_earlier_file(self) -> None:
+        self.history.add_call(0, f"reshare {FILE_ID}")
+        self.admit_late_joiner()
+        self.history.fetch_file(3, exit_codes=(5,))
+        self.assert_failed_checks()
+        self.history.fetch_file(3)
+        self.assert_failed_checks("late_joiners")
+
+    def test_late_joiner_is_refused_after_reshare(self) -> None:
+        self.admit_late_joiner()
+        self.history.add_call(0, f"reshare {FILE_ID}")
+        self.history.agree_on_list(FILE_ID)
+        self.history.fetch_file(3)
+        self.assert_failed_checks()
+        self.history.fetch_file(3, exit_codes=(5,))
+        self.assert_failed_checks("refusals")
+
+    def test_removed_member_decrypts_later_file(self) -> None:
+        self.history.add_call(0, "remove cy")
+        self.history.current_nodes.remove(2)
+        self.history.agree_on_list(FILE_ID)
+        self.history.share_file("f2")
+        self.history.fetch_file(2, "f2", exit_codes=(5,))
+        self.assert_failed_checks()
+        self.history.fetch_file(2, "f2")
+        self.assert_failed_checks("removed_members")
+
+    def test_saved_file_is_refused(self) -> None:
+        for exit_code, expected in ((3, []), (5, ["refusals"]), (6, ["refusals"])):
+            self.history = HistoryBuilder()
+            self.history.fetch_file(2, exit_codes=(exit_code,))
+            self.assert_failed_checks(*expected)
+
+    def test_voided_share_is_unknown_until_restored(self) -> None:
+        self.history.add_call(1, "remove ann")
+        self.history.fetch_file(2, exit_codes=(6,))
+        self.history.add_call(1, f"restore {FILE_ID}")
+        self.history.agree_on_list(FILE_ID)
+        self.assert_failed_checks()
+        self.history.fetch_file(2, exit_codes=(6,))
+        self.assert_failed_checks("refusals")
+
+
+class DurabilityTests(CheckerTestCase):
+    def test_saved_file_is_not_listed(self) -> None:
+        self.history.share_file("f2", "pending", 3, "needs 1 more copy")
+        self.history.agree_on_list(FILE_ID)
+        self.assert_failed_checks()
+        self.history.add_call(0, "status f2", {"file_id": "f2", "state": "saved"})
+        self.history.agree_on_list(FILE_ID)
+        self.assert_failed_checks("saved_files_listed")
+
+    def test_second_copy_is_missing_or_differs(self) -> None:
+        for hashes in ({"0": "a"}, {"0": "a", "1": "b"}):
+            self.history = HistoryBuilder()
+            self.history.audit_copies(hashes | {"2": "a"})
+            self.assert_failed_checks()
+            self.history.audit_copies(hashes)
+            self.assert_failed_checks("copy_counts")
+
+    def test_one_copy_suffices_only_until_the_repair(self) -> None:
+        self.history.destroy_disk(1)
+        self.history.audit_copies({"0": "a"})
+        self.history.add_repair()
+        self.assert_failed_checks()
+        self.history.audit_copies({"0": "a"})
+        self.assert_failed_checks("copy_counts")
+
+    def test_only_copy_is_on_the_damaged_node(self) -> None:
+        self.history.destroy_disk(1)
+        self.history.audit_copies({"1": "a"})
+        self.assert_failed_checks("copy_counts")
+
+    def test_entry_at_one_other_member(self) -> None:
+        self.history.add_event("entry_audit", members={FILE_ID: ["bob", "cy"]})
+        self.assert_failed_checks()
+        self.history.add_event("entry_audit", members={FILE_ID: ["ann", "bob"]})
+        self.assert_failed_checks("entry_counts")
+
+    def test_incomplete_repair(self) -> None:
+        cases = {"copies": {FILE_ID: {"0": "a"}}, "at_risk": [FILE_ID], "false_holdings": {"2": [FILE_ID]}}
+        for key, value in cases.items():
+            self.history = HistoryBuilder()
+            self.history.add_repair(**{key: value})
+            self.assert_failed_checks("repairs")
+
+    def test_pending_share_lacks_reason_or_exits_zero(self) -> None:
+        for exit_code, reason in ((3, None), (0, "needs 1 more copy")):
+            self.history = HistoryBuilder()
+            self.history.share_file("f2", "pending", exit_code, reason)
+            self.assert_failed_checks("pending_shares")
+
+    def test_share_stays_pending(self) -> None:
+        reply = {"file_id": "f2", "state": "pending", "reason": "needs 1 more copy"}
+        self.history.add_call(0, "status f2", reply, phase=Phase.RESOLVE)
+        self.assert_failed_checks("pending_shares")
+        self.history.add_call(0, "status f2", reply | {"state": "saved"}, phase=Phase.RESOLVE)
+        self.assert_failed_checks()
+
+
+class FetchTests(CheckerTestCase):
+    def test_wrong_bytes(self) -> None:
+        self.history.fetch_file(2, final="other")
+        self.assert_failed_checks("fetched_bytes", "partial_outputs")
+
+    def test_wrong_digest(self) -> None:
+        self.history.fetch_file(2, digest="other")
+        self.assert_failed_checks("fetched_bytes")
+
+    def test_success_without_output(self) -> None:
+        self.history.fetch_file(2, final=ABSENT)
+        self.assert_failed_checks("fetched_bytes")
+
+    def test_existing_file_is_replaced(self) -> None:
+        self.history.fetch_file(2, exit_codes=(4,), existing="user", final="user")
+        self.assert_failed_checks()
+        self.history.fetch_file(2, exit_codes=(8,), existing="user", final=CONTENT)
+        self.assert_failed_checks("overwrites")
+
+    def test_race_has_exactly_one_winner(self) -> None:
+        for exit_codes, expected in (((0, 4), []), ((0, 0), ["overwrites"]), ((4, 4), ["overwrites"])):
+            self.history = HistoryBuilder()
+            self.history.fetch_file(2, exit_codes=exit_codes)
+            self.assert_failed_checks(*expected)
+
+    def test_output_is_visible_before_it_is_complete(self) -> None:
+        self.history.fetch_file(2, first="prefix")
+        self.assert_failed_checks("partial_outputs", "overwrites")
+
+    def test_failed_fetch_writes_output(self) -> None:
+        self.history.fetch_file(2, exit_codes=(None,), final=CONTENT)
+        self.assert_failed_checks()
+        self.history.fetch_file(2, exit_codes=(3,), final=CONTENT)
+        self.assert_failed_checks("partial_outputs")
+
+    def test_output_is_lost_or_staging_file_remains(self) -> None:
+        path = self.history.verified_path
+        self.history.add_event("output_directory", 1, contents={path: CONTENT})
+        self.assert_failed_checks()
+        for contents in ({}, {path: "zeros"}, {path: CONTENT, "/.staging": "prefix"}):
+            self.history = HistoryBuilder()
+            self.history.add_event("output_directory", 1, contents=contents)
+            self.assert_failed_checks("output_directories")
+
+
+class ProcessTests(CheckerTestCase):
+    def test_saved_file_cannot_be_fetched(self) -> None:
+        self.history.fetch_file(1, exit_codes=(3,), phase=Phase.VERIFY)
+        self.assert_failed_checks("availability")
+
+    def test_daemon_crash(self) -> None:
+        self.history.add_event("crash", 1, message="exit status 101")
+        self.assert_failed_checks("crashes")
+
+    def test_undocumented_exit_code(self) -> None:
+        self.history.add_call(1, "gc", exit_code=101)
+        self.assert_failed_checks("reply_formats")
+
+    def test_power_loss_keeps_unsynced_write(self) -> None:
+        self.history.add_event("control_file", 1, is_reverted=True)
+        self.assert_failed_checks()
+        self.history.add_event("control_file", 1, is_reverted=False)
+        self.assert_failed_checks("run_validity")
+
+    def test_unfinished_run(self) -> None:
+        self.history.events = [event for event in self.history.events if event.kind != "finish"]
+        self.assert_failed_checks("run_validity")
+
+
+class ReportTests(CheckerTestCase):
+    def test_violation_survives_the_history_file(self) -> None:
+        self.history.add_call(1, f"retract {FILE_ID}")
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        with closing(HistoryWriter(directory / HISTORY_FILE_NAME)) as writer:
+            writer.record_event("start", seed=1, node_count=3)
+            for call in self.history.calls:
+                writer.record_call(call)
+            writer.record_event("finish")
+        with redirect_stdout(io.StringIO()) as stdout, redirect_stderr(io.StringIO()):
+            self.assertEqual(report_history(directory), 1)
+        self.assertEqual(json.loads(stdout.getvalue())["violations"], {"foreign_retractions": 1})
+
+    def test_every_check_is_documented_and_expected_by_a_test(self) -> None:
+        tests, promises = Path(__file__).read_text(), (Path(__file__).parents[1] / "PROMISES.md").read_text()
+        for name in (check.__name__.removeprefix("check_") for check in CHECKS):
+            self.assertTrue(f'"{name}"' in tests, f"no test expects {name} to fail")
+            self.assertTrue(f"`{name}`" in promises, f"PROMISES.md does not mention {name}")

@@ -1,0 +1,148 @@
+"""The clients' requests: a seeded mix of operations, uneven over both machines and files."""
+
+import math
+import random
+import threading
+from collections.abc import Callable
+
+from bench.concurrency import map_concurrently
+from faulttest.audit import audit_copies
+from faulttest.catalog import SharedFile
+from faulttest.group import Group
+from faulttest.history import Call, Phase, hash_bytes
+from faulttest.node import Node
+from faulttest.outputs import ExistingOutput, OutputObserver
+from faulttest.stores import hash_copy
+
+CLIENTS_PER_NODE = 2
+REQUEST_TIMEOUT_S = 8
+# The mean delay between one client's requests is this, times the square root of its machine's activity rank.
+BASE_REQUEST_INTERVAL_S = 0.3
+# Sizes around the smallest piece size.
+BOUNDARY_SIZES = [0, 1, 16383, 16384, 16385]
+MAX_FILE_BYTES = 12_000_000
+PERMANENT_SHARE_PROBABILITY = 0.2
+# Above this many retractable files per machine, clients retract more and share less.
+RETRACTABLE_FILES_PER_NODE = 3
+
+Operation = Callable[[Node, SharedFile, random.Random], object]
+
+
+def draw_file_size(rng: random.Random) -> int:
+    draw = rng.random()
+    if draw < 0.15:
+        return rng.choice(BOUNDARY_SIZES)
+    min_bytes, max_bytes = (1000, 1_000_000) if draw < 0.85 else (1_000_000, MAX_FILE_BYTES)
+    return round(math.exp(rng.uniform(math.log(min_bytes), math.log(max_bytes))))
+
+
+class Workload:
+    def __init__(self, group: Group) -> None:
+        self.outputs = OutputObserver(group)
+        self._group, self._catalog = group, group.catalog
+
+    def run_client(self, node: Node, activity_rank: int, rng: random.Random, stop_event: threading.Event) -> None:
+        """Sends requests until `stop_event` is set, whether or not the daemon is running."""
+        while not stop_event.wait(rng.expovariate(1 / (BASE_REQUEST_INTERVAL_S * math.sqrt(activity_rank)))):
+            if not node.member:
+                continue
+            if file := self._catalog.select_popular_file(rng):
+                weights = self._get_operation_weights()
+                rng.choices(list(weights), list(weights.values()))[0](node, file, rng)
+            else:
+                self._share_random_file(node, rng)
+
+    def share_file(
+        self, node: Node, size_bytes: int, rng: random.Random, *options: object, phase: Phase = Phase.LOAD
+    ) -> SharedFile:
+        name, content = f"clip-{self._group.allocate_number()}.mov", rng.randbytes(size_bytes)
+        is_permanent = rng.random() < PERMANENT_SHARE_PROBABILITY
+        file = SharedFile(name, size_bytes, node.member, node.directory / name, is_permanent)
+        file.source_path.write_bytes(content)
+        self._catalog.add_file(file)
+        source = {"name": name, "size_bytes": size_bytes, "content": hash_bytes(content)}
+        self.update_file(file, node.run_command("share", file.source_path, *options, phase=phase, source=source))
+        return file
+
+    def update_file(self, file: SharedFile, call: Call) -> None:
+        """Like an editor, deletes the source as soon as `call` reports the share as saved."""
+        self._catalog.update_file(file, call)
+        if call.reply.get("state") == "saved":
+            file.source_path.unlink(missing_ok=True)
+            audit_copies(self._group, [file], "saved")
+
+    def _get_operation_weights(self) -> dict[Operation, float]:
+        is_full = len(self._list_retractable_files()) > RETRACTABLE_FILES_PER_NODE * len(self._group.machines)
+        return {
+            lambda node, _, rng: self._share_random_file(node, rng): 2 if is_full else 14,
+            self._retract_own_file: 5 if is_full else 2,
+            self._retract_foreign_file: 1,
+            self._reshare_own_file: 2,
+            self._poll_pending_share: 6,
+            lambda node, file, _: self.outputs.fetch_files(node, [file.file_id], REQUEST_TIMEOUT_S): 28,
+            self._race_fetches: 5,
+            self._fetch_to_existing_output: 6,
+            self._cancel_fetch: 3,
+            lambda node, file, _: node.run_command("seed", file.file_id, "--timeout", REQUEST_TIMEOUT_S): 6,
+            lambda node, file, _: node.run_command("unseed", file.file_id): 8,
+            self._unseed_on_all_holders: 2,
+            lambda node, *_: node.run_command("gc"): 4,
+            lambda node, *_: node.run_command("list"): 8,
+            lambda node, *_: node.run_command("status"): 2,
+            lambda node, file, _: node.run_command("seeders", file.file_id): 3,
+        }
+
+    def _list_retractable_files(self) -> list[SharedFile]:
+        members = {node.member for node in self._group.machines}
+        return [file for file in self._catalog.list_live_files() if not file.is_permanent and file.sharer in members]
+
+    def _share_random_file(self, node: Node, rng: random.Random) -> None:
+        options = ["--no-wait"] if rng.random() < 0.3 else ["--timeout", str(REQUEST_TIMEOUT_S)]
+        if rng.random() < 0.1:
+            options += ["--copies", "3"]
+        self.share_file(node, draw_file_size(rng), rng, *options)
+
+    def _retract_own_file(self, node: Node, _: SharedFile, rng: random.Random) -> None:
+        if file := _select_own_file(node, self._list_retractable_files(), rng):
+            file.is_retraction_requested = True
+            node.run_command("retract", file.file_id)
+
+    def _retract_foreign_file(self, node: Node, file: SharedFile, _: random.Random) -> None:
+        if file.sharer != node.member:
+            node.run_command("retract", file.file_id)
+
+    def _reshare_own_file(self, node: Node, _: SharedFile, rng: random.Random) -> None:
+        if file := _select_own_file(node, self._list_retractable_files(), rng):
+            node.run_command("reshare", file.file_id)
+
+    def _poll_pending_share(self, node: Node, _: SharedFile, rng: random.Random) -> None:
+        if file := _select_own_file(node, self._catalog.list_live_files("pending"), rng):
+            self.update_file(file, node.run_command("status", file.file_id))
+
+    def _race_fetches(self, node: Node, file: SharedFile, rng: random.Random) -> None:
+        other_file = self._catalog.select_popular_file(rng) or file
+        self.outputs.fetch_files(node, [file.file_id, other_file.file_id], REQUEST_TIMEOUT_S)
+
+    def _fetch_to_existing_output(self, node: Node, file: SharedFile, rng: random.Random) -> None:
+        existing = ExistingOutput(is_symlink=rng.random() < 0.3, delay_s=rng.choice([0, rng.expovariate(20)]))
+        self.outputs.fetch_files(node, [file.file_id], REQUEST_TIMEOUT_S, existing=existing)
+
+    def _cancel_fetch(self, node: Node, file: SharedFile, rng: random.Random) -> None:
+        self.outputs.fetch_files(node, [file.file_id], REQUEST_TIMEOUT_S, kill_after_s=rng.uniform(0.01, 0.2))
+
+    def _unseed_on_all_holders(self, _: Node, file: SharedFile, rng: random.Random) -> None:
+        """Every holder of one file releases it at the same time. Two copies have to remain."""
+        file = rng.choice(self._catalog.list_live_files("saved") or [file])
+
+        def release_copy(holder: Node) -> None:
+            holder.run_command("unseed", file.file_id, kill_after_s=REQUEST_TIMEOUT_S)
+            holder.run_command("gc", kill_after_s=REQUEST_TIMEOUT_S)
+
+        holders = [node for node in self._group.list_current_nodes() if hash_copy(node, file.file_id, file.size_bytes)]
+        map_concurrently(release_copy, holders, len(holders))
+        audit_copies(self._group, [file], "unseed")
+
+
+def _select_own_file(node: Node, files: list[SharedFile], rng: random.Random) -> SharedFile | None:
+    own_files = [file for file in files if file.sharer == node.member]
+    return rng.choice(own_files) if own_files else None
