@@ -1,2 +1,4 @@
 //! Seeded simulator for the production state machines.
 pub mod crowd;
+
+pub mod reference;

@@ -83,12 +83,13 @@ impl<'a> Author<'a> {
             return Err(AuthorError::UnknownTarget(target));
         }
 
-        let survivors: Vec<EntryId> = (self.log.iter_entries())
+        let mut survivors: Vec<&VerifiedEntry> = (self.log.iter_entries())
             .filter(|entry| {
                 devices.contains(&entry.author()) && can_survive(entry) && self.log.membership.is_valid(entry)
             })
-            .map(VerifiedEntry::id)
             .collect();
+        // If the list is split, admissions go in the first entry, so that inserting it removes no other device.
+        survivors.sort_by_key(|entry| entry.kind());
         // A member's devices inherit only from each other, so removing the member needs no such list.
         let mut revoked_epochs = Vec::new();
         if let RemovalTarget::Device(device_id) = target
@@ -100,7 +101,9 @@ impl<'a> Author<'a> {
         let chunks = survivors.chunks(MAX_SURVIVORS).chain(survivors.is_empty().then_some(&[][..]));
         chunks
             .map(|chunk| {
-                let removal = Remove { target, survivors: chunk.to_vec(), revoked_epochs: revoked_epochs.clone() };
+                let mut survivors: Vec<EntryId> = chunk.iter().map(|entry| entry.id()).collect();
+                survivors.sort_unstable();
+                let removal = Remove { target, survivors, revoked_epochs: revoked_epochs.clone() };
                 Ok(sign_entry(signing_key, self.log.group_id(), &Payload::Remove(removal))?)
             })
             .collect()

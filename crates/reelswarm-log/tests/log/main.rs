@@ -1,0 +1,10 @@
+//! Tests of the public API. They form one binary, which links once.
+
+mod compaction;
+mod encoding;
+mod fold_properties;
+mod history;
+mod keys;
+mod membership;
+mod naive_fold;
+mod support;

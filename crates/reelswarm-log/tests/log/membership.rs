@@ -1,0 +1,142 @@
+//! Authority, removals with survivors, and entries whose author is not known yet.
+
+use reelswarm_log::*;
+
+use crate::support::{ADMIN, Group, PINNED, SEEDED, describe_file};
+
+#[test]
+fn author_refuses_operations_without_authority() {
+    let mut group = Group::new(1, 2);
+    let second_admin = group.add_member(ADMIN, Role::Admin).unwrap();
+    let admin_sibling = group.add_sibling(ADMIN).unwrap();
+    let file_id = group.share_file(1);
+    group.sync_all();
+    assert_eq!(group.add_member(1, Role::Regular), Err(AuthorError::NotAdmin));
+    assert_eq!(group.add_member(admin_sibling, Role::Regular), Err(AuthorError::NotAdmin));
+    assert_eq!(group.add_member(second_admin, Role::Admin), Err(AuthorError::RootKeyRequired));
+    assert_eq!(group.remove_member(1, 2), Err(AuthorError::NotAdmin));
+    assert_eq!(group.remove_member(second_admin, ADMIN), Err(AuthorError::RootKeyRequired));
+    assert_eq!(group.retract_file(ADMIN, file_id), Err(AuthorError::NotSharer(file_id)));
+
+    let (_, request) = group.request_join(ADMIN, Invitation::Member { name: "member-1".into(), role: Role::Regular });
+    let result = group.publish(ADMIN, |author, rng| author.admit_device(request, rng));
+    assert_eq!(result, Err(AuthorError::DuplicateMemberName("member-1".into())));
+
+    group.remove_member(ADMIN, 1).unwrap();
+    assert!(matches!(group.remove_member(ADMIN, 1), Err(AuthorError::UnknownTarget(_))));
+    group.sync_all();
+    assert_eq!(group.offer_file(1), Err(AuthorError::NotCurrent));
+}
+
+#[test]
+fn admin_cannot_remove_an_admin_or_add_a_device_to_another_member() {
+    let mut group = Group::new(2, 1);
+    let second_admin = group.add_member(ADMIN, Role::Admin).unwrap();
+    let expected = group.fold_history().list_members();
+    for target in
+        [RemovalTarget::Device(group.nodes[ADMIN].device_id), RemovalTarget::Member(group.get_member_id(ADMIN))]
+    {
+        group.publish_unchecked(
+            second_admin,
+            Payload::Remove(Remove { target, survivors: vec![], revoked_epochs: vec![] }),
+        );
+    }
+    let (_, request) = group.request_join(second_admin, Invitation::Device { member_id: group.get_member_id(1) });
+    group.admit_unchecked(second_admin, request);
+    assert_eq!(group.fold_history().list_members(), expected);
+}
+
+#[test]
+fn admission_needs_the_joiners_consent_to_its_terms() {
+    let group = Group::new(3, 1);
+    let Some(Payload::Admit(mut admit)) = group.history[2].decode_payload() else { panic!("expected an Admit") };
+    admit.request.invitation = Invitation::Device { member_id: group.get_member_id(ADMIN) };
+    let result = sign_entry(&group.nodes[ADMIN].signing_key, group.group_id, &Payload::Admit(admit));
+    assert_eq!(result, Err(EntryError::InvalidSignature { signer: group.nodes[1].device_id }));
+}
+
+#[test]
+fn member_removal_covers_a_device_admitted_concurrently() {
+    let mut group = Group::new(4, 1);
+    group.remove_member(ADMIN, 1).unwrap();
+    let sibling = group.add_sibling(1).unwrap();
+    let log = group.fold_history();
+    let node = &mut group.nodes[sibling];
+    assert!(log.is_removed(node.device_id) && node.log.is_current(node.device_id));
+    node.insert_entries(&log.list_removal_proof(node.device_id));
+    assert!(node.log.is_removed(node.device_id));
+}
+
+#[test]
+fn removal_of_an_admin_keeps_its_earlier_admissions_and_removals() {
+    let mut group = Group::new(5, 1);
+    let second_admin = group.add_member(ADMIN, Role::Admin).unwrap();
+    group.add_member(second_admin, Role::Regular).unwrap();
+    group.remove_member(second_admin, 1).unwrap();
+    group.sync_all();
+    group.remove_member(ADMIN, second_admin).unwrap();
+    let names: Vec<String> = group.fold_history().list_members().into_iter().map(|member| member.name).collect();
+    assert_eq!(names, ["admin", "member-3"]);
+}
+
+#[test]
+fn share_missed_by_a_removal_stays_pinned_and_can_be_restored() {
+    let mut group = Group::new(6, 2);
+    let surviving_id = group.share_file(1);
+    group.set_holding(1, surviving_id, SEEDED).unwrap();
+    group.sync_all();
+    let missed_id = group.share_file(1);
+    group.set_holding(2, missed_id, PINNED).unwrap();
+    group.remove_member(ADMIN, 1).unwrap();
+    group.share_content(1, surviving_id, "cut.mov", 1).unwrap();
+
+    let log = group.fold_history();
+    assert_eq!((log.get_file_state(surviving_id), log.get_file_state(missed_id)), (FileState::Live, FileState::Voided));
+    assert_eq!(log.list_seeders(surviving_id), []);
+    assert_eq!(log.list_pinners(missed_id), [group.nodes[2].device_id]);
+
+    group.sync_all();
+    assert_eq!(group.publish(2, |author, _| author.restore_share(missed_id)), Err(AuthorError::NotAdmin));
+    group.publish(ADMIN, |author, _| author.restore_share(missed_id)).unwrap();
+    let log = group.fold_history();
+    assert_eq!(log.list_files_in_state(FileState::Live).len(), 2);
+    assert!(log.is_removed(group.nodes[1].device_id));
+}
+
+#[test]
+fn restored_root_key_admits_a_new_admin_after_the_only_one_is_lost() {
+    let mut group = Group::new(7, 1);
+    let (new_admin, request) = group.request_join(2, group.invite_member(Role::Admin));
+    let (root_key, target) = (group.root_key.clone(), RemovalTarget::Member(group.get_member_id(ADMIN)));
+    group.sync_node(new_admin, 1);
+    group.publish(new_admin, |author, rng| author.with_root_key(&root_key).admit_device(request, rng)).unwrap();
+    group.publish(new_admin, |author, _| author.with_root_key(&root_key).remove_target(target)).unwrap();
+    group.sync_all();
+    let file_id = group.share_file(1);
+    group.sync_all();
+    assert_eq!(group.nodes.iter().map(|node| node.has_file_key(file_id)).collect::<Vec<_>>(), [false, true, true]);
+}
+
+#[test]
+fn entries_of_unknown_authors_occupy_bounded_memory_and_can_be_delivered_again() {
+    let mut group = Group::new(8, 1);
+    let sibling = group.add_sibling(1).unwrap();
+    let file_id = group.share_file(sibling);
+    let (outsider, _) = group.request_join(ADMIN, group.invite_member(Role::Regular));
+    let mut log = Log::load(group.group_id, group.history[..2].to_vec());
+    for entry in &group.history[3..] {
+        assert!(matches!(log.insert(entry.clone()), InsertOutcome::Postponed));
+    }
+    for fill_byte in 0..64 {
+        let bytes = sign_envelope(&group.nodes[outsider].signing_key, 2, group.group_id, &vec![fill_byte; 200_000]);
+        assert!(matches!(log.insert(verify_entry(&bytes, group.group_id).unwrap()), InsertOutcome::Postponed));
+    }
+    assert_eq!((log.entry_count(), log.needs_upgrade()), (2, false));
+    assert_eq!(log.postponed_count(), MAX_POSTPONED_BYTES / 200_000 + 1);
+
+    log.insert(group.history[2].clone());
+    assert!(log.is_current(group.nodes[sibling].device_id), "expected the postponed admission to outlast the flood");
+    assert_eq!(log.get_file_state(file_id), FileState::Unknown);
+    log.insert(group.history[4].clone());
+    assert_eq!(log.get_file(file_id).unwrap().description, describe_file("cut.mov"));
+}

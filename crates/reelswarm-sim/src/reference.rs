@@ -1,0 +1,354 @@
+//! Generates the reference index: the log of a large group, with real keys and signatures.
+//!
+//! The generator first builds the live state, then extends the history without changing the size of that state: it
+//! replaces files, moves holdings between devices, and replaces devices. Device activity and file popularity follow
+//! Zipf distributions. The files have no ciphertext.
+
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use reelswarm_crypto::{AgreementKey, Digest, FileId, FileKey, ShareKind, ShareNumber, SigningKey};
+use reelswarm_log::{
+    Author, AuthorError, DeviceInfo, FileDescription, Holding, Invitation, JoinRequest, Keyring, Log, Manifest,
+    RemovalTarget, Role, VerifiedEntry, create_group,
+};
+
+/// The index of the only admin device, which is never replaced.
+pub const ADMIN_INDEX: usize = 0;
+
+const SITE_COUNT: usize = 6;
+const PINNED_COPY_COUNT: usize = 2;
+/// Added to a device's rank, so that the busiest of 2,000 devices is 100 times as active as the least busy.
+const ACTIVITY_RANK_OFFSET: f64 = 20.0;
+/// The probability that a daemon restarted since its previous share, which fragments its retractions.
+const RESTART_PROBABILITY: f64 = 0.3;
+/// The fraction of history steps that replace a file. The others move one holding.
+const FILE_REPLACEMENT_PROBABILITY: f64 = 0.1;
+
+#[derive(Clone, Debug)]
+pub struct ReferenceConfig {
+    pub rng_seed: u64,
+    pub member_count: usize,
+    pub device_count: usize,
+    pub file_count: usize,
+    /// The minimum number of (file, seeder) pairs.
+    pub holding_count: usize,
+    /// The minimum number of entries signed, compacted ones included.
+    pub history_length: usize,
+    /// How many devices are replaced during the history, each with an admission, a removal and a rekey.
+    pub replacement_count: usize,
+}
+
+impl Default for ReferenceConfig {
+    fn default() -> Self {
+        Self {
+            rng_seed: 0,
+            member_count: 600,
+            device_count: 2_000,
+            file_count: 50_000,
+            holding_count: 1_000_000,
+            history_length: 5_000_000,
+            replacement_count: 100,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct DeviceSecrets {
+    pub signing_key: SigningKey,
+    pub agreement_key: AgreementKey,
+}
+
+impl DeviceSecrets {
+    fn generate(rng: &mut StdRng) -> Self {
+        Self { signing_key: SigningKey::generate(rng), agreement_key: AgreementKey::generate(rng) }
+    }
+
+    pub fn create_keyring(&self) -> Keyring {
+        Keyring::new(self.signing_key.device_id(), self.agreement_key.clone())
+    }
+}
+
+pub struct ReferenceIndex {
+    /// Holds the entries that compaction retained.
+    pub log: Log,
+    pub root_key: SigningKey,
+    /// The current devices, most active first.
+    pub devices: Vec<DeviceSecrets>,
+}
+
+/// Generates an index, and calls `visit_entry` with every entry of its history, in causal order.
+///
+/// # Panics
+/// If `config` has fewer than 6 devices, no member, more members than devices, or more holdings than half the devices
+/// for each file.
+pub fn generate_reference_index(
+    config: &ReferenceConfig,
+    mut visit_entry: impl FnMut(&VerifiedEntry),
+) -> ReferenceIndex {
+    assert!(config.device_count >= 6, "device_count is {}, expected at least 6", config.device_count);
+    assert!((1..=config.device_count).contains(&config.member_count), "member_count must be 1 to device_count");
+    let holder_counts = compute_holder_counts(config);
+    let mut generator = Generator::new(config, &mut visit_entry);
+    generator.admit_initial_devices(config);
+    for holder_count in &holder_counts {
+        let file = generator.share_file(*holder_count);
+        generator.files.push(file);
+    }
+    for (device_index, holdings) in generator.collect_holdings().into_iter().enumerate() {
+        generator.publish(device_index, |author, _| author.set_holdings(holdings));
+    }
+
+    let popularity = WeightedIndex::new(&holder_counts).ok();
+    let (initial_length, period_count) = (generator.history_length, config.replacement_count + 1);
+    for period in 1..=period_count {
+        let end_length = initial_length + config.history_length.saturating_sub(initial_length) * period / period_count;
+        while let Some(popularity) = popularity.as_ref().filter(|_| generator.history_length < end_length) {
+            if generator.rng.random_bool(FILE_REPLACEMENT_PROBABILITY) {
+                generator.replace_file();
+            } else {
+                generator.move_holding(popularity);
+            }
+        }
+        if period < period_count {
+            generator.replace_device();
+        }
+    }
+    generator.index
+}
+
+/// Returns the number of holders of each file: inversely proportional to its rank, between the pinned copies and half
+/// the devices, and scaled to reach `holding_count`.
+fn compute_holder_counts(config: &ReferenceConfig) -> Vec<usize> {
+    let max_count = config.device_count / 2;
+    let iter_counts =
+        |scale: usize| (1..=config.file_count).map(move |rank| (scale / rank).clamp(PINNED_COPY_COUNT, max_count));
+    let (mut low, mut high) = (0, config.file_count * max_count);
+    assert!(config.holding_count <= high, "holding_count is {}, expected at most {high}", config.holding_count);
+    while low < high {
+        let scale = low.midpoint(high);
+        if iter_counts(scale).sum::<usize>() < config.holding_count { low = scale + 1 } else { high = scale }
+    }
+    iter_counts(low).collect()
+}
+
+struct LiveFile {
+    file_id: FileId,
+    sharer_index: usize,
+    holders: Vec<(usize, Holding)>,
+}
+
+struct Generator<'a> {
+    index: ReferenceIndex,
+    /// Stands in for every sharer's keyring. They all select the same head epoch, and one keyring for each device
+    /// would take memory quadratic in the number of devices.
+    admin_keyring: Keyring,
+    /// The next run ID and counter of each device.
+    next_numbers: Vec<(u64, u32)>,
+    activity: WeightedIndex<f64>,
+    /// Most popular first.
+    files: Vec<LiveFile>,
+    history_length: usize,
+    visit_entry: &'a mut dyn FnMut(&VerifiedEntry),
+    rng: StdRng,
+}
+
+type AuthorResult = Result<Vec<VerifiedEntry>, AuthorError>;
+
+impl<'a> Generator<'a> {
+    fn new(config: &ReferenceConfig, visit_entry: &'a mut dyn FnMut(&VerifiedEntry)) -> Self {
+        let mut rng = StdRng::seed_from_u64(config.rng_seed);
+        let (root_key, admin) = (SigningKey::generate(&mut rng), DeviceSecrets::generate(&mut rng));
+        let admin_keyring = admin.create_keyring();
+        let (group_id, entries) =
+            create_group(&root_key, &admin.signing_key, &admin_keyring, "reference", "admin", &mut rng)
+                .expect("the names are within their limits");
+        let weights = (0..config.device_count).map(|rank| 1.0 / (rank as f64 + ACTIVITY_RANK_OFFSET));
+        let mut generator = Self {
+            index: ReferenceIndex { log: Log::new(group_id), root_key, devices: vec![admin] },
+            admin_keyring,
+            next_numbers: (0..config.device_count).map(|_| (rng.random(), 0)).collect(),
+            activity: WeightedIndex::new(weights).expect("the weights are positive"),
+            files: Vec::new(),
+            history_length: 0,
+            visit_entry,
+            rng,
+        };
+        generator.insert_entries(Ok(entries));
+        generator
+    }
+
+    fn insert_entries(&mut self, entries: AuthorResult) {
+        for entry in entries.expect("the generator requests only permitted operations") {
+            (self.visit_entry)(&entry);
+            self.history_length += 1;
+            self.index.log.insert(entry);
+        }
+    }
+
+    fn publish(&mut self, device_index: usize, sign: impl FnOnce(Author, &mut StdRng) -> AuthorResult) {
+        let author = Author::new(&self.index.log, &self.index.devices[device_index].signing_key, &self.admin_keyring);
+        let entries = sign(author, &mut self.rng);
+        self.insert_entries(entries);
+    }
+
+    fn admit_initial_devices(&mut self, config: &ReferenceConfig) {
+        for device_index in 1..config.device_count {
+            let device = if device_index < config.member_count {
+                self.admit_device(
+                    ADMIN_INDEX,
+                    Invitation::Member { name: format!("editor-{device_index}"), role: Role::Regular },
+                )
+            } else {
+                let inviter_index = self.rng.random_range(0..config.member_count);
+                self.admit_sibling(inviter_index)
+            };
+            self.index.devices.push(device);
+        }
+        (0..config.device_count).for_each(|device_index| self.publish_device_info(device_index));
+    }
+
+    fn admit_device(&mut self, inviter_index: usize, invitation: Invitation) -> DeviceSecrets {
+        let (log, inviter) = (&self.index.log, &self.index.devices[inviter_index]);
+        let joiner = DeviceSecrets::generate(&mut self.rng);
+        let (public_key, inviter_id) = (joiner.agreement_key.public_key(), inviter.signing_key.device_id());
+        let request = JoinRequest::sign(&joiner.signing_key, public_key, log.group_id(), inviter_id, invitation);
+        // The inviter's own keyring decides which keys a sibling inherits.
+        let entries =
+            Author::new(log, &inviter.signing_key, &inviter.create_keyring()).admit_device(request, &mut self.rng);
+        self.insert_entries(entries);
+        joiner
+    }
+
+    fn admit_sibling(&mut self, inviter_index: usize) -> DeviceSecrets {
+        let member_id = self.index.log.get_member_id(self.index.devices[inviter_index].signing_key.device_id());
+        self.admit_device(inviter_index, Invitation::Device { member_id: member_id.expect("the inviter is admitted") })
+    }
+
+    /// Publishes no address, so that a daemon that loads the index never dials a device that does not exist.
+    fn publish_device_info(&mut self, device_index: usize) {
+        let site = format!("site-{}", device_index % SITE_COUNT);
+        let info = DeviceInfo { site, addresses: Vec::new(), is_storage: device_index < 2 * SITE_COUNT };
+        self.publish(device_index, |author, _| author.set_device_info(info));
+    }
+
+    /// Offers and shares a file, and chooses its holders without publishing their holdings.
+    fn share_file(&mut self, holder_count: usize) -> LiveFile {
+        let sharer_index = self.activity.sample(&mut self.rng);
+        let has_restarted = self.rng.random_bool(RESTART_PROBABILITY);
+        let (run_id, counter) = if has_restarted { (self.rng.random(), 0) } else { self.next_numbers[sharer_index] };
+        self.next_numbers[sharer_index] = (run_id, counter + 1);
+        let device = self.index.devices[sharer_index].signing_key.device_id();
+        let file_key = FileKey::generate(&mut self.rng);
+        let file_id = file_key.compute_file_id(ShareNumber { device, run_id, counter });
+
+        let project = format!("project-{:03}", self.rng.random_range(0..200));
+        let description = FileDescription {
+            name: format!("{project}_reel_{:08}_graded.mov", self.history_length),
+            size_bytes: self.rng.random_range(2_000_000_000..80_000_000_000),
+            kind: ShareKind::File,
+            tags: vec![project],
+            copy_count: PINNED_COPY_COUNT as u8,
+            shared_at_unix_seconds: 1_800_000_000 + self.history_length as u64,
+        };
+        let root = Digest::from_bytes(self.rng.random());
+        let manifest = Manifest { root, sealed_digest: file_key.seal_digest(Digest::from_bytes(self.rng.random())) };
+        self.publish(sharer_index, |author, rng| author.offer_file(file_id, &file_key, description.clone(), rng));
+        self.publish(sharer_index, |author, rng| author.share_file(file_id, &file_key, description, manifest, rng));
+
+        let mut holders = vec![(sharer_index, Holding { is_seeded: true, is_pinned: true })];
+        while holders.len() < holder_count {
+            let holding = Holding { is_seeded: true, is_pinned: holders.len() < PINNED_COPY_COUNT };
+            holders.push((choose_new_holder(&self.activity, &holders, &mut self.rng), holding));
+        }
+        LiveFile { file_id, sharer_index, holders }
+    }
+
+    fn collect_holdings(&self) -> Vec<Vec<(FileId, Holding)>> {
+        let mut holdings = vec![Vec::new(); self.index.devices.len()];
+        for file in &self.files {
+            file.holders
+                .iter()
+                .for_each(|&(device_index, holding)| holdings[device_index].push((file.file_id, holding)));
+        }
+        holdings
+    }
+
+    fn set_holding(&mut self, device_index: usize, file_id: FileId, holding: Holding) {
+        self.publish(device_index, |author, _| author.update_holdings([(file_id, holding)]));
+    }
+
+    /// Chooses the file regardless of its age, which fragments the retracted ranges more than oldest first would.
+    fn replace_file(&mut self) {
+        let rank = self.rng.random_range(0..self.files.len());
+        let new_file = self.share_file(self.files[rank].holders.len());
+        new_file.holders.iter().for_each(|&(index, holding)| self.set_holding(index, new_file.file_id, holding));
+        let old_file = std::mem::replace(&mut self.files[rank], new_file);
+        self.publish(old_file.sharer_index, |author, _| author.retract_files(&[old_file.file_id]));
+        old_file.holders.iter().for_each(|&(index, _)| self.set_holding(index, old_file.file_id, Holding::default()));
+    }
+
+    fn move_holding(&mut self, popularity: &WeightedIndex<usize>) {
+        let file = &mut self.files[popularity.sample(&mut self.rng)];
+        let position = self.rng.random_range(0..file.holders.len());
+        let (file_id, (old_index, holding)) = (file.file_id, file.holders[position]);
+        let new_index = choose_new_holder(&self.activity, &file.holders, &mut self.rng);
+        file.holders[position].0 = new_index;
+        self.set_holding(new_index, file_id, holding);
+        self.set_holding(old_index, file_id, Holding::default());
+    }
+
+    /// Replaces a device with a new one of the same member, which takes over its index and its holdings.
+    fn replace_device(&mut self) {
+        let device_index = self.rng.random_range(ADMIN_INDEX + 1..self.index.devices.len());
+        let new_device = self.admit_sibling(device_index);
+        let old_device = std::mem::replace(&mut self.index.devices[device_index], new_device);
+        let target = RemovalTarget::Device(old_device.signing_key.device_id());
+        self.publish(ADMIN_INDEX, |author, _| author.remove_target(target));
+        self.publish(ADMIN_INDEX, |author, rng| author.rotate_epoch(rng));
+        self.publish_device_info(device_index);
+        let holdings = self.collect_holdings().swap_remove(device_index);
+        self.publish(device_index, |author, _| author.set_holdings(holdings));
+    }
+}
+
+fn choose_new_holder(activity: &WeightedIndex<f64>, holders: &[(usize, Holding)], rng: &mut StdRng) -> usize {
+    let is_new = |candidate: &usize| holders.iter().all(|(device_index, _)| device_index != candidate);
+    activity.sample_iter(rng).find(is_new).expect("the iterator is infinite")
+}
+
+#[cfg(test)]
+mod tests {
+    use reelswarm_log::verify_entry;
+
+    use super::*;
+
+    #[test]
+    fn generated_history_verifies_and_leaves_the_configured_live_state() {
+        let config = ReferenceConfig {
+            rng_seed: 1,
+            member_count: 6,
+            device_count: 20,
+            file_count: 50,
+            holding_count: 200,
+            history_length: 1_000,
+            replacement_count: 3,
+        };
+        let mut history = Vec::new();
+        let ReferenceIndex { log, devices, .. } =
+            generate_reference_index(&config, |entry| history.push(entry.clone()));
+        assert!(history.len() >= config.history_length && log.entry_count() < 200);
+        assert_eq!((log.count_members(), log.current_device_count(), log.count_files()), (6, 20, 50));
+
+        let files = log.list_files();
+        let pair_count: usize = files.iter().map(|file| log.list_seeders(file.file_id).len()).sum();
+        assert!((200..220).contains(&pair_count), "pair_count={pair_count}");
+        assert!(files.iter().all(|file| log.list_pinners(file.file_id).len() == PINNED_COPY_COUNT));
+        for keyring in devices.iter().map(DeviceSecrets::create_keyring) {
+            assert!(files.iter().all(|file| keyring.unwrap_file_key(&log, file.file_id).is_some()));
+        }
+        let verified = history.iter().rev().map(|entry| verify_entry(entry.as_bytes(), log.group_id()).unwrap());
+        assert!(Log::load(log.group_id(), verified).iter_entries().eq(log.iter_entries()));
+    }
+}
