@@ -105,7 +105,7 @@ class HistoryWriter:
     """Thread-safe."""
 
     def __init__(self, path: Path) -> None:
-        self._file = lzma.LZMAFile(path, "w", preset=1)
+        self._file = lzma.LZMAFile(path, "w", preset=1)  # noqa: SIM115 (closed by `close`)
         self._lock = threading.Lock()
         self._origin = time.monotonic()
         self._reply_hashes: set[str] = set()
