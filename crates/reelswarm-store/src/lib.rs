@@ -6,6 +6,8 @@ mod output;
 mod pieces;
 mod platform;
 mod source;
+#[cfg(test)]
+mod test_support;
 
 pub use error::StoreError;
 pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};

@@ -215,3 +215,50 @@ fn read_entry_kind(path: &Path, metadata: &Metadata) -> Result<EntryKind> {
         Err(StoreError::UnsupportedSource { path: path.to_owned(), reason })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::assert_error;
+
+    #[test]
+    fn change_is_detected_with_restored_mtime() {
+        let changes: [fn(&File) -> io::Result<()>; 3] =
+            [|file| file.write_all_at(b"x", 0), |file| file.write_all_at(b"x", 5), |file| file.set_len(2)];
+        for apply_change in changes {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("cut.mov");
+            fs::write(&path, b"frame").unwrap();
+            let sources = [Source::open(&path).unwrap(), Source::open(&directory).unwrap()];
+            let file = File::options().write(true).open(&path).unwrap();
+            let modified_time = file.metadata().unwrap().modified().unwrap();
+            apply_change(&file).and_then(|()| file.set_modified(modified_time)).unwrap();
+            for source in sources {
+                assert_error!(source.read_at(0, &mut vec![0; source.size_bytes() as usize]), SourceChanged);
+                assert_error!(source.verify_unchanged(), SourceChanged);
+            }
+        }
+    }
+
+    #[test]
+    fn added_or_removed_entry_is_detected() {
+        let directory = tempfile::tempdir().unwrap();
+        let changes: [fn(PathBuf) -> io::Result<()>; 2] = [fs::create_dir, fs::remove_dir];
+        for apply_change in changes {
+            let source = Source::open(&directory).unwrap();
+            apply_change(directory.path().join("clips")).unwrap();
+            assert_error!(source.verify_unchanged(), SourceChanged);
+        }
+    }
+
+    #[test]
+    fn special_files_and_escaping_links_are_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("entry");
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        assert_error!(Source::open(&path), UnsupportedSource);
+        assert_error!(Source::open(&directory), UnsupportedSource);
+        fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink("../outside", &path)).unwrap();
+        assert_error!(Source::open(&directory), UnsupportedSource);
+    }
+}

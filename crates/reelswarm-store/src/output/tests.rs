@@ -1,1 +1,263 @@
-//! Tests of output staging.
+//! Tests of output staging, with each publish method, and of directory round trips.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::time::{Duration, SystemTime};
+
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use reelswarm_crypto::{FileId, PieceLayout};
+use rustix::io::Errno;
+
+use super::*;
+use crate::listing::{Entry, EntryKind, Listing, encode_listing};
+use crate::platform::fault_injection::{SystemCall::*, *};
+use crate::source::scan_tree;
+use crate::test_support::{assert_error, generate_bytes, list_names, mutate_bytes};
+use crate::{PieceStore, Source};
+
+/// The calls that ext4, APFS and NFS lack, in that order.
+const UNSUPPORTED_CALLS: [&[SystemCall]; 3] = [&[], &[CreateUnnamed, SyncVolume], &[CreateUnnamed, RenameNoReplace]];
+const EMPTY_FILE: EntryKind = EntryKind::File { size_bytes: 0, is_executable: false };
+
+/// Calls `check` with an empty directory and an output path in it.
+fn run_with_each_method(check: impl Fn(&Path, &Path)) {
+    for calls in UNSUPPORTED_CALLS {
+        fail_calls(calls, Errno::NOTSUP);
+        let directory = tempfile::tempdir().unwrap();
+        check(directory.path(), &directory.path().join("n".repeat(255)));
+    }
+}
+
+fn stage_bytes(path: &Path, kind: ShareKind, bytes: &[u8]) -> Result<StagedOutput> {
+    let output = StagedOutput::create(path, kind, bytes.len() as u64)?;
+    output.write_at(0, bytes)?;
+    Ok(output)
+}
+
+fn stage_file(path: &Path, bytes: &[u8]) -> Result<StagedOutput> {
+    stage_bytes(path, ShareKind::File, bytes)
+}
+
+fn build_entry(path: &str, kind: EntryKind) -> Entry {
+    Entry { path: path.into(), modified_seconds: 1, modified_nanoseconds: 2, kind }
+}
+
+fn build_link(path: &str, target: &str) -> Entry {
+    build_entry(path, EntryKind::Symlink { target: target.into() })
+}
+
+fn encode_with_root(entries: &[Entry]) -> Vec<u8> {
+    encode_listing(&[&[build_entry("", EntryKind::Directory)], entries].concat())
+}
+
+#[test]
+fn file_appears_only_when_complete_and_published() {
+    for size_bytes in [0, 1, 16385] {
+        run_with_each_method(|directory, path| {
+            let expected = generate_bytes(size_bytes);
+            let output = StagedOutput::create(path, ShareKind::File, size_bytes as u64).unwrap();
+            assert_error!(output.write_at(1, &expected), OutOfRange);
+            for (index, chunk) in expected.chunks(5000).enumerate().rev() {
+                assert_error!(output.publish(), IncompleteOutput);
+                for _ in 0..2 {
+                    output.write_at(index as u64 * 5000, chunk).unwrap();
+                }
+            }
+            assert!(!path.exists());
+            output.publish().unwrap();
+            drop(output);
+            assert_eq!((fs::read(path).unwrap(), list_names(directory).len()), (expected, 1));
+        });
+    }
+}
+
+#[test]
+fn existing_path_is_never_replaced() {
+    let creators: [fn(&Path) -> io::Result<()>; 3] =
+        [|path| fs::write(path, b"existing"), |path| symlink("dangling", path), |path| fs::create_dir(path)];
+    for create_existing in creators {
+        run_with_each_method(|directory, path| {
+            let file_output = stage_file(path, b"new").unwrap();
+            clear_interceptor();
+            let tree_output = stage_bytes(path, ShareKind::Directory, &encode_with_root(&[])).unwrap();
+            create_existing(path).unwrap();
+            let expected = scan_tree(directory, |_| ()).unwrap().pop().unwrap();
+            for output in [file_output, tree_output] {
+                assert_error!(output.publish(), OutputExists);
+            }
+            assert_error!(stage_file(path, b"new"), OutputExists);
+            assert_error!(stage_file(&path.join(""), b"new"), OutputExists);
+            assert_eq!(scan_tree(directory, |_| ()).unwrap()[1..], [expected]);
+        });
+    }
+}
+
+#[test]
+fn exactly_one_concurrent_publish_succeeds() {
+    run_with_each_method(|_, path| {
+        let outputs = [0, 1, 2, 3].map(|index| (index, stage_file(path, &[index]).unwrap()));
+        let threads = outputs.map(|(index, output)| std::thread::spawn(move || output.publish().map(|()| index)));
+        let published_indices: Vec<u8> = threads.into_iter().filter_map(|thread| thread.join().unwrap().ok()).collect();
+        assert_eq!(fs::read(path).unwrap(), published_indices);
+    });
+}
+
+#[test]
+fn volume_without_atomic_publish_is_refused_early() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("out");
+    fail_calls(&[RenameNoReplace], Errno::INVAL);
+    assert_error!(StagedOutput::create(&path, ShareKind::Directory, 1), AtomicPublishUnsupported);
+    fail_calls(&[CreateUnnamed, RenameNoReplace, HardLink], Errno::NOTSUP);
+    assert_error!(StagedOutput::create(&path, ShareKind::File, 1), AtomicPublishUnsupported);
+    assert!(list_names(directory.path()).is_empty());
+}
+
+#[test]
+fn full_volume_or_failed_sync_leaves_nothing() {
+    run_with_each_method(|directory, path| {
+        FREE_BYTES.set(Some(3));
+        assert_error!(stage_file(path, b"1234"), InsufficientSpace);
+        let output = stage_file(path, b"123").unwrap();
+        fail_calls(&[Write, Sync], Errno::NOSPC);
+        assert_error!(output.write_at(0, b"123"), VolumeFull);
+        assert_error!(output.sync(), VolumeFull);
+        clear_interceptor();
+        assert_error!(output.publish(), EarlierSyncFailed);
+        drop(output);
+        assert!(list_names(directory).is_empty());
+    });
+}
+
+#[test]
+fn missing_output_directory_is_not_recreated() {
+    run_with_each_method(|directory, path| {
+        let output = stage_file(path, b"new").unwrap();
+        fs::remove_dir_all(directory).unwrap();
+        assert_error!(output.publish(), Io);
+        assert_error!(stage_file(path, b"new"), Io);
+        assert!(!directory.exists());
+    });
+}
+
+#[test]
+fn staging_is_removed_after_a_crash_but_not_while_locked() {
+    let [store_directory, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let path = directory.path().join("out");
+    let open_store = || drop(PieceStore::open(&store_directory).unwrap());
+    let stage_another = || drop(StagedOutput::create(&path, ShareKind::Directory, 1).unwrap());
+    for run_cleanup in [&stage_another as &dyn Fn(), &open_store] {
+        let (file_id, layout) = (FileId::from_bytes([1; FileId::LENGTH]), PieceLayout::new(1).unwrap());
+        let store = PieceStore::open(&store_directory).unwrap();
+        let output = store.stage_output(file_id, layout, ShareKind::Directory, &path).unwrap();
+        run_cleanup();
+        let lock_path = directory.path().join(&list_names(directory.path())[0]).join("lock");
+        // A crash skips `Drop` and leaves an unlocked lock file.
+        std::mem::forget(output);
+        fs::remove_file(&lock_path).and_then(|()| fs::write(&lock_path, b"")).unwrap();
+        run_cleanup();
+        assert!(list_names(directory.path()).is_empty());
+    }
+    let torn_record = directory.path().as_os_str().as_bytes();
+    fs::write(store_directory.path().join(".reelswarm-staging-0.path"), torn_record).unwrap();
+    open_store();
+    assert!(directory.path().exists());
+    assert_eq!(list_names(store_directory.path()), ["reelswarm-store"]);
+}
+
+#[test]
+fn directory_round_trips_in_any_write_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let card = directory.path().join("card");
+    fs::create_dir_all(card.join("clips/empty")).unwrap();
+    let mut names: Vec<&[u8]> = vec![b"clips.txt", b"clips/a", b"=\x1b[2J\n<b>", &[b'n'; 255], "e\u{301}".as_bytes()];
+    if cfg!(target_os = "linux") {
+        names.extend([&b"clips/A"[..], b"\xff\xfe", "\u{e9}".as_bytes()]);
+    }
+    for (index, name) in names.iter().enumerate() {
+        fs::write(card.join(OsStr::from_bytes(name)), generate_bytes(index * 50)).unwrap();
+    }
+    symlink("../clips.txt", card.join("clips/link")).unwrap();
+    let file = File::open(card.join("clips/a")).unwrap();
+    file.set_permissions(fs::Permissions::from_mode(0o755)).unwrap();
+    file.set_modified(SystemTime::UNIX_EPOCH - Duration::new(5, 7)).unwrap();
+
+    let cases = [(card.clone(), 13), (card.clone(), 16384), (card.join("clips/empty"), 100), (card, 97)];
+    for (case_index, (root, chunk_bytes)) in cases.into_iter().enumerate() {
+        fail_calls(UNSUPPORTED_CALLS[case_index.min(1)], Errno::NOTSUP);
+        let (source, path) = (Source::open(&root).unwrap(), directory.path().join(case_index.to_string()));
+        let output = StagedOutput::create(&path, source.kind(), source.size_bytes()).unwrap();
+        let mut offsets: Vec<u64> = (0..source.size_bytes()).step_by(chunk_bytes).collect();
+        offsets.shuffle(&mut StdRng::seed_from_u64(1));
+        while !offsets.is_empty() {
+            offsets.retain(|&offset| {
+                let mut buffer = vec![0; chunk_bytes.min((source.size_bytes() - offset) as usize)];
+                source.read_at(offset, &mut buffer).unwrap();
+                output.write_at(offset, &buffer).unwrap() == WriteOutcome::Deferred
+            });
+        }
+        assert!(!path.exists());
+        source.verify_unchanged().and_then(|()| output.publish()).unwrap();
+        let expected = scan_tree(&root, fs::Metadata::is_file).unwrap();
+        assert_eq!(scan_tree(&path, fs::Metadata::is_file).unwrap(), expected);
+        for (entry, _) in expected.iter().filter(|(_, is_file)| *is_file) {
+            let read_file = |root: &Path| fs::read(root.join(entry.relative_path())).unwrap();
+            assert_eq!(read_file(&path), read_file(&root));
+        }
+    }
+}
+
+#[test]
+fn invalid_listing_writes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let outside = format!("{}/outside", directory.path().display());
+    let paths = ["..", "../../outside", &outside, ".", "", "a/", "a\0", "unlisted/a", &"n".repeat(256)];
+    let mut listings: Vec<_> = paths.iter().map(|path| vec![build_entry(path, EMPTY_FILE)]).collect();
+    listings.extend(["..", "./../a", &outside, "b/../..", "b/..", ""].map(|target| vec![build_link("a", target)]));
+    listings.extend([1, u64::MAX].map(|size_bytes| vec![build_entry("a", EntryKind::File { size_bytes, is_executable: false })]));
+    listings.extend([
+        vec![build_link("a", "."), build_entry("a/b", EMPTY_FILE)],
+        vec![build_entry("a", EMPTY_FILE); 2],
+        vec![Entry { modified_nanoseconds: u32::MAX, ..build_entry("a", EMPTY_FILE) }],
+        (1..=65).map(|depth| build_entry(&vec!["a"; depth].join("/"), EntryKind::Directory)).collect(),
+    ]);
+    for stream in listings.iter().map(|entries| encode_with_root(entries)).chain([vec![], vec![0; 5], vec![0; 50]]) {
+        let output = stage_bytes(&directory.path().join("out"), ShareKind::Directory, &stream);
+        assert_error!(output.and_then(|output| output.publish()), InvalidListing);
+        assert!(list_names(directory.path()).is_empty());
+    }
+}
+
+#[test]
+fn fuzzed_listing_is_rejected_or_stays_inside_the_tree() {
+    let file = EntryKind::File { size_bytes: 300, is_executable: false };
+    let encoded = encode_with_root(&[build_entry(".a", EntryKind::Directory), build_entry(".a/.b", file), build_link(".a/c", "..")]);
+    let mut rng = StdRng::seed_from_u64(2);
+    for listing in (0..20_000).filter_map(|_| Listing::decode(&mutate_bytes(&encoded, &mut rng)).ok()) {
+        let mut components = listing.entries()[1..].iter().flat_map(|entry| entry.relative_path().components());
+        assert!(components.all(|component| matches!(component, std::path::Component::Normal(_))));
+        assert!(listing.split_range(10, 100).all(|segment| segment.buffer_range.end <= 100));
+    }
+}
+
+#[test]
+fn listing_matches_specification_vector() {
+    let encoded = encode_with_root(&[build_entry("a", EntryKind::File { size_bytes: 300, is_executable: false })]);
+    assert_eq!(hex::encode(encoded), "5253574d5041434b010000002000000002000000000202000161020201ac0200");
+}
+
+#[test]
+fn collision_error_names_both_paths() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("tree");
+    let tree = StagedTree::create(&root, 0).unwrap();
+    let earlier_entries = [build_entry("A.mov", EMPTY_FILE), build_entry("B.mov", EMPTY_FILE)];
+    earlier_entries.iter().for_each(|entry| tree.create_entry(entry, &[]).unwrap());
+    // On a case-sensitive volume, a hard link makes the two names resolve to one inode.
+    if !root.join("b.mov").exists() {
+        fs::hard_link(root.join("B.mov"), root.join("b.mov")).unwrap();
+    }
+    let error = tree.create_entry(&build_entry("b.mov", EMPTY_FILE), &earlier_entries).unwrap_err();
+    assert!(error.to_string().starts_with(r#""B.mov" and "b.mov" are the same name"#), "{error}");
+}

@@ -1,7 +1,7 @@
 //! The piece store: a directory with one file for each stored share.
 //!
-//! Only [`PieceStore::open`] creates a directory. A marker file distinguishes a store whose copies were deleted from
-//! the mount point of an unplugged volume.
+//! A store that was deleted is created again, empty, so that its copies are repaired. A store on an unplugged volume
+//! is unavailable, and nothing is written to its mount point.
 
 mod copy;
 mod format;
@@ -30,12 +30,14 @@ const COPY_SUFFIX: &str = ".copy";
 /// Loading a copy holds the lock of its shard, so it delays the lookup of only 1 in 64 other copies.
 const SHARD_COUNT: usize = 64;
 
+/// The device and inode numbers.
+type FileIdentity = (u64, u64);
 type OpenCopies = HashMap<FileId, Weak<StoredCopy>>;
 
 pub struct PieceStore {
     directory: PathBuf,
-    /// The device number of the volume when the store was opened.
-    device: u64,
+    /// The parent of `directory`, or `directory` if that is a mount point, with its identity when the store opened.
+    volume_directory: (PathBuf, FileIdentity),
     shards: [Mutex<OpenCopies>; SHARD_COUNT],
 }
 
@@ -53,27 +55,24 @@ impl PieceStore {
     /// Opens the store in `directory`, or creates it if its parent exists.
     /// Use [`Self::open_existing`] for a store on another volume once it has been created.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
-        let directory = directory.as_ref();
-        let marker_path = directory.join(MARKER_FILE_NAME);
-        if !marker_path.exists() {
-            if !directory.is_dir() {
-                allow_missing(DirBuilder::new().mode(0o700).create(directory))
-                    .add_context("create", directory)?
-                    .ok_or_else(|| StoreError::StoreUnavailable { path: directory.to_owned() })?;
-            }
-            platform::sync_directory(&directory.join(".."))?;
-            open_private_file(&marker_path, true).add_context("create", &marker_path)?;
-        }
+        if !directory.as_ref().join(MARKER_FILE_NAME).exists() {
+ initialize_store(directory.as_ref())?;
+}
         Self::open_existing(directory)
     }
 
     /// Opens the store in `directory`. Returns [`StoreError::StoreUnavailable`] if there is none.
     pub fn open_existing(directory: impl AsRef<Path>) -> Result<Self> {
-        let directory = std::path::absolute(&directory).add_context("resolve", directory.as_ref())?;
-        let Ok(marker) = fs::metadata(directory.join(MARKER_FILE_NAME)) else {
-            return Err(StoreError::StoreUnavailable { path: directory });
-        };
-        let store = Self { directory, device: marker.dev(), shards: std::array::from_fn(|_| Mutex::default()) };
+        let directory = directory.as_ref();
+        if !directory.join(MARKER_FILE_NAME).exists() {
+            return Err(StoreError::StoreUnavailable { path: directory.to_owned() });
+        }
+        let directory = fs::canonicalize(directory).add_context("resolve", directory)?;
+        let parent = directory.parent().unwrap_or(&directory);
+        let is_mount_point = read_identity(parent)?.0 != read_identity(&directory)?.0;
+        let volume_path = if is_mount_point { &directory } else { parent };
+        let volume_directory = (volume_path.to_owned(), read_identity(volume_path)?);
+        let store = Self { directory, volume_directory, shards: std::array::from_fn(|_| Mutex::default()) };
         // A killed process can leave a commit marker in the page cache. It must be durable before it backs a receipt.
         for file_id in store.list_file_ids()? {
             let path = store.get_copy_path(file_id);
@@ -159,8 +158,7 @@ impl PieceStore {
         self.check_available()?;
         let (_, output_directory) = output::resolve_output_path(output_path)?;
         let ciphertext_bytes = self.count_unallocated_bytes(file_id, layout);
-        let get_device = |path: &Path| fs::metadata(path).map(|metadata| metadata.dev()).add_context("inspect", path);
-        if get_device(&self.directory)? == get_device(&output_directory)? {
+        if read_identity(&self.directory)?.0 == read_identity(&output_directory)?.0 {
             return platform::check_free_space(&output_directory, ciphertext_bytes + layout.size_bytes());
         }
         platform::check_free_space(&self.directory, ciphertext_bytes)?;
@@ -219,9 +217,12 @@ impl PieceStore {
 
     /// After an unmount the path is missing, or is an empty mount point on another device.
     fn check_available(&self) -> Result<()> {
-        let is_same_volume = || fs::metadata(&self.directory).is_ok_and(|metadata| metadata.dev() == self.device);
-        if self.directory.join(MARKER_FILE_NAME).exists() || is_same_volume() {
+        if self.directory.join(MARKER_FILE_NAME).exists() {
             return Ok(());
+        }
+        let (volume_path, expected) = &self.volume_directory;
+        if read_identity(volume_path).is_ok_and(|identity| identity == *expected) {
+            return initialize_store(&self.directory);
         }
         Err(StoreError::StoreUnavailable { path: self.directory.clone() })
     }
@@ -233,6 +234,22 @@ impl PieceStore {
     fn lock_shard(&self, file_id: FileId) -> MutexGuard<'_, OpenCopies> {
         self.shards[usize::from(file_id.as_bytes()[0]) % SHARD_COUNT].lock()
     }
+}
+
+/// Creates `directory` and its marker file, but never its parent.
+fn initialize_store(directory: &Path) -> Result<()> {
+    match allow_missing(DirBuilder::new().mode(0o700).create(directory)) {
+        Ok(None) => return Err(StoreError::StoreUnavailable { path: directory.to_owned() }),
+        Ok(Some(())) => platform::sync_directory(&directory.join(".."))?,
+        Err(_) if directory.is_dir() => {}
+        Err(error) => return Err(error).add_context("create", directory),
+    }
+    let marker_path = directory.join(MARKER_FILE_NAME);
+    open_private_file(&marker_path, true).map(drop).add_context("create", &marker_path)
+}
+
+fn read_identity(path: &Path) -> Result<FileIdentity> {
+    fs::metadata(path).map(|metadata| (metadata.dev(), metadata.ino())).add_context("inspect", path)
 }
 
 fn register_copy(shard: &mut OpenCopies, copy: StoredCopy) -> Arc<StoredCopy> {

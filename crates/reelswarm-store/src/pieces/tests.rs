@@ -1,1 +1,310 @@
-//! Tests of the piece store.
+//! Tests of the piece store, including simulated power loss and injected I/O errors.
+
+use std::cell::RefCell;
+use std::os::unix::fs::FileExt;
+use std::rc::Rc;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use reelswarm_crypto::{Digest, HashBatch, MIN_PIECE_BYTES, Signature, compute_manifest_root, hash_piece};
+use rustix::io::Errno;
+
+use super::format::Record;
+use super::*;
+use crate::platform::fault_injection::{SystemCall, clear_interceptor, set_interceptor};
+use crate::test_support::{assert_error, generate_bytes, list_names, mutate_bytes};
+
+const FILE_ID: FileId = FileId::from_bytes([1; FileId::LENGTH]);
+const THREE_PIECE_BYTES: usize = 2 * MIN_PIECE_BYTES + 100;
+
+struct Fixture {
+    directory: tempfile::TempDir,
+    store: PieceStore,
+    layout: PieceLayout,
+    pieces: Vec<Vec<u8>>,
+    manifest_root: Digest,
+    copy_path: PathBuf,
+}
+
+impl Fixture {
+    fn new(size_bytes: usize) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let store = PieceStore::open(directory.path().join("pieces")).unwrap();
+        let layout = PieceLayout::new(size_bytes as u64).unwrap();
+        let data = generate_bytes(2 * layout.piece_bytes());
+        let pieces: Vec<_> =
+            (0..layout.piece_count()).map(|index| data[index as usize..][..layout.ciphertext_len(index)].to_vec()).collect();
+        let manifest_root = compute_manifest_root(layout, pieces.iter().map(|piece| hash_piece(piece)));
+        Self { copy_path: store.get_copy_path(FILE_ID), directory, store, layout, pieces, manifest_root }
+    }
+
+    fn write_piece(&self, copy: &StoredCopy, piece_index: u32) -> Result<()> {
+        let index = piece_index / reelswarm_crypto::PIECES_PER_BATCH;
+        let hashes = self.layout.get_batch_pieces(index).map(|index| hash_piece(&self.pieces[index as usize])).collect();
+        copy.store_batch(&HashBatch { index, hashes, signature: Signature::from_bytes([0; 64]) })?;
+        copy.write_piece(piece_index, &self.pieces[piece_index as usize])
+    }
+
+    /// Writes piece 0, checkpoints, writes the other pieces and commits.
+    fn fill_copy(&self, copy: &StoredCopy) -> Result<()> {
+        self.write_piece(copy, 0)?;
+        copy.checkpoint()?;
+        (1..self.layout.piece_count()).rev().try_for_each(|index| self.write_piece(copy, index))?;
+        copy.commit(self.manifest_root)
+    }
+
+    fn create_copy(&self) -> Arc<StoredCopy> {
+        self.store.create_copy(FILE_ID, self.layout).unwrap()
+    }
+
+    fn create_committed_copy(&self) -> Arc<StoredCopy> {
+        let copy = self.create_copy();
+        self.fill_copy(&copy).unwrap();
+        assert_eq!(self.verify_copy(), (self.pieces.len(), true));
+        copy
+    }
+
+    /// Checks the content of each present piece. Returns their count and whether the copy is committed.
+    fn verify_copy(&self) -> (usize, bool) {
+        let (copy, mut buffer) = (self.create_copy(), Vec::new());
+        for index in copy.list_present_pieces().into_iter().rev() {
+            copy.read_piece(index, &mut buffer).unwrap();
+            assert!(buffer == self.pieces[index as usize], "content of piece {index}");
+        }
+        assert_eq!(self.is_listed_as_committed(), copy.is_committed());
+        (copy.list_present_pieces().len(), copy.is_committed())
+    }
+
+    fn is_listed_as_committed(&self) -> bool {
+        self.store.list_copies().unwrap().iter().any(|summary| summary.is_committed)
+    }
+
+    fn overwrite_bytes(&self, offset: u64, bytes: &[u8]) {
+        open_private_file(&self.copy_path, false).unwrap().write_all_at(bytes, offset).unwrap();
+    }
+}
+
+#[test]
+fn boundary_sizes_round_trip() {
+    for size_bytes in [0, 1, MIN_PIECE_BYTES - 1, MIN_PIECE_BYTES, MIN_PIECE_BYTES + 1, 33 * MIN_PIECE_BYTES] {
+        let fixture = Fixture::new(size_bytes);
+        drop(fixture.create_committed_copy());
+        assert_eq!(fixture.verify_copy(), (fixture.pieces.len(), true));
+        assert!(fs::metadata(&fixture.copy_path).unwrap().len() <= estimate_copy_bytes(fixture.layout));
+    }
+}
+
+#[test]
+fn concurrent_checkpoints_lose_no_piece() {
+    let fixture = &Fixture::new(40 * MIN_PIECE_BYTES);
+    std::thread::scope(|scope| {
+        for first_index in 0..4 {
+            scope.spawn(move || {
+                for index in (first_index..40).step_by(4) {
+                    let copy = fixture.create_copy();
+                    fixture.write_piece(&copy, index).and_then(|()| copy.checkpoint()).unwrap();
+                }
+            });
+        }
+    });
+    assert_eq!(fixture.verify_copy(), (40, false));
+}
+
+#[test]
+fn invalid_input_is_rejected() {
+    let fixture = Fixture::new(THREE_PIECE_BYTES);
+    let copy = fixture.create_copy();
+    fixture.write_piece(&copy, 0).unwrap();
+    assert_error!(copy.commit(fixture.manifest_root), MissingPiece);
+    assert_error!(copy.read_piece(u32::MAX, &mut Vec::new()), MissingPiece);
+    assert_error!(copy.write_piece(3, &fixture.pieces[0]), CopyMismatch);
+    assert_error!(copy.write_piece(2, &fixture.pieces[0]), CopyMismatch);
+    assert_error!(fixture.store.create_copy(FILE_ID, PieceLayout::new(1).unwrap()), CopyMismatch);
+    let mut batch = copy.get_batch(0).unwrap();
+    batch.hashes.reverse();
+    assert_error!(copy.store_batch(&batch), CopyMismatch);
+    assert_error!(copy.store_batch(&HashBatch { index: 1, ..batch }), Crypto);
+    fixture.fill_copy(&copy).unwrap();
+    assert_error!(copy.commit(hash_piece(b"")), ManifestMismatch);
+}
+
+/// Before each write and sync, any subset of the sectors changed after the last sync may have reached the disk.
+#[test]
+fn power_loss_at_any_write_leaves_only_valid_pieces() {
+    const SECTOR_BYTES: usize = 32;
+    let fixture = Fixture::new(THREE_PIECE_BYTES);
+    let crash_points = Rc::new(RefCell::new(Vec::new()));
+    let (recorded_points, path, mut durable) = (crash_points.clone(), fixture.copy_path.clone(), Vec::new());
+    set_interceptor(move |call| {
+        let cached = fs::read(&path).unwrap();
+        recorded_points.borrow_mut().push((durable.clone(), cached.clone()));
+        if call == SystemCall::Sync {
+            durable = cached;
+            recorded_points.borrow_mut().push((durable.clone(), durable.clone()));
+        }
+        Ok(())
+    });
+    drop(fixture.create_committed_copy());
+    clear_interceptor();
+
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut outcomes = Vec::new();
+    for (durable, cached) in crash_points.take() {
+        for survival_probability in [0.0, 0.5, 0.9, 0.99] {
+            let mut image = durable.clone();
+            for (index, sector) in cached.chunks(SECTOR_BYTES).enumerate() {
+                if rng.random_bool(survival_probability) {
+                    image.resize(image.len().max(index * SECTOR_BYTES + sector.len()), 0);
+                    image[index * SECTOR_BYTES..][..sector.len()].copy_from_slice(sector);
+                }
+            }
+            fs::write(&fixture.copy_path, image).unwrap();
+            let is_listed = fixture.is_listed_as_committed();
+            let outcome = fixture.verify_copy();
+            assert_eq!(outcome.1, is_listed);
+            assert!([(0, false), (1, false), (3, true)].contains(&outcome), "{outcome:?}");
+            outcomes.push(outcome);
+        }
+    }
+    assert!(outcomes.contains(&(1, false)));
+    assert_eq!(outcomes.last(), Some(&(3, true)));
+}
+
+#[test]
+fn failed_write_or_sync_never_commits() {
+    // `fill_copy` makes 8 writes and 5 syncs.
+    for (failing_call, call_count, code) in [(SystemCall::Write, 8, Errno::NOSPC), (SystemCall::Sync, 5, Errno::IO)] {
+        for mut remaining_count in 1..=call_count {
+            let fixture = Fixture::new(THREE_PIECE_BYTES);
+            let copy = fixture.create_copy();
+            set_interceptor(move |call| {
+                remaining_count -= i32::from(call == failing_call);
+                if call == failing_call && remaining_count == 0 { Err(code) } else { Ok(()) }
+            });
+            assert_eq!(fixture.fill_copy(&copy).unwrap_err().is_out_of_space(), code == Errno::NOSPC);
+            assert!(!fixture.verify_copy().1);
+            if failing_call == SystemCall::Sync {
+                assert_error!(copy.commit(fixture.manifest_root), CopyLost);
+                assert!(fixture.verify_copy().0 <= 1, "pieces written before the failed sync are still present");
+            }
+            drop((fixture.create_committed_copy(), copy));
+            assert_eq!(fixture.verify_copy(), (3, true));
+        }
+    }
+}
+
+#[test]
+fn corrupt_piece_stays_absent_after_restart_until_repaired() {
+    let fixture = Fixture::new(THREE_PIECE_BYTES);
+    let copy = fixture.create_committed_copy();
+    fixture.overwrite_bytes(format::get_piece_offset(fixture.layout, 1), b"corrupt");
+    assert_error!(copy.read_piece(1, &mut Vec::new()), CorruptPiece);
+    drop(copy);
+    assert_eq!(fixture.verify_copy(), (2, false));
+    fixture.create_committed_copy();
+}
+
+#[test]
+fn corrupt_metadata_is_detected_and_repaired() {
+    let fixture = Fixture::new(THREE_PIECE_BYTES);
+    for (offset, expected) in [(4, (3, true)), (format::get_log_offset(fixture.layout) + 9, (0, false))] {
+        let copy = fixture.create_committed_copy();
+        copy.verify_metadata().unwrap();
+        fixture.overwrite_bytes(offset, b"corrupt");
+        assert_error!(copy.verify_metadata(), CopyLost);
+        assert_eq!(fixture.verify_copy(), expected);
+    }
+}
+
+#[test]
+fn deletion_and_truncation_are_detected_with_an_open_descriptor() {
+    let faults: [fn(&Path) -> io::Result<()>; 4] = [
+        |path| fs::remove_file(path),
+        |path| open_private_file(path, false)?.set_len(2 * MIN_PIECE_BYTES as u64),
+        |path| fs::write(path, b""),
+        |path| fs::remove_dir_all(path.parent().unwrap()),
+    ];
+    for inject_fault in faults {
+        let fixture = Fixture::new(THREE_PIECE_BYTES);
+        let copy = fixture.create_copy();
+        (0..2).for_each(|index| fixture.write_piece(&copy, index).unwrap());
+        inject_fault(&fixture.copy_path).unwrap();
+        fixture.write_piece(&copy, 2).unwrap();
+        assert_error!(copy.commit(fixture.manifest_root), CopyLost);
+
+        let copy = fixture.create_committed_copy();
+        inject_fault(&fixture.copy_path).unwrap();
+        assert!(!fixture.is_listed_as_committed());
+        assert_error!(copy.read_piece(0, &mut Vec::new()), CorruptPiece);
+        assert!(!copy.is_committed() && !copy.has_piece(1));
+    }
+}
+
+#[test]
+fn delete_copy_invalidates_the_shared_handle() {
+    let fixture = Fixture::new(1);
+    let copy = fixture.create_committed_copy();
+    assert!(Arc::ptr_eq(&copy, &fixture.store.open_copy(FILE_ID).unwrap().unwrap()));
+    fixture.store.delete_copy(FILE_ID).unwrap();
+    assert_error!(copy.checkpoint(), CopyLost);
+    assert!(fixture.store.open_copy(FILE_ID).unwrap().is_none());
+}
+
+#[test]
+fn unplugged_volume_is_not_recreated() {
+    let fixture = Fixture::new(1);
+    let mount_point = fixture.directory.path().join("volume");
+    fs::create_dir(&mount_point).unwrap();
+    let store = PieceStore::open(mount_point.join("pieces")).unwrap();
+    fs::rename(&mount_point, fixture.directory.path().join("unplugged")).unwrap();
+    assert_error!(store.list_copies(), StoreUnavailable);
+    assert_error!(PieceStore::open(mount_point.join("pieces")), StoreUnavailable);
+    // Linux leaves an empty mount point.
+    fs::create_dir(&mount_point).unwrap();
+    assert_error!(store.create_copy(FILE_ID, fixture.layout), StoreUnavailable);
+    assert_error!(PieceStore::open_existing(mount_point.join("pieces")), StoreUnavailable);
+    assert!(list_names(&mount_point).is_empty());
+}
+
+#[test]
+fn space_check_adds_ciphertext_and_plaintext_on_one_volume() {
+    let fixture = Fixture::new(1_000_000);
+    let expected = estimate_copy_bytes(fixture.layout) + 1_000_000;
+    let check_space = || fixture.store.check_fetch_space(FILE_ID, fixture.layout, &fixture.directory.path().join("out"));
+    platform::fault_injection::FREE_BYTES.set(Some(expected - 1));
+    assert!(matches!(check_space(), Err(StoreError::InsufficientSpace { needed_bytes, .. }) if needed_bytes == expected));
+    fixture.create_committed_copy();
+    platform::fault_injection::FREE_BYTES.set(Some(1_000_000));
+    check_space().unwrap();
+    assert_error!(fixture.store.create_copy(FileId::from_bytes([2; FileId::LENGTH]), fixture.layout), InsufficientSpace);
+    assert_eq!(fixture.store.list_copies().unwrap().len(), 1);
+}
+
+#[test]
+fn newer_format_version_is_not_overwritten() {
+    let fixture = Fixture::new(1);
+    let header = format::encode_frame(FILE_ID, 0, b"RSWMCOPY\x02\0\0\0");
+    fs::write(&fixture.copy_path, &header).unwrap();
+    assert_error!(fixture.store.create_copy(FILE_ID, fixture.layout), UnsupportedVersion);
+    assert_eq!(fs::read(&fixture.copy_path).unwrap(), header);
+}
+
+#[test]
+fn fuzzed_records_with_valid_checksums_never_yield_wrong_pieces() {
+    let fixture = Fixture::new(THREE_PIECE_BYTES);
+    let batch = fixture.create_committed_copy().get_batch(0).unwrap();
+    let file = open_private_file(&fixture.copy_path, false).unwrap();
+    let log_end = file.metadata().unwrap().len();
+    let records = [Record::Batches(vec![batch]), Record::Pieces(vec![(0, None), (1, Some([0; 16].into()))])];
+    let (mut rng, mut buffer) = (StdRng::seed_from_u64(2), Vec::new());
+    for record in records.iter().cycle().take(1000) {
+        let payload = mutate_bytes(&postcard::to_stdvec(record).unwrap(), &mut rng);
+        let mut frames = format::encode_frame(FILE_ID, log_end, &payload);
+        frames.extend(format::encode_record(FILE_ID, log_end + frames.len() as u64, &Record::CheckpointMarker));
+        file.set_len(log_end).unwrap();
+        fixture.overwrite_bytes(log_end, &frames);
+        let copy = fixture.create_copy();
+        for (index, expected) in (0..).zip(&fixture.pieces) {
+            assert!(copy.read_piece(index, &mut buffer).is_err() || buffer == *expected);
+        }
+    }
+}

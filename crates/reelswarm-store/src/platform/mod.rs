@@ -96,6 +96,10 @@ pub(crate) fn create_hard_link(source: &Path, destination: &Path) -> io::Result<
 
 /// Returns the bytes that an unprivileged process can allocate on the volume of `path`.
 pub(crate) fn get_free_bytes(path: &Path) -> Result<u64> {
+    #[cfg(test)]
+    if let Some(free_bytes) = fault_injection::FREE_BYTES.get() {
+        return Ok(free_bytes);
+    }
     let volume = rustix::fs::statvfs(path).add_context("read the free space of", path)?;
     // A volume that reports no capacity (unlimited tmpfs, FUSE without statfs) has no known limit.
     Ok(if volume.f_blocks == 0 { u64::MAX } else { volume.f_bavail.saturating_mul(volume.f_frsize) })
