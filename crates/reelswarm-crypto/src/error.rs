@@ -24,6 +24,6 @@ pub enum CryptoError {
     PieceAuthenticationFailed { piece_index: u32 },
     #[error("size {size_bytes} bytes exceeds the limit of {MAX_FILE_BYTES} bytes (2 TiB); split the share")]
     FileTooLarge { size_bytes: u64 },
-    #[error("hash batch {batch_index} with {hash_count} hashes does not fit a file of {piece_count} pieces")]
-    InvalidBatchLength { batch_index: u32, hash_count: usize, piece_count: u32 },
+    #[error("piece index {piece_index} is out of range for a file of {piece_count} pieces")]
+    InvalidPieceIndex { piece_index: u32, piece_count: u32 },
 }

@@ -1,19 +1,15 @@
 //! The division of a share into pieces, which is a function of its size alone.
 
-use std::ops::Range;
-
 use crate::CryptoError;
 
 /// The length of the AES-GCM tag at the end of each sealed piece.
 pub const TAG_BYTES: usize = 16;
-/// Keeps the tag, hash and signature overhead at 0.3% of the payload.
+/// Keeps the tag, hash and signature overhead at 0.7% of the payload.
 pub const MIN_PIECE_BYTES: usize = 16 << 10;
 /// Bounds the memory of one piece buffer.
 pub const MAX_PIECE_BYTES: usize = 4 << 20;
-/// Bounds a share to 524,288 pieces, or 16 MiB of piece hashes.
+/// Bounds a share to 524,288 pieces, or 56 MiB of tags, hashes and signatures.
 pub const MAX_FILE_BYTES: u64 = 2 << 40;
-/// The number of piece hashes under one signature.
-pub const PIECES_PER_BATCH: u32 = 16;
 
 /// With M pieces and 800 fetchers the best possible completion ratio is 1 + 9/M.
 const TARGET_PIECE_COUNT: u64 = 2048;
@@ -56,16 +52,6 @@ impl PieceLayout {
     /// At least 1: an empty file has one empty piece.
     pub fn piece_count(&self) -> u32 {
         self.piece_count
-    }
-
-    pub fn batch_count(&self) -> u32 {
-        self.piece_count.div_ceil(PIECES_PER_BATCH)
-    }
-
-    /// Returns the piece indices of `batch_index`, which are empty if it is out of range.
-    pub fn get_batch_pieces(&self, batch_index: u32) -> Range<u32> {
-        let start = batch_index.saturating_mul(PIECES_PER_BATCH).min(self.piece_count);
-        start..(start + PIECES_PER_BATCH).min(self.piece_count)
     }
 
     pub fn plaintext_offset(&self, piece_index: u32) -> u64 {

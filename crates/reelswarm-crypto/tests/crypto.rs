@@ -31,7 +31,7 @@ fn output_matches_specification_vectors() {
         ("piece_0_hash", hashes[0].to_string()),
         ("piece_1", hex::encode(&pieces[1])),
         ("manifest_root", compute_manifest_root(layout, hashes.iter().copied()).to_string()),
-        ("batch_signature", HashBatch::sign(&signing_key, file_id, layout, 0, hashes).signature.to_string()),
+        ("piece_1_signature", SignedHash::sign(&signing_key, file_id, layout, 1, hashes[1]).signature.to_string()),
         ("digest", digest.to_string()),
         ("sealed_digest", file_key.seal_digest(digest).to_string()),
     ] {
@@ -107,7 +107,8 @@ fn commitment_and_digest_bind_the_file_key() {
 #[test]
 fn wraps_open_only_with_their_key_and_context() {
     let rng = &mut StdRng::seed_from_u64(2);
-    let (payload, epoch_key, device_key) = (FileKey::generate(rng), EpochKey::generate(rng), AgreementKey::generate(rng));
+    let (payload, epoch_key, device_key) =
+        (FileKey::generate(rng), EpochKey::generate(rng), AgreementKey::generate(rng));
     let epoch_wrap = epoch_key.wrap_key(b"a", &payload, rng);
     assert_ne!(epoch_wrap, epoch_key.wrap_key(b"a", &payload, rng));
     assert_eq!(epoch_key.unwrap_key::<FileKey>(b"a", &epoch_wrap).unwrap().expose_secret(), payload.expose_secret());
@@ -146,21 +147,22 @@ fn single_and_batch_verification_agree() {
 }
 
 #[test]
-fn mutated_hash_batch_never_verifies() {
+fn mutated_signed_hash_never_verifies() {
     let (key, _, file_id) = create_share_keys();
     let layout = PieceLayout::new(20_000).unwrap();
-    let batch = HashBatch::sign(&key, file_id, layout, 0, vec![hash_piece(b"a"), hash_piece(b"b")]);
-    assert_eq!(batch.verify(file_id, layout), Ok(()));
-    assert!(batch.verify(file_id, PieceLayout::new(20_001).unwrap()).is_err());
-    assert!(batch.verify(FileId::new(hash_piece(b""), file_id.share_number()), layout).is_err());
-    assert!(HashBatch::sign(&key, file_id, layout, 1, Vec::new()).verify(file_id, layout).is_err());
+    let signed_hash = SignedHash::sign(&key, file_id, layout, 0, hash_piece(b"a"));
+    assert_eq!(signed_hash.verify(file_id, layout, 0), Ok(()));
+    assert!(signed_hash.verify(file_id, layout, 1).is_err());
+    assert!(signed_hash.verify(file_id, PieceLayout::new(20_001).unwrap(), 0).is_err());
+    assert!(signed_hash.verify(FileId::new(hash_piece(b""), file_id.share_number()), layout, 0).is_err());
+    assert!(SignedHash::sign(&key, file_id, layout, 2, signed_hash.hash).verify(file_id, layout, 2).is_err());
     let mut rng = StdRng::seed_from_u64(5);
     for _ in 0..1000 {
-        let mut encoded = postcard::to_stdvec(&batch).unwrap();
+        let mut encoded = postcard::to_stdvec(&signed_hash).unwrap();
         let index = rng.next_u32() as usize % encoded.len();
         encoded[index] = rng.next_u32() as u8;
-        if let Ok(decoded) = postcard::from_bytes::<HashBatch>(&encoded) {
-            assert_eq!(decoded.verify(file_id, layout).is_ok(), decoded == batch);
+        if let Ok(decoded) = postcard::from_bytes::<SignedHash>(&encoded) {
+            assert_eq!(decoded.verify(file_id, layout, 0).is_ok(), decoded == signed_hash);
         }
     }
 }

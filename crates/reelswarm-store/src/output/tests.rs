@@ -215,7 +215,9 @@ fn invalid_listing_writes_nothing() {
     let paths = ["..", "../../outside", &outside, ".", "", "a/", "a\0", "unlisted/a", &"n".repeat(256)];
     let mut listings: Vec<_> = paths.iter().map(|path| vec![build_entry(path, EMPTY_FILE)]).collect();
     listings.extend(["..", "./../a", &outside, "b/../..", "b/..", ""].map(|target| vec![build_link("a", target)]));
-    listings.extend([1, u64::MAX].map(|size_bytes| vec![build_entry("a", EntryKind::File { size_bytes, is_executable: false })]));
+    listings.extend(
+        [1, u64::MAX].map(|size_bytes| vec![build_entry("a", EntryKind::File { size_bytes, is_executable: false })]),
+    );
     listings.extend([
         vec![build_link("a", "."), build_entry("a/b", EMPTY_FILE)],
         vec![build_entry("a", EMPTY_FILE); 2],
@@ -232,7 +234,11 @@ fn invalid_listing_writes_nothing() {
 #[test]
 fn fuzzed_listing_is_rejected_or_stays_inside_the_tree() {
     let file = EntryKind::File { size_bytes: 300, is_executable: false };
-    let encoded = encode_with_root(&[build_entry(".a", EntryKind::Directory), build_entry(".a/.b", file), build_link(".a/c", "..")]);
+    let encoded = encode_with_root(&[
+        build_entry(".a", EntryKind::Directory),
+        build_entry(".a/.b", file),
+        build_link(".a/c", ".."),
+    ]);
     let mut rng = StdRng::seed_from_u64(2);
     for listing in (0..20_000).filter_map(|_| Listing::decode(&mutate_bytes(&encoded, &mut rng)).ok()) {
         let mut components = listing.entries()[1..].iter().flat_map(|entry| entry.relative_path().components());

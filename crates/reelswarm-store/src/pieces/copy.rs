@@ -9,10 +9,10 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::Mutex;
-use reelswarm_crypto::{Digest, FileId, HashBatch, PieceLayout, compute_manifest_root, hash_piece};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use reelswarm_crypto::{Digest, FileId, PieceLayout, SignedHash, hash_piece};
 
-use super::format::{self, Record, Tag};
+use super::format::{self, PieceMetadata, Record};
 use super::state::CopyState;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::platform;
@@ -27,6 +27,7 @@ pub struct StoredCopy {
     identity: (u64, u64),
     is_invalid: AtomicBool,
     state: Mutex<CopyState>,
+    write_finished: Condvar,
     /// The end offset of the last marker. Its lock serializes log appends, and is acquired before `state`.
     log_end: Mutex<u64>,
 }
@@ -48,6 +49,7 @@ impl StoredCopy {
             identity: (metadata.dev(), metadata.ino()),
             is_invalid: AtomicBool::new(false),
             state: Mutex::new(state),
+            write_finished: Condvar::new(),
             log_end: Mutex::new(log_end),
         })
     }
@@ -60,38 +62,23 @@ impl StoredCopy {
         self.layout
     }
 
-    /// Adds `batch`, whose signature the caller has verified. Performs no I/O.
-    pub fn store_batch(&self, batch: &HashBatch) -> Result<()> {
-        batch.check_length(self.layout)?;
-        let mut state = self.state.lock();
-        match state.get_batch(batch.index) {
-            Some(stored) if stored.hashes == batch.hashes => Ok(()),
-            Some(_) => {
-                Err(self.build_mismatch(format!("the sharer signed two versions of hash batch {}", batch.index)))
-            }
-            None => {
-                state.batches[batch.index as usize] = Some(batch.clone());
-                state.dirty_batches.push(batch.index);
-                Ok(())
-            }
-        }
+    /// Returns the root over the hashes of the present pieces, which is the manifest root once the copy is complete.
+    pub fn compute_manifest_root(&self) -> Digest {
+        self.state.lock().compute_manifest_root(self.layout)
     }
 
-    pub fn get_batch(&self, batch_index: u32) -> Option<HashBatch> {
-        self.state.lock().get_batch(batch_index).cloned()
-    }
-
-    pub fn get_piece_hash(&self, piece_index: u32) -> Option<Digest> {
-        self.state.lock().get_piece_hash(piece_index)
+    /// Whether every piece is present, durable or not.
+    pub fn is_complete(&self) -> bool {
+        self.is_valid() && self.state.lock().is_complete()
     }
 
     pub fn has_piece(&self, piece_index: u32) -> bool {
-        self.is_valid() && self.state.lock().get_tag(piece_index).is_some()
+        self.is_valid() && self.state.lock().get_piece(piece_index).is_some()
     }
 
     pub fn list_present_pieces(&self) -> Vec<u32> {
         let state = self.state.lock();
-        (0..self.layout.piece_count()).filter(|&index| self.is_valid() && state.get_tag(index).is_some()).collect()
+        (0..self.layout.piece_count()).filter(|&index| self.is_valid() && state.get_piece(index).is_some()).collect()
     }
 
     /// Whether the copy was committed and no damage has been detected since. Performs no I/O.
@@ -104,37 +91,44 @@ impl StoredCopy {
         !self.is_invalid.load(Ordering::Acquire)
     }
 
-    /// Stores `ciphertext`, which includes the tag and which the caller has checked against its signed hash.
-    pub fn write_piece(&self, piece_index: u32, ciphertext: &[u8]) -> Result<()> {
+    /// Stores `ciphertext`, which includes the tag, unless the piece is present. The caller has verified both arguments.
+    pub fn write_piece(&self, piece_index: u32, ciphertext: &[u8], signed_hash: SignedHash) -> Result<()> {
         self.check_valid()?;
         if piece_index >= self.layout.piece_count() || ciphertext.len() != self.layout.ciphertext_len(piece_index) {
             return Err(self.build_mismatch(format!("it has no piece {piece_index} of {} bytes", ciphertext.len())));
         }
-        if self.has_piece(piece_index) {
+        let (data, &tag) = ciphertext.split_last_chunk().expect("ciphertext_len includes the tag");
+        let offset = format::get_piece_offset(self.layout, piece_index);
+        let mut state = self.state.lock();
+        // A sharer can sign two versions of one piece, and concurrent writes would mix them.
+        self.write_finished.wait_while(&mut state, |state| state.writing_pieces.contains(&piece_index));
+        if state.get_piece(piece_index).is_some() {
             return Ok(());
         }
-        let (data, tag) = ciphertext.split_last_chunk().expect("ciphertext_len includes the tag");
-        platform::write_at(&self.file, format::get_piece_offset(self.layout, piece_index), data)
-            .add_context("write", &self.path)?;
-        self.state.lock().set_tag(piece_index, Some(Tag::new(*tag)));
+        state.writing_pieces.insert(piece_index);
+        let result = MutexGuard::unlocked(&mut state, || platform::write_at(&self.file, offset, data));
+        state.writing_pieces.remove(&piece_index);
+        self.write_finished.notify_all();
+        result.add_context("write", &self.path)?;
+        state.set_piece(piece_index, Some(PieceMetadata { tag: tag.into(), signed_hash }));
         Ok(())
     }
 
     /// Replaces the content of `buffer` with the verified ciphertext of a piece, including its tag.
     ///
     /// Damage of any kind makes the piece absent and the copy uncommitted, and returns [`StoreError::CorruptPiece`].
-    pub fn read_piece(&self, piece_index: u32, buffer: &mut Vec<u8>) -> Result<()> {
+    pub fn read_piece(&self, piece_index: u32, buffer: &mut Vec<u8>) -> Result<SignedHash> {
         let file_id = self.file_id;
         let corrupt_piece = StoreError::CorruptPiece { file_id, piece_index };
         match self.check_file(format::get_log_offset(self.layout)) {
             Err(StoreError::CopyLost { .. }) => return Err(corrupt_piece),
             result => result?,
         }
-        let (tag, expected_hash) = self.get_tag_and_hash(&self.state.lock(), piece_index)?;
+        let PieceMetadata { tag, signed_hash } = self.require_piece(&self.state.lock(), piece_index)?;
         if self.read_piece_data(piece_index, buffer).is_ok() {
             buffer.extend_from_slice(tag.as_slice());
-            if hash_piece(buffer) == expected_hash {
-                return Ok(());
+            if hash_piece(buffer) == signed_hash.hash {
+                return Ok(signed_hash);
             }
         }
         buffer.clear();
@@ -148,8 +142,13 @@ impl StoredCopy {
     }
 
     /// Checks that every piece is present and that the hashes match `manifest_root`, then makes the copy durable.
+    /// If the hashes do not match and the copy was never committed, discards every piece so that a retry can succeed.
     pub fn commit(&self, manifest_root: Digest) -> Result<()> {
-        self.persist_changes(Some(manifest_root))
+        let result = self.persist_changes(Some(manifest_root));
+        if matches!(result, Err(StoreError::ManifestMismatch { .. })) {
+            self.checkpoint()?;
+        }
+        result
     }
 
     /// Checks with one `stat` that the file was not deleted, replaced or truncated.
@@ -199,9 +198,8 @@ impl StoredCopy {
         self.check_file(log_end.unwrap_or(format::get_log_offset(self.layout))).is_ok()
     }
 
-    fn get_tag_and_hash(&self, state: &CopyState, piece_index: u32) -> Result<(Tag, Digest)> {
-        let tag_and_hash = state.get_tag(piece_index).zip(state.get_piece_hash(piece_index));
-        tag_and_hash.ok_or(StoreError::MissingPiece { file_id: self.file_id, piece_index })
+    fn require_piece(&self, state: &CopyState, piece_index: u32) -> Result<PieceMetadata> {
+        state.get_piece(piece_index).copied().ok_or(StoreError::MissingPiece { file_id: self.file_id, piece_index })
     }
 
     fn read_piece_data(&self, piece_index: u32, buffer: &mut Vec<u8>) -> io::Result<()> {
@@ -225,7 +223,7 @@ impl StoredCopy {
         let was_committed = {
             let mut state = self.state.lock();
             let was_committed = state.is_committed;
-            state.set_tag(piece_index, None);
+            state.set_piece(piece_index, None);
             was_committed
         };
         if was_committed {
@@ -238,16 +236,16 @@ impl StoredCopy {
     fn persist_changes(&self, manifest_root: Option<Digest>) -> Result<()> {
         let mut log_end = self.log_end.lock();
         self.check_file(*log_end)?;
-        let (records, batch_count, piece_count) = {
-            let state = self.state.lock();
+        let (records, change_count) = {
+            let mut state = self.state.lock();
             if let Some(expected_root) = manifest_root {
-                self.check_complete(&state, expected_root)?;
+                self.check_complete(&mut state, expected_root)?;
             }
             let records = state.build_dirty_records();
             if records.is_empty() && (manifest_root.is_none() || state.is_committed) {
                 return Ok(());
             }
-            (records, state.dirty_batches.len(), state.dirty_pieces.len())
+            (records, state.dirty_pieces.len())
         };
         let marker = if manifest_root.is_some() { Record::CommitMarker } else { Record::CheckpointMarker };
         // The truncation keeps a later handle from reading a marker that is only in the page cache.
@@ -259,21 +257,24 @@ impl StoredCopy {
         self.check_file(*log_end)?;
 
         let mut state = self.state.lock();
-        state.dirty_batches.drain(..batch_count);
-        state.dirty_pieces.drain(..piece_count);
+        state.apply_marker(&marker, change_count);
         // Every piece was present above, so a piece that is dirty now was found corrupt during the sync.
         if let (Some(_), Some(&piece_index)) = (manifest_root, state.dirty_pieces.first()) {
             return Err(StoreError::CorruptPiece { file_id: self.file_id, piece_index });
         }
-        state.is_committed = manifest_root.is_some();
         Ok(())
     }
 
-    fn check_complete(&self, state: &CopyState, expected: Digest) -> Result<()> {
-        (0..self.layout.piece_count()).try_for_each(|index| self.get_tag_and_hash(state, index).map(drop))?;
-        let hashes = state.batches.iter().flatten().flat_map(|batch| batch.hashes.iter().copied());
-        let actual = compute_manifest_root(self.layout, hashes);
-        if actual == expected { Ok(()) } else { Err(StoreError::ManifestMismatch { expected, actual }) }
+    fn check_complete(&self, state: &mut CopyState, expected: Digest) -> Result<()> {
+        (0..self.layout.piece_count()).try_for_each(|index| self.require_piece(state, index).map(drop))?;
+        let actual = state.compute_manifest_root(self.layout);
+        if actual == expected {
+            return Ok(());
+        }
+        if !state.was_ever_committed {
+            (0..self.layout.piece_count()).for_each(|index| state.set_piece(index, None));
+        }
+        Err(StoreError::ManifestMismatch { expected, actual })
     }
 
     /// Returns the end offset of `marker`.

@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use reelswarm_crypto::{FileId, HashBatch, PieceLayout, TAG_BYTES};
+use reelswarm_crypto::{FileId, PieceLayout, SignedHash, TAG_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{IoContext, Result, StoreError};
@@ -21,19 +21,22 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 const LOG_ALIGNMENT_BYTES: u64 = 4096;
 /// Bounds the allocation that a corrupt length field can cause.
 const MAX_PAYLOAD_BYTES: usize = 1 << 20;
-/// An encoded batch has at most 600 bytes, so a record stays under `MAX_PAYLOAD_BYTES`.
+/// An encoded item has at most 119 bytes, so a record stays under `MAX_PAYLOAD_BYTES`.
 pub(super) const MAX_RECORD_ITEM_COUNT: usize = 1024;
-/// An upper bound on the log bytes of one piece: its hash, its tag, and its part of a signature and of the framing.
-const LOG_BYTES_PER_PIECE: u64 = 64;
+/// An upper bound on the log bytes of one piece: its index, tag, hash and signature, and its part of the framing.
+const LOG_BYTES_PER_PIECE: u64 = 128;
 const MARKER_FRAME_BYTES: u64 = (LENGTH_BYTES + 1 + CHECKSUM_BYTES) as u64;
 
-pub(super) type Tag = serde_bytes::ByteArray<TAG_BYTES>;
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct PieceMetadata {
+    pub tag: serde_bytes::ByteArray<TAG_BYTES>,
+    pub signed_hash: SignedHash,
+}
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Record {
-    Batches(Vec<HashBatch>),
-    /// The tag of each piece that became present, or `None` for one that became absent.
-    Pieces(Vec<(u32, Option<Tag>)>),
+    /// The metadata of each piece that became present, or `None` for one that became absent.
+    Pieces(Vec<(u32, Option<PieceMetadata>)>),
     CheckpointMarker,
     CommitMarker,
 }

@@ -56,8 +56,8 @@ impl PieceStore {
     /// Use [`Self::open_existing`] for a store on another volume once it has been created.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         if !directory.as_ref().join(MARKER_FILE_NAME).exists() {
- initialize_store(directory.as_ref())?;
-}
+            initialize_store(directory.as_ref())?;
+        }
         Self::open_existing(directory)
     }
 

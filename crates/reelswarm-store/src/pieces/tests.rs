@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use reelswarm_crypto::{Digest, HashBatch, MIN_PIECE_BYTES, Signature, compute_manifest_root, hash_piece};
+use reelswarm_crypto::{Digest, MIN_PIECE_BYTES, Signature, SignedHash, compute_manifest_root, hash_piece};
 use rustix::io::Errno;
 
 use super::format::Record;
@@ -15,6 +15,11 @@ use crate::test_support::{assert_error, generate_bytes, list_names, mutate_bytes
 
 const FILE_ID: FileId = FileId::from_bytes([1; FileId::LENGTH]);
 const THREE_PIECE_BYTES: usize = 2 * MIN_PIECE_BYTES + 100;
+
+/// The store keeps signatures but does not verify them.
+fn build_signed_hash(piece: &[u8]) -> SignedHash {
+    SignedHash { hash: hash_piece(piece), signature: Signature::from_bytes([piece[0]; 64]) }
+}
 
 struct Fixture {
     directory: tempfile::TempDir,
@@ -31,17 +36,16 @@ impl Fixture {
         let store = PieceStore::open(directory.path().join("pieces")).unwrap();
         let layout = PieceLayout::new(size_bytes as u64).unwrap();
         let data = generate_bytes(2 * layout.piece_bytes());
-        let pieces: Vec<_> =
-            (0..layout.piece_count()).map(|index| data[index as usize..][..layout.ciphertext_len(index)].to_vec()).collect();
+        let pieces: Vec<_> = (0..layout.piece_count())
+            .map(|index| data[index as usize..][..layout.ciphertext_len(index)].to_vec())
+            .collect();
         let manifest_root = compute_manifest_root(layout, pieces.iter().map(|piece| hash_piece(piece)));
         Self { copy_path: store.get_copy_path(FILE_ID), directory, store, layout, pieces, manifest_root }
     }
 
     fn write_piece(&self, copy: &StoredCopy, piece_index: u32) -> Result<()> {
-        let index = piece_index / reelswarm_crypto::PIECES_PER_BATCH;
-        let hashes = self.layout.get_batch_pieces(index).map(|index| hash_piece(&self.pieces[index as usize])).collect();
-        copy.store_batch(&HashBatch { index, hashes, signature: Signature::from_bytes([0; 64]) })?;
-        copy.write_piece(piece_index, &self.pieces[piece_index as usize])
+        let piece = &self.pieces[piece_index as usize];
+        copy.write_piece(piece_index, piece, build_signed_hash(piece))
     }
 
     /// Writes piece 0, checkpoints, writes the other pieces and commits.
@@ -67,7 +71,7 @@ impl Fixture {
     fn verify_copy(&self) -> (usize, bool) {
         let (copy, mut buffer) = (self.create_copy(), Vec::new());
         for index in copy.list_present_pieces().into_iter().rev() {
-            copy.read_piece(index, &mut buffer).unwrap();
+            assert_eq!(copy.read_piece(index, &mut buffer).unwrap(), build_signed_hash(&buffer));
             assert!(buffer == self.pieces[index as usize], "content of piece {index}");
         }
         assert_eq!(self.is_listed_as_committed(), copy.is_committed());
@@ -116,15 +120,23 @@ fn invalid_input_is_rejected() {
     fixture.write_piece(&copy, 0).unwrap();
     assert_error!(copy.commit(fixture.manifest_root), MissingPiece);
     assert_error!(copy.read_piece(u32::MAX, &mut Vec::new()), MissingPiece);
-    assert_error!(copy.write_piece(3, &fixture.pieces[0]), CopyMismatch);
-    assert_error!(copy.write_piece(2, &fixture.pieces[0]), CopyMismatch);
+    assert_error!(copy.write_piece(3, &fixture.pieces[0], build_signed_hash(b"a")), CopyMismatch);
+    assert_error!(copy.write_piece(2, &fixture.pieces[0], build_signed_hash(b"a")), CopyMismatch);
     assert_error!(fixture.store.create_copy(FILE_ID, PieceLayout::new(1).unwrap()), CopyMismatch);
-    let mut batch = copy.get_batch(0).unwrap();
-    batch.hashes.reverse();
-    assert_error!(copy.store_batch(&batch), CopyMismatch);
-    assert_error!(copy.store_batch(&HashBatch { index: 1, ..batch }), Crypto);
-    fixture.fill_copy(&copy).unwrap();
-    assert_error!(copy.commit(hash_piece(b"")), ManifestMismatch);
+}
+
+#[test]
+fn manifest_mismatch_discards_only_a_copy_that_was_never_committed() {
+    let fixture = Fixture::new(1);
+    let copy = fixture.create_copy();
+    fixture.write_piece(&copy, 0).and_then(|()| copy.checkpoint()).unwrap();
+    assert!(copy.is_complete());
+    drop(copy);
+    for expected in [(0, false), (1, true)] {
+        assert_error!(fixture.create_copy().commit(hash_piece(b"")), ManifestMismatch);
+        assert_eq!(fixture.verify_copy(), expected);
+        fixture.create_committed_copy();
+    }
 }
 
 /// Before each write and sync, any subset of the sectors changed after the last sync may have reached the disk.
@@ -269,13 +281,19 @@ fn unplugged_volume_is_not_recreated() {
 fn space_check_adds_ciphertext_and_plaintext_on_one_volume() {
     let fixture = Fixture::new(1_000_000);
     let expected = estimate_copy_bytes(fixture.layout) + 1_000_000;
-    let check_space = || fixture.store.check_fetch_space(FILE_ID, fixture.layout, &fixture.directory.path().join("out"));
+    let check_space =
+        || fixture.store.check_fetch_space(FILE_ID, fixture.layout, &fixture.directory.path().join("out"));
     platform::fault_injection::FREE_BYTES.set(Some(expected - 1));
-    assert!(matches!(check_space(), Err(StoreError::InsufficientSpace { needed_bytes, .. }) if needed_bytes == expected));
+    assert!(
+        matches!(check_space(), Err(StoreError::InsufficientSpace { needed_bytes, .. }) if needed_bytes == expected)
+    );
     fixture.create_committed_copy();
     platform::fault_injection::FREE_BYTES.set(Some(1_000_000));
     check_space().unwrap();
-    assert_error!(fixture.store.create_copy(FileId::from_bytes([2; FileId::LENGTH]), fixture.layout), InsufficientSpace);
+    assert_error!(
+        fixture.store.create_copy(FileId::from_bytes([2; FileId::LENGTH]), fixture.layout),
+        InsufficientSpace
+    );
     assert_eq!(fixture.store.list_copies().unwrap().len(), 1);
 }
 
@@ -291,12 +309,13 @@ fn newer_format_version_is_not_overwritten() {
 #[test]
 fn fuzzed_records_with_valid_checksums_never_yield_wrong_pieces() {
     let fixture = Fixture::new(THREE_PIECE_BYTES);
-    let batch = fixture.create_committed_copy().get_batch(0).unwrap();
+    fixture.create_committed_copy();
     let file = open_private_file(&fixture.copy_path, false).unwrap();
     let log_end = file.metadata().unwrap().len();
-    let records = [Record::Batches(vec![batch]), Record::Pieces(vec![(0, None), (1, Some([0; 16].into()))])];
+    let metadata = format::PieceMetadata { tag: [0; 16].into(), signed_hash: build_signed_hash(b"a") };
+    let record = &Record::Pieces(vec![(0, None), (1, Some(metadata))]);
     let (mut rng, mut buffer) = (StdRng::seed_from_u64(2), Vec::new());
-    for record in records.iter().cycle().take(1000) {
+    for _ in 0..1000 {
         let payload = mutate_bytes(&postcard::to_stdvec(record).unwrap(), &mut rng);
         let mut frames = format::encode_frame(FILE_ID, log_end, &payload);
         frames.extend(format::encode_record(FILE_ID, log_end + frames.len() as u64, &Record::CheckpointMarker));
