@@ -7,8 +7,8 @@ from typing import Any
 
 Result = dict[str, Any]
 
-# A run with a non-zero value in one of these fields exits 1.
-FAILURE_FIELDS = ("incomplete_count", "mismatch_count", "crashed_count")
+# A run with a non-zero or non-empty value in one of these fields exits 1.
+FAILURE_FIELDS = ("incomplete_count", "mismatch_count", "crashed_count", "error")
 
 
 def compute_percentiles(values: Iterable[float], percents: Iterable[int]) -> list[float]:

@@ -7,6 +7,7 @@ import signal
 import sys
 import tempfile
 import time
+import traceback
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass, field
@@ -102,6 +103,19 @@ def create_swarm(system: str, hosts: list[Host], directories: list[Path]) -> Swa
     return LibtorrentSwarm(hosts, directories, PROFILES[system])
 
 
+def collect_result(testbed: Testbed, measure: Callable[[Testbed], Result]) -> Result:
+    """An exception becomes the field `error`. Log tails follow its traceback, so that truncated output keeps them."""
+    try:
+        result = measure(testbed)
+    except Exception as error:
+        traceback.print_exc()
+        result = {"error": f"{type(error).__name__}: {error}"}
+    result["crashed_count"] = len(testbed.swarm.list_crashed_hosts())
+    if has_failure(result):
+        testbed.swarm.print_log_tails(testbed.fetching_hosts)
+    return result
+
+
 def run_benchmark(arguments: argparse.Namespace, sites: list[Site], measure: Callable[[Testbed], Result]) -> int:
     """Calls `measure` on a new testbed, prints its result as the last line and returns the exit code."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # Runs the clean-up below.
@@ -118,14 +132,10 @@ def run_benchmark(arguments: argparse.Namespace, sites: list[Site], measure: Cal
         testbed = Testbed(network, swarm, source_root / "source", cleanup)
         for directory in [testbed.source_directory, *directories]:
             directory.mkdir()
-        has_failed = True
         try:
-            result = {**measure(testbed), "crashed_count": len(swarm.list_crashed_hosts())}
-            has_failed = has_failure(result)
+            result = collect_result(testbed, measure)
         finally:
-            if has_failed:
-                swarm.print_log_tails(testbed.fetching_hosts)
             swarm.stop_processes()
     labels = {"system": Path(arguments.system).name, "seed": arguments.seed}
     print(format_json({**labels, "group_setup_s": testbed.group_setup_s, **result}))
-    return int(has_failed)
+    return int(has_failure(result))
