@@ -151,6 +151,13 @@ impl VerifiedEntry {
         self.decode_payload()?.file_id()
     }
 
+    /// The file name in an `Offer` or `Share`, read without decoding the rest of the payload.
+    pub(crate) fn file_name(&self) -> Option<&str> {
+        let payload_bytes = matches!(self.kind(), EntryKind::Offer | EntryKind::Share).then(|| self.payload_bytes())?;
+        let (_tag, _file_id, name): (u32, &[u8], &str) = postcard::from_bytes(payload_bytes).ok()?;
+        Some(name)
+    }
+
     /// Returns the description in an `Offer` or `Share`, and the manifest of a `Share`.
     pub fn describe_file(&self) -> Option<(FileDescription, Option<Manifest>)> {
         match self.decode_payload()? {

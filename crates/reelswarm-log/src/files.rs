@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
+use std::ops::RangeBounds;
 
 use reelswarm_crypto::{DeviceId, FileId, ShareNumber};
 use serde::{Deserialize, Serialize};
@@ -187,14 +188,31 @@ impl FileTable {
         self.derive_state(file_id, self.get_records(file_id), membership)
     }
 
-    /// Like `get_state` for every file that has entries, in an order that depends only on the file IDs.
+    /// Like `get_state` for every file in `range` that has entries, by reference and ID.
     pub fn iter_states<'a>(
         &'a self,
         membership: &'a Membership,
+        range: impl RangeBounds<FileRef>,
     ) -> impl Iterator<Item = (FileId, FileState, Option<&'a VerifiedEntry>)> {
-        self.buckets.values().flat_map(|bucket| split_bucket(bucket)).map(|records| {
+        self.buckets.range(range).flat_map(|(_, bucket)| split_bucket(bucket)).map(|records| {
             let (state, entry) = self.derive_state(records[0].0, records, membership);
             (records[0].0, state, entry)
+        })
+    }
+
+    /// Like `iter_states` for the files whose ID and name pass `filter`. Deriving a state costs more than reading a
+    /// name, so it first skips the files with no matching entry.
+    pub fn search_states<'a>(
+        &'a self,
+        membership: &'a Membership,
+        filter: impl Fn(&FileId, &str) -> bool,
+    ) -> impl Iterator<Item = (FileId, FileState, &'a VerifiedEntry)> {
+        self.buckets.values().flat_map(|bucket| split_bucket(bucket)).filter_map(move |records| {
+            let file_id = records[0].0;
+            let is_match = |entry: &VerifiedEntry| entry.file_name().is_some_and(|name| filter(&file_id, name));
+            records.iter().find(|(_, entry)| is_match(entry))?;
+            let (state, entry) = self.derive_state(file_id, records, membership);
+            Some((file_id, state, entry.filter(|entry| is_match(entry))?))
         })
     }
 

@@ -4,10 +4,10 @@
 //! order and duplicates do not affect them, and the index equals that of a log that never compacts.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
 
-use reelswarm_crypto::{DeviceId, Digest, FileId};
+use reelswarm_crypto::{DeviceId, FileId};
 
+use crate::digest::DigestCache;
 use crate::epochs::EpochGraph;
 use crate::files::FileTable;
 use crate::holdings::HoldingsTable;
@@ -61,8 +61,7 @@ pub struct Log {
     pub(crate) files: FileTable,
     pub(crate) holdings: HoldingsTable,
     pub(crate) device_infos: BTreeMap<DeviceId, Register<DeviceInfo>>,
-    /// The index digest and the number of listed files, computed on demand.
-    pub(crate) summary: OnceLock<(Digest, usize)>,
+    pub(crate) digest_cache: DigestCache,
 }
 
 impl Log {
@@ -79,7 +78,7 @@ impl Log {
             files: FileTable::default(),
             holdings: HoldingsTable::default(),
             device_infos: BTreeMap::new(),
-            summary: OnceLock::new(),
+            digest_cache: DigestCache::default(),
         }
     }
 
@@ -104,8 +103,11 @@ impl Log {
         let mut outcome = self.fold_entry(entry, &mut changed_references);
         self.postponed.enforce_limits();
         if let InsertOutcome::Applied(change) = &mut outcome {
-            self.summary.take();
             change.is_validity_changed = self.membership.revalidate_entries();
+            if change.is_validity_changed {
+                self.digest_cache = DigestCache::default();
+            }
+            change.changed_files.iter().for_each(|file_id| self.digest_cache.invalidate_file(*file_id));
             let held_files = changed_references.into_iter().flat_map(|file_ref| self.files.resolve_reference(file_ref));
             change.changed_files.extend(held_files);
             change.changed_files.sort_unstable();

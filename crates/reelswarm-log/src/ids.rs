@@ -1,6 +1,7 @@
 //! Identifiers of entries, groups and members, and short references to files.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use reelswarm_crypto::{DeviceId, Digest, FileId};
@@ -84,5 +85,15 @@ impl FileRef {
     pub fn new(file_id: FileId) -> Self {
         let hash = blake3::keyed_hash(b"reelswarm v1 file reference hash", file_id.as_bytes());
         Self(*hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes"))
+    }
+
+    pub(crate) fn shard(self) -> u8 {
+        self.0[0]
+    }
+
+    pub(crate) fn get_shard_range(shard: u8) -> RangeInclusive<Self> {
+        let (mut first, mut last) = (Self::MIN, Self::MAX);
+        (first.0[0], last.0[0]) = (shard, shard);
+        first..=last
     }
 }

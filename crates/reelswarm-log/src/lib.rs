@@ -7,6 +7,7 @@
 //! The crate performs no I/O, reads no clock and takes its randomness as a parameter.
 
 mod author;
+mod digest;
 mod entry;
 mod epochs;
 mod error;

@@ -4,7 +4,7 @@
 //! ever becomes true, so it decides whose entries are stored. An admission is *valid* if, in addition, its author is
 //! current or a removal names it as a survivor. That can change in both directions, so it only decides what is shown.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use reelswarm_crypto::{AgreementPublicKey, DeviceId};
 
@@ -25,19 +25,13 @@ pub(crate) struct Admission {
 }
 
 #[derive(Clone, Default)]
-struct DeviceRecord {
-    /// Authorized admissions, best first. A device has several only if a join was repeated.
-    admission_indexes: Vec<usize>,
-    is_current: bool,
-}
-
-#[derive(Clone, Default)]
 pub(crate) struct Membership {
     root_id: Option<DeviceId>,
     admissions: Vec<Admission>,
     admissions_by_author: HashMap<DeviceId, Vec<usize>>,
-    devices: BTreeMap<DeviceId, DeviceRecord>,
-    current_count: usize,
+    /// The authorized admissions of each known device, best first. A device has several only if a join was repeated.
+    devices: BTreeMap<DeviceId, Vec<usize>>,
+    current_devices: HashSet<DeviceId>,
     removals: Vec<(VerifiedEntry, Remove)>,
     /// Indexes of the removals whose author has authority over the target.
     effective_removals: BTreeMap<RemovalTarget, Vec<usize>>,
@@ -80,9 +74,9 @@ impl Membership {
             if admission.is_authorized || self.root_id == Some(device_id) || !self.has_authority(admission, |_| true) {
                 continue;
             }
-            let record = self.devices.entry(device_id).or_default();
-            let is_new_device = record.admission_indexes.is_empty();
-            record.admission_indexes.push(index);
+            let admission_indexes = self.devices.entry(device_id).or_default();
+            let is_new_device = admission_indexes.is_empty();
+            admission_indexes.push(index);
             self.needs_revalidation |= !is_new_device || admission.role == Role::Admin;
             new_devices.extend(is_new_device.then_some(device_id));
             self.admissions[index].is_authorized = true;
@@ -162,15 +156,17 @@ impl Membership {
     }
 
     fn update_device(&mut self, device_id: DeviceId) {
-        let mut admission_indexes = self.devices[&device_id].admission_indexes.clone();
+        let mut admission_indexes = self.devices[&device_id].clone();
         admission_indexes.sort_by_key(|index| {
             let admission = &self.admissions[*index];
             (!self.is_active(admission), !admission.is_valid, admission.role != Role::Admin, admission.entry.id())
         });
-        let is_current = self.is_active(&self.admissions[admission_indexes[0]]);
-        let previous = self.devices.insert(device_id, DeviceRecord { admission_indexes, is_current });
-        self.current_count += usize::from(is_current);
-        self.current_count -= usize::from(previous.is_some_and(|record| record.is_current));
+        if self.is_active(&self.admissions[admission_indexes[0]]) {
+            self.current_devices.insert(device_id);
+        } else {
+            self.current_devices.remove(&device_id);
+        }
+        self.devices.insert(device_id, admission_indexes);
     }
 
     fn is_signed_by_root(&self, entry: &VerifiedEntry) -> bool {
@@ -215,7 +211,7 @@ impl Membership {
     }
 
     pub fn is_current(&self, device_id: DeviceId) -> bool {
-        self.devices.get(&device_id).is_some_and(|record| record.is_current)
+        self.current_devices.contains(&device_id)
     }
 
     /// Returns whether the author of `entry` is current or a removal names `entry` as a survivor.
@@ -229,7 +225,7 @@ impl Membership {
     }
 
     pub fn current_count(&self) -> usize {
-        self.current_count
+        self.current_devices.len()
     }
 
     pub fn get_member_id(&self, device_id: DeviceId) -> Option<MemberId> {
@@ -246,13 +242,13 @@ impl Membership {
 
     /// Iterates over the authorized admissions of `device_id`. The first defines its member, role and agreement key.
     pub fn iter_admissions(&self, device_id: DeviceId) -> impl Iterator<Item = &Admission> {
-        let indexes = self.devices.get(&device_id).into_iter().flat_map(|record| &record.admission_indexes);
+        let indexes = self.devices.get(&device_id).into_iter().flatten();
         indexes.map(|index| &self.admissions[*index])
     }
 
     /// Iterates over the defining admission of each known device and whether it is current, by device ID.
     pub fn iter_devices(&self) -> impl Iterator<Item = (&Admission, bool)> {
-        self.devices.values().map(|record| (&self.admissions[record.admission_indexes[0]], record.is_current))
+        self.devices.iter().map(|(device_id, indexes)| (&self.admissions[indexes[0]], self.is_current(*device_id)))
     }
 
     /// Iterates over the effective removals that cover `device_id`.
@@ -274,7 +270,7 @@ impl Membership {
         let mut indexes = BTreeSet::new();
         let mut worklist = vec![device_id];
         while let Some(device_id) = worklist.pop() {
-            for index in self.devices.get(&device_id).into_iter().flat_map(|record| &record.admission_indexes) {
+            for index in self.devices.get(&device_id).into_iter().flatten() {
                 if indexes.insert(*index) {
                     worklist.push(self.admissions[*index].entry.author());
                 }

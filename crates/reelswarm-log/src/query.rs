@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reelswarm_crypto::{AgreementPublicKey, DeviceId, Digest, FileId};
+use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 
 use crate::holdings::decode_slot_files;
 use crate::membership::Admission;
@@ -175,14 +175,16 @@ impl Log {
     /// Iterates over the files whose state passes `filter`, unsorted, without holding them all in memory.
     pub fn iter_files(&self, filter: impl Fn(FileState) -> bool) -> impl Iterator<Item = File> {
         self.files
-            .iter_states(&self.membership)
+            .iter_states(&self.membership, ..)
             .filter(move |(_, state, _)| filter(*state))
             .filter_map(|(file_id, state, entry)| self.describe_file(file_id, state, entry?))
     }
 
-    /// Returns the length of `list_files`.
-    pub fn count_files(&self) -> usize {
-        self.get_summary().1
+    /// Iterates over the files in any state whose ID and name pass `filter`, unsorted. If few files match, it is
+    /// several times faster than filtering `iter_files`.
+    pub fn search_files(&self, filter: impl Fn(&FileId, &str) -> bool) -> impl Iterator<Item = File> {
+        let states = self.files.search_states(&self.membership, filter);
+        states.filter_map(|(file_id, state, entry)| self.describe_file(file_id, state, entry))
     }
 
     /// Returns the files of the sharing device `device_id` that have retained entries, in any state.
@@ -202,13 +204,9 @@ impl Log {
         if let Ok(file_id) = query.parse() {
             return Ok(file_id);
         }
-        let prefix = query.to_ascii_lowercase();
-        let may_be_prefix = prefix.starts_with(|character: char| character.is_ascii_hexdigit());
         let mut file_ids: Vec<FileId> = self
-            .iter_files(|state| state.is_listed() || state == FileState::Offered)
-            .filter(|file| {
-                file.description.name == query || (may_be_prefix && file.file_id.to_string().starts_with(&prefix))
-            })
+            .search_files(|file_id, name| name == query || has_hex_prefix(file_id, query))
+            .filter(|file| file.state.is_listed() || file.state == FileState::Offered)
             .map(|file| file.file_id)
             .collect();
         file_ids.sort_unstable();
@@ -267,6 +265,12 @@ impl Log {
     }
 }
 
+fn has_hex_prefix(file_id: &FileId, prefix: &str) -> bool {
+    let mut digits = file_id.as_bytes().iter().flat_map(|byte| [byte >> 4, byte & 0xf]).map(u32::from);
+    !prefix.is_empty()
+        && prefix.chars().all(|character| digits.next().is_some_and(|digit| character.to_digit(16) == Some(digit)))
+}
+
 fn sort_files(mut files: Vec<File>) -> Vec<File> {
     files.sort_unstable_by(|left, right| {
         (&left.description.name, &left.file_id).cmp(&(&right.description.name, &right.file_id))
@@ -309,45 +313,5 @@ impl Log {
             }
         }
         holdings.into_iter().collect()
-    }
-}
-
-/// The index digest.
-impl Log {
-    /// Hashes the current devices, their `DeviceInfo` and holdings, and the listed files. Logs with equal digests show
-    /// identical member, file and seeder lists. The result is cached until the next insertion.
-    pub fn compute_index_digest(&self) -> Digest {
-        self.get_summary().0
-    }
-
-    fn get_summary(&self) -> (Digest, usize) {
-        *self.summary.get_or_init(|| {
-            // An entry ID commits to the entry's kind and author, so the sequence needs no separators.
-            let mut hasher = blake3::Hasher::new_derive_key("reelswarm v1 index digest");
-            let mut hash_entry = |entry: &VerifiedEntry| _ = hasher.update(entry.id().as_bytes());
-            let mut file_count = 0;
-            let mut device_ids: BTreeSet<DeviceId> = self.iter_current_device_ids().collect();
-            for (_, state, share) in self.files.iter_states(&self.membership) {
-                if let Some(share) = share.filter(|_| state.is_listed()) {
-                    file_count += 1;
-                    device_ids.insert(share.author());
-                    std::iter::repeat_n(share, if state == FileState::Conflicted { 2 } else { 1 })
-                        .for_each(&mut hash_entry);
-                }
-            }
-            for (admission, is_current) in self.membership.iter_devices() {
-                if device_ids.contains(&admission.device_id) {
-                    self.membership
-                        .get_founding_admission(admission.member_id)
-                        .inspect(|founding| hash_entry(&founding.entry));
-                }
-                if is_current {
-                    hash_entry(&admission.entry);
-                    self.device_infos.get(&admission.device_id).inspect(|register| hash_entry(&register.entry));
-                    self.holdings.iter_slots(admission.device_id).for_each(|(_, slot)| hash_entry(&slot.entry));
-                }
-            }
-            (Digest::from_bytes(hasher.finalize().into()), file_count)
-        })
     }
 }

@@ -121,7 +121,8 @@ fn measure_index(path: &Path) -> Result<()> {
             entries.iter().map(|bytes| bytes.len()).sum::<usize>()
         );
     }
-    let digest = measure_cpu("index digest", || log.compute_index_digest());
+    let digest = measure_cpu("index digest, first call", || log.compute_index_digest());
+    measure_cpu("index digest, later call", || log.compute_index_digest());
     let mut joiner = Log::new(group_id);
     measure_cpu("join: verify and insert", || {
         let batches = entries_by_kind.values().flat_map(|entries| entries.chunks(VERIFICATION_BATCH_LENGTH));

@@ -147,7 +147,7 @@ impl<'a> Author<'a> {
         let recipient = admit.request.agreement_key;
         let keys = self.keyring.derive_keys(self.log);
         let mut needed_ids = BTreeSet::new();
-        for (file_id, ..) in self.log.files.iter_states(&self.log.membership) {
+        for (file_id, ..) in self.log.files.iter_states(&self.log.membership, ..) {
             match self.keyring.open_file_entries(&keys, &self.log.list_file_entries(file_id)) {
                 Some((_, Some(source_id))) => _ = needed_ids.insert(source_id),
                 Some((file_key, None)) if admit.inherited_files.len() < MAX_INHERITED_FILES => {

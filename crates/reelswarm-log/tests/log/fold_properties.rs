@@ -126,6 +126,8 @@ fn insertion_reports_every_change() {
                     assert_ne!(log.compute_index_digest(), previous_digest, "{entry:?}");
                 }
             }
+            let reloaded = Log::load(group.group_id, log.iter_entries().cloned());
+            assert_eq!(log.compute_index_digest(), reloaded.compute_index_digest(), "stale cache after {entry:?}");
             previous = index;
         }
     }
