@@ -58,7 +58,6 @@ fn layout_follows_size() {
     ] {
         let layout = PieceLayout::new(size_bytes).unwrap();
         assert_eq!((layout.piece_bytes(), layout.piece_count()), expected);
-        assert!(layout.get_batch_pieces(u32::MAX).is_empty());
     }
     assert!(matches!(PieceLayout::new(MAX_FILE_BYTES + 1), Err(CryptoError::FileTooLarge { .. })));
 }

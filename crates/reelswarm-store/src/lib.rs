@@ -2,6 +2,7 @@
 
 mod error;
 mod listing;
+mod mhl;
 mod output;
 mod pieces;
 mod platform;
@@ -11,6 +12,7 @@ mod test_support;
 
 pub use error::StoreError;
 pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};
+pub use mhl::write_mhl_manifest;
 pub use output::{StagedOutput, WriteOutcome};
 pub use pieces::{CopySummary, PieceStore, StoredCopy, estimate_copy_bytes};
 pub use source::Source;

@@ -183,8 +183,8 @@ fn power_loss_at_any_write_leaves_only_valid_pieces() {
 
 #[test]
 fn failed_write_or_sync_never_commits() {
-    // `fill_copy` makes 8 writes and 5 syncs.
-    for (failing_call, call_count, code) in [(SystemCall::Write, 8, Errno::NOSPC), (SystemCall::Sync, 5, Errno::IO)] {
+    // `fill_copy` makes 7 writes (3 pieces, 2 records, 2 markers) and 5 syncs.
+    for (failing_call, call_count, code) in [(SystemCall::Write, 7, Errno::NOSPC), (SystemCall::Sync, 5, Errno::IO)] {
         for mut remaining_count in 1..=call_count {
             let fixture = Fixture::new(THREE_PIECE_BYTES);
             let copy = fixture.create_copy();

@@ -1,0 +1,63 @@
+//! The hash formats of ASC MHL.
+
+use std::io::{self, BufRead, BufReader, Read};
+
+use aws_lc_rs::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA512};
+use md5::{Digest, Md5};
+use xxhash_rust::{xxh3::Xxh3, xxh64::Xxh64};
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum HashFormat {
+    Xxh128,
+    Xxh3,
+    Xxh64,
+    Sha1,
+    C4,
+    Md5,
+}
+
+impl HashFormat {
+    /// In order of preference, for a file that was recorded in several formats.
+    pub const ALL: [Self; 6] = [Self::Xxh128, Self::Xxh3, Self::Xxh64, Self::Sha1, Self::C4, Self::Md5];
+
+    pub fn element_name(self) -> &'static str {
+        match self {
+            Self::Xxh128 => "xxh128",
+            Self::Xxh3 => "xxh3",
+            Self::Xxh64 => "xxh64",
+            Self::Sha1 => "sha1",
+            Self::C4 => "c4",
+            Self::Md5 => "md5",
+        }
+    }
+
+    /// Returns the hash of `reader` as it is written in a manifest.
+    pub fn compute_hash(self, reader: impl Read) -> io::Result<String> {
+        Ok(match self {
+            Self::Xxh128 => format!("{:032x}", update_hasher(reader, Xxh3::new(), Xxh3::update)?.digest128()),
+            Self::Xxh3 => format!("{:016x}", update_hasher(reader, Xxh3::new(), Xxh3::update)?.digest()),
+            Self::Xxh64 => format!("{:016x}", update_hasher(reader, Xxh64::new(0), Xxh64::update)?.digest()),
+            Self::Sha1 => {
+                hex::encode(update_hasher(reader, Context::new(&SHA1_FOR_LEGACY_USE_ONLY), Context::update)?.finish())
+            }
+            Self::C4 => {
+                let digest = update_hasher(reader, Context::new(&SHA512), Context::update)?.finish();
+                format!("c4{:1>88}", bs58::encode(digest).into_string())
+            }
+            Self::Md5 => {
+                hex::encode(update_hasher(reader, Md5::new(), |hasher, bytes| hasher.update(bytes))?.finalize())
+            }
+        })
+    }
+}
+
+fn update_hasher<Hasher>(reader: impl Read, mut hasher: Hasher, update: fn(&mut Hasher, &[u8])) -> io::Result<Hasher> {
+    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
+    while !reader.fill_buf()?.is_empty() {
+        update(&mut hasher, reader.buffer());
+        reader.consume(reader.buffer().len());
+    }
+    Ok(hasher)
+}

@@ -1,0 +1,115 @@
+//! Reads an existing ASC MHL history. It came from the sharer, so it is untrusted: its media paths are only map keys.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::path::Path;
+
+use roxmltree::{Document, Node, ParsingOptions};
+
+use super::hashing::HashFormat;
+use super::{CHAIN_FILE_NAME, HISTORY_DIRECTORY_NAME, build_error};
+use crate::error::{IoContext, Result};
+use crate::source::open_for_reading;
+
+/// Bounds the chain file and all manifests of one history together: about a million file records.
+const MAX_HISTORY_BYTES: u64 = 256 << 20;
+/// Bounds the tree of one parsed document: about 250,000 file records.
+const MAX_XML_NODE_COUNT: u32 = 2_000_000;
+/// Each path is matched against each pattern.
+const MAX_IGNORE_PATTERN_COUNT: usize = 1000;
+
+/// A manifest, by its relative path and the C4 hash of its content.
+pub(super) struct ManifestReference {
+    pub path: String,
+    pub c4_hash: String,
+}
+
+pub(super) struct History {
+    /// Keyed by sequence number.
+    pub generations: BTreeMap<u64, ManifestReference>,
+    /// The first hash recorded for each file.
+    pub original_hashes: BTreeMap<String, (HashFormat, String)>,
+    /// The gitignore patterns of the latest generation that has any.
+    pub ignore_patterns: Vec<String>,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        let ignore_patterns = vec![".DS_Store".into(), HISTORY_DIRECTORY_NAME.into()];
+        Self { generations: BTreeMap::new(), original_hashes: BTreeMap::new(), ignore_patterns }
+    }
+}
+
+impl History {
+    /// Checks each manifest against the chain file. Returns an empty history if there is no chain file.
+    pub fn load(history_directory: &Path) -> Result<Self> {
+        let (mut history, mut remaining_bytes) = (Self::default(), MAX_HISTORY_BYTES);
+        let chain_path = history_directory.join(CHAIN_FILE_NAME);
+        if !chain_path.try_exists().add_context("inspect", &chain_path)? {
+            return Ok(history);
+        }
+        let chain = read_document(&chain_path, &mut remaining_bytes)?;
+        for (sequence_number, reference) in parse_chain(&chain).map_err(|reason| build_error(&chain_path, reason))? {
+            let path = history_directory.join(&reference.path);
+            let manifest = read_document(&path, &mut remaining_bytes)?;
+            if HashFormat::C4.compute_hash(manifest.as_bytes()).add_context("hash", &path)? != reference.c4_hash {
+                return Err(build_error(&path, "this manifest does not match its hash in the chain file"));
+            }
+            history.apply_manifest(&manifest).map_err(|reason| build_error(&path, reason))?;
+            history.generations.insert(sequence_number, reference);
+        }
+        Ok(history)
+    }
+
+    pub fn apply_manifest(&mut self, text: &str) -> Result<(), String> {
+        let document = parse_document(text)?;
+        let pattern_nodes = document.descendants().filter(|node| node.has_tag_name("pattern"));
+        let patterns: Vec<_> = pattern_nodes.filter_map(|node| node.text().map(String::from)).collect();
+        match patterns.len() {
+            0 => {}
+            1..=MAX_IGNORE_PATTERN_COUNT => self.ignore_patterns = patterns,
+            _ => return Err(format!("it has over {MAX_IGNORE_PATTERN_COUNT} ignore patterns")),
+        }
+        for node in document.descendants().filter(|node| node.has_tag_name("hash")) {
+            let path = get_child_text(node, "path").ok_or("a hash element has no path")?;
+            let renamed_hash = get_child_text(node, "previousPath").and_then(|path| self.original_hashes.remove(path));
+            let recorded_hash = HashFormat::ALL.into_iter().find_map(|format| {
+                let value = get_child_text(node, format.element_name())?.trim();
+                Some((format, if format == HashFormat::C4 { value.into() } else { value.to_ascii_lowercase() }))
+            });
+            let hash = renamed_hash.or(recorded_hash).ok_or("a hash element has no supported hash format")?;
+            self.original_hashes.entry(path.into()).or_insert(hash);
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn parse_chain(text: &str) -> Result<BTreeMap<u64, ManifestReference>, String> {
+    let document = parse_document(text)?;
+    let generations = document.root_element().children().filter(|node| node.has_tag_name("hashlist")).map(|node| {
+        let sequence_number: u32 = node.attribute("sequencenr")?.parse().ok()?;
+        let path = get_child_text(node, "path").filter(|path| !path.contains('/'))?.into();
+        Some((sequence_number.into(), ManifestReference { path, c4_hash: get_child_text(node, "c4")?.trim().into() }))
+    });
+    generations.collect::<Option<_>>().ok_or("a generation lacks a sequence number, a file name or a C4 hash".into())
+}
+
+fn read_document(path: &Path, remaining_bytes: &mut u64) -> Result<String> {
+    let mut text = String::new();
+    let mut reader = open_for_reading(path).add_context("open", path)?.take(*remaining_bytes);
+    reader.read_to_string(&mut text).add_context("read", path)?;
+    *remaining_bytes = reader.limit();
+    if *remaining_bytes == 0 {
+        return Err(build_error(path, format!("the existing history exceeds {MAX_HISTORY_BYTES} bytes")));
+    }
+    Ok(text)
+}
+
+fn parse_document(text: &str) -> Result<Document<'_>, String> {
+    let options = ParsingOptions { nodes_limit: MAX_XML_NODE_COUNT, ..ParsingOptions::default() };
+    Document::parse_with_options(text, options).map_err(|error| format!("invalid XML: {:?}", error.to_string()))
+}
+
+fn get_child_text<'a>(node: Node<'a, '_>, name: &str) -> Option<&'a str> {
+    node.children().find(|child| child.has_tag_name(name))?.text()
+}

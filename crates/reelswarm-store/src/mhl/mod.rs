@@ -1,0 +1,182 @@
+//! Adds a generation to the ASC Media Hash List history of a fetched output.
+//!
+//! Existing manifests are never modified. The chain file, which lists them, is replaced atomically.
+
+mod hashing;
+mod history;
+mod ignore;
+#[cfg(test)]
+mod tests;
+mod xml;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use self::hashing::HashFormat;
+use self::history::{History, ManifestReference};
+use self::ignore::IgnoreRules;
+use self::xml::FileRecord;
+use crate::error::{IoContext, Result, StoreError};
+use crate::platform;
+use crate::source::scan_tree;
+
+const HISTORY_DIRECTORY_NAME: &str = "ascmhl";
+const CHAIN_FILE_NAME: &str = "ascmhl_chain.xml";
+/// Leaves room for the sequence number and the date in a 255-byte manifest name.
+const MAX_ROOT_NAME_BYTES: usize = 200;
+
+/// Hashes `output_path`, records the result in a new manifest and returns the path of that manifest.
+///
+/// The history is in `output_path/ascmhl` for a directory, and in `ascmhl` beside a file. A file that the history
+/// already lists is verified in its original hash format; if it differs or is missing, that history is not changed
+/// and the result is an error. Histories in subdirectories get a generation too.
+pub fn write_mhl_manifest(output_path: &Path) -> Result<PathBuf> {
+    let path = fs::canonicalize(output_path).add_context("open", output_path)?;
+    let (root, reference) = match path.parent().zip(path.file_name()) {
+        Some((parent, name)) if path.is_file() => {
+            (parent, write_generation(parent, &[convert_path(parent, name.as_ref())?], Scope::SingleFile)?)
+        }
+        _ => {
+            let entries = scan_tree(&path, |_| ())?;
+            let file_paths = entries
+                .iter()
+                .map(|(entry, ())| entry.relative_path())
+                .filter(|relative_path| path.join(relative_path).is_file())
+                .map(|relative_path| convert_path(&path, relative_path))
+                .collect::<Result<Vec<_>>>()?;
+            (path.as_path(), write_generation(&path, &file_paths, Scope::WholeTree)?)
+        }
+    };
+    Ok(root.join(reference.path))
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Scope {
+    SingleFile,
+    WholeTree,
+}
+
+/// `file_paths` and the returned path are relative to `root`.
+fn write_generation(root: &Path, file_paths: &[&str], scope: Scope) -> Result<ManifestReference> {
+    let history_directory = root.join(HISTORY_DIRECTORY_NAME);
+    let _lock = lock_history(&history_directory).add_context("lock", &history_directory)?;
+    let history = History::load(&history_directory)?;
+    let ignore_rules = IgnoreRules::new(&history.ignore_patterns);
+
+    if scope == Scope::WholeTree {
+        let present_paths: BTreeSet<_> = file_paths.iter().copied().collect();
+        let is_missing = |path: &&String| !present_paths.contains(path.as_str()) && !ignore_rules.is_ignored(path);
+        if let Some(path) = history.original_hashes.keys().find(is_missing) {
+            return Err(build_error(root, format!("{path:?} is in the existing manifest but not in the share")));
+        }
+    }
+    let mut path_groups = group_by_history(file_paths);
+    let own_paths = path_groups.remove("").unwrap_or_default();
+    let records = own_paths
+        .into_iter()
+        .filter(|path| !ignore_rules.is_ignored(path))
+        .map(|path| hash_file(root, path, &history))
+        .collect::<Result<Vec<_>>>()?;
+    let mut nested_manifests = Vec::new();
+    for (prefix, nested_paths) in path_groups {
+        let reference = write_generation(&root.join(prefix), &nested_paths, scope)?;
+        nested_manifests.push(ManifestReference { path: format!("{prefix}{}", reference.path), ..reference });
+    }
+    append_manifest(root, history, &records, &nested_manifests)
+}
+
+/// Creates `history_directory` and excludes other fetches into the same directory, which would drop a generation.
+fn lock_history(history_directory: &Path) -> std::io::Result<File> {
+    fs::create_dir(history_directory).or_else(|error| if history_directory.is_dir() { Ok(()) } else { Err(error) })?;
+    let handle = File::open(history_directory)?;
+    platform::allow_unsupported(handle.lock())?;
+    Ok(handle)
+}
+
+/// Groups `file_paths` by the outermost subdirectory that has its own history, and strips that prefix from them.
+/// The prefix ends with a slash, or is empty for the remaining files.
+fn group_by_history<'a>(file_paths: &[&'a str]) -> BTreeMap<&'a str, Vec<&'a str>> {
+    let chain_suffix = format!("{HISTORY_DIRECTORY_NAME}/{CHAIN_FILE_NAME}");
+    let history_prefixes: BTreeSet<_> = file_paths.iter().filter_map(|path| path.strip_suffix(&chain_suffix)).collect();
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for path in file_paths {
+        let mut prefixes = path.match_indices('/').map(|(index, _)| &path[..=index]);
+        let prefix = prefixes.find(|prefix| history_prefixes.contains(prefix)).unwrap_or("");
+        groups.entry(prefix).or_default().push(&path[prefix.len()..]);
+    }
+    groups
+}
+
+fn hash_file<'a>(root: &Path, path: &'a str, history: &History) -> Result<FileRecord<'a>> {
+    let absolute_path = root.join(path);
+    let original = history.original_hashes.get(path);
+    let format = original.map_or(HashFormat::Xxh64, |(format, _)| *format);
+    let file = File::open(&absolute_path).add_context("open", &absolute_path)?;
+    let metadata = file.metadata().add_context("inspect", &absolute_path)?;
+    let hash = format.compute_hash(file).add_context("read", &absolute_path)?;
+    if let Some((_, expected)) = original.filter(|(_, expected)| *expected != hash) {
+        let reason =
+            format!("its {} hash is {hash:?}, but the existing manifest has {expected:?}", format.element_name());
+        return Err(build_error(&absolute_path, reason));
+    }
+    let (size_bytes, modified_seconds) = (metadata.len(), metadata.mtime());
+    Ok(FileRecord { path, size_bytes, modified_seconds, format, hash, is_verified: original.is_some() })
+}
+
+fn append_manifest(
+    root: &Path,
+    mut history: History,
+    records: &[FileRecord],
+    nested_manifests: &[ManifestReference],
+) -> Result<ManifestReference> {
+    let creation_date = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+    let host_name = hostname::get().add_context("get the host name for", root)?;
+    let manifest = xml::format_manifest(
+        &creation_date,
+        &host_name.to_string_lossy(),
+        &history.ignore_patterns,
+        records,
+        nested_manifests,
+    );
+    let c4_hash = HashFormat::C4.compute_hash(manifest.as_bytes()).add_context("hash the manifest of", root)?;
+
+    let sequence_number = history.generations.keys().next_back().map_or(1, |last| last + 1);
+    let root_name = convert_path(root, root.file_name().unwrap_or_default().as_ref())?;
+    let root_name = &root_name[..root_name.floor_char_boundary(MAX_ROOT_NAME_BYTES)];
+    let name = format!("{sequence_number:04}_{root_name}_{}.mhl", creation_date.replace('T', "_").replace(':', ""));
+    history.generations.insert(sequence_number, ManifestReference { path: name.clone(), c4_hash: c4_hash.clone() });
+
+    // The manifest is durable first, so the chain never lists a missing file.
+    let history_directory = root.join(HISTORY_DIRECTORY_NAME);
+    write_atomically(&history_directory, &name, &manifest)?;
+    write_atomically(&history_directory, CHAIN_FILE_NAME, &xml::format_chain(&history.generations))?;
+    platform::sync_directory(root)?;
+    Ok(ManifestReference { path: format!("{HISTORY_DIRECTORY_NAME}/{name}"), c4_hash })
+}
+
+/// Replaces only the chain file.
+fn write_atomically(directory: &Path, name: &str, content: &str) -> Result<()> {
+    let path = directory.join(name);
+    let result = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory);
+    let mut file = result.add_context("create", &path)?;
+    file.write_all(content.as_bytes())
+        .and_then(|()| platform::sync_file(file.as_file()))
+        .add_context("write", &path)?;
+    let result = if name == CHAIN_FILE_NAME { file.persist(&path) } else { file.persist_noclobber(&path) };
+    result.add_context("create", &path)?;
+    platform::sync_directory(directory)
+}
+
+fn convert_path<'a>(root: &Path, path: &'a Path) -> Result<&'a str> {
+    path.to_str()
+        .filter(|text| xml::is_representable(text))
+        .ok_or_else(|| build_error(root, format!("XML cannot represent the name {path:?}; rename it")))
+}
+
+fn build_error(path: &Path, reason: impl Into<String>) -> StoreError {
+    StoreError::MhlFailed { path: path.to_owned(), reason: reason.into() }
+}

@@ -1,0 +1,105 @@
+//! Tests of ASC MHL output. The comparison with the reference implementation needs `pip install ascmhl`.
+
+use std::process::Command;
+
+use rand::{SeedableRng, rngs::StdRng};
+
+use super::*;
+use crate::test_support::{assert_error, list_names, mutate_bytes};
+
+fn create_card() -> tempfile::TempDir {
+    let card = tempfile::tempdir().unwrap();
+    fs::create_dir_all(card.path().join("clips/empty")).unwrap();
+    for (path, content) in [("clips/a.mov", "hi\n"), ("<\u{e9}> & \"b\".wav", ""), ("notes.tmp", "notes")] {
+        fs::write(card.path().join(path), content).unwrap();
+    }
+    card
+}
+
+fn write_and_read_manifest(path: &Path) -> String {
+    fs::read_to_string(write_mhl_manifest(path).unwrap()).unwrap()
+}
+
+/// Calls the commands directly, because the `ascmhl` executable also checks the network for updates.
+fn run_reference_tool(command_line: &str, root: &Path) -> bool {
+    let script = "import sys, ascmhl.commands; getattr(ascmhl.commands, sys.argv[1])(sys.argv[2:])";
+    Command::new("python3").args(["-c", script]).args(command_line.split(' ')).arg(root).status().unwrap().success()
+}
+
+#[test]
+fn second_generation_verifies_the_first() {
+    let card = create_card();
+    for action in ["original", "verified"] {
+        let expected = format!(r#">clips/a.mov</path><xxh64 action="{action}">d50463dd92503d34<"#);
+        assert!(write_and_read_manifest(card.path()).contains(&expected));
+    }
+    fs::write(card.path().join("clips/a.mov"), "changed").unwrap();
+    assert_error!(write_mhl_manifest(card.path()), MhlFailed);
+    fs::remove_file(card.path().join("clips/a.mov")).unwrap();
+    assert_error!(write_mhl_manifest(card.path()), MhlFailed);
+    assert_eq!(list_names(&card.path().join("ascmhl")).len(), 3);
+}
+
+#[test]
+fn concurrent_single_files_share_one_history() {
+    let directory = tempfile::tempdir().unwrap();
+    std::thread::scope(|scope| {
+        for path in ["a", "b", "c"].map(|name| directory.path().join(name)) {
+            fs::write(&path, "cut").unwrap();
+            scope.spawn(move || assert_eq!(write_and_read_manifest(&path).matches("<hash>").count(), 1));
+        }
+    });
+    assert_eq!(History::load(&directory.path().join("ascmhl")).unwrap().original_hashes.len(), 3);
+}
+
+#[test]
+fn ignore_patterns_follow_gitignore() {
+    let rules = IgnoreRules::new(&["*.tmp", "!keep.tmp", "/top", "cache/", "["].map(String::from));
+    assert!(["a/b.tmp", "top", "a/cache/b", "ascmhl/a.mhl"].iter().all(|path| rules.is_ignored(path)));
+    assert!(["a/keep.tmp", "a/top", "cache", "["].iter().all(|path| !rules.is_ignored(path)));
+}
+
+#[test]
+fn fuzzed_history_is_parsed_or_rejected() {
+    let card = create_card();
+    let manifest = write_and_read_manifest(card.path());
+    let chain = fs::read(card.path().join("ascmhl").join(CHAIN_FILE_NAME)).unwrap();
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..3000 {
+        let generations = history::parse_chain(&String::from_utf8_lossy(&mutate_bytes(&chain, &mut rng)));
+        assert!(generations.unwrap_or_default().values().all(|reference| !reference.path.contains('/')));
+        let mut history = History::default();
+        let result = history.apply_manifest(&String::from_utf8_lossy(&mutate_bytes(manifest.as_bytes(), &mut rng)));
+        assert!(result.is_err() || history.original_hashes.len() == 3);
+    }
+}
+
+#[test]
+fn deeply_nested_xml_does_not_overflow_the_stack() {
+    assert!(history::parse_chain(&"<a>".repeat(500_000)).is_err());
+}
+
+#[test]
+#[ignore = "needs the ascmhl package in python3"]
+fn reference_tool_accepts_new_and_extended_histories() {
+    for existing_format in HashFormat::ALL.map(Some).into_iter().chain([None]) {
+        let card = create_card();
+        let root = card.path();
+        if let Some(name) = existing_format.map(HashFormat::element_name) {
+            assert!(run_reference_tool(&format!("create -h {name}"), &root.join("clips")));
+            assert!(run_reference_tool(&format!("create -h {name} -i *.tmp"), root));
+        }
+        fs::write(root.join("clips/new.mov"), "new").unwrap();
+        let manifest = write_and_read_manifest(root);
+        assert_eq!(manifest.contains("notes.tmp"), existing_format.is_none());
+        assert_eq!(manifest.contains("clips/ascmhl/0003_clips_"), existing_format.is_some());
+        fs::write(root.join("single.mov"), "single").unwrap();
+        write_mhl_manifest(&root.join("single.mov")).unwrap();
+        assert!(run_reference_tool("verify", root));
+        if existing_format.is_none() {
+            assert!(run_reference_tool("create -h xxh64", root));
+            fs::write(root.join("clips/new.mov"), "old").unwrap();
+            assert!(!run_reference_tool("verify", root));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Formats ASC MHL 2.0 manifests and chain files.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::time::{Duration, SystemTime};
+
+use super::hashing::HashFormat;
+use super::history::ManifestReference;
+
+const XML_DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
+/// The end of the year 9999, the last that RFC 3339 can express.
+const MAX_UNIX_SECONDS: i64 = 253_402_300_799;
+
+pub(super) struct FileRecord<'a> {
+    pub path: &'a str,
+    pub size_bytes: u64,
+    pub modified_seconds: i64,
+    pub format: HashFormat,
+    pub hash: String,
+    /// Whether `hash` was compared with an earlier generation.
+    pub is_verified: bool,
+}
+
+pub(super) fn format_manifest(
+    creation_date: &str,
+    host_name: &str,
+    ignore_patterns: &[String],
+    records: &[FileRecord],
+    nested_manifests: &[ManifestReference],
+) -> String {
+    let (host_name, version) = (escape_text(host_name), env!("CARGO_PKG_VERSION"));
+    let patterns = ignore_patterns.iter().map(|pattern| format!("<pattern>{}</pattern>", escape_text(pattern)));
+    let ignore = format_list("    ", "ignore", patterns);
+    let hashes = format_list("  ", "hashes", records.iter().map(format_record));
+    let references = nested_manifests
+        .iter()
+        .map(|nested| format!("<hashlistreference>{}</hashlistreference>", format_reference(nested)));
+    let references = format_list("  ", "references", references);
+    format!(
+        r#"{XML_DECLARATION}
+<hashlist version="2.0" xmlns="urn:ASC:MHL:v2.0">
+  <creatorinfo>
+    <creationdate>{creation_date}</creationdate>
+    <hostname>{host_name}</hostname>
+    <tool version="{version}">reelswarm</tool>
+  </creatorinfo>
+  <processinfo>
+    <process>transfer</process>
+{ignore}  </processinfo>
+{hashes}{references}</hashlist>
+"#
+    )
+}
+
+pub(super) fn format_chain(generations: &BTreeMap<u64, ManifestReference>) -> String {
+    let mut chain = format!("{XML_DECLARATION}\n<ascmhldirectory xmlns=\"urn:ASC:MHL:DIRECTORY:v2.0\">\n");
+    for (sequence_number, reference) in generations {
+        chain += &format!("  <hashlist sequencenr=\"{sequence_number}\">{}</hashlist>\n", format_reference(reference));
+    }
+    chain + "</ascmhldirectory>\n"
+}
+
+/// Whether XML 1.0 can represent every character of `text`.
+pub(super) fn is_representable(text: &str) -> bool {
+    text.chars().all(|character| matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..))
+}
+
+/// Returns nothing if there are no `items`, because the schema allows no empty list.
+fn format_list(indent: &str, name: &str, items: impl Iterator<Item = String>) -> String {
+    let body = items.fold(String::new(), |body, item| body + indent + "  " + &item + "\n");
+    if body.is_empty() { body } else { format!("{indent}<{name}>\n{body}{indent}</{name}>\n") }
+}
+
+fn format_record(record: &FileRecord) -> String {
+    let FileRecord { size_bytes, hash, .. } = record;
+    let (path, date, element) =
+        (escape_text(record.path), format_date(record.modified_seconds), record.format.element_name());
+    let action = if record.is_verified { "verified" } else { "original" };
+    format!(
+        "<hash><path size=\"{size_bytes}\" lastmodificationdate=\"{date}\">{path}</path>\
+         <{element} action=\"{action}\">{hash}</{element}></hash>"
+    )
+}
+
+fn format_reference(reference: &ManifestReference) -> String {
+    format!("<path>{}</path><c4>{}</c4>", escape_text(&reference.path), reference.c4_hash)
+}
+
+fn format_date(unix_seconds: i64) -> impl Display {
+    let elapsed = Duration::from_secs(unix_seconds.clamp(0, MAX_UNIX_SECONDS) as u64);
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + elapsed)
+}
+
+/// A parser would convert a literal carriage return to a line feed.
+fn escape_text(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('\r', "&#13;")
+}
