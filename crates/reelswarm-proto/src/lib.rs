@@ -1,2 +1,4 @@
 //! Messages and state machines, without I/O.
 pub mod swarm;
+
+pub mod sync;

@@ -1,0 +1,232 @@
+//! Maintains the gossip overlay, and schedules the probes that compare roots.
+//!
+//! A device subscribes to a few devices of its site and renews each subscription with a probe. Gossip flows both ways
+//! on a subscription, so a device that accepts no inbound connections takes part. Only a reply proves that a peer is
+//! reachable: a request also arrives across a one-way partition.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::RngExt;
+use reelswarm_crypto::DeviceId;
+
+use super::Outbox;
+use super::message::{SetSummary, SyncMessage};
+use super::peers::{Peers, Presence};
+
+/// Subscriptions that a device creates in its site. The mean degree of the overlay is twice this.
+const SITE_SUBSCRIPTION_COUNT: usize = 3;
+/// A device with fewer subscriptions in its site also subscribes to one device of another site.
+const MIN_SITE_SUBSCRIPTION_COUNT: usize = 2;
+/// Subscriptions that a device accepts. A refused device keeps searching, and each of its probes compares roots.
+const MAX_SUBSCRIBER_COUNT: usize = 12;
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
+const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(15);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The search interval doubles from this value after each round.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(16);
+/// The longest search interval of a device without subscriptions, and the sampling interval after a failed sample.
+const RETRY_INTERVAL: Duration = Duration::from_millis(1500);
+/// Devices of other sites that a device without subscriptions probes in one search round.
+const REMOTE_SEARCH_WIDTH: usize = 4;
+/// The devices of one site together probe one random device of the group in this interval.
+const SITE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
+
+struct Subscription {
+    peer: DeviceId,
+    renewal_time: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Neighbours {
+    /// Oldest first.
+    subscriptions: Vec<Subscription>,
+    subscriber_deadlines: BTreeMap<DeviceId, Duration>,
+    /// When each unanswered probe was sent.
+    probe_times: BTreeMap<DeviceId, Duration>,
+    search_round: u32,
+    last_search_time: Option<Duration>,
+    next_sample_time: Option<Duration>,
+    sampled_peer: Option<DeviceId>,
+}
+
+impl Neighbours {
+    pub fn list_neighbours(&self) -> BTreeSet<DeviceId> {
+        let subscribed_peers = self.subscriptions.iter().map(|subscription| subscription.peer);
+        subscribed_peers.chain(self.subscriber_deadlines.keys().copied()).collect()
+    }
+
+    pub fn is_neighbour(&self, peer: DeviceId) -> bool {
+        self.is_subscribed_to(peer) || self.subscriber_deadlines.contains_key(&peer)
+    }
+
+    pub fn has_subscriptions(&self) -> bool {
+        !self.subscriptions.is_empty()
+    }
+
+    fn is_subscribed_to(&self, peer: DeviceId) -> bool {
+        self.subscriptions.iter().any(|subscription| subscription.peer == peer)
+    }
+
+    fn count_site_subscriptions(&self, peers: &Peers) -> usize {
+        self.subscriptions.iter().filter(|subscription| peers.is_in_own_site(subscription.peer)).count()
+    }
+
+    /// Creates or renews the subscription of `peer`, and returns false if there are too many subscribers.
+    pub fn accept_subscriber(&mut self, peer: DeviceId, now: Duration) -> bool {
+        let is_accepted =
+            self.subscriber_deadlines.len() < MAX_SUBSCRIBER_COUNT || self.subscriber_deadlines.contains_key(&peer);
+        if is_accepted {
+            self.subscriber_deadlines.insert(peer, now + SUBSCRIBER_TIMEOUT);
+        }
+        is_accepted
+    }
+
+    pub fn remove_subscriber(&mut self, peer: DeviceId) {
+        self.subscriber_deadlines.remove(&peer);
+    }
+
+    pub fn remove_peer(&mut self, peer: DeviceId, now: Duration) {
+        if self.is_subscribed_to(peer) {
+            self.subscriptions.retain(|subscription| subscription.peer != peer);
+            self.reset_search_backoff();
+        }
+        self.remove_subscriber(peer);
+        self.probe_times.remove(&peer);
+        // Failed samples suggest a partition. The smaller side fails more often, so it samples faster.
+        if self.sampled_peer.take_if(|sampled_peer| *sampled_peer == peer).is_some() {
+            self.next_sample_time = self.next_sample_time.min(Some(now + RETRY_INTERVAL));
+        }
+    }
+
+    pub fn reset_search_backoff(&mut self) {
+        self.search_round = self.search_round.min(1);
+    }
+
+    /// Sends a probe, unless one to `peer` is unanswered.
+    pub fn send_probe(
+        &mut self,
+        peer: DeviceId,
+        should_subscribe: bool,
+        summary: SetSummary,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        let should_subscribe = should_subscribe || self.is_subscribed_to(peer);
+        self.probe_times.entry(peer).or_insert_with(|| {
+            outbox.send_message(peer, SyncMessage::Probe { summary, should_subscribe });
+            now
+        });
+    }
+
+    /// Returns whether a probe to `peer` was unanswered.
+    pub fn handle_reply(
+        &mut self,
+        peer: DeviceId,
+        is_subscribed: bool,
+        peers: &mut Peers,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) -> bool {
+        let Some(probe_time) = self.probe_times.remove(&peer) else { return false };
+        self.sampled_peer.take_if(|sampled_peer| *sampled_peer == peer);
+        let renewal_time = now + RENEWAL_INTERVAL.mul_f64(peers.rng.random_range(0.75..1.25));
+        match self.subscriptions.iter().position(|subscription| subscription.peer == peer) {
+            Some(index) if is_subscribed => {
+                // Only renewals are timed, because other probes include a dial.
+                peers.record_round_trip(now.saturating_sub(probe_time));
+                self.subscriptions[index].renewal_time = renewal_time;
+            }
+            Some(index) => {
+                self.subscriptions.remove(index);
+            }
+            None if is_subscribed => {
+                self.subscriptions.push(Subscription { peer, renewal_time });
+                self.remove_excess_subscriptions(peers, outbox);
+            }
+            None => {}
+        }
+        true
+    }
+
+    /// Ends the oldest subscriptions. This rotation merges the overlays that formed on the sides of a partition.
+    fn remove_excess_subscriptions(&mut self, peers: &Peers, outbox: &mut Outbox) {
+        let site_count = self.count_site_subscriptions(peers);
+        let remote_limit = usize::from(site_count < MIN_SITE_SUBSCRIPTION_COUNT);
+        let mut site_excess = site_count.saturating_sub(SITE_SUBSCRIPTION_COUNT);
+        let mut remote_excess = (self.subscriptions.len() - site_count).saturating_sub(remote_limit);
+        self.subscriptions.retain(|subscription| {
+            let excess = if peers.is_in_own_site(subscription.peer) { &mut site_excess } else { &mut remote_excess };
+            if *excess == 0 {
+                return true;
+            }
+            *excess -= 1;
+            outbox.send_message(subscription.peer, SyncMessage::Unsubscribe);
+            false
+        });
+    }
+
+    pub fn poll_timers(&mut self, summary: SetSummary, peers: &mut Peers, outbox: &mut Outbox, now: Duration) {
+        let timeout = peers.adapt_timeout(PROBE_TIMEOUT);
+        let expired_probes: Vec<_> = self.probe_times.extract_if(.., |_, time| now >= *time + timeout).collect();
+        for (peer, _) in expired_probes {
+            self.remove_peer(peer, now);
+            peers.record_presence(peer, Presence::Unreachable, now);
+            // TCP's retransmission backoff would keep the old link silent for minutes after a partition heals.
+            outbox.disconnect_peer(peer);
+        }
+        self.subscriber_deadlines.retain(|_, deadline| now < *deadline);
+        for index in 0..self.subscriptions.len() {
+            if now >= self.subscriptions[index].renewal_time {
+                self.send_probe(self.subscriptions[index].peer, true, summary, outbox, now);
+            }
+        }
+        for peer in self.select_search_candidates(peers, now) {
+            self.send_probe(peer, true, summary, outbox, now);
+        }
+        if let Some(peer) = self.select_sample(peers, now) {
+            self.send_probe(peer, peers.is_in_own_site(peer), summary, outbox, now);
+        }
+    }
+
+    fn select_search_candidates(&mut self, peers: &mut Peers, now: Duration) -> Vec<DeviceId> {
+        let max_interval = if self.has_subscriptions() { MAX_SEARCH_INTERVAL } else { RETRY_INTERVAL };
+        let interval = max_interval.min(MIN_SEARCH_INTERVAL * 2u32.saturating_pow(self.search_round.saturating_sub(1)));
+        if self.last_search_time.is_some_and(|time| now < time + interval) || peers.is_empty() {
+            return Vec::new();
+        }
+        self.last_search_time = Some(now);
+        self.search_round = self.search_round.saturating_add(1);
+
+        let site_count = self.count_site_subscriptions(peers);
+        let is_eligible = |peer| !self.is_subscribed_to(peer) && !self.probe_times.contains_key(&peer);
+        let mut candidates = Vec::new();
+        if site_count < SITE_SUBSCRIPTION_COUNT && peers.get_own_site().is_some() {
+            candidates = peers.sample_devices(peers.get_own_site(), SITE_SUBSCRIPTION_COUNT - site_count, is_eligible);
+        }
+        let needs_remote_peer = site_count < MIN_SITE_SUBSCRIPTION_COUNT && site_count == self.subscriptions.len();
+        if needs_remote_peer && (self.search_round > 1 || candidates.len() < MIN_SITE_SUBSCRIPTION_COUNT) {
+            let width = if self.has_subscriptions() { 1 } else { REMOTE_SEARCH_WIDTH };
+            candidates.extend(peers.sample_devices(None, width, is_eligible));
+        }
+        candidates
+    }
+
+    /// Periodically selects any device of the group, even one believed unreachable. This detects a healed partition.
+    fn select_sample(&mut self, peers: &mut Peers, now: Duration) -> Option<DeviceId> {
+        if self.next_sample_time.is_some_and(|time| now < time) {
+            return None;
+        }
+        let interval = SITE_SAMPLE_INTERVAL * peers.count_own_site_peers() as u32;
+        let interval = interval.clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+        let jitter_range = if self.next_sample_time.is_some() { 0.5..1.5 } else { 0.0..1.0 };
+        // The first call only draws a phase, so that devices that start together do not sample together.
+        self.next_sample_time.replace(now + interval.mul_f64(peers.rng.random_range(jitter_range)))?;
+        let peer = peers.sample_devices(None, 1, |peer| !self.probe_times.contains_key(&peer)).pop();
+        self.sampled_peer = peer;
+        peer
+    }
+}

@@ -1,0 +1,110 @@
+//! Decides with which peers to run a reconciliation session, and when.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, Digest};
+
+use super::message::SetSummary;
+use super::peers::Peers;
+use super::session::Session;
+
+/// Concurrent sessions. A further one starts only while all are stalled or long, and replaces the least productive.
+const MAX_SESSION_COUNT: usize = 3;
+/// Peers with a different root that wait for a session. Others are reported again by a later probe.
+const MAX_CANDIDATE_COUNT: usize = 16;
+/// A session that has inserted nothing for this long no longer delays other sessions.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Nor does a session of this age, so that a peer cannot block the others by delivering entries slowly.
+const MAX_EXCLUSIVE_DURATION: Duration = Duration::from_secs(10);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+/// A session that has inserted nothing for this long is abandoned, even if its peer keeps replying.
+const INSERT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A peer whose root this device had within this time has nothing new.
+const ROOT_HISTORY_DURATION: Duration = Duration::from_secs(3);
+const MAX_ROOT_HISTORY_LENGTH: usize = 64;
+
+struct Candidate {
+    summary: SetSummary,
+    start_time: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Reconciler {
+    pub sessions: BTreeMap<DeviceId, Session>,
+    pub last_start_time: Duration,
+    candidates: BTreeMap<DeviceId, Candidate>,
+    /// Roots of this device, oldest first, with the last time at which each was current.
+    root_history: VecDeque<(Digest, Duration)>,
+}
+
+impl Reconciler {
+    pub fn is_idle(&self) -> bool {
+        self.sessions.is_empty() && self.candidates.is_empty()
+    }
+
+    /// Returns whether a session with a peer that is not itself syncing is running or waiting.
+    pub fn has_ready_source(&self) -> bool {
+        self.sessions.values().any(|session| !session.is_peer_syncing)
+            || self.candidates.values().any(|candidate| !candidate.summary.is_syncing)
+    }
+
+    pub fn add_candidate(&mut self, peer: DeviceId, summary: SetSummary, start_time: Duration) {
+        if let Some(candidate) = self.candidates.get_mut(&peer) {
+            candidate.summary = summary;
+        } else if self.candidates.len() < MAX_CANDIDATE_COUNT {
+            self.candidates.insert(peer, Candidate { summary, start_time });
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: DeviceId) {
+        self.sessions.remove(&peer);
+        self.candidates.remove(&peer);
+    }
+
+    pub fn record_root(&mut self, root: Digest, now: Duration) {
+        self.root_history.retain(|&(other, time)| other != root && now < time + ROOT_HISTORY_DURATION);
+        if self.root_history.len() == MAX_ROOT_HISTORY_LENGTH {
+            self.root_history.pop_front();
+        }
+        self.root_history.push_back((root, now));
+    }
+
+    /// Removes and returns the candidates whose entries this device has, as its root history shows.
+    pub fn take_covered_candidates(&mut self) -> Vec<SetSummary> {
+        let is_covered =
+            |candidate: &Candidate| self.root_history.iter().any(|(root, _)| *root == candidate.summary.root);
+        let covered = self.candidates.extract_if(.., |_, candidate| is_covered(candidate));
+        covered.map(|(_, candidate)| candidate.summary).collect()
+    }
+
+    /// Abandons the sessions that timed out, and starts at most one.
+    pub fn schedule_sessions(&mut self, peers: &mut Peers, now: Duration) {
+        let reply_timeout = peers.adapt_timeout(REPLY_TIMEOUT);
+        self.sessions.retain(|_, session| {
+            let is_silent = session.is_awaiting_reply() && now >= session.last_reply_time + reply_timeout;
+            !is_silent && now < session.last_insert_time + INSERT_TIMEOUT
+        });
+        let stall_timeout = peers.adapt_timeout(STALL_TIMEOUT);
+        let is_recent = |session: &Session| now < session.start_time + MAX_EXCLUSIVE_DURATION;
+        if self.sessions.values().any(|session| is_recent(session) && now < session.last_insert_time + stall_timeout) {
+            return;
+        }
+        let due_candidates = self
+            .candidates
+            .iter()
+            .filter(|(peer, candidate)| now >= candidate.start_time && !self.sessions.contains_key(peer));
+        let next = due_candidates.min_by_key(|(_, candidate)| (candidate.summary.is_syncing, candidate.start_time));
+        let Some((&peer, &Candidate { summary, .. })) = next else { return };
+        if self.sessions.len() == MAX_SESSION_COUNT {
+            let old_sessions = self.sessions.iter().filter(|(_, session)| !is_recent(session));
+            let Some((&evicted_peer, _)) = old_sessions.min_by_key(|(_, session)| session.inserted_count) else {
+                return;
+            };
+            self.sessions.remove(&evicted_peer);
+        }
+        self.candidates.remove(&peer);
+        self.sessions.insert(peer, Session::new(summary.is_syncing, &mut peers.rng, now));
+        self.last_start_time = now;
+    }
+}

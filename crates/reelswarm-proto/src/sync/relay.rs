@@ -1,0 +1,104 @@
+//! Carries each entry that this device authors to one device of every other site, which gossips it there.
+//!
+//! No other gossip crosses between large sites, so an entry enters each site once unless an acknowledgement is late.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reelswarm_crypto::DeviceId;
+use reelswarm_log::EntryId;
+
+use super::message::{SyncMessage, read_payload};
+use super::peers::{Peers, SiteId};
+use super::{EntryReader, Outbox};
+
+/// Entries queued for one site. Further entries are left to reconciliation.
+const MAX_QUEUED_ENTRIES: usize = 4096;
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(250);
+/// Allows for a TCP and a TLS handshake at a round trip of 100 ms. Doubles in each round.
+const SEARCH_TIMEOUT: Duration = Duration::from_millis(350);
+/// After this many rounds without a delivery, the queue of a site is left to reconciliation.
+const MAX_SEARCH_ROUNDS: u32 = 4;
+/// Devices whose dials are raced in one round.
+const SEARCH_WIDTH: usize = 2;
+const URGENT_SEARCH_WIDTH: usize = 5;
+/// The sequence number of a `Relay` without entries.
+const SEARCH_SEQUENCE: u32 = 0;
+
+#[derive(Default)]
+struct SiteQueue {
+    entry_ids: Vec<EntryId>,
+    is_urgent: bool,
+    /// The sequence number of the last message with entries, and how many of `entry_ids` it covers.
+    unacknowledged: Option<(u32, usize)>,
+    /// When the awaited reply is late. `None` if the next message can be sent.
+    deadline: Option<Duration>,
+    is_searching: bool,
+    search_round: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Relay {
+    queues: BTreeMap<SiteId, SiteQueue>,
+    last_sequence: u32,
+}
+
+impl Relay {
+    pub fn is_idle(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn enqueue_entry(&mut self, entry_id: EntryId, is_urgent: bool, peers: &Peers) {
+        for site in peers.list_remote_sites() {
+            let queue = self.queues.entry(site).or_default();
+            if queue.entry_ids.len() < MAX_QUEUED_ENTRIES {
+                queue.entry_ids.push(entry_id);
+                queue.is_urgent |= is_urgent;
+            }
+        }
+    }
+
+    pub fn handle_reply(&mut self, peer: DeviceId, sequence: u32, peers: &Peers) {
+        let Some(queue) = peers.get_site(peer).and_then(|site| self.queues.get_mut(&site)) else { return };
+        if let Some((_, entry_count)) = queue.unacknowledged.take_if(|(expected, _)| *expected == sequence) {
+            queue.entry_ids.drain(..entry_count);
+            queue.search_round = 0;
+        } else if !queue.is_searching {
+            return;
+        }
+        queue.is_searching = false;
+        queue.deadline = None;
+    }
+
+    pub fn poll_queues(&mut self, reader: &impl EntryReader, peers: &mut Peers, outbox: &mut Outbox, now: Duration) {
+        self.queues.retain(|&site, queue| {
+            if queue.deadline.is_some_and(|deadline| now < deadline) {
+                return true;
+            }
+            if queue.entry_ids.is_empty() {
+                return false;
+            }
+            if queue.deadline.is_none()
+                && let Some(peer) = peers.find_reachable_device(site, now)
+            {
+                let (entries, entry_count) = read_payload(reader, &queue.entry_ids);
+                self.last_sequence = self.last_sequence.wrapping_add(1).max(SEARCH_SEQUENCE + 1);
+                queue.unacknowledged = Some((self.last_sequence, entry_count));
+                queue.deadline = Some(now + peers.adapt_timeout(ACKNOWLEDGEMENT_TIMEOUT) * (1 << queue.search_round));
+                outbox.send_message(peer, SyncMessage::Relay { sequence: self.last_sequence, entries });
+                return true;
+            }
+            if queue.search_round == MAX_SEARCH_ROUNDS {
+                return false;
+            }
+            let width = if queue.is_urgent { URGENT_SEARCH_WIDTH } else { SEARCH_WIDTH };
+            for peer in peers.sample_devices(Some(site), width, |_| true) {
+                outbox.send_message(peer, SyncMessage::Relay { sequence: SEARCH_SEQUENCE, entries: Vec::new() });
+            }
+            queue.deadline = Some(now + peers.adapt_timeout(SEARCH_TIMEOUT) * (1 << queue.search_round));
+            queue.is_searching = true;
+            queue.search_round += 1;
+            true
+        });
+    }
+}

@@ -1,0 +1,448 @@
+//! Routes inputs to the overlay, gossip and reconciliation, and derives the device's [`SyncState`].
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use reelswarm_crypto::{DeviceId, Digest};
+use reelswarm_log::EntryId;
+
+use super::gossip::{Gossip, push_entries};
+use super::index::{EntryIndex, Partition};
+use super::message::{PushedEntry, SetSummary, SyncMessage, read_payload};
+use super::neighbours::Neighbours;
+use super::peers::{Peers, Presence};
+use super::rate_limit::{Rate, RateLimiter};
+use super::reconciler::Reconciler;
+use super::relay::Relay;
+use super::session::ProtocolViolation;
+use super::verification::{MIN_ENTRY_COST_BYTES, VerificationQueue};
+use super::{BatchId, EntryClass, EntryOrigin, EntryReader, EntrySummary, Outbox, SyncAction, SyncState};
+
+/// Messages from one peer. The excess is dropped.
+const PEER_MESSAGE_RATE: Rate = Rate { burst_tokens: 8192, tokens_per_second: 2048 };
+/// Entries of one author that are gossiped. The excess is left to reconciliation.
+const AUTHOR_GOSSIP_RATE: Rate = Rate { burst_tokens: 1024, tokens_per_second: 32 };
+/// Bytes of one author that a ready device stores. The excess is postponed: a later session requests it again.
+const AUTHOR_STORAGE_RATE: Rate = Rate { burst_tokens: 16 << 20, tokens_per_second: 8 << 10 };
+/// Larger urgent entries are announced, because flooding delivers several copies to each device.
+const MAX_FLOODED_ENTRY_BYTES: usize = 2048;
+/// Entries of one session that are announced. Beyond that, the neighbours are told to reconcile.
+const MAX_ANNOUNCED_ENTRIES_PER_SESSION: usize = 256;
+/// A device without subscriptions is isolated when it has received no reply for this long.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a device that has reconciled only with syncing peers waits for a ready one.
+const READY_PEER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A longer interval between two calls means that the process was suspended.
+const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(15);
+/// Lets the gossip in flight arrive before a root mismatch starts a session.
+const MISMATCH_DELAY: Duration = Duration::from_millis(200);
+/// Neighbours' roots are expected to differ for this long after an entry was gossiped.
+const GOSSIP_SETTLING_TIME: Duration = Duration::from_secs(1);
+/// The interval between sessions with neighbours while gossip never settles.
+const BUSY_SESSION_INTERVAL: Duration = Duration::from_secs(8);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The synchronization state machine of one device. See the module documentation for the caller's obligations.
+pub struct Synchronizer {
+    now: Duration,
+    index: EntryIndex,
+    peers: Peers,
+    neighbours: Neighbours,
+    gossip: Gossip,
+    relay: Relay,
+    reconciler: Reconciler,
+    verification: VerificationQueue,
+    message_limiter: RateLimiter,
+    gossip_limiter: RateLimiter,
+    storage_limiter: RateLimiter,
+    outbox: Outbox,
+    state: SyncState,
+    /// Set once this device has all entries of a peer that is itself syncing.
+    ready_peer_deadline: Option<Duration>,
+    has_unannounced_entries: bool,
+    isolation_deadline: Duration,
+    gossip_settling_deadline: Duration,
+    next_expiry_time: Duration,
+}
+
+impl Synchronizer {
+    pub fn new(own_device: DeviceId, rng: StdRng, now: Duration) -> Self {
+        Self {
+            now,
+            index: EntryIndex::default(),
+            peers: Peers::new(own_device, rng),
+            neighbours: Neighbours::default(),
+            gossip: Gossip::default(),
+            relay: Relay::default(),
+            reconciler: Reconciler::default(),
+            verification: VerificationQueue::default(),
+            message_limiter: RateLimiter::new(PEER_MESSAGE_RATE),
+            gossip_limiter: RateLimiter::new(AUTHOR_GOSSIP_RATE),
+            storage_limiter: RateLimiter::new(AUTHOR_STORAGE_RATE),
+            outbox: Outbox::default(),
+            state: SyncState::Syncing,
+            ready_peer_deadline: None,
+            has_unannounced_entries: false,
+            isolation_deadline: now + ISOLATION_TIMEOUT,
+            gossip_settling_deadline: now,
+            next_expiry_time: now,
+        }
+    }
+
+    /// Returns the state as of the last [`Self::poll_actions`]. The only device of a group is ready.
+    pub fn get_state(&self) -> SyncState {
+        self.state
+    }
+
+    pub fn get_presence(&self, device: DeviceId) -> Presence {
+        self.peers.get_presence(device, self.now)
+    }
+
+    pub fn list_neighbours(&self) -> Vec<DeviceId> {
+        self.neighbours.list_neighbours().into_iter().collect()
+    }
+
+    /// Returns the fingerprint of the whole entry set.
+    pub fn get_root(&mut self) -> Digest {
+        self.index.get_root()
+    }
+
+    /// Returns the longest time until the next [`Self::poll_actions`] that keeps the timers accurate.
+    pub fn get_poll_interval(&self) -> Duration {
+        let is_idle = self.gossip.is_idle() && self.relay.is_idle() && self.reconciler.is_idle();
+        if is_idle { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL }
+    }
+
+    /// Adds a current device, which may be this one, or updates its site. Messages from other devices are ignored.
+    pub fn set_device(&mut self, device: DeviceId, site: Option<&str>) {
+        if self.peers.set_device(device, site) {
+            self.neighbours.reset_search_backoff();
+        }
+    }
+
+    pub fn remove_device(&mut self, device: DeviceId) {
+        self.handle_disconnect(device, self.now);
+        self.peers.remove_device(device);
+    }
+
+    /// Reports an entry that the log has stored. Repeated calls for one entry have no effect.
+    pub fn insert_entry(&mut self, entry: EntrySummary, origin: EntryOrigin) {
+        let partition = if entry.class == EntryClass::Membership { Partition::Membership } else { Partition::Content };
+        if !self.index.insert(partition, entry.entry_id) {
+            return;
+        }
+        let is_urgent = entry.class == EntryClass::Urgent;
+        let mut should_push = is_urgent && entry.size_bytes <= MAX_FLOODED_ENTRY_BYTES;
+        let mut source = None;
+        match origin {
+            EntryOrigin::Disk => return,
+            EntryOrigin::Local => self.relay.enqueue_entry(entry.entry_id, is_urgent, &self.peers),
+            EntryOrigin::External => {}
+            EntryOrigin::Batch(batch_id) => {
+                let Some(batch) = self.verification.get_batch(batch_id) else { return };
+                source = Some(batch.peer);
+                // Only stored entries are charged: replaying an author's superseded entries must not throttle it.
+                if self.state == SyncState::Ready {
+                    self.storage_limiter.take_tokens(entry.author, get_storage_cost(entry), self.now);
+                }
+                if batch.is_from_session {
+                    should_push = false;
+                    let session = self.reconciler.sessions.get_mut(&batch.peer);
+                    let is_bulk_load = session.is_none_or(|session| {
+                        session.record_insertion(self.now);
+                        session.inserted_count > MAX_ANNOUNCED_ENTRIES_PER_SESSION
+                    });
+                    if is_bulk_load || self.state != SyncState::Ready {
+                        self.has_unannounced_entries = true;
+                        return;
+                    }
+                }
+            }
+        }
+        if self.gossip_limiter.take_tokens(entry.author, 1, self.now) {
+            self.gossip.forward_entry(entry.entry_id, source, should_push);
+            self.gossip_settling_deadline = self.now + GOSSIP_SETTLING_TIME;
+        } else {
+            self.has_unannounced_entries = true;
+        }
+    }
+
+    /// Reports an entry that the log has compacted.
+    pub fn remove_entry(&mut self, entry_id: EntryId) {
+        self.index.remove(entry_id);
+    }
+
+    /// Reports a valid entry of `batch_id`. Returns false if its author is throttled: the caller then drops the entry,
+    /// and a later session requests it again.
+    pub fn accept_entry(&mut self, batch_id: BatchId, entry: EntrySummary, now: Duration) -> bool {
+        self.advance_clock(now);
+        if let Some(batch) = self.verification.get_batch(batch_id) {
+            batch.valid_ids.push(entry.entry_id);
+        }
+        self.state != SyncState::Ready || self.storage_limiter.has_tokens(entry.author, get_storage_cost(entry), now)
+    }
+
+    /// Ends `batch_id`. `invalid_count` counts the entries that no correct peer sends: those that are malformed, badly
+    /// signed or of another group. An entry of an unknown author is not invalid.
+    pub fn finish_batch(&mut self, batch_id: BatchId, invalid_count: usize, now: Duration) {
+        self.advance_clock(now);
+        let Some(batch) = self.verification.remove_batch(batch_id) else { return };
+        for entry_id in batch.valid_ids {
+            self.gossip.cancel_pull(entry_id);
+            if batch.is_from_session && !self.index.contains(entry_id) {
+                self.verification.decline_entry(entry_id, now);
+                self.reconciler.sessions.entry(batch.peer).and_modify(|session| session.record_declined_entry());
+            }
+        }
+        if invalid_count > 0 {
+            self.ban_peer(batch.peer);
+        }
+    }
+
+    /// Reports a closed link, a failed dial, or a peer that refused this device.
+    pub fn handle_disconnect(&mut self, peer: DeviceId, now: Duration) {
+        self.advance_clock(now);
+        self.peers.record_presence(peer, Presence::Unreachable, now);
+        self.neighbours.remove_peer(peer, now);
+        self.reconciler.remove_peer(peer);
+    }
+
+    pub fn handle_message(&mut self, peer: DeviceId, message: SyncMessage, reader: &impl EntryReader, now: Duration) {
+        self.advance_clock(now);
+        if !self.peers.is_allowed(peer) || !self.message_limiter.take_tokens(peer, 1, now) {
+            return;
+        }
+        if !message.is_within_limits() || self.dispatch_message(peer, message, reader).is_err() {
+            self.ban_peer(peer);
+        }
+    }
+
+    /// Runs the timers and returns everything that the inputs since the last call have caused.
+    pub fn poll_actions(&mut self, reader: &impl EntryReader, now: Duration) -> Vec<SyncAction> {
+        self.advance_clock(now);
+        self.poll_sessions();
+        self.update_state();
+        let summary = self.summarize_set();
+        self.neighbours.poll_timers(summary, &mut self.peers, &mut self.outbox, now);
+        self.relay.poll_queues(reader, &mut self.peers, &mut self.outbox, now);
+        self.gossip.flush_queues(reader, &self.neighbours, &self.peers, &mut self.outbox, now);
+        self.gossip.poll_pulls(&self.peers, &mut self.outbox, now);
+        if now >= self.next_expiry_time {
+            self.next_expiry_time = now + EXPIRY_INTERVAL;
+            self.remove_expired_records();
+            self.report_unannounced_entries();
+        }
+        std::mem::take(&mut self.outbox.0)
+    }
+
+    fn dispatch_message(
+        &mut self,
+        peer: DeviceId,
+        message: SyncMessage,
+        reader: &impl EntryReader,
+    ) -> Result<(), ProtocolViolation> {
+        let now = self.now;
+        match message {
+            SyncMessage::Probe { summary, should_subscribe } => self.handle_probe(peer, summary, should_subscribe),
+            SyncMessage::ProbeReply { summary, is_subscribed } => {
+                let is_neighbour = self.neighbours.is_neighbour(peer);
+                if self.neighbours.handle_reply(peer, is_subscribed, &mut self.peers, &mut self.outbox, now) {
+                    self.record_reply(peer);
+                    self.compare_roots(peer, summary, is_neighbour);
+                }
+            }
+            SyncMessage::Unsubscribe => self.neighbours.remove_subscriber(peer),
+            SyncMessage::SetChanged { summary } => {
+                if self.state == SyncState::Ready {
+                    self.reconciler.add_candidate(peer, summary, now);
+                } else {
+                    self.probe_peer(peer);
+                }
+            }
+            SyncMessage::Push { entries } => self.handle_push(peer, entries),
+            SyncMessage::Announce { mut short_ids } => {
+                short_ids.retain(|&short_id| self.index.resolve_short_id(short_id).is_none());
+                self.gossip.handle_announcement(peer, &short_ids, now);
+            }
+            SyncMessage::Pull { short_ids } => {
+                let entry_ids: Vec<_> = short_ids.iter().filter_map(|&id| self.index.resolve_short_id(id)).collect();
+                push_entries(peer, &entry_ids, reader, &mut self.outbox);
+            }
+            SyncMessage::Relay { sequence, entries } => {
+                self.handle_push(peer, entries);
+                self.outbox.send_message(peer, SyncMessage::RelayReply { sequence });
+            }
+            SyncMessage::RelayReply { sequence } => {
+                self.record_reply(peer);
+                self.relay.handle_reply(peer, sequence, &self.peers);
+            }
+            SyncMessage::QueryRanges { request_id, partition, salt, ranges } => {
+                let replies = ranges.into_iter().map(|range| self.index.answer_query(partition, range, salt)).collect();
+                self.outbox.send_message(peer, SyncMessage::RangeReplies { request_id, replies });
+            }
+            SyncMessage::RangeReplies { request_id, replies } => {
+                if let Some(session) = self.reconciler.sessions.get_mut(&peer) {
+                    session.handle_range_replies(request_id, replies, &mut self.index, now)?;
+                    self.record_reply(peer);
+                }
+            }
+            SyncMessage::GetEntries { request_id, entry_ids } => {
+                let (entries, handled_count) = read_payload(reader, &entry_ids);
+                let entries = entries.into_iter().map(|entry| entry.encoding).collect();
+                let handled_count = handled_count as u16;
+                self.outbox.send_message(peer, SyncMessage::Entries { request_id, handled_count, entries });
+            }
+            SyncMessage::Entries { request_id, handled_count, entries } => {
+                if let Some(session) = self.reconciler.sessions.get_mut(&peer)
+                    && session.handle_entries(request_id, handled_count.into(), now)?
+                {
+                    self.verification.submit_batch(peer, true, entries, &mut self.outbox);
+                    session.await_batch(self.verification.get_last_batch_id());
+                    self.record_reply(peer);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_probe(&mut self, peer: DeviceId, peer_summary: SetSummary, should_subscribe: bool) {
+        // A request may have waited in a socket buffer during a suspension, so only replies end the syncing state.
+        if self.state == SyncState::Ready {
+            self.compare_roots(peer, peer_summary, self.neighbours.is_neighbour(peer));
+        }
+        let is_subscribed = should_subscribe && self.neighbours.accept_subscriber(peer, self.now);
+        let summary = self.summarize_set();
+        self.outbox.send_message(peer, SyncMessage::ProbeReply { summary, is_subscribed });
+        if !self.neighbours.has_subscriptions() && self.get_presence(peer) != Presence::Reachable {
+            self.probe_peer(peer);
+        }
+    }
+
+    fn probe_peer(&mut self, peer: DeviceId) {
+        let summary = self.summarize_set();
+        self.neighbours.send_probe(peer, true, summary, &mut self.outbox, self.now);
+    }
+
+    fn handle_push(&mut self, peer: DeviceId, entries: Vec<PushedEntry>) {
+        if self.verification.has_capacity(peer) {
+            let missing = entries.into_iter().filter(|entry| self.index.resolve_short_id(entry.short_id).is_none());
+            self.verification.submit_batch(peer, false, missing.map(|entry| entry.encoding), &mut self.outbox);
+        }
+    }
+
+    fn compare_roots(&mut self, peer: DeviceId, summary: SetSummary, is_neighbour: bool) {
+        if self.state != SyncState::Ready {
+            self.reconciler.add_candidate(peer, summary, self.now);
+            return;
+        }
+        let is_mismatch_expected = is_neighbour
+            && self.now < self.gossip_settling_deadline
+            && self.now < self.reconciler.last_start_time + BUSY_SESSION_INTERVAL;
+        // A syncing peer sends `SetChanged` once it has dropped its superseded entries.
+        if !summary.is_syncing && !is_mismatch_expected {
+            self.reconciler.add_candidate(peer, summary, self.now + MISMATCH_DELAY);
+        }
+    }
+
+    fn summarize_set(&mut self) -> SetSummary {
+        let is_syncing = self.state != SyncState::Ready;
+        SetSummary { root: self.index.get_root(), is_syncing }
+    }
+
+    fn poll_sessions(&mut self) {
+        let now = self.now;
+        self.reconciler.record_root(self.index.get_root(), now);
+        for summary in self.reconciler.take_covered_candidates() {
+            self.record_reconciliation(summary.is_syncing);
+        }
+        while !self.reconciler.is_idle() {
+            self.reconciler.schedule_sessions(&mut self.peers, now);
+            let mut finished_sessions = self.reconciler.sessions.extract_if(.., |&peer, session| {
+                session.poll_requests(peer, &self.index, &mut self.verification, &mut self.outbox, now)
+            });
+            let Some((_, session)) = finished_sessions.next() else { return };
+            self.record_reconciliation(session.is_peer_syncing);
+            self.report_unannounced_entries();
+        }
+    }
+
+    /// Records that this device has every entry of one peer.
+    fn record_reconciliation(&mut self, is_peer_syncing: bool) {
+        if is_peer_syncing && self.peers.len() > 1 {
+            self.ready_peer_deadline.get_or_insert(self.now + READY_PEER_TIMEOUT);
+        } else {
+            self.set_state(SyncState::Ready);
+        }
+    }
+
+    fn record_reply(&mut self, peer: DeviceId) {
+        self.peers.record_presence(peer, Presence::Reachable, self.now);
+        self.isolation_deadline = self.now + self.peers.adapt_timeout(ISOLATION_TIMEOUT);
+        if self.state == SyncState::Isolated {
+            self.set_state(SyncState::Syncing);
+        }
+    }
+
+    fn update_state(&mut self) {
+        if self.peers.is_empty() || self.neighbours.has_subscriptions() {
+            self.isolation_deadline = self.now + self.peers.adapt_timeout(ISOLATION_TIMEOUT);
+        }
+        let is_wait_over = self.ready_peer_deadline.is_some_and(|deadline| self.now >= deadline);
+        if self.now >= self.isolation_deadline {
+            self.set_state(SyncState::Isolated);
+        } else if self.peers.is_empty() || (is_wait_over && !self.reconciler.has_ready_source()) {
+            self.set_state(SyncState::Ready);
+        }
+    }
+
+    fn set_state(&mut self, state: SyncState) {
+        self.ready_peer_deadline = None;
+        if std::mem::replace(&mut self.state, state) != state && state == SyncState::Ready {
+            // Ready peers did not pull from this device while it was syncing.
+            self.has_unannounced_entries = true;
+            self.report_unannounced_entries();
+        }
+    }
+
+    fn report_unannounced_entries(&mut self) {
+        if self.state == SyncState::Ready && std::mem::take(&mut self.has_unannounced_entries) {
+            let summary = self.summarize_set();
+            for peer in self.neighbours.list_neighbours() {
+                self.outbox.send_message(peer, SyncMessage::SetChanged { summary });
+            }
+        }
+    }
+
+    fn advance_clock(&mut self, now: Duration) {
+        if now >= self.now + SUSPENSION_THRESHOLD && !self.peers.is_empty() {
+            // The neighbours have ended their subscriptions, and the links may be bound to a previous address.
+            for peer in std::mem::take(&mut self.neighbours).list_neighbours() {
+                self.outbox.disconnect_peer(peer);
+            }
+            self.reconciler = Reconciler::default();
+            self.isolation_deadline = now + ISOLATION_TIMEOUT;
+            self.set_state(SyncState::Syncing);
+        }
+        self.now = now;
+    }
+
+    fn ban_peer(&mut self, peer: DeviceId) {
+        self.handle_disconnect(peer, self.now);
+        self.peers.ban_device(peer, self.now);
+        self.outbox.disconnect_peer(peer);
+    }
+
+    fn remove_expired_records(&mut self) {
+        self.peers.remove_expired_records(self.now);
+        self.verification.remove_expired_records(self.now);
+        for limiter in [&mut self.message_limiter, &mut self.gossip_limiter, &mut self.storage_limiter] {
+            limiter.remove_full_buckets(self.now);
+        }
+    }
+}
+
+fn get_storage_cost(entry: EntrySummary) -> u64 {
+    entry.size_bytes.max(MIN_ENTRY_COST_BYTES) as u64
+}
