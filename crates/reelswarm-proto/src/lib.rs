@@ -1,4 +1,6 @@
 //! Messages and state machines, without I/O.
-pub mod swarm;
 
+pub mod durability;
+pub mod replica;
+pub mod swarm;
 pub mod sync;

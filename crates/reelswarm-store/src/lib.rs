@@ -1,5 +1,6 @@
 //! Entry database, piece store, source reading and output staging.
 
+mod database;
 mod error;
 mod listing;
 mod mhl;
@@ -10,6 +11,7 @@ mod source;
 #[cfg(test)]
 mod test_support;
 
+pub use database::{DATABASE_FORMAT_VERSION, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
 pub use error::StoreError;
 pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};
 pub use mhl::write_mhl_manifest;
