@@ -24,6 +24,7 @@ struct MonitoredHolder {
     unreachable_since: Option<Duration>,
     unanswered_ping_count: u32,
     is_absent: bool,
+    last_contact_time: Duration,
 }
 
 #[derive(Default)]
@@ -55,9 +56,18 @@ impl AbsenceMonitor {
         self.holders.get(&device_id).is_some_and(|holder| holder.unanswered_ping_count >= MIN_UNANSWERED_PINGS)
     }
 
+    pub fn has_contact_since(&self, device_id: DeviceId, time: Duration) -> bool {
+        self.holders.get(&device_id).is_some_and(|holder| holder.last_contact_time >= time)
+    }
+
+    pub fn get_monitored_holders(&self, file_id: FileId) -> &[DeviceId] {
+        self.holders_by_file.get(&file_id).map_or(&[], Vec::as_slice)
+    }
+
     /// Adds the files of `device_id` to `marked_files` if it was absent.
-    pub fn record_contact(&mut self, device_id: DeviceId, marked_files: &mut BTreeSet<FileId>) {
+    pub fn record_contact(&mut self, device_id: DeviceId, marked_files: &mut BTreeSet<FileId>, now: Duration) {
         if let Some(holder) = self.holders.get_mut(&device_id) {
+            holder.last_contact_time = now;
             holder.unreachable_since = None;
             holder.unanswered_ping_count = 0;
             if std::mem::take(&mut holder.is_absent) {
@@ -70,7 +80,7 @@ impl AbsenceMonitor {
 impl Durability {
     /// Replaces the devices whose absence triggers an evaluation of `file_id`.
     pub(super) fn monitor_holders(&mut self, file_id: FileId, device_ids: &[DeviceId], context: Context) {
-        if self.absence.holders_by_file.get(&file_id).map_or(&[][..], Vec::as_slice) == device_ids {
+        if self.absence.get_monitored_holders(file_id) == device_ids {
             return;
         }
         for &device_id in device_ids {

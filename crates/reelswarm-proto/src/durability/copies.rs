@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use reelswarm_crypto::FileId;
+use reelswarm_crypto::{FileId, MAX_FILE_BYTES};
 use reelswarm_log::{EntryKind, FileState, Holding, Log, VerifiedEntry};
 
 use super::records::{CopyRecord, Pin, RecordKey, Retention};
@@ -35,7 +35,7 @@ pub(super) struct CopyState {
 
 impl CopyState {
     pub fn new(record: CopyRecord) -> Self {
-        Self { record, ..Self::default() }
+        Self { record: CopyRecord { size_bytes: record.size_bytes.min(MAX_FILE_BYTES), ..record }, ..Self::default() }
     }
 
     pub fn without_record(size_bytes: u64) -> Self {

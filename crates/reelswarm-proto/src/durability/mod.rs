@@ -248,8 +248,8 @@ impl Durability {
     }
 
     /// Records that a message of any protocol arrived from `peer`.
-    pub fn record_contact(&mut self, peer: DeviceId) {
-        self.absence.record_contact(peer, &mut self.marked_files);
+    pub fn record_contact(&mut self, peer: DeviceId, now: Duration) {
+        self.absence.record_contact(peer, &mut self.marked_files, now);
     }
 
     pub fn handle_connect(&mut self, peer: DeviceId, now: Duration) {
@@ -324,7 +324,7 @@ impl Durability {
     }
 
     fn get_uptime(&self, now: Duration) -> Duration {
-        self.start_uptime + now.saturating_sub(self.start_time)
+        self.start_uptime.saturating_add(now.saturating_sub(self.start_time))
     }
 
     fn checkpoint_uptime(&mut self, now: Duration) {

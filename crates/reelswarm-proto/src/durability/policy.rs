@@ -10,7 +10,7 @@ use reelswarm_log::{FileDescription, FileState};
 
 use super::collection::{Collection, Purpose, Tally};
 use super::placement::{Demand, compute_affinity};
-use super::{Context, Durability, MAX_COPY_COUNT, MIN_COPY_COUNT, Operation};
+use super::{Context, Durability, DurabilityMessage, HolderStatus, MAX_COPY_COUNT, MIN_COPY_COUNT, Operation, Output};
 use crate::sync::SyncState;
 
 /// Repairs, releases and resumed shares that run at once. It bounds the traffic that one lost device causes.
@@ -25,11 +25,11 @@ const REPAIR_DELAY: Duration = Duration::from_secs(3);
 /// Added for each holder that precedes this device, so that normally only the first one repairs.
 const REPAIR_STAGGER: Duration = Duration::from_secs(10);
 const SURPLUS_RELEASE_DELAY: Duration = Duration::from_mins(1);
-/// The seeders of a file that monitor its pins, and pin their cached copy if none is left.
+/// The seeders of a file that monitor its pins, and pin their cached copy if no pin holder can repair it.
 const STANDBY_SEEDER_COUNT: usize = 3;
-const STANDBY_DELAY: Duration = Duration::from_secs(20);
+const STANDBY_DELAY: Duration = Duration::from_secs(10);
 /// Limits how often a seeder reads a file's holders, which change hundreds of times during a crowd.
-const STANDBY_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+const REVIEW_INTERVAL_PER_SEEDER: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Plan {
@@ -41,6 +41,9 @@ pub(super) struct Plan {
     next_review_time: Duration,
     /// The log has listed enough pins at some time, so a shortage is not just a holdings entry in transit.
     was_fully_replicated: bool,
+    /// A pin has disappeared. The remaining holders then count only if they answer, since the lost holder may have
+    /// been the only one that knew of their absence.
+    has_lost_pin: bool,
 }
 
 pub(super) fn get_required_copy_count(description: &FileDescription) -> usize {
@@ -136,7 +139,11 @@ impl Durability {
             return None;
         }
         let (is_complete, should_release) = (copy.is_complete, copy.record.is_release_requested || self.is_draining);
-        self.monitor_holders(file_id, &list_other_pinners(file_id, context), context);
+        let pinners = list_other_pinners(file_id, context);
+        let predecessor_id = copy.record.pin.and_then(|pin| pin.takeover).map(|(device_id, _)| device_id);
+        let is_lost = |device_id: &DeviceId| !pinners.contains(device_id) && Some(*device_id) != predecessor_id;
+        plan.has_lost_pin |= self.absence.get_monitored_holders(file_id).iter().any(is_lost);
+        self.monitor_holders(file_id, &pinners, context);
         if should_release {
             return Some(Purpose::Release);
         }
@@ -145,7 +152,7 @@ impl Durability {
         let holder_count = other_holders.len() + 1;
         plan.was_fully_replicated |= holder_count >= required_count;
         // A damaged holder is no source for others. It repairs its own copy, and the intact holders do the rest.
-        let condition = if is_complete && holder_count < required_count {
+        let condition = if is_complete && (holder_count < required_count || plan.has_lost_pin) {
             let rank = compute_own_rank(file_id, &other_holders, context) as u32;
             Some((Purpose::Repair, REPAIR_DELAY + REPAIR_STAGGER * rank))
         } else if holder_count > required_count
@@ -183,21 +190,36 @@ impl Durability {
         device_ids
     }
 
-    /// Pins a seeded copy if the file has lost all its pins. Repair then restores the others.
+    /// Pins a seeded copy if the file lacks pins and no holder answers a ping. Repair then restores the others.
     fn review_standby(&mut self, file_id: FileId, plan: &mut Plan, context: Context) {
         if context.now < plan.next_review_time {
             return self.timers.schedule_timer(file_id, plan.next_review_time);
         }
-        plan.next_review_time = context.now + STANDBY_REVIEW_INTERVAL;
         let seeders = context.log.list_seeders(file_id);
-        let is_standby =
-            seeders.contains(&self.device_id) && compute_own_rank(file_id, &seeders, context) < STANDBY_SEEDER_COUNT;
-        let pinners = if is_standby { list_other_pinners(file_id, context) } else { Vec::new() };
-        self.monitor_holders(file_id, &pinners, context);
-        let is_unpinned = is_standby && pinners.iter().all(|&device_id| self.absence.is_absent(device_id));
-        let condition = is_unpinned.then_some((Purpose::Repair, STANDBY_DELAY));
-        if self.debounce_condition(file_id, plan, condition, context.now).is_some() {
+        plan.next_review_time = context.now + REVIEW_INTERVAL_PER_SEEDER * seeders.len() as u32;
+        let rank = compute_own_rank(file_id, &seeders, context);
+        let is_standby = seeders.contains(&self.device_id) && rank < STANDBY_SEEDER_COUNT;
+        self.monitor_holders(
+            file_id,
+            &if is_standby { list_other_pinners(file_id, context) } else { Vec::new() },
+            context,
+        );
+        let Some(file) = is_standby.then(|| context.log.get_file(file_id)).flatten() else {
+            plan.trigger = None;
+            return;
+        };
+        let pinners = self.list_present_pinners(file_id, context);
+        let lacks_pins = pinners.len() < get_required_copy_count(&file.description);
+        if lacks_pins && plan.trigger.is_none() {
+            self.outputs.extend(pinners.iter().map(|&device_id| Output::Send(device_id, DurabilityMessage::Ping)));
+        }
+        let start_time = plan.trigger.map_or(context.now, |(_, start_time)| start_time);
+        let condition = lacks_pins.then_some((Purpose::Repair, STANDBY_DELAY + REPAIR_STAGGER * rank as u32));
+        if self.debounce_condition(file_id, plan, condition, context.now).is_some()
+            && !pinners.iter().any(|&device_id| self.absence.has_contact_since(device_id, start_time))
+        {
             self.create_pin(file_id);
+            plan.has_lost_pin = true;
         }
     }
 
@@ -252,10 +274,12 @@ impl Durability {
         // A release also pauses without contention, because its pin confirms nothing to others while it runs.
         let should_yield = purpose == Purpose::Release || self.queued_files.get_next_deadline().is_some();
         let is_fruitless = !collection.has_replicas() && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
+        plan.has_lost_pin &= !(purpose == Purpose::Repair && (is_finished || is_fruitless));
         if is_finished || (is_fruitless && should_yield && self.background_files.contains(&file_id)) {
             self.end_collection(file_id, plan);
             let retry_time = context.now + self.rng.random_range(RETRY_DELAY / 2..RETRY_DELAY * 3 / 2);
             plan.retry = Some((purpose, retry_time));
+            plan.trigger.take_if(|_| purpose == Purpose::ReleaseSurplus);
             self.mark_file(file_id);
         } else {
             collection.send_requests(&mut self.outputs, context.now);
@@ -269,17 +293,25 @@ impl Durability {
         }
     }
 
-    /// Returns whether the file has enough pins. Holders in the log count without being asked, since they may sleep.
+    /// Returns whether the file has enough pins on reachable devices.
     fn advance_repair(&mut self, collection: &mut Collection, was_fully_replicated: bool, context: Context) -> bool {
         let (file_id, sharer_id) = (collection.file_id, collection.file_id.device());
-        let mut holders = BTreeSet::from_iter(self.list_present_pinners(file_id, context));
-        holders.insert(self.device_id);
-        if !was_fully_replicated && !holders.contains(&sharer_id) && context.log.is_current(sharer_id) {
+        let pinners = self.list_present_pinners(file_id, context);
+        collection.query_holders(&pinners, context.now);
+        let mut holders = BTreeSet::from([self.device_id]);
+        // A holder that is releasing its pin confirms nothing, but it keeps the pin until it has a successor.
+        holders.extend(
+            pinners
+                .iter()
+                .filter(|device_id| matches!(collection.contacts[*device_id].status, Some(HolderStatus::Refused(_)))),
+        );
+        if !was_fully_replicated && sharer_id != self.device_id && context.log.is_current(sharer_id) {
             collection.query_holders(&[sharer_id], context.now);
         }
         holders.extend(collection.tally_receipts(context.log).pinning_devices);
         let missing_count = collection.required_copy_count.saturating_sub(holders.len());
         let replica_count = missing_count.saturating_sub(collection.count_awaited_holders(context.now));
+        holders.extend(pinners);
         let holders = &Vec::from_iter(holders);
         self.meet_demand(
             collection,

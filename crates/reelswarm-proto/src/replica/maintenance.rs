@@ -22,13 +22,15 @@ pub(super) struct Maintenance {
     /// Files of this device that may need a `Retract` or an `Abandon`.
     unreviewed_files: BTreeSet<FileId>,
     rekey_time: Option<Duration>,
+    /// This device authored the removal. Others skip the rekey if clean epochs already cover every device.
+    is_rekey_required: bool,
     retry_time: Duration,
 }
 
 impl Maintenance {
     pub fn new(core: &Core) -> Self {
         let unreviewed_files = core.log.list_device_files(core.device_id).into_iter().collect();
-        Self { unreviewed_files, rekey_time: None, retry_time: Duration::ZERO }
+        Self { unreviewed_files, rekey_time: None, is_rekey_required: false, retry_time: Duration::ZERO }
     }
 
     pub fn handle_log_change(&mut self, change: &LogChange, is_local: bool, core: &Core, rng: &mut StdRng) {
@@ -38,7 +40,8 @@ impl Maintenance {
         self.unreviewed_files.extend(change.changed_files.iter().filter(|file_id| !is_local && needs_review(file_id)));
         if change.is_validity_changed {
             let rank = rng.random_range(1.0..=core.log.current_device_count().max(2) as f64);
-            let delay = if is_local { Duration::ZERO } else { REKEY_INTERVAL.mul_f64(1.0 + rank.log2()) };
+            self.is_rekey_required |= is_local;
+            let delay = if self.is_rekey_required { Duration::ZERO } else { REKEY_INTERVAL.mul_f64(1.0 + rank.log2()) };
             self.rekey_time = Some(core.now + delay);
         }
     }
@@ -63,7 +66,8 @@ impl Maintenance {
         if !self.is_due(core) {
             return entries;
         }
-        if self.rekey_time.take_if(|time| core.now >= *time).is_some() && core.keyring.count_uncovered_devices(log) > 0
+        if self.rekey_time.take_if(|time| core.now >= *time).is_some()
+            && (std::mem::take(&mut self.is_rekey_required) || core.keyring.count_uncovered_devices(log) > 0)
         {
             entries.extend(author.rotate_epoch(rng).unwrap_or_default());
         }

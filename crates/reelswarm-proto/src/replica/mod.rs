@@ -206,7 +206,7 @@ impl Replica {
         if peer == self.core.device_id || !self.core.log.is_current(peer) {
             return;
         }
-        self.durability.record_contact(peer);
+        self.durability.record_contact(peer, self.core.now);
         let core = &mut self.core;
         match ControlMessage::from_bytes(bytes) {
             Some(ControlMessage::Sync(message)) => core.synchronizer.handle_message(peer, message, &core.log, core.now),

@@ -1,0 +1,100 @@
+//! The release of pins by `unseed`, the quota and a drain (I11).
+
+use std::time::Duration;
+
+use rand::RngExt;
+use reelswarm_crypto::FileId;
+use reelswarm_proto::replica::Command;
+
+use crate::cluster::{Cluster, STEP, TIMEOUT};
+
+/// Collects garbage everywhere, and checks after each step that two pinned copies exist.
+#[track_caller]
+fn assert_two_pins_remain(cluster: &mut Cluster, file_id: FileId, duration: Duration) {
+    for step_index in 0..duration.as_millis() / STEP.as_millis() {
+        cluster.submit_command(step_index as usize % cluster.nodes.len(), Command::CollectGarbage);
+        cluster.run_step();
+        assert!(cluster.list_pinners(file_id).len() >= 2, "pins were lost at {:?}", cluster.now);
+    }
+}
+
+#[test]
+fn two_holders_cannot_hand_over_to_one_successor() {
+    for rng_seed in 0..6 {
+        let mut cluster = Cluster::new("abc", rng_seed);
+        let (file_id, replica) = cluster.save_file(0);
+        for index in [0, replica] {
+            if rng_seed % 2 == 0 {
+                cluster.submit_command(index, Command::Unseed(file_id));
+            } else {
+                cluster.nodes[index].settings.quota_bytes = Some(0);
+                cluster.start_node(index);
+            }
+        }
+        assert_two_pins_remain(&mut cluster, file_id, 2 * TIMEOUT);
+        assert!(cluster.list_pinners(file_id).contains(&(3 - replica)), "rng_seed={rng_seed}");
+        assert_eq!(cluster.count_intact_copies(file_id), 2, "rng_seed={rng_seed}");
+    }
+}
+
+#[test]
+fn unseeded_pin_is_served_until_a_successor_exists() {
+    let mut cluster = Cluster::new("abc", 1);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.stop_node(3 - replica);
+    cluster.run_command(0, Command::Unseed(file_id)).unwrap();
+    assert!(!cluster.is_listed_seeder(0, 0, file_id));
+    cluster.advance_clock(2 * TIMEOUT);
+    cluster.run_command(0, Command::CollectGarbage).unwrap();
+    assert!(cluster.get_replica(0).may_serve(file_id) && cluster.nodes[0].disk.has_intact_copy(file_id));
+    cluster.start_node(3 - replica);
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [1, 2]);
+    assert!(!cluster.get_replica(0).may_serve(file_id));
+}
+
+#[test]
+fn successor_verifies_its_cached_copy_before_it_takes_over() {
+    let mut cluster = Cluster::new("abc", 2);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.seed_file(3 - replica, file_id);
+    cluster.advance_clock(TIMEOUT);
+    cluster.nodes[3 - replica].disk.copies.clear();
+    cluster.submit_command(0, Command::Unseed(file_id));
+    assert_two_pins_remain(&mut cluster, file_id, TIMEOUT);
+    assert_eq!(cluster.list_pinners(file_id), [1, 2]);
+}
+
+#[test]
+fn pins_survive_random_unseeds_power_losses_and_message_loss() {
+    for rng_seed in 0..8 {
+        println!("rng_seed={rng_seed}");
+        let mut cluster = Cluster::new("aabb", rng_seed);
+        let (file_id, _) = cluster.save_file(0);
+        cluster.loss_probability = 0.1;
+        for _ in 0..120 {
+            let index = cluster.rng.random_range(0..4);
+            match cluster.rng.random_range(0..8) {
+                0 => cluster.start_node(index),
+                1 => cluster.nodes[index].partition = usize::from(cluster.rng.random_bool(0.2)),
+                2 => _ = cluster.submit_command(index, Command::Seed(file_id)),
+                _ => _ = cluster.submit_command(index, Command::Unseed(file_id)),
+            }
+            let duration = STEP * cluster.rng.random_range(0..60);
+            assert_two_pins_remain(&mut cluster, file_id, duration);
+        }
+        assert!(cluster.count_started_fetches() > 5, "the workload caused too few handovers");
+    }
+}
+
+#[test]
+fn drain_survives_a_restart_and_refuses_new_pins() {
+    let mut cluster = Cluster::new("aaab", 3);
+    let file_ids: Vec<_> = (0..20).map(|_| cluster.save_file(0).0).collect();
+    assert_eq!(cluster.get_replica(3).get_storage_status().pinned_copy_count, 20);
+    cluster.run_command(3, Command::SetDraining(true)).unwrap();
+    cluster.advance_clock(STEP * 6);
+    cluster.start_node(3);
+    cluster.wait_until(|cluster| cluster.get_replica(3).get_storage_status().pinned_copy_count == 0);
+    assert_ne!(cluster.save_file(0).1, 3);
+    assert!(file_ids.iter().all(|&file_id| cluster.list_pinners(file_id).len() >= 2));
+}

@@ -1,0 +1,142 @@
+//! A device's own entries: write order, old and cloned disks (I4), coalescing (I5) and removals (I6).
+
+use std::time::Duration;
+
+use reelswarm_log::{EntryKind, FileState, Holding, Payload};
+use reelswarm_proto::replica::{Command, ErrorClass};
+
+use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT, describe_file};
+use crate::node::{DiskMode, Node};
+
+#[test]
+fn own_entry_is_neither_visible_nor_acknowledged_before_it_is_durable() {
+    let mut cluster = Cluster::new("abc", 1);
+    cluster.nodes[0].disk_mode = DiskMode::Stalled;
+    let command_id = cluster.submit_command(0, Command::BeginShare(describe_file(1, 2)));
+    cluster.advance_clock(TIMEOUT);
+    assert_eq!([0, 1].map(|index| cluster.count_entries(index, EntryKind::Offer)), [0, 0]);
+    assert!(!cluster.get_process(0).results.contains_key(&command_id));
+    cluster.nodes[0].disk_mode = DiskMode::Healthy;
+    cluster.wait_until(|cluster| cluster.count_entries(1, EntryKind::Offer) == 1);
+}
+
+#[test]
+fn backup_from_the_middle_of_a_seal_does_not_withdraw_the_saved_share() {
+    let mut cluster = Cluster::new("abcd", 2);
+    let file_id = cluster.begin_share(0, FILE_BYTES, 2);
+    let mut backup = cluster.nodes[0].disk.clone();
+    backup.copies.clear();
+    cluster.nodes[3].partition = 1;
+    cluster.finish_share(0, file_id);
+    cluster.wait_until_saved(0, file_id);
+    (cluster.nodes[0].disk, cluster.nodes[0].partition) = (backup, 1);
+    cluster.start_node(0);
+    cluster.wait_until(|cluster| cluster.get_replica(3).log().get_file_state(file_id) == FileState::Abandoned);
+    cluster.nodes.iter_mut().for_each(|node| node.partition = 0);
+    cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Live));
+    cluster.wait_until_saved(0, file_id);
+}
+
+#[test]
+fn restored_disk_publishes_nothing_until_it_has_reconciled() {
+    let mut cluster = Cluster::new("aab", 3);
+    let [old_id, new_id] = [(); 2].map(|()| cluster.save_file(0).0);
+    cluster.seed_file(1, old_id);
+    let backup = cluster.nodes[1].disk.clone();
+    cluster.seed_file(1, new_id);
+    cluster.wait_until_converged();
+    (cluster.nodes[1].disk, cluster.nodes[1].partition) = (backup, 1);
+    cluster.start_node(1);
+    cluster.run_command(1, Command::Unseed(old_id)).unwrap();
+    cluster.advance_clock(TIMEOUT);
+    assert!(cluster.is_listed_seeder(1, 1, old_id));
+    cluster.nodes[1].partition = 0;
+    cluster.wait_until(|cluster| !cluster.is_listed_seeder(0, 1, old_id) && !cluster.is_listed_seeder(0, 1, new_id));
+    assert!(!cluster.get_replica(1).is_clone_detected());
+}
+
+#[test]
+fn running_clone_is_reported_until_it_stops() {
+    let mut cluster = Cluster::new("aabb", 4);
+    let (file_id, _) = cluster.save_file(0);
+    let original = &cluster.nodes[1];
+    let clone = cluster.add_node(Node::new(original.identity.clone(), original.info.clone(), original.disk.clone()));
+    cluster.seed_file(1, file_id);
+    let is_reported =
+        |cluster: &Cluster| [1, clone].iter().all(|&index| cluster.get_replica(index).is_clone_detected());
+    cluster.wait_until(is_reported);
+    cluster.save_file(clone);
+    cluster.advance_clock(Duration::from_mins(3));
+    cluster.wait_until_converged();
+    assert!(is_reported(&cluster));
+    cluster.stop_node(clone);
+    cluster.advance_clock(Duration::from_mins(3));
+    assert!(!cluster.get_replica(1).is_clone_detected());
+    assert!(cluster.is_listed_seeder(0, 1, file_id));
+}
+
+#[test]
+fn bursts_of_seed_and_unseed_coalesce_and_the_last_command_wins() {
+    let mut cluster = Cluster::new("aab", 5);
+    let (file_id, _) = cluster.save_file(0);
+    cluster.seed_file(1, file_id);
+    for _ in 0..50 {
+        cluster.run_command(1, Command::Seed(file_id)).unwrap();
+        cluster.run_command(1, Command::Unseed(file_id)).unwrap();
+    }
+    cluster.wait_until_converged();
+    let (log, device_id) = (cluster.get_replica(0).log(), cluster.get_device_id(1));
+    assert_eq!(log.get_holding(device_id, file_id), Holding::default());
+    let entry = log.iter_entries().find(|entry| entry.author() == device_id && entry.kind() == EntryKind::Holdings);
+    let Some(Payload::Holdings(holdings)) = entry.unwrap().decode_payload() else { unreachable!() };
+    assert!(holdings.version < 30, "100 commands produced {} versions", holdings.version);
+}
+
+#[test]
+fn removal_disconnects_the_device_and_is_followed_by_one_rekey() {
+    for does_admin_crash in [false, true] {
+        let mut cluster = Cluster::new("aaaabbbbcccc", 6);
+        cluster.remove_device(1);
+        if does_admin_crash {
+            cluster.nodes[0].disk_mode = DiskMode::Stalled;
+        }
+        cluster.advance_clock(Duration::from_secs(1));
+        let removed_id = cluster.get_device_id(1);
+        assert!(cluster.nodes[2..].iter().all(|node| node.disconnected_peers.contains(&removed_id)));
+        assert_eq!(cluster.count_entries(2, EntryKind::Rekey), usize::from(!does_admin_crash));
+        cluster.stop_node(0);
+        cluster.advance_clock(TIMEOUT);
+        assert_eq!(cluster.count_entries(2, EntryKind::Rekey), 1);
+    }
+}
+
+#[test]
+fn share_that_a_removal_missed_stays_pinned_and_can_be_restored() {
+    let mut cluster = Cluster::new("abcd", 7);
+    cluster.nodes[0].partition = 1;
+    let (file_id, replica) = cluster.save_file(1);
+    cluster.stop_node(1);
+    cluster.remove_device(1);
+    cluster.nodes[0].partition = 0;
+    cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Voided));
+    cluster.run_command(replica, Command::CollectGarbage).unwrap();
+    assert!(!cluster.get_replica(replica).may_serve(file_id));
+    cluster.run_command(0, Command::RestoreShare { file_id, root_key: None }).unwrap();
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 2);
+}
+
+#[test]
+fn sharing_device_reissues_the_retraction_of_its_sibling() {
+    let mut cluster = Cluster::new("abc", 8);
+    let (file_id, replica) = cluster.save_file(0);
+    let sibling = cluster.add_sibling(0, "a");
+    cluster.wait_until_converged();
+    cluster.stop_node(0);
+    assert_eq!(cluster.run_command(1, Command::Retract(file_id)).unwrap_err().classify(), ErrorClass::NotPermitted);
+    cluster.run_command(sibling, Command::Retract(file_id)).unwrap();
+    cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Retracted));
+    assert!(!cluster.get_replica(replica).log().is_permanently_retracted(file_id));
+    cluster.start_node(0);
+    cluster.wait_until(|cluster| cluster.get_replica(replica).log().is_permanently_retracted(file_id));
+    assert!(cluster.get_replica(replica).get_recovery(file_id).is_ok());
+}

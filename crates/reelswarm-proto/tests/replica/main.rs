@@ -1,0 +1,10 @@
+//! Deterministic tests of several replicas on a simulated network, clock and disk.
+
+mod cluster;
+mod fuzz;
+mod handover;
+mod log;
+mod node;
+mod repair;
+mod saving;
+mod storage;

@@ -1,0 +1,140 @@
+//! Replacement of lost copies without the sharer (I12).
+
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+use reelswarm_proto::replica::{ControlMessage, Event};
+
+use crate::cluster::{Cluster, TIMEOUT};
+
+const ABSENCE_DELAY: Duration = Duration::from_mins(2);
+
+fn start_cluster_with_short_absence_delay(sites: &str, rng_seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(sites, rng_seed);
+    cluster.reconfigure_nodes(0..sites.len(), |node| node.settings.absence_delay = ABSENCE_DELAY);
+    cluster
+}
+
+#[track_caller]
+fn wait_for_pin_count(cluster: &mut Cluster, file_id: FileId, expected_count: usize) {
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == expected_count);
+}
+
+#[test]
+fn file_survives_successive_disk_losses_without_the_sharer() {
+    let mut cluster = start_cluster_with_short_absence_delay("abcd", 1);
+    let (file_id, _) = cluster.save_file(0);
+    cluster.stop_node(0);
+    cluster.advance_clock(ABSENCE_DELAY + TIMEOUT);
+    for round_index in 0..4 {
+        wait_for_pin_count(&mut cluster, file_id, 2);
+        cluster.wait_until_converged();
+        cluster.erase_disk(cluster.list_pinners(file_id)[round_index % 2]);
+    }
+    wait_for_pin_count(&mut cluster, file_id, 2);
+}
+
+#[test]
+fn sleeping_holders_cause_no_repair_and_no_holdings_entry() {
+    let mut cluster = start_cluster_with_short_absence_delay("abcd", 2);
+    let (_, replica) = cluster.save_file(0);
+    cluster.wait_until_converged();
+    let expected_digest = cluster.get_replica(0).log().compute_index_digest();
+    for sleeper in [replica, 0, replica] {
+        cluster.nodes[sleeper].partition = 1;
+        cluster.advance_clock(ABSENCE_DELAY * 3 / 4);
+        cluster.nodes[sleeper].partition = 0;
+        cluster.advance_clock(TIMEOUT);
+    }
+    assert_eq!(cluster.count_started_fetches(), 1);
+    assert_eq!(cluster.get_replica(0).log().compute_index_digest(), expected_digest);
+}
+
+#[test]
+fn absent_holder_is_replaced_and_the_surplus_is_released_on_its_return() {
+    let mut cluster = start_cluster_with_short_absence_delay("abcd", 3);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.nodes[replica].partition = 1;
+    // The absence accumulates over restarts of the observer.
+    for _ in 0..3 {
+        cluster.advance_clock(ABSENCE_DELAY / 2);
+        cluster.start_node(0);
+    }
+    wait_for_pin_count(&mut cluster, file_id, 3);
+    cluster.nodes[replica].partition = 0;
+    cluster.advance_clock(Duration::from_mins(2));
+    assert_eq!(cluster.list_pinners(file_id).len(), 2);
+    assert_eq!(cluster.count_started_fetches(), 2, "the returning holder must not repair as well");
+}
+
+#[test]
+fn removed_holder_is_replaced_promptly_and_once() {
+    let mut cluster = Cluster::new("aabbcc", 4);
+    let file_id = cluster.begin_share(0, 2_000_000_000, 3);
+    cluster.finish_share(0, file_id);
+    cluster.wait_until_saved(0, file_id);
+    cluster.wait_until_converged();
+    let victim = cluster.list_pinners(file_id)[1];
+    cluster.stop_node(victim);
+    cluster.remove_device(victim);
+    let at_risk = cluster.get_replica(0).list_files_at_risk();
+    assert_eq!(at_risk.iter().map(|file| (file.file_id, file.pinned_copy_count)).collect::<Vec<_>>(), [(file_id, 2)]);
+    wait_for_pin_count(&mut cluster, file_id, 3);
+    cluster.advance_clock(TIMEOUT);
+    assert_eq!(cluster.get_replica(0).list_files_at_risk(), []);
+    assert_eq!(cluster.count_started_fetches(), 3);
+}
+
+#[test]
+fn damaged_copy_is_withdrawn_until_it_is_repaired() {
+    for is_deleted in [false, true] {
+        let mut cluster = Cluster::new("abc", 5);
+        let (file_id, replica) = cluster.save_file(0);
+        cluster.stop_node(0);
+        if is_deleted {
+            cluster.nodes[replica].disk.copies.clear();
+            cluster.start_node(replica);
+        } else {
+            cluster.nodes[replica].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
+            cluster.send_event(replica, Event::CopyDamaged(file_id));
+        }
+        let count_listed_pins = |cluster: &Cluster| cluster.get_replica(3 - replica).log().list_pinners(file_id).len();
+        cluster.wait_until(|cluster| count_listed_pins(cluster) == 1);
+        cluster.start_node(0);
+        cluster
+            .wait_until(|cluster| count_listed_pins(cluster) >= 2 && cluster.list_pinners(file_id).contains(&replica));
+    }
+}
+
+#[test]
+fn seeder_pins_its_cached_copy_when_every_pin_is_lost() {
+    let mut cluster = start_cluster_with_short_absence_delay("aaab", 6);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.seed_file(1, file_id);
+    cluster.stop_node(0);
+    cluster.stop_node(replica);
+    cluster.advance_clock(2 * ABSENCE_DELAY);
+    assert_eq!(cluster.list_pinners(file_id), [1, 2]);
+}
+
+#[test]
+fn lost_pin_is_replaced_from_a_seeder_without_waiting_for_the_offline_sharer() {
+    let mut cluster = Cluster::new("aaab", 8);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.seed_file(1, file_id);
+    cluster.stop_node(0);
+    for victim in [replica, 1] {
+        cluster.wait_until_converged();
+        cluster.erase_disk(victim);
+        wait_for_pin_count(&mut cluster, file_id, 2);
+    }
+}
+
+#[test]
+fn idle_files_cause_no_durability_messages() {
+    let mut cluster = Cluster::new("abc", 7);
+    (0..10).for_each(|_| _ = cluster.save_file(0));
+    cluster.sent_messages.clear();
+    cluster.advance_clock(Duration::from_mins(3));
+    assert!(cluster.sent_messages.iter().all(|(_, message)| matches!(message, ControlMessage::Sync(_))));
+}

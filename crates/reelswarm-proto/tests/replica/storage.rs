@@ -1,0 +1,86 @@
+//! The quota, garbage collection and the grace period.
+
+use std::time::Duration;
+
+use reelswarm_proto::replica::{Command, CommandOutput, Event, ReplicaError};
+
+use crate::cluster::{Cluster, FILE_BYTES};
+
+#[test]
+fn quota_evicts_the_least_recently_used_copy_that_is_neither_pinned_nor_leased() {
+    let mut cluster = Cluster::new("aab", 1);
+    cluster.reconfigure_nodes([1], |node| node.settings.quota_bytes = Some(4 * FILE_BYTES));
+    let (pinned_id, _) = cluster.save_file(1);
+    let [leased_id, old_id, recent_id, new_id, large_id] = [(); 5].map(|()| cluster.save_file(0).0);
+    cluster.run_command(1, Command::ReserveSpace { file_id: leased_id, size_bytes: FILE_BYTES }).unwrap();
+    [leased_id, old_id, recent_id, new_id].into_iter().for_each(|file_id| cluster.seed_file(1, file_id));
+    let list_presence = |cluster: &Cluster| {
+        [pinned_id, leased_id, old_id, recent_id, new_id].map(|file_id| cluster.nodes[1].disk.has_intact_copy(file_id))
+    };
+    let reserve_large_file = || Command::ReserveSpace { file_id: large_id, size_bytes: 3 * FILE_BYTES };
+    let result = cluster.run_command(1, reserve_large_file());
+    assert!(matches!(result, Err(ReplicaError::QuotaExceeded { missing_bytes: FILE_BYTES, .. })), "{result:?}");
+    assert_eq!(list_presence(&cluster), [true, true, false, true, true]);
+    assert!(!cluster.is_listed_seeder(1, 1, old_id));
+
+    cluster.get_process(1).replica.release_lease(leased_id);
+    cluster.run_command(1, reserve_large_file()).unwrap();
+    assert_eq!(list_presence(&cluster), [true, false, false, false, false]);
+}
+
+#[test]
+fn full_volume_refuses_replicas_and_reports_the_missing_bytes() {
+    let mut cluster = Cluster::new("aab", 2);
+    cluster.send_event(2, Event::FreeSpace { free_bytes: FILE_BYTES - 5 });
+    let (file_id, replica) = cluster.save_file(0);
+    assert_eq!(replica, 1);
+    let expected = ReplicaError::VolumeFull { size_bytes: FILE_BYTES, missing_bytes: 5 };
+    assert_eq!(cluster.run_command(2, Command::Seed(file_id)).unwrap_err(), expected);
+}
+
+#[test]
+fn garbage_collection_frees_only_unseeded_unpinned_copies() {
+    let mut cluster = Cluster::new("aab", 3);
+    let file_ids = [(); 2].map(|()| cluster.save_file(0).0);
+    file_ids.into_iter().for_each(|file_id| cluster.seed_file(1, file_id));
+    cluster.run_command(1, Command::Unseed(file_ids[0])).unwrap();
+    // Node 2 has lost its database, so only the group's log knows that its copies are pinned.
+    cluster.nodes[2].disk.records.clear();
+    cluster.start_node(2);
+    for (index, expected_bytes) in [(2, 0), (0, 0), (1, FILE_BYTES), (2, 0)] {
+        let output = cluster.run_command(index, Command::CollectGarbage).unwrap();
+        assert!(
+            matches!(output, CommandOutput::FreedBytes(freed_bytes) if freed_bytes == expected_bytes),
+            "{output:?}"
+        );
+        cluster.wait_until_converged();
+    }
+    assert_eq!(file_ids.map(|file_id| cluster.count_intact_copies(file_id)), [2, 3]);
+}
+
+#[test]
+fn retraction_frees_cached_copies_at_once_and_pinned_ones_after_the_grace_period() {
+    let grace_period = Duration::from_mins(2);
+    let mut cluster = Cluster::new("aab", 4);
+    cluster.reconfigure_nodes([2], |node| node.settings.grace_period = grace_period);
+    let (file_id, _) = cluster.save_file(0);
+    cluster.seed_file(1, file_id);
+    cluster.run_command(0, Command::Retract(file_id)).unwrap();
+    cluster.wait_until_converged();
+    assert!(cluster.nodes[1].disk.copies.is_empty());
+    assert!(!cluster.get_replica(2).may_serve(file_id));
+    assert_eq!(cluster.get_replica(1).log().list_holders(file_id), []);
+
+    cluster.advance_clock(grace_period / 2);
+    cluster.stop_node(2);
+    cluster.now += Duration::from_hours(365 * 24);
+    cluster.start_node(2);
+    cluster.advance_clock(grace_period / 2 - Duration::from_secs(5));
+    cluster.run_command(2, Command::CollectGarbage).unwrap();
+    let (file, file_key) = cluster.get_replica(2).get_recovery(file_id).unwrap();
+    assert_eq!((file.name.as_str(), file_key.verify_commitment(file_id)), ("cut.mov", Ok(())));
+    assert!(cluster.nodes[2].disk.has_intact_copy(file_id));
+
+    cluster.wait_until(|cluster| cluster.nodes[2].disk.copies.is_empty());
+    assert!(cluster.get_replica(2).list_recoverable_files().is_empty());
+}
