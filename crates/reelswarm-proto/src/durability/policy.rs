@@ -24,7 +24,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(10);
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 /// Added for each holder that precedes this device, so that normally only the first one repairs.
 const REPAIR_STAGGER: Duration = Duration::from_secs(10);
+/// Doubles after each failed attempt, because every attempt makes the reachable holders reread their copies.
 const SURPLUS_RELEASE_DELAY: Duration = Duration::from_mins(1);
+const MAX_SURPLUS_BACKOFF_EXPONENT: u32 = 10;
 /// The seeders of a file that monitor its pins, and pin their cached copy if no pin holder can repair it.
 const STANDBY_SEEDER_COUNT: usize = 3;
 const STANDBY_DELAY: Duration = Duration::from_secs(10);
@@ -39,6 +41,7 @@ pub(super) struct Plan {
     /// The purpose of the last collection, and the earliest time for another one with it.
     retry: Option<(Purpose, Duration)>,
     next_review_time: Duration,
+    surplus_attempt_count: u32,
     /// The log has listed enough pins at some time, so a shortage is not just a holdings entry in transit.
     was_fully_replicated: bool,
     /// A pin has disappeared. The remaining holders then count only if they answer, since the lost holder may have
@@ -158,8 +161,10 @@ impl Durability {
         } else if holder_count > required_count
             && !(is_complete && is_preferred_holder(file_id, &other_holders, required_count, context))
         {
-            Some((Purpose::ReleaseSurplus, SURPLUS_RELEASE_DELAY))
+            let exponent = plan.surplus_attempt_count.min(MAX_SURPLUS_BACKOFF_EXPONENT);
+            Some((Purpose::ReleaseSurplus, SURPLUS_RELEASE_DELAY * (1 << exponent)))
         } else {
+            plan.surplus_attempt_count = 0;
             None
         };
         self.debounce_condition(file_id, plan, condition, context.now)
@@ -273,13 +278,16 @@ impl Durability {
         };
         // A release also pauses without contention, because its pin confirms nothing to others while it runs.
         let should_yield = purpose == Purpose::Release || self.queued_files.get_next_deadline().is_some();
-        let is_fruitless = !collection.has_replicas() && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
-        plan.has_lost_pin &= !(purpose == Purpose::Repair && (is_finished || is_fruitless));
-        if is_finished || (is_fruitless && should_yield && self.background_files.contains(&file_id)) {
+        let is_exhausted = !collection.has_replicas() && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
+        plan.has_lost_pin &= !(purpose == Purpose::Repair && (is_finished || is_exhausted));
+        if is_finished || (is_exhausted && should_yield && self.background_files.contains(&file_id)) {
             self.end_collection(file_id, plan);
             let retry_time = context.now + self.rng.random_range(RETRY_DELAY / 2..RETRY_DELAY * 3 / 2);
             plan.retry = Some((purpose, retry_time));
-            plan.trigger.take_if(|_| purpose == Purpose::ReleaseSurplus);
+            if purpose == Purpose::ReleaseSurplus {
+                plan.trigger = None;
+                plan.surplus_attempt_count += 1;
+            }
             self.mark_file(file_id);
         } else {
             collection.send_requests(&mut self.outputs, context.now);

@@ -116,9 +116,9 @@ impl Durability {
 
     fn compute_shortfall(&self, collection: &Collection, tally: &Tally, context: Context) -> Shortfall {
         let own_pin_id = self.copies.get(&collection.file_id).and_then(|copy| copy.get_complete_pin_id());
-        // After a restore from a backup, this device's pin may be one that it had handed over. The copy still counts:
-        // it does not move while the share is pending, so it is distinct from every other.
-        let has_own_copy = collection.is_offer_round || own_pin_id.is_some();
+        // A sharer that lost its copy can take over the pin of a holder whose receipt it has already counted.
+        let has_own_copy =
+            collection.is_offer_round || own_pin_id.is_some_and(|pin_id| !tally.pin_ids.contains(&pin_id));
         let own_member_id = context.log.get_member_id(self.device_id);
         let member_count = tally.entry_members.iter().filter(|&&member_id| Some(member_id) != own_member_id).count();
         Shortfall {

@@ -1,0 +1,42 @@
+# When a share is saved, and when a pin may end
+
+Editors delete their original after they read `saved`, so the question for each option was which crash or race makes
+that word false. The rejected options were reasoned through, not built.
+
+## Receipts
+
+| Option | Result |
+|---|---|
+| Persist receipts and add them up | Rejected. A replica confirms on Monday, loses its copy on Tuesday, and the missing second member answers on Wednesday: `saved`, with one copy |
+| Count the pins in the log | Rejected. They are just as stale, and say nothing about the key |
+| Receipts as soft state under one nonce, valid for 10 s | Chosen. It costs one more round trip after a long transfer, and restarts need no special case |
+
+A fresh receipt is still false if the file was deleted behind the daemon, so a holder rereads its copy first. Rereading
+60 GB for each receipt would spoil the time to `saved`, so a verification lasts 5 s plus 1 s per 10 MB. That leaves a
+window of 100 minutes for 60 GB, which only serving and scrubbing cover.
+
+## Handover and surplus
+
+Repair after an absence leaves three pins when the holder returns. Never releasing one would add half to the storage of
+every affected file.
+
+| Option | Result |
+|---|---|
+| Release when the log lists N others | Unsafe: all holders can decide so at once |
+| Release when N holders of higher rank confirm | The first design, and wrong. B confirms to A, then hands over to low-ranked C. A confirms to C. Both release, and one pin is left |
+| A releasing device confirms to nobody | Chosen. Rank only avoids collisions. The argument is in docs/formats/durability.md |
+
+Confirmations are not simultaneous, so a pin that moves during a round could answer twice. Pins therefore have IDs that
+a successor inherits. A later rereading found that the sharer's own pin was exempt from that comparison, although a
+sharer with an empty disk can take over a pin that it has already counted. It is compared now.
+
+## Interrupted seals
+
+The starting design retracts an offer whose seal was interrupted. A backup taken during sealing and restored in a
+partition looks exactly like that, even with a local "sealing" record, and the retraction would destroy a saved share.
+No local state can tell the two apart. `Abandon` withdraws only an offer, and loses to a `Share` in any order.
+
+## Grace period
+
+A wall-clock deadline ends early after a clock jump. Requiring both clocks to agree gives the same result as running
+time alone, so only running time is counted. A laptop that runs 8 hours a day keeps a retracted copy three times as long.

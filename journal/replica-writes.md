@@ -1,0 +1,26 @@
+# Write order, own registers and rekeys in the replica
+
+These choices were reasoned, and are covered by the deterministic tests in `reelswarm-proto/tests/replica`.
+
+## Own entries
+
+Inserting an entry at once and delaying only its gossip is not enough: reconciliation would serve it, and a failed write
+could not be undone in a grow-only log. Entries are therefore signed, persisted and only then inserted. Two commands in
+one transaction would not see each other (two admissions of one name), so a transaction carries one command. That caps
+commands at one per sync, against a peak need of 3 a second. Received entries wait up to 500 ms to share a sync, unless a
+receipt or a removal depends on them.
+
+## Clones
+
+Counting every unknown entry with the device's own signature would report each restored disk, which meets many during
+its first reconciliation. What counts is an overwrite of a register that this process wrote, four times for one register.
+If the first daemon to reach four stopped at once, the other would stay at three and never report, so it publishes once
+more. A permanent stop would make a false alarm need an operator; a suspended device instead retries every 20 s.
+Two clones with identical holdings and addresses write nothing that differs, and go unnoticed until they diverge.
+
+## Rekeys
+
+If every device rekeyed on seeing a removal, 2,000 devices would publish 2,000 sets of wraps. The remover rekeys at once.
+The others draw a random rank, wait 5 s times (1 + log2 rank), and act only if some device is still uncovered. With the
+admin's disk stalled after the removal, 10 other devices produced one `Rekey` (one seed). A wrong guess: the first test
+removed the newest device and saw no rekey, because the epoch before its admission is clean and covers everyone else.
