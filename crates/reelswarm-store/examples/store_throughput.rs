@@ -39,6 +39,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     timer.measure_call("source", || source.verify_unchanged())?;
     timer.measure_call("store", || copy.checkpoint())?;
     timer.measure_call("output", || output.publish())?;
-    println!("{} bytes: {:.0?}", layout.size_bytes(), timer.0);
+    println!("{} bytes: {:.2?}", layout.size_bytes(), timer.0);
     Ok(())
 }

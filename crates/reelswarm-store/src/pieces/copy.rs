@@ -136,7 +136,7 @@ impl StoredCopy {
         Err(corrupt_piece)
     }
 
-    /// Makes the batches and pieces stored so far survive power loss.
+    /// Makes the pieces stored so far survive power loss.
     pub fn checkpoint(&self) -> Result<()> {
         self.persist_changes(None)
     }
