@@ -1,5 +1,10 @@
 //! The error that the daemon reports to its clients.
 
+use std::io;
+
+use reelswarm_log::AuthorError;
+use reelswarm_proto::replica::{ErrorClass, ReplicaError};
+use reelswarm_store::{DatabaseError, StoreError};
 use serde::{Deserialize, Serialize};
 
 /// The class of a failure. Each class has one exit code of the command line.
@@ -47,5 +52,48 @@ impl NodeError {
 
     pub fn other(message: impl std::fmt::Display) -> Self {
         Self::new(ErrorKind::Other, message.to_string())
+    }
+
+    /// Reports "`context`: `error`".
+    pub fn from_io(context: impl std::fmt::Display, error: io::Error) -> Self {
+        let is_out_of_space = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        Self::new(if is_out_of_space { ErrorKind::NoSpace } else { ErrorKind::Other }, format!("{context}: {error}"))
+    }
+}
+
+impl From<ReplicaError> for NodeError {
+    fn from(error: ReplicaError) -> Self {
+        let kind = match error.classify() {
+            ErrorClass::Other => ErrorKind::Other,
+            ErrorClass::Usage => ErrorKind::Usage,
+            ErrorClass::NotPermitted => ErrorKind::NotPermitted,
+            ErrorClass::UnknownFile => ErrorKind::UnknownFile,
+            ErrorClass::NoSpace => ErrorKind::NoSpace,
+        };
+        Self::new(kind, error.to_string())
+    }
+}
+
+impl From<AuthorError> for NodeError {
+    fn from(error: AuthorError) -> Self {
+        ReplicaError::from(error).into()
+    }
+}
+
+impl From<StoreError> for NodeError {
+    fn from(error: StoreError) -> Self {
+        let kind = match error {
+            StoreError::OutputExists { .. } => ErrorKind::OutputExists,
+            _ if error.is_out_of_space() => ErrorKind::NoSpace,
+            _ => ErrorKind::Other,
+        };
+        Self::new(kind, error.to_string())
+    }
+}
+
+impl From<DatabaseError> for NodeError {
+    fn from(error: DatabaseError) -> Self {
+        let kind = if matches!(error, DatabaseError::NoSpace { .. }) { ErrorKind::NoSpace } else { ErrorKind::Other };
+        Self::new(kind, error.to_string())
     }
 }

@@ -1,1 +1,26 @@
 //! The daemon: transport, drivers and the local API.
+//!
+//! [`setup`] prepares a [`DataDirectory`] and [`run_daemon`] runs the node in it. Inside the daemon, [`control`] drives
+//! the log and durability, [`transfer`] moves file content, both share one [`transport`], and [`api`] exposes them.
+
+pub mod api;
+mod blocking;
+pub mod config;
+mod contacts;
+pub mod control;
+mod daemon;
+mod data_directory;
+pub mod error;
+mod guest;
+mod identity;
+pub mod jobs;
+mod local_path;
+mod maintenance;
+mod record;
+pub mod setup;
+pub mod transfer;
+pub mod transport;
+
+pub use daemon::run_daemon;
+pub use data_directory::DataDirectory;
+pub use error::{ErrorKind, NodeError};

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use self::engine::{Engine, EngineEvent, EngineSender};
+use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;
 use crate::transport::{SwarmEvent, Transport};
@@ -104,12 +105,4 @@ impl Transfers {
         let copies = copies.await.map_err(NodeError::other)?;
         run_blocking(move || copies.iter().try_for_each(|copy| copy.checkpoint())).await
     }
-}
-
-async fn run_blocking<T, E>(job: impl FnOnce() -> Result<T, E> + Send + 'static) -> Result<T, NodeError>
-where
-    T: Send + 'static,
-    E: Into<NodeError>,
-{
-    tokio::task::spawn_blocking(move || job().map_err(Into::into)).await.map_err(NodeError::other)?
 }

@@ -1,0 +1,12 @@
+//! Runs disk I/O and cryptography off the event loop.
+
+use crate::error::NodeError;
+
+/// `job` runs to its end even if the returned future is dropped.
+pub(crate) async fn run_blocking<T, E>(job: impl FnOnce() -> Result<T, E> + Send + 'static) -> Result<T, NodeError>
+where
+    T: Send + 'static,
+    E: Into<NodeError>,
+{
+    tokio::task::spawn_blocking(move || job().map_err(Into::into)).await.map_err(NodeError::other)?
+}

@@ -1,0 +1,78 @@
+//! The listen address and the address that other devices dial.
+
+use std::net::{IpAddr, SocketAddr};
+
+use rustls::pki_types::DnsName;
+use serde::{Deserialize, Deserializer};
+
+use super::deserialize_text;
+use crate::error::{ErrorKind, NodeError};
+
+/// An IP address or DNS name, with a port that defaults to the listen port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AdvertisedAddress {
+    /// An IPv6 address is in brackets.
+    host: String,
+    port: Option<u16>,
+}
+
+impl AdvertisedAddress {
+    fn parse(text: &str) -> Option<Self> {
+        let address = if let Ok(socket_address) = text.parse::<SocketAddr>() {
+            Self::from_ip(socket_address.ip(), Some(socket_address.port()))?
+        } else if let Ok(ip) = text.parse() {
+            Self::from_ip(ip, None)?
+        } else {
+            let (host, port) = match text.split_once(':') {
+                Some((host, port)) => (host, Some(port.parse().ok()?)),
+                None => (text, None),
+            };
+            DnsName::try_from(host).ok()?;
+            Self { host: host.to_owned(), port }
+        };
+        (address.port != Some(0)).then_some(address)
+    }
+
+    fn from_ip(ip: IpAddr, port: Option<u16>) -> Option<Self> {
+        let host = if ip.is_ipv6() { format!("[{ip}]") } else { ip.to_string() };
+        (!ip.is_unspecified()).then_some(Self { host, port })
+    }
+}
+
+impl<'de> Deserialize<'de> for AdvertisedAddress {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserialize_text(deserializer, |text| {
+            Self::parse(text).ok_or_else(|| {
+                format!(
+                    "advertise address {text:?} cannot be dialed: expected HOST or HOST:PORT, \
+                     such as \"192.0.2.10\" or \"edit-12.example.com:7400\""
+                )
+            })
+        })
+    }
+}
+
+pub(super) fn deserialize_listen_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketAddr, D::Error> {
+    deserialize_text(deserializer, |text| {
+        text.parse().ok().filter(|address: &SocketAddr| address.port() != 0).ok_or_else(|| {
+            format!("listen address {text:?} must be IP:PORT with a port from 1 to 65535, such as \"192.0.2.10:7400\"")
+        })
+    })
+}
+
+pub(super) fn resolve_advertised_address(
+    listen: SocketAddr,
+    advertise: Option<&AdvertisedAddress>,
+) -> Result<String, NodeError> {
+    match advertise {
+        Some(address) => Ok(format!("{}:{}", address.host, address.port.unwrap_or(listen.port()))),
+        None if listen.ip().is_unspecified() => Err(NodeError::new(
+            ErrorKind::Usage,
+            format!(
+                "other devices cannot dial the listen address {listen}: listen on one IP address of this machine, \
+                 or give its IP address or DNS name with --advertise (`advertise` in config.toml)"
+            ),
+        )),
+        None => Ok(listen.to_string()),
+    }
+}

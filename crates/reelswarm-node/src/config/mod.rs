@@ -1,0 +1,158 @@
+//! The `config.toml` of a data directory. `docs/configuration.md` describes every key.
+
+mod address;
+mod quantity;
+#[cfg(test)]
+mod tests;
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use reelswarm_log::{DeviceInfo, MAX_LABEL_BYTES};
+use reelswarm_proto::replica::Settings;
+use serde::{Deserialize, Deserializer};
+
+pub use self::address::AdvertisedAddress;
+pub use self::quantity::{parse_duration, parse_rate, parse_size};
+use crate::data_directory::{DataDirectory, describe_io_error};
+use crate::error::{ErrorKind, NodeError};
+
+/// Follows the keys that `init` and `join` set. Every line is a comment, so the defaults stay in the code.
+const TEMPLATE: &str = include_str!("template.toml");
+
+/// How suitable the device is for pinned copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StorageRole {
+    #[default]
+    Workstation,
+    /// An always-on machine, preferred for pinned copies.
+    Storage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    #[serde(deserialize_with = "deserialize_site")]
+    pub site: String,
+    #[serde(deserialize_with = "address::deserialize_listen_address")]
+    pub listen: SocketAddr,
+    pub advertise: Option<AdvertisedAddress>,
+    /// Relative to the data directory unless it is absolute.
+    #[serde(default, deserialize_with = "deserialize_store_directory")]
+    pub store_directory: Option<PathBuf>,
+    #[serde(default, rename = "quota", deserialize_with = "quantity::deserialize_size_limit")]
+    pub quota_bytes: Option<u64>,
+    #[serde(default)]
+    pub storage_role: StorageRole,
+    #[serde(default, rename = "lan_rate_limit", deserialize_with = "quantity::deserialize_rate_limit")]
+    pub lan_bytes_per_second: Option<u64>,
+    #[serde(default, rename = "wan_rate_limit", deserialize_with = "quantity::deserialize_rate_limit")]
+    pub wan_bytes_per_second: Option<u64>,
+    #[serde(default = "get_default_repair_delay", deserialize_with = "quantity::deserialize_interval")]
+    pub repair_delay: Duration,
+    #[serde(default = "get_default_storage_repair_delay", deserialize_with = "quantity::deserialize_interval")]
+    pub storage_repair_delay: Duration,
+    #[serde(default = "get_default_grace_period", deserialize_with = "quantity::deserialize_duration")]
+    pub grace_period: Duration,
+    #[serde(default = "get_default_scrub_rate", rename = "scrub_rate")]
+    #[serde(deserialize_with = "quantity::deserialize_rate_limit")]
+    pub scrub_bytes_per_second: Option<u64>,
+    #[serde(default = "get_default_scrub_interval", deserialize_with = "quantity::deserialize_interval")]
+    pub scrub_interval: Duration,
+}
+
+fn get_default_repair_delay() -> Duration {
+    Settings::default().absence_delay
+}
+
+fn get_default_storage_repair_delay() -> Duration {
+    Settings::default().storage_absence_delay
+}
+
+fn get_default_grace_period() -> Duration {
+    Settings::default().grace_period
+}
+
+/// Covers 50 TB within the default interval, with a tenth of one hard disk's throughput.
+fn get_default_scrub_rate() -> Option<u64> {
+    Some(20_000_000)
+}
+
+fn get_default_scrub_interval() -> Duration {
+    Duration::from_hours(30 * 24)
+}
+
+impl Config {
+    /// Reads the configuration of `directory`. An error names the file, the line and the value.
+    pub fn load(directory: &DataDirectory) -> Result<Self, NodeError> {
+        let path = directory.config_path();
+        let text = fs::read_to_string(&path).map_err(describe_io_error("read", &path))?;
+        toml::from_str(&text).map_err(|error| {
+            NodeError::new(ErrorKind::Other, format!("{}: {}", path.display(), error.to_string().trim_end()))
+        })
+    }
+
+    /// Returns the text of a new configuration file and its parsed form.
+    pub(crate) fn render_initial(
+        site: &str,
+        listen: SocketAddr,
+        advertise: Option<&str>,
+    ) -> Result<(String, Self), NodeError> {
+        let listen = listen.to_string();
+        let values = [("site", Some(site)), ("listen", Some(listen.as_str())), ("advertise", advertise)];
+        let lines = values.iter().filter_map(|&(key, value)| Some(format!("{key} = {}\n", toml::Value::from(value?))));
+        let text = lines.collect::<String>() + TEMPLATE;
+        let config = toml::from_str(&text).map_err(|error| NodeError::new(ErrorKind::Usage, error.message()))?;
+        Ok((text, config))
+    }
+
+    /// Returns the `HOST:PORT` that other devices dial.
+    pub fn resolve_advertised_address(&self) -> Result<String, NodeError> {
+        address::resolve_advertised_address(self.listen, self.advertise.as_ref())
+    }
+
+    pub fn resolve_store_path(&self, directory: &DataDirectory) -> PathBuf {
+        directory.path().join(self.store_directory.as_deref().unwrap_or("store".as_ref()))
+    }
+
+    /// Returns what this device publishes about itself.
+    pub(crate) fn build_device_info(&self) -> Result<DeviceInfo, NodeError> {
+        let is_storage = self.storage_role == StorageRole::Storage;
+        Ok(DeviceInfo { site: self.site.clone(), addresses: vec![self.resolve_advertised_address()?], is_storage })
+    }
+}
+
+/// Deserializes a string through `parse`, inside the deserializer, so that an error carries the value's line.
+fn deserialize_text<'de, D: Deserializer<'de>, T>(
+    deserializer: D,
+    parse: impl FnOnce(&str) -> Result<T, String>,
+) -> Result<T, D::Error> {
+    let text = match toml::Value::deserialize(deserializer)? {
+        toml::Value::String(text) => text,
+        // A number reaches `parse` as text, whose error then asks for the unit.
+        number @ (toml::Value::Integer(_) | toml::Value::Float(_)) => number.to_string(),
+        other => return Err(serde::de::Error::custom(format!("expected a quoted string, found {other}"))),
+    };
+    parse(text.trim()).map_err(serde::de::Error::custom)
+}
+
+fn deserialize_site<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    deserialize_text(deserializer, |site| {
+        if site.is_empty() || site.len() > MAX_LABEL_BYTES || site.contains(char::is_control) {
+            return Err(format!("site {site:?} must have 1 to {MAX_LABEL_BYTES} bytes and no control characters"));
+        }
+        Ok(site.to_owned())
+    })
+}
+
+fn deserialize_store_directory<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<PathBuf>, D::Error> {
+    deserialize_text(deserializer, |path| {
+        if path.is_empty() || path.starts_with('~') {
+            return Err(format!("store_directory {path:?} must be a full path, such as \"/Volumes/Media/reelswarm\""));
+        }
+        Ok(Some(PathBuf::from(path)))
+    })
+}

@@ -1,0 +1,175 @@
+//! Both sides of the guest protocol in a running daemon: serving joiners, and convincing a peer that refuses this device.
+//!
+//! Invariant: a guest can add only its own admission chain and `DeviceInfo` to the log, and only if no removal that
+//! this device knows covers them. Without a valid token, it learns nothing but its own removal.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use reelswarm_crypto::DeviceId;
+use reelswarm_log::{DeviceInfo, JoinRequest};
+use reelswarm_proto::replica::{Command, Event};
+use reelswarm_proto::sync::Presence;
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::sleep;
+
+use super::Control;
+use crate::blocking::run_blocking;
+use crate::contacts::{ContactSelector, EntryList, list_credentials};
+use crate::error::{ErrorKind, NodeError};
+use crate::guest::{GuestMessage, GuestReply, TokenSecret};
+use crate::record::Record;
+use crate::transport::{GuestRequest, PeerDirectory};
+
+/// Guest requests that are handled at once. Further ones wait in the transport.
+const MAX_CONCURRENT_GUEST_COUNT: usize = 16;
+/// Signatures that one guest can make this device check. A chain grows by one entry for each device that admits another.
+const MAX_PRESENTED_ENTRY_COUNT: usize = 128;
+/// Peers to which this device presents its chain at once. A skipped peer gets it after the next refusal.
+const MAX_CONCURRENT_PRESENTATION_COUNT: usize = 16;
+const MIN_PRESENTATION_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The contacts of a joiner. Each costs the inviter's uplink about 800 bytes. The joiner prefers those in its own site,
+/// so the devices that the inviter knows to be running serve its first synchronization only if these are dark.
+const JOIN_SITE_CONTACT_COUNT: usize = 3;
+const JOIN_REACHABLE_CONTACT_COUNT: usize = 2;
+const JOIN_STORAGE_CONTACT_COUNT: usize = 1;
+/// In a group of at most this many devices, every device is a contact.
+const MAX_SMALL_GROUP_DEVICE_COUNT: usize = 12;
+
+pub(super) async fn serve_guests(control: Control, mut requests: mpsc::Receiver<GuestRequest>) {
+    let mut handlers = JoinSet::new();
+    while let Some(GuestRequest { peer, remote_address, payload, reply }) = requests.recv().await {
+        if handlers.len() == MAX_CONCURRENT_GUEST_COUNT {
+            handlers.join_next().await;
+        }
+        let control = control.clone();
+        handlers.spawn(async move {
+            let result = control.answer_guest(peer, &payload).await;
+            if let Err(error) = &result {
+                tracing::debug!(%peer, %remote_address, %error, "refused a guest request");
+            }
+            // The guest may have disconnected.
+            let _ = reply.send(result.encode());
+        });
+    }
+}
+
+impl Control {
+    async fn answer_guest(&self, peer: DeviceId, payload: &[u8]) -> GuestReply {
+        let message = GuestMessage::decode(payload)
+            .map_err(|error| NodeError::other(format!("the other device cannot decode the request: {error}")))?;
+        match message {
+            GuestMessage::Join { secret, request, site } if request.device_id == peer => {
+                self.admit_joiner(&secret, *request).await?;
+                Ok(self.select_join_contacts(peer, &site))
+            }
+            GuestMessage::Join { .. } => Err(refuse_guest("the join request names another device than the connection")),
+            GuestMessage::Present(entries) => self.accept_credentials(peer, entries).await,
+            GuestMessage::Ping => Ok(EntryList::default()),
+        }
+    }
+
+    async fn admit_joiner(&self, secret: &TokenSecret, request: JoinRequest) -> Result<(), NodeError> {
+        // The token is bound to the joiner on disk first, so that no crash lets it admit a second device.
+        self.redeem_invitation(secret, &request).await?;
+        self.wait_until_synced().await;
+        let device_id = request.device_id;
+        self.run_command(Command::Admit { request, root_key: self.load_root_key().await }).await?;
+        tracing::info!(%device_id, "admitted a device");
+        Ok(())
+    }
+
+    fn select_join_contacts(&self, joiner: DeviceId, site: &str) -> EntryList {
+        let replica = self.lock_replica();
+        let selector = ContactSelector::new(replica.log(), joiner);
+        let is_small_group = replica.log().current_device_count() <= MAX_SMALL_GROUP_DEVICE_COUNT;
+        let is_fallback = |device_id, info: &DeviceInfo| {
+            info.site != site && replica.synchronizer().get_presence(device_id) == Presence::Reachable
+        };
+        // Every joiner that knew this device would make it serve a share of all first synchronizations.
+        let needs_inviter = !selector.has_candidate(is_fallback);
+        selector
+            .select_nearest(usize::MAX, |device_id, _| {
+                is_small_group || (needs_inviter && device_id == self.device_id())
+            })
+            .select_nearest(JOIN_SITE_CONTACT_COUNT, |device_id, info| {
+                info.site == site && device_id != self.device_id()
+            })
+            .select_nearest(JOIN_REACHABLE_CONTACT_COUNT, is_fallback)
+            .select_nearest(JOIN_STORAGE_CONTACT_COUNT, |_, info| info.is_storage)
+            .collect_entries()
+    }
+
+    async fn accept_credentials(&self, peer: DeviceId, entries: EntryList) -> GuestReply {
+        if entries.len() > MAX_PRESENTED_ENTRY_COUNT {
+            return Err(refuse_guest("the admission chain is too long"));
+        }
+        let group_id = self.0.group_id;
+        let presented_log = run_blocking(move || entries.build_log(group_id).map_err(NodeError::other)).await?;
+        if !presented_log.is_current(peer) {
+            return Err(refuse_guest("the entries do not admit the sender"));
+        }
+
+        let replica = self.lock_replica();
+        let log = replica.log();
+        let mut new_entries: Vec<_> = list_credentials(&presented_log, peer).collect();
+        new_entries.retain(|entry| !log.contains_entry(entry.id()));
+        // A removed admin can sign any number of admissions. They are void, and storing them would only fill disks.
+        if let Some(removed_id) =
+            new_entries.iter().map(|entry| entry.author()).chain([peer]).find(|id| log.is_removed(*id))
+        {
+            return Ok(log.list_removal_proof(removed_id).into_iter().collect());
+        }
+        drop(replica);
+        self.receive_entries(new_entries.into_iter().collect());
+        Ok(EntryList::default())
+    }
+
+    fn receive_entries(&self, entries: EntryList) {
+        if entries.len() > 0 {
+            self.report_event(Event::EntriesReceived(entries.into_encodings()));
+        }
+    }
+
+    pub(super) async fn send_guest_message(&self, peer: DeviceId, message: GuestMessage) -> GuestReply {
+        let addresses = self.locate_peer(peer).unwrap_or_default().addresses;
+        message.send(&self.0.signing_key, peer, &addresses).await.map_err(NodeError::other)?
+    }
+}
+
+fn refuse_guest(reason: &str) -> NodeError {
+    NodeError::new(ErrorKind::NotPermitted, reason)
+}
+
+/// Answers refusals. A peer refuses this device because it lacks its admission or has its removal.
+pub(super) struct Presenter {
+    control: Control,
+    presentations: HashMap<DeviceId, JoinHandle<()>>,
+}
+
+impl Presenter {
+    pub fn new(control: Control) -> Self {
+        Self { control, presentations: HashMap::new() }
+    }
+
+    pub fn present_credentials(&mut self, peer: DeviceId) {
+        self.presentations.retain(|_, task| !task.is_finished());
+        if self.presentations.len() < MAX_CONCURRENT_PRESENTATION_COUNT {
+            self.presentations
+                .entry(peer)
+                .or_insert_with(|| tokio::spawn(run_presentation(self.control.clone(), peer)));
+        }
+    }
+}
+
+async fn run_presentation(control: Control, peer: DeviceId) {
+    let credentials = list_credentials(control.lock_replica().log(), control.device_id()).collect();
+    match control.send_guest_message(peer, GuestMessage::Present(credentials)).await {
+        // The replica verifies the proof, so a peer cannot make this device believe in a removal that nobody signed.
+        Ok(removal_proof) => control.receive_entries(removal_proof),
+        Err(error) => tracing::debug!(%peer, %error, "cannot present the admission chain"),
+    }
+    sleep(MIN_PRESENTATION_INTERVAL).await;
+}

@@ -1,0 +1,124 @@
+//! Executes the replica's actions on stored copies: fetch, verify and delete.
+//!
+//! Invariant: the result of a task never reaches the replica after an action that cancelled the task or deleted its
+//! copy. A late report would otherwise make a deleted copy count as complete.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+use reelswarm_proto::replica::Event;
+use tokio::sync::Semaphore;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::sleep;
+
+use super::Control;
+use crate::blocking::run_blocking;
+use crate::error::ErrorKind;
+use crate::maintenance::{CopyCondition, verify_copy};
+use crate::transfer::Transfers;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// Copies that are read at once for receipts. More than one, so that a small file does not wait behind a large one.
+const MAX_RUNNING_VERIFICATION_COUNT: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum TaskKey {
+    Fetch(FileId),
+    Verification(FileId),
+}
+
+pub(super) struct CopyTasks {
+    control: Control,
+    transfers: Transfers,
+    tasks: JoinSet<(TaskKey, Option<Event>)>,
+    current_tasks: HashMap<TaskKey, AbortHandle>,
+    verification_permits: Arc<Semaphore>,
+}
+
+impl CopyTasks {
+    pub fn new(control: Control, transfers: Transfers) -> Self {
+        let verification_permits = Arc::new(Semaphore::new(MAX_RUNNING_VERIFICATION_COUNT));
+        Self { control, transfers, tasks: JoinSet::new(), current_tasks: HashMap::new(), verification_permits }
+    }
+
+    pub fn start_fetch(&mut self, file_id: FileId) {
+        let (control, transfers) = (self.control.clone(), self.transfers.clone());
+        self.start_task(TaskKey::Fetch(file_id), async move {
+            // A successful transfer has reported its copy while it held a lease.
+            let error = tokio::select! {
+                result = transfers.fetch_ciphertext(file_id) => result.err()?,
+                never = report_progress(&control, &transfers, file_id) => match never {},
+            };
+            tracing::warn!(%file_id, %error, "cannot fetch a copy");
+            Some(Event::FetchFailed { file_id, is_out_of_space: error.kind == ErrorKind::NoSpace })
+        });
+    }
+
+    pub fn cancel_fetch(&mut self, file_id: FileId) {
+        self.cancel_task(TaskKey::Fetch(file_id));
+    }
+
+    pub fn start_verification(&mut self, file_id: FileId) {
+        let (store, permits) = (self.control.store().clone(), self.verification_permits.clone());
+        self.start_task(TaskKey::Verification(file_id), async move {
+            let _permit = permits.acquire().await;
+            Some(match verify_copy(&store, file_id, None).await {
+                Ok(CopyCondition::Intact) => Event::CopyCompleted { file_id, should_seed: false },
+                Ok(CopyCondition::Damaged) | Err(_) => Event::CopyDamaged(file_id),
+            })
+        });
+    }
+
+    pub fn start_deletion(&mut self, file_id: FileId) {
+        self.cancel_task(TaskKey::Verification(file_id));
+        self.control.0.pending_deletions.send_modify(|deletions| deletions.push_back(file_id));
+    }
+
+    /// Waits for a task to end. Returns `None` at once if there is none.
+    pub async fn report_next_result(&mut self) -> Option<()> {
+        if let Ok((task_id, (key, event))) = self.tasks.join_next_with_id().await?
+            && self.current_tasks.get(&key).is_some_and(|task| task.id() == task_id)
+        {
+            self.current_tasks.remove(&key);
+            if let Some(event) = event {
+                self.control.report_event(event);
+            }
+        }
+        Some(())
+    }
+
+    fn start_task(&mut self, key: TaskKey, task: impl Future<Output = Option<Event>> + Send + 'static) {
+        self.cancel_task(key);
+        self.current_tasks.insert(key, self.tasks.spawn(async move { (key, task.await) }));
+    }
+
+    fn cancel_task(&mut self, key: TaskKey) {
+        if let Some(task) = self.current_tasks.remove(&key) {
+            task.abort();
+        }
+    }
+}
+
+async fn report_progress(control: &Control, transfers: &Transfers, file_id: FileId) -> Infallible {
+    loop {
+        sleep(PROGRESS_INTERVAL).await;
+        if let Some(progress) = transfers.get_progress(file_id) {
+            control.report_event(Event::CopyProgress { file_id, completed_bytes: progress.completed_bytes });
+        }
+    }
+}
+
+/// Deletes the queued copies in order. Each stays in the queue until it is gone, so that callers can wait for that.
+pub(super) async fn run_deletions(control: Control) {
+    let mut deletions = control.0.pending_deletions.subscribe();
+    while let Ok(file_id) = deletions.wait_for(|queue| !queue.is_empty()).await.map(|queue| queue[0]) {
+        let store = control.store().clone();
+        if let Err(error) = run_blocking(move || store.delete_copy(file_id)).await {
+            tracing::warn!(%file_id, %error, "cannot delete a copy; it is found again at the next start");
+        }
+        control.0.pending_deletions.send_modify(|queue| _ = queue.pop_front());
+    }
+}

@@ -1,0 +1,280 @@
+//! Queries and commands about the group's files.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use reelswarm_crypto::{DeviceId, Digest, FileId, FileKey, SealedDigest, ShareKind};
+use reelswarm_log::{File, FileDescription, FileState, Log};
+use reelswarm_proto::replica::{self, Command, CommandOutput, ReplicaError};
+use tokio::time::timeout;
+
+use super::selector::{CandidateKind, select_candidate};
+use super::{AtRiskFile, Control, FileSummary, SeederSummary, ShareState, ShareStatus, get_unix_seconds};
+use crate::error::{ErrorKind, NodeError};
+use crate::guest::GuestMessage;
+
+/// Covers a TCP and a TLS handshake between any two sites.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each probe takes one descriptor.
+const MAX_CONCURRENT_PROBE_COUNT: usize = 64;
+
+const VOIDED_FILES: CandidateKind =
+    CandidateKind { noun: "voided file", list_command: "voided", error_kind: ErrorKind::UnknownFile };
+
+#[derive(Clone, Debug)]
+pub struct FileInfo {
+    pub name: String,
+    pub size_bytes: u64,
+    pub kind: ShareKind,
+    /// The manifest root and the sealed plaintext digest. `None` while the file is only offered.
+    pub manifest: Option<(Digest, SealedDigest)>,
+}
+
+#[derive(Clone, Debug)]
+pub enum FileLookup {
+    Unknown,
+    /// Retracted, voided by a removal, or abandoned during sealing.
+    Withdrawn,
+    Conflicted,
+    Offered(FileInfo),
+    Shared(FileInfo),
+}
+
+#[derive(Clone, Debug)]
+pub struct ShareDescription {
+    pub name: String,
+    pub size_bytes: u64,
+    pub kind: ShareKind,
+    pub tags: Vec<String>,
+    pub copy_count: u8,
+}
+
+/// What a search can filter on.
+pub struct FileAttributes<'a> {
+    pub name: &'a str,
+    pub sharer: &'a str,
+    pub size_bytes: u64,
+    pub tags: &'a [String],
+    pub shared_at: u64,
+    /// This device seeds or pins the file.
+    pub is_held: bool,
+}
+
+/// Queries.
+impl Control {
+    pub fn get_file(&self, file_id: FileId) -> FileLookup {
+        let replica = self.lock_replica();
+        let describe_file = |File { description, manifest, .. }| FileInfo {
+            name: description.name,
+            size_bytes: description.size_bytes,
+            kind: description.kind,
+            manifest: manifest.map(|manifest| (manifest.root, manifest.sealed_digest)),
+        };
+        let info = replica.log().get_file(file_id).map(describe_file);
+        match replica.log().get_file_state(file_id) {
+            FileState::Unknown => FileLookup::Unknown,
+            FileState::Offered => info.map_or(FileLookup::Unknown, FileLookup::Offered),
+            FileState::Live => info.map_or(FileLookup::Unknown, FileLookup::Shared),
+            FileState::Conflicted => FileLookup::Conflicted,
+            FileState::Abandoned | FileState::Retracted | FileState::Voided => FileLookup::Withdrawn,
+        }
+    }
+
+    pub fn unwrap_file_key(&self, file_id: FileId) -> Result<FileKey, NodeError> {
+        Ok(self.lock_replica().unwrap_file_key(file_id)?)
+    }
+
+    /// Returns the current devices that seed or pin the file. The sharing device stands in for them until it is known
+    /// to have announced anything, since its `Share` can arrive before its holdings.
+    pub fn list_holders(&self, file_id: FileId) -> Vec<DeviceId> {
+        let replica = self.lock_replica();
+        let holders = replica.log().list_holders(file_id);
+        let sharer =
+            Some(file_id.device()).filter(|&device_id| holders.is_empty() && replica.log().is_current(device_id));
+        holders.into_iter().map(|(device_id, _)| device_id).chain(sharer).collect()
+    }
+
+    pub fn may_serve(&self, file_id: FileId) -> bool {
+        self.lock_replica().may_serve(file_id)
+    }
+
+    /// Returns the listed files that pass `is_match`, by name and ID.
+    pub fn search_files(&self, is_match: impl FnMut(&FileAttributes) -> bool) -> Vec<FileSummary> {
+        self.summarize_files(FileState::is_listed, is_match)
+    }
+
+    /// Returns the shares that a removal missed.
+    pub fn list_voided_files(&self) -> Vec<FileSummary> {
+        self.summarize_files(|state| state == FileState::Voided, |_| true)
+    }
+
+    fn summarize_files(
+        &self,
+        is_included: fn(FileState) -> bool,
+        mut is_match: impl FnMut(&FileAttributes) -> bool,
+    ) -> Vec<FileSummary> {
+        let replica = self.lock_replica();
+        let summarize_file = |file: File| {
+            let FileDescription { name, size_bytes, kind, tags, shared_at_unix_seconds: shared_at, .. } =
+                file.description;
+            let sharer = replica.log().get_member_name(file.sharer).unwrap_or_default();
+            let copy = replica.get_local_copy(file.file_id);
+            let is_held = copy.is_some_and(|copy| copy.is_complete && (copy.is_seeded || copy.is_pinned));
+            is_match(&FileAttributes { name: &name, sharer, size_bytes, tags: &tags, shared_at, is_held }).then(|| {
+                FileSummary {
+                    file_id: file.file_id,
+                    name,
+                    size_bytes,
+                    sharer: sharer.to_owned(),
+                    is_conflicted: file.state == FileState::Conflicted,
+                    is_directory: kind == ShareKind::Directory,
+                    tags,
+                    shared_at,
+                }
+            })
+        };
+        let mut files: Vec<_> = replica.log().iter_files(is_included).filter_map(summarize_file).collect();
+        drop(replica);
+        files.sort_unstable_by(|left, right| (&left.name, &left.file_id).cmp(&(&right.name, &right.file_id)));
+        files
+    }
+
+    /// Resolves a full file ID in any state, or the name or ID prefix of one listed or offered file.
+    pub fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
+        let result = self.lock_replica().log().resolve_file(selector);
+        result.map_err(|error| NodeError::new(ErrorKind::UnknownFile, error.to_string()))
+    }
+
+    pub fn list_seeders(&self, file_id: FileId) -> Result<Vec<SeederSummary>, NodeError> {
+        let replica = self.lock_replica();
+        let log = replica.log();
+        check_file_state(log, file_id, |state| state.is_listed() || state == FileState::Offered)?;
+        let seeders = log.list_seeders(file_id).into_iter().filter_map(|device_id| log.get_device(device_id));
+        Ok(seeders
+            .map(|device| SeederSummary {
+                device_id: device.device_id,
+                member: device.member_name.to_owned(),
+                site: device.info.map(|info| info.site.clone()).unwrap_or_default(),
+                is_reachable: None,
+            })
+            .collect())
+    }
+
+    /// Dials every seeder. One that answered recently counts as reachable, since it may accept no connections.
+    pub async fn probe_seeders(&self, file_id: FileId) -> Result<Vec<SeederSummary>, NodeError> {
+        let probe_seeder = |seeder: SeederSummary| async move {
+            let peer = seeder.device_id;
+            let is_reachable = peer == self.device_id()
+                || matches!(timeout(PROBE_TIMEOUT, self.send_guest_message(peer, GuestMessage::Ping)).await, Ok(Ok(_)))
+                || self.is_reachable(peer);
+            SeederSummary { is_reachable: Some(is_reachable), ..seeder }
+        };
+        Ok(stream::iter(self.list_seeders(file_id)?)
+            .map(probe_seeder)
+            .buffered(MAX_CONCURRENT_PROBE_COUNT)
+            .collect()
+            .await)
+    }
+
+    pub fn get_share_status(&self, file_id: FileId) -> Result<ShareStatus, NodeError> {
+        let replica = self.lock_replica();
+        let (state, reason) = match replica.get_share_status(file_id) {
+            Some(replica::ShareStatus { state: replica::ShareState::Pending, reason }) => (ShareState::Pending, reason),
+            Some(replica::ShareStatus { state: replica::ShareState::Saved, reason }) => (ShareState::Saved, reason),
+            Some(replica::ShareStatus { state: replica::ShareState::Failed, reason }) => (ShareState::Failed, reason),
+            None => {
+                check_file_state(replica.log(), file_id, |state| {
+                    matches!(state, FileState::Live | FileState::Offered)
+                })?;
+                (ShareState::Unknown, Some("only the sharing device collects the receipts of a share".to_owned()))
+            }
+        };
+        let mut status =
+            ShareStatus { file_id, state, reason, required_copy_count: 0, copies_by_site: BTreeMap::new() };
+        if let Some(durability) = replica.get_file_durability(file_id) {
+            status.required_copy_count = durability.required_copy_count;
+            for copy in durability.copies.into_iter().filter(|copy| copy.is_pinned) {
+                *status.copies_by_site.entry(copy.site).or_default() += 1;
+            }
+        }
+        Ok(status)
+    }
+
+    /// Waits until the share is no longer pending.
+    pub async fn wait_until_settled(&self, file_id: FileId) -> Result<ShareStatus, NodeError> {
+        let is_pending =
+            |result: &Result<ShareStatus, _>| matches!(result, Ok(status) if status.state == ShareState::Pending);
+        self.wait_until(|| Some(self.get_share_status(file_id)).filter(|result| !is_pending(result))).await
+    }
+
+    /// Returns the files with too few pinned copies, those with the fewest first.
+    pub fn list_at_risk_files(&self) -> Vec<AtRiskFile> {
+        let files = self.lock_replica().list_files_at_risk().into_iter();
+        files
+            .map(|file| AtRiskFile {
+                file_id: file.file_id,
+                name: file.name,
+                size_bytes: file.size_bytes,
+                copy_count: file.pinned_copy_count,
+                required_copy_count: file.required_copy_count,
+            })
+            .collect()
+    }
+}
+
+/// Commands.
+impl Control {
+    /// Publishes an offer. Either [`Self::finish_share`] or [`Self::fail_share`] must follow.
+    pub async fn begin_share(&self, description: ShareDescription) -> Result<(FileId, FileKey), NodeError> {
+        self.wait_until_synced().await;
+        let ShareDescription { name, size_bytes, kind, tags, copy_count } = description;
+        let description =
+            FileDescription { name, size_bytes, kind, tags, copy_count, shared_at_unix_seconds: get_unix_seconds() };
+        match self.run_command(Command::BeginShare(description)).await? {
+            CommandOutput::ShareBegun { file_id, file_key } => Ok((file_id, file_key)),
+            output => unreachable!("BeginShare returned {output:?}"),
+        }
+    }
+
+    /// The local copy must be committed.
+    pub async fn finish_share(
+        &self,
+        file_id: FileId,
+        manifest_root: Digest,
+        sealed_digest: SealedDigest,
+    ) -> Result<(), NodeError> {
+        self.run_command(Command::FinishShare { file_id, manifest_root, sealed_digest }).await.map(drop)
+    }
+
+    pub async fn fail_share(&self, file_id: FileId, reason: String) {
+        tracing::warn!(%file_id, ?reason, "share failed");
+        if let Err(error) = self.run_command(Command::FailShare { file_id, reason }).await {
+            tracing::warn!(%file_id, %error, "cannot record the failure of a share");
+        }
+    }
+
+    pub async fn retract_file(&self, file_id: FileId) -> Result<(), NodeError> {
+        self.run_command(Command::Retract(file_id)).await.map(drop)
+    }
+
+    pub async fn reshare_file(&self, file_id: FileId) -> Result<(), NodeError> {
+        self.wait_until_synced().await;
+        self.run_command(Command::Reshare(file_id)).await.map(drop)
+    }
+
+    /// Makes the voided file with the name or ID prefix `selector` live again.
+    pub async fn restore_file(&self, selector: &str) -> Result<FileId, NodeError> {
+        self.wait_until_synced().await;
+        let files = self.list_voided_files();
+        let candidates = files.iter().map(|file| (file.file_id, Some(file.name.as_str())));
+        let file_id = select_candidate(candidates, selector, &VOIDED_FILES)?;
+        self.run_command(Command::RestoreShare { file_id, root_key: self.load_root_key().await }).await?;
+        Ok(file_id)
+    }
+}
+
+fn check_file_state(log: &Log, file_id: FileId, is_accepted: fn(FileState) -> bool) -> Result<(), ReplicaError> {
+    let state = log.get_file_state(file_id);
+    if is_accepted(state) { Ok(()) } else { Err(ReplicaError::FileNotLive { file_id, state }) }
+}

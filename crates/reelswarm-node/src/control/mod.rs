@@ -1,0 +1,205 @@
+//! The control plane: the [`Replica`] state machine and everything that connects it to sockets and disks.
+//!
+//! The replica sits behind one mutex, which is never held across I/O, a signature batch or an await point. Any task may
+//! query it or hand it an input. Only the driver executes the resulting actions, so they take effect in order.
+
+mod admission;
+mod copies;
+mod driver;
+mod files;
+mod invitations;
+mod membership;
+mod selector;
+mod startup;
+mod storage;
+mod views;
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use parking_lot::{Mutex, MutexGuard};
+use reelswarm_crypto::{DeviceId, FileId, SigningKey};
+use reelswarm_log::{DeviceInfo, GroupId, Role};
+use reelswarm_proto::replica::{Command, CommandId, CommandOutput, Event, Replica, ReplicaError};
+use reelswarm_proto::sync::{Presence, SyncState};
+use reelswarm_store::{DatabaseBatch, EntryDatabase, PieceStore};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::Instant;
+
+pub(crate) use self::driver::run_driver;
+pub use self::files::{FileAttributes, FileInfo, FileLookup, ShareDescription};
+pub use self::invitations::DEFAULT_INVITATION_LIFETIME;
+use self::invitations::InvitationTable;
+pub use self::storage::CopyLease;
+pub use self::views::*;
+use crate::blocking::run_blocking;
+use crate::data_directory::DataDirectory;
+use crate::error::NodeError;
+use crate::transport::{PeerDirectory, PeerLocation};
+
+type CommandReply = oneshot::Sender<Result<CommandOutput, ReplicaError>>;
+
+/// A handle on the control plane. Queries answer from the local index at once; [`Self::wait_until_synced`] waits for it
+/// to be recent. Commands return once their effect is on disk.
+#[derive(Clone)]
+pub struct Control(Arc<Shared>);
+
+struct Shared {
+    directory: DataDirectory,
+    group_id: GroupId,
+    device_id: DeviceId,
+    /// From the configuration. The log lags behind it until the first reconciliation.
+    device_info: DeviceInfo,
+    signing_key: Arc<SigningKey>,
+    database: EntryDatabase,
+    store: Arc<PieceStore>,
+    /// The origin of the replica's clock.
+    start_time: Instant,
+    replica: Mutex<Replica>,
+    /// Wakes the driver after an input from another task.
+    has_actions: Notify,
+    /// Counts the changes that may affect a query.
+    changes: watch::Sender<u64>,
+    next_command_id: AtomicU64,
+    pending_commands: Mutex<HashMap<CommandId, CommandReply>>,
+    /// Copies that the replica has dropped and the store still has. The number of copies bounds it.
+    pending_deletions: watch::Sender<VecDeque<FileId>>,
+    invitations: Mutex<InvitationTable>,
+    /// Why the piece store was unusable at its last check.
+    store_error: Mutex<Option<String>>,
+}
+
+impl Control {
+    pub fn device_id(&self) -> DeviceId {
+        self.0.device_id
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.lock_replica().is_removed()
+    }
+
+    /// Whether `device_id` answered recently.
+    pub fn is_reachable(&self, device_id: DeviceId) -> bool {
+        self.lock_replica().synchronizer().get_presence(device_id) == Presence::Reachable
+    }
+
+    pub fn subscribe_changes(&self) -> watch::Receiver<u64> {
+        self.0.changes.subscribe()
+    }
+
+    /// Returns [`NodeState::Ready`] or [`NodeState::Isolated`].
+    pub async fn wait_until_synced(&self) -> NodeState {
+        self.wait_until(|| Some(get_node_state(&self.lock_replica())).filter(|state| *state != NodeState::Syncing))
+            .await
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let replica = self.lock_replica();
+        let (log, storage) = (replica.log(), replica.get_storage_status());
+        let device = log.get_device(self.device_id()).expect("the log contains the admission chain of the identity");
+        NodeStatus {
+            state: get_node_state(&replica),
+            group_id: self.0.group_id.to_string(),
+            group_name: log.group_name().unwrap_or_default().to_owned(),
+            member: device.member_name.to_owned(),
+            device_id: device.device_id,
+            site: self.0.device_info.site.clone(),
+            is_admin: device.is_current && device.role == Role::Admin,
+            is_removed: replica.is_removed(),
+            is_draining: storage.is_draining,
+            is_clone_detected: replica.is_clone_detected(),
+            member_count: log.count_members(),
+            device_count: log.current_device_count(),
+            file_count: log.count_files(),
+            index_digest: log.compute_index_digest().to_string(),
+            stored_bytes: storage.used_bytes,
+            pinned_bytes: storage.pinned_bytes,
+            quota_bytes: storage.quota_bytes,
+            warnings: self.list_warnings(&replica),
+        }
+    }
+
+    fn list_warnings(&self, replica: &Replica) -> Vec<String> {
+        let conditions = [
+            (replica.is_removed(), "this device was removed from the group; ask an admin for a new invitation"),
+            (
+                replica.is_clone_detected(),
+                "another daemon runs a clone of this data directory, so this device confirms no copies; \
+                 stop one of them",
+            ),
+            (replica.log().needs_upgrade(), "the group has entries of a newer format; upgrade reelswarm"),
+        ];
+        let warnings = conditions.into_iter().filter_map(|(is_met, warning)| is_met.then_some(warning));
+        warnings.chain(replica.get_write_error()).map(str::to_owned).chain(self.0.store_error.lock().clone()).collect()
+    }
+
+    /// For queries. Inputs go through [`Self::update_replica`].
+    pub(crate) fn lock_replica(&self) -> MutexGuard<'_, Replica> {
+        self.0.replica.lock()
+    }
+
+    fn update_replica(&self, update: impl FnOnce(&mut Replica, Duration)) {
+        // The clock is read under the lock, so that the replica never sees it go back.
+        let mut replica = self.lock_replica();
+        update(&mut replica, self.0.start_time.elapsed());
+        drop(replica);
+        self.0.has_actions.notify_one();
+    }
+
+    fn report_event(&self, event: Event) {
+        self.update_replica(|replica, now| replica.handle_event(event, now));
+    }
+
+    /// The command takes effect even if the returned future is dropped.
+    fn run_command(&self, command: Command) -> impl Future<Output = Result<CommandOutput, NodeError>> + use<> {
+        let command_id = CommandId(self.0.next_command_id.fetch_add(1, Ordering::Relaxed));
+        let (reply, result) = oneshot::channel();
+        self.0.pending_commands.lock().insert(command_id, reply);
+        self.update_replica(|replica, now| replica.handle_command(command_id, command, now));
+        async { Ok(result.await.map_err(NodeError::other)??) }
+    }
+
+    /// Calls `poll` after every change, until it returns a value.
+    async fn wait_until<T>(&self, poll: impl Fn() -> Option<T>) -> T {
+        let mut changes = self.subscribe_changes();
+        loop {
+            if let Some(value) = poll() {
+                return value;
+            }
+            changes.changed().await.expect("`self` owns the sender");
+        }
+    }
+
+    pub(crate) async fn commit_batch(&self, batch: DatabaseBatch) -> Result<(), NodeError> {
+        let control = self.clone();
+        run_blocking(move || control.0.database.commit_batch(&batch)).await
+    }
+}
+
+impl PeerDirectory for Control {
+    fn is_current(&self, peer: DeviceId) -> bool {
+        self.lock_replica().log().is_current(peer)
+    }
+
+    fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
+        self.lock_replica().log().get_device_info(peer).map(|info| PeerLocation {
+            addresses: info.addresses.clone(),
+            is_same_site: info.site == self.0.device_info.site,
+        })
+    }
+}
+
+fn get_node_state(replica: &Replica) -> NodeState {
+    match replica.get_sync_state() {
+        SyncState::Syncing => NodeState::Syncing,
+        SyncState::Ready => NodeState::Ready,
+        SyncState::Isolated => NodeState::Isolated,
+    }
+}
+
+/// The wall clock, for labels and local schedules. Nothing in the index depends on it.
+pub(crate) fn get_unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}

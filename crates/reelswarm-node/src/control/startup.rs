@@ -1,0 +1,147 @@
+//! Loads the control plane from a data directory, of which only the identity and the configuration must be intact.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reelswarm_log::{GroupId, InsertOutcome, Log, VerifiedEntry};
+use reelswarm_proto::replica::{Command, Identity, Replica, Settings, StoredCopyInfo, StoredState};
+use reelswarm_store::{CopySummary, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord, PieceStore};
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+use super::invitations::InvitationTable;
+use super::{Control, Shared};
+use crate::config::Config;
+use crate::contacts::load_contacts;
+use crate::data_directory::{DataDirectory, describe_io_error};
+use crate::error::NodeError;
+use crate::identity::DeviceIdentity;
+use crate::maintenance::ScrubProgress;
+
+struct LoadedDatabase {
+    database: EntryDatabase,
+    log: Log,
+    local_records: Vec<LocalRecord>,
+}
+
+impl Control {
+    /// Blocks on the disk. Nothing runs until the caller polls [`super::run_driver`].
+    pub(crate) fn open(
+        directory: &DataDirectory,
+        identity: &DeviceIdentity,
+        config: &Config,
+    ) -> Result<(Self, ScrubProgress), NodeError> {
+        let device_info = config.build_device_info()?;
+        let store = open_store(directory, config)?;
+        let LoadedDatabase { database, mut log, local_records } = recover_database(directory, identity.group_id)?;
+        let mut known_entries = identity.admission_chain.verify(identity.group_id).map_err(NodeError::other)?;
+        match load_contacts(directory, identity.group_id) {
+            Ok(contacts) => known_entries.extend(contacts),
+            Err(error) => tracing::warn!(%error, "ignoring the contacts file"),
+        }
+        insert_missing_entries(&database, &mut log, known_entries)?;
+
+        let (invitations, scrub_progress) =
+            (InvitationTable::load(&local_records), ScrubProgress::load(&local_records));
+        let describe_copy = |CopySummary { file_id, size_bytes, is_committed, .. }| StoredCopyInfo {
+            file_id,
+            size_bytes,
+            is_committed,
+        };
+        let copies = store.list_copies()?.into_iter().map(describe_copy).collect();
+        let stored_state = StoredState { log, local_records, copies, free_bytes: store.get_free_bytes()? };
+        let signing_key = Arc::new(identity.to_signing_key());
+        let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
+        let replica = Replica::new(keys, build_settings(config), stored_state, rand::make_rng(), Duration::ZERO)?;
+        let control = Self(Arc::new(Shared {
+            directory: directory.clone(),
+            group_id: identity.group_id,
+            device_id: signing_key.device_id(),
+            device_info: device_info.clone(),
+            signing_key,
+            database,
+            store: Arc::new(store),
+            start_time: Instant::now(),
+            replica: Mutex::new(replica),
+            has_actions: Notify::new(),
+            changes: watch::Sender::default(),
+            next_command_id: 0.into(),
+            pending_commands: Mutex::default(),
+            pending_deletions: watch::Sender::default(),
+            invitations: Mutex::new(invitations),
+            store_error: Mutex::default(),
+        }));
+        // The configuration is validated, and the replica retries the write by itself.
+        drop(control.run_command(Command::SetDeviceInfo(device_info)));
+        Ok((control, scrub_progress))
+    }
+}
+
+fn build_settings(config: &Config) -> Settings {
+    Settings {
+        quota_bytes: config.quota_bytes,
+        grace_period: config.grace_period,
+        absence_delay: config.repair_delay,
+        storage_absence_delay: config.storage_repair_delay,
+        ..Settings::default()
+    }
+}
+
+fn open_store(directory: &DataDirectory, config: &Config) -> Result<PieceStore, NodeError> {
+    let path = config.resolve_store_path(directory);
+    if config.store_directory.is_some() && !path.is_dir() {
+        return Err(NodeError::other(format!(
+            "store_directory {} is not a directory; connect its volume, or create it to start an empty store",
+            path.display()
+        )));
+    }
+    Ok(PieceStore::open(path)?)
+}
+
+/// Replaces a corrupt database with an empty one, which reconciliation refills. The corrupt file is kept.
+fn recover_database(directory: &DataDirectory, group_id: GroupId) -> Result<LoadedDatabase, NodeError> {
+    match load_database(directory, group_id) {
+        Err(DatabaseError::Corrupted { path, reason }) => {
+            let corrupt_path = path.with_added_extension("corrupt");
+            tracing::error!(%reason, ?corrupt_path, "the entry database is corrupt; rebuilding it from other devices");
+            fs::rename(&path, corrupt_path).map_err(describe_io_error("rename", &path))?;
+            Ok(load_database(directory, group_id)?)
+        }
+        result => Ok(result?),
+    }
+}
+
+fn load_database(directory: &DataDirectory, group_id: GroupId) -> Result<LoadedDatabase, DatabaseError> {
+    let path = directory.database_path();
+    let database = EntryDatabase::open(&path)?;
+    let (mut entries, mut decoding_error) = (Vec::new(), None);
+    database.load_entries(|_, encoding| match VerifiedEntry::from_trusted_bytes(encoding) {
+        Ok(entry) => entries.push(entry),
+        Err(error) => decoding_error = Some(error),
+    })?;
+    if let Some(error) = decoding_error {
+        return Err(DatabaseError::Corrupted { path, reason: error.to_string() });
+    }
+    Ok(LoadedDatabase { log: Log::load(group_id, entries), local_records: database.load_local_records()?, database })
+}
+
+/// Writes nothing in the usual case that `log` has or supersedes all `entries`, so the daemon starts on a full disk.
+fn insert_missing_entries(
+    database: &EntryDatabase,
+    log: &mut Log,
+    entries: Vec<VerifiedEntry>,
+) -> Result<(), DatabaseError> {
+    let (mut batch, mut added_entries) = (DatabaseBatch::default(), Vec::new());
+    for entry in entries {
+        if let InsertOutcome::Applied(change) = log.insert(entry) {
+            added_entries.extend(change.added);
+            batch.deleted_entries.extend(change.dropped.iter().map(|entry| *entry.id().as_bytes()));
+        }
+    }
+    let retained_entries = added_entries.iter().filter(|entry| log.contains_entry(entry.id()));
+    batch.inserted_entries =
+        retained_entries.map(|entry| (*entry.id().as_bytes(), entry.as_bytes().to_vec())).collect();
+    if batch.inserted_entries.is_empty() { Ok(()) } else { database.commit_batch(&batch) }
+}

@@ -1,0 +1,128 @@
+//! Queries and commands about the copies in this device's piece store.
+
+use std::sync::Arc;
+
+use reelswarm_crypto::{FileId, FileKey};
+use reelswarm_proto::replica::{Command, CommandOutput, Event};
+use reelswarm_store::PieceStore;
+
+use super::selector::{CandidateKind, select_candidate};
+use super::{Control, DrainStatus, FileInfo, RecoverableFile};
+use crate::blocking::run_blocking;
+use crate::error::{ErrorKind, NodeError};
+
+const RECOVERABLE_FILES: CandidateKind =
+    CandidateKind { noun: "recoverable file", list_command: "recover", error_kind: ErrorKind::UnknownFile };
+
+/// Protects a copy from eviction and garbage collection until it is dropped.
+pub struct CopyLease {
+    control: Control,
+    file_id: FileId,
+}
+
+impl Drop for CopyLease {
+    fn drop(&mut self) {
+        self.control.update_replica(|replica, _| replica.release_lease(self.file_id));
+    }
+}
+
+impl Control {
+    pub(crate) fn store(&self) -> &Arc<PieceStore> {
+        &self.0.store
+    }
+
+    /// Applies the quota. Returns after the evicted copies, and any earlier copy of `file_id`, are deleted.
+    pub async fn reserve_space(&self, file_id: FileId, size_bytes: u64) -> Result<CopyLease, NodeError> {
+        self.report_free_space().await?;
+        // In a task of its own, the lease is created and released even if the caller stops waiting.
+        let (control, reservation) = (self.clone(), self.run_command(Command::ReserveSpace { file_id, size_bytes }));
+        let task = tokio::spawn(async move { reservation.await.map(|_| CopyLease { control, file_id }) });
+        let lease = task.await.map_err(NodeError::other)??;
+        self.wait_for_deletions().await;
+        Ok(lease)
+    }
+
+    /// The copy must match the share's manifest root and be synced.
+    pub async fn report_copy_complete(&self, file_id: FileId, should_seed: bool) {
+        self.report_event(Event::CopyCompleted { file_id, should_seed });
+    }
+
+    pub fn report_copy_damaged(&self, file_id: FileId) {
+        tracing::warn!(%file_id, "a stored copy is damaged");
+        self.report_event(Event::CopyDamaged(file_id));
+    }
+
+    pub(crate) async fn report_free_space(&self) -> Result<(), NodeError> {
+        // The replica has already counted these bytes as free, and would evict more copies if they were not.
+        self.wait_for_deletions().await;
+        let store = self.store().clone();
+        let result = run_blocking(move || store.get_free_bytes()).await;
+        *self.0.store_error.lock() = result.as_ref().err().map(NodeError::to_string);
+        // An unavailable store is not reported as full, which would evict its copies.
+        self.report_event(Event::FreeSpace { free_bytes: result? });
+        Ok(())
+    }
+
+    /// Announces the copy once it is complete, and fetches it in the background if it is not.
+    pub async fn seed_file(&self, file_id: FileId) -> Result<(), NodeError> {
+        self.run_command(Command::Seed(file_id)).await.map(drop)
+    }
+
+    pub async fn unseed_file(&self, file_id: FileId) -> Result<(), NodeError> {
+        self.run_command(Command::Unseed(file_id)).await.map(drop)
+    }
+
+    /// Returns the number of bytes freed.
+    pub async fn collect_garbage(&self) -> Result<u64, NodeError> {
+        let output = self.run_command(Command::CollectGarbage).await?;
+        let CommandOutput::FreedBytes(freed_bytes) = output else { unreachable!("CollectGarbage returned {output:?}") };
+        self.wait_for_deletions().await;
+        Ok(freed_bytes)
+    }
+
+    pub async fn set_draining(&self, is_draining: bool) -> Result<DrainStatus, NodeError> {
+        self.run_command(Command::SetDraining(is_draining)).await.map(|_| self.get_drain_status())
+    }
+
+    pub fn get_drain_status(&self) -> DrainStatus {
+        let storage = self.lock_replica().get_storage_status();
+        DrainStatus {
+            is_draining: storage.is_draining,
+            pinned_file_count: storage.pinned_copy_count,
+            pinned_bytes: storage.pinned_bytes,
+        }
+    }
+
+    /// Also returns if the drain is cancelled.
+    pub async fn wait_until_drained(&self) -> DrainStatus {
+        let is_finished = |status: &DrainStatus| status.pinned_file_count == 0 || !status.is_draining;
+        self.wait_until(|| Some(self.get_drain_status()).filter(is_finished)).await
+    }
+
+    pub fn list_recoverable_files(&self) -> Vec<RecoverableFile> {
+        let files = self.lock_replica().list_recoverable_files().into_iter();
+        files
+            .map(|file| RecoverableFile {
+                file_id: file.file_id,
+                name: file.name,
+                size_bytes: file.size_bytes,
+                remaining_seconds: file.remaining_grace_period.as_secs(),
+            })
+            .collect()
+    }
+
+    /// Returns what `Transfers::recover_file` needs for the recoverable file with the name or ID prefix `selector`.
+    pub fn prepare_recovery(&self, selector: &str) -> Result<(FileId, FileInfo, FileKey), NodeError> {
+        let files = self.list_recoverable_files();
+        let candidates = files.iter().map(|file| (file.file_id, Some(file.name.as_str())));
+        let file_id = select_candidate(candidates, selector, &RECOVERABLE_FILES)?;
+        let (file, file_key) = self.lock_replica().get_recovery(file_id)?;
+        let manifest = Some((file.manifest_root, file.sealed_digest));
+        Ok((file_id, FileInfo { name: file.name, size_bytes: file.size_bytes, kind: file.kind, manifest }, file_key))
+    }
+
+    async fn wait_for_deletions(&self) {
+        let mut deletions = self.0.pending_deletions.subscribe();
+        deletions.wait_for(|queue| queue.is_empty()).await.expect("`self` owns the sender");
+    }
+}

@@ -1,0 +1,160 @@
+//! Results of the control plane's queries. Their serialized field names are part of the local API.
+
+use std::collections::BTreeMap;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use serde::{Deserialize, Serialize};
+
+/// Whether the local index can be trusted to be recent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Syncing,
+    Ready,
+    Isolated,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub state: NodeState,
+    pub group_id: String,
+    pub group_name: String,
+    pub member: String,
+    pub device_id: DeviceId,
+    pub site: String,
+    pub is_admin: bool,
+    pub is_removed: bool,
+    pub is_draining: bool,
+    /// Another running daemon has this device's identity.
+    pub is_clone_detected: bool,
+    pub member_count: usize,
+    pub device_count: usize,
+    pub file_count: usize,
+    pub index_digest: String,
+    /// Ciphertext in the piece store, pinned and cached.
+    pub stored_bytes: u64,
+    pub pinned_bytes: u64,
+    pub quota_bytes: Option<u64>,
+    /// Conditions that need an operator, one sentence each.
+    pub warnings: Vec<String>,
+}
+
+/// A live file. Every field is a function of the entry set, so members with equal entries have equal values.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileSummary {
+    pub file_id: FileId,
+    pub name: String,
+    pub size_bytes: u64,
+    /// The name of the member who shared the file.
+    pub sharer: String,
+    pub is_conflicted: bool,
+    pub is_directory: bool,
+    pub tags: Vec<String>,
+    /// The sharer's clock, in seconds since the Unix epoch. It is a label and orders nothing.
+    pub shared_at: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SeederSummary {
+    pub device_id: DeviceId,
+    pub member: String,
+    pub site: String,
+    /// Present only after a probe, since reachability differs between devices.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_reachable: Option<bool>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberSummary {
+    pub name: String,
+    pub member_id: String,
+    pub is_admin: bool,
+    pub devices: Vec<DeviceSummary>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeviceSummary {
+    pub device_id: DeviceId,
+    pub site: String,
+    pub addresses: Vec<String>,
+    pub is_admin: bool,
+    pub is_storage: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShareState {
+    Pending,
+    Saved,
+    Failed,
+    /// Another device shared the file, and only that device has the receipts.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShareStatus {
+    pub file_id: FileId,
+    pub state: ShareState,
+    /// What is missing while the share is pending, or why it failed.
+    pub reason: Option<String>,
+    pub required_copy_count: usize,
+    /// Pinned copies on current devices.
+    pub copies_by_site: BTreeMap<String, usize>,
+}
+
+/// A file with fewer pinned copies than its sharer required.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AtRiskFile {
+    pub file_id: FileId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub copy_count: usize,
+    pub required_copy_count: usize,
+}
+
+/// A retracted file whose pinned copy this device keeps until the grace period ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoverableFile {
+    pub file_id: FileId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub remaining_seconds: u64,
+}
+
+/// The device can be retired once `pinned_file_count` is 0.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DrainStatus {
+    pub is_draining: bool,
+    pub pinned_file_count: usize,
+    pub pinned_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ScrubReport {
+    pub checked_file_count: usize,
+    pub checked_bytes: u64,
+    /// Copies with corrupt or missing pieces. Their repair has started.
+    pub damaged_files: Vec<FileId>,
+}
+
+/// Whom an invitation admits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Invitee {
+    Member {
+        name: String,
+    },
+    /// A new member whose device is an admin. The inviting device needs the root key.
+    Admin {
+        name: String,
+    },
+    /// Another device of the inviting device's member.
+    Device,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    pub token: String,
+    /// Seconds since the Unix epoch, on the inviting device's clock.
+    pub expires_at: u64,
+}

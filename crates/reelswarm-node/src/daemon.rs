@@ -1,0 +1,107 @@
+//! Starts, connects and stops the parts of a node.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::api::{self, ApiContext};
+use crate::config::Config;
+use crate::control::{Control, run_driver};
+use crate::data_directory::DataDirectory;
+use crate::error::NodeError;
+use crate::identity::DeviceIdentity;
+use crate::maintenance::{start_maintenance, update_contacts};
+use crate::setup::delete_setup_seed;
+use crate::transfer::{TransferContext, Transfers};
+use crate::transport::{RateLimits, Transport};
+
+/// The workers run TLS, which reaches 10 Gbit/s on four cores. More would only cost memory and wakeups.
+const MAX_WORKER_COUNT: usize = 4;
+/// The highest soft limit that every macOS version accepts (`OPEN_MAX`), and ample for a link to each of 2,000 devices.
+const DESCRIPTOR_LIMIT: u64 = 10_240;
+/// Bounds the final writes if a disk hangs. They only save work: nothing that was acknowledged depends on them.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Runs the node in the foreground until SIGTERM or SIGINT.
+pub fn run_daemon(directory: &DataDirectory) -> Result<(), NodeError> {
+    let identity = DeviceIdentity::load(directory)?;
+    let _lock = directory.lock()?;
+    // A backup tool may have restored the directory with wider permissions.
+    directory.create()?;
+    delete_setup_seed(directory)?;
+    let config = Config::load(directory)?;
+    raise_descriptor_limit();
+
+    let worker_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKER_COUNT);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build();
+    let runtime = runtime.map_err(|error| NodeError::other(format!("cannot start the runtime: {error}")))?;
+    let result = runtime.block_on(run_node(directory, &identity, &config));
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    result
+}
+
+async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: &Config) -> Result<(), NodeError> {
+    let mut terminate_signal = signal(SignalKind::terminate()).map_err(NodeError::other)?;
+    let mut interrupt_signal = signal(SignalKind::interrupt()).map_err(NodeError::other)?;
+    let listener = TcpListener::bind(config.listen).await.map_err(|error| {
+        let (address, config_path) = (config.listen, directory.config_path());
+        NodeError::other(format!("cannot listen on {address}: {error}; change `listen` in {}", config_path.display()))
+    })?;
+
+    let (control, scrub_progress) = Control::open(directory, identity, config)?;
+    let signing_key = Arc::new(identity.to_signing_key());
+    let rate_limits = RateLimits {
+        lan_bytes_per_second: config.lan_bytes_per_second.and_then(NonZeroU64::new),
+        wan_bytes_per_second: config.wan_bytes_per_second.and_then(NonZeroU64::new),
+    };
+    let (transport, events) = Transport::start(listener, &signing_key, Arc::new(control.clone()), rate_limits);
+    let store = control.store().clone();
+    let context = TransferContext { signing_key, transport: transport.clone(), control: control.clone(), store };
+    let transfers = Transfers::start(context, events.swarm);
+    let (stop_sender, stop_signal) = oneshot::channel::<()>();
+    let mut driver = tokio::spawn(run_driver(
+        control.clone(),
+        transport,
+        transfers.clone(),
+        events.control,
+        events.guests,
+        stop_signal,
+    ));
+    start_maintenance(&control, directory, config, scrub_progress);
+    tracing::info!(device_id = %control.device_id(), site = ?config.site, listen = %config.listen, "daemon started");
+
+    let context =
+        ApiContext { data_directory: directory.clone(), control: control.clone(), transfers: transfers.clone() };
+    let result = tokio::select! {
+        result = api::serve(context) => result,
+        _ = terminate_signal.recv() => Ok(()),
+        _ = interrupt_signal.recv() => Ok(()),
+        result = &mut driver => return Err(NodeError::other(format!("the control plane stopped: {result:?}"))),
+    };
+
+    drop(stop_sender);
+    let final_writes =
+        async { tokio::join!(transfers.checkpoint_copies(), update_contacts(&control, directory), driver).0 };
+    match timeout(SHUTDOWN_TIMEOUT, final_writes).await.map_err(NodeError::other).flatten() {
+        Ok(()) => tracing::info!("daemon stopped"),
+        Err(error) => tracing::warn!(%error, "daemon stopped; it will fetch some pieces and entries again"),
+    }
+    result
+}
+
+/// macOS starts processes with a soft limit of 256 descriptors.
+fn raise_descriptor_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    let target = limit.maximum.map_or(DESCRIPTOR_LIMIT, |maximum| maximum.min(DESCRIPTOR_LIMIT));
+    if limit.current.is_some_and(|current| current < target)
+        && let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: Some(target), ..limit })
+    {
+        tracing::warn!(%error, "cannot raise the descriptor limit");
+    }
+}

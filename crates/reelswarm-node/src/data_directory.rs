@@ -1,0 +1,136 @@
+//! The layout of a data directory, its lock, and durable writes of its small files.
+//!
+//! `docs/formats/data-directory.md` specifies the contents.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use tempfile::NamedTempFile;
+
+use crate::error::{ErrorKind, NodeError};
+
+/// Only the owner may enter the directory, which also protects the API socket inside it.
+const DIRECTORY_MODE: u32 = 0o700;
+const FILE_MODE: u32 = 0o600;
+
+/// The directory that holds one device of one group.
+#[derive(Clone, Debug)]
+pub struct DataDirectory(PathBuf);
+
+/// Excludes other daemons and setup commands from a data directory until it is dropped or the process ends.
+#[derive(Debug)]
+pub(crate) struct DirectoryLock {
+    _file: File,
+}
+
+impl DataDirectory {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn config_path(&self) -> PathBuf {
+        self.0.join("config.toml")
+    }
+
+    pub fn socket_path(&self) -> PathBuf {
+        self.0.join("api.sock")
+    }
+
+    pub(crate) fn identity_path(&self) -> PathBuf {
+        self.0.join("identity")
+    }
+
+    pub(crate) fn setup_seed_path(&self) -> PathBuf {
+        self.0.join("setup-seed")
+    }
+
+    pub(crate) fn root_key_path(&self) -> PathBuf {
+        self.0.join("root.key")
+    }
+
+    pub(crate) fn lock_path(&self) -> PathBuf {
+        self.0.join("lock")
+    }
+
+    pub(crate) fn contacts_path(&self) -> PathBuf {
+        self.0.join("contacts")
+    }
+
+    pub(crate) fn database_path(&self) -> PathBuf {
+        self.0.join("entries.redb")
+    }
+
+    /// Creates the directory if it is missing, and restricts it to its owner.
+    pub(crate) fn create(&self) -> Result<(), NodeError> {
+        create_private_directory(&self.0).map_err(describe_io_error("create the data directory", &self.0))
+    }
+
+    pub(crate) fn lock(&self) -> Result<DirectoryLock, NodeError> {
+        let lock_path = self.lock_path();
+        let file = OpenOptions::new().create(true).truncate(false).write(true).mode(FILE_MODE).open(&lock_path);
+        let file = file.map_err(describe_io_error("open", &lock_path))?;
+        match file.try_lock() {
+            Ok(()) => Ok(DirectoryLock { _file: file }),
+            Err(TryLockError::WouldBlock) => Err(NodeError::new(
+                ErrorKind::Other,
+                format!("another reelswarm process is already running on the data directory {}", self.0.display()),
+            )),
+            Err(TryLockError::Error(error)) => Err(describe_io_error("lock", &lock_path)(error)),
+        }
+    }
+}
+
+/// Returns a `map_err` argument that reports "cannot `action` `path`" with the cause.
+pub(crate) fn describe_io_error(action: &str, path: &Path) -> impl FnOnce(io::Error) -> NodeError {
+    move |error| NodeError::from_io(format!("cannot {action} {}", path.display()), error)
+}
+
+/// Creates `path` and its parents, restricts `path` to its owner, and makes its directory entry durable.
+pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(path)?;
+    fs::set_permissions(path, Permissions::from_mode(DIRECTORY_MODE))?;
+    sync_parent_directory(path)
+}
+
+/// Atomically and durably replaces `path` with a file that only the owner can read.
+pub(crate) fn replace_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    stage_private_file(path, content)?.persist(path)?;
+    sync_parent_directory(path)
+}
+
+/// As [`replace_private_file`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists.
+pub(crate) fn create_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    stage_private_file(path, content)?.persist_noclobber(path)?;
+    sync_parent_directory(path)
+}
+
+/// Returns the content of `path`, or `None` if it does not exist.
+pub(crate) fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, NodeError> {
+    match fs::read(path) {
+        Ok(content) => Ok(Some(content)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(describe_io_error("read", path)(error)),
+    }
+}
+
+fn stage_private_file(path: &Path, content: &[u8]) -> io::Result<NamedTempFile> {
+    // `NamedTempFile` creates the file with mode 0600.
+    let mut staged_file = NamedTempFile::new_in(get_parent_directory(path))?;
+    staged_file.write_all(content)?;
+    staged_file.as_file().sync_all()?;
+    Ok(staged_file)
+}
+
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(get_parent_directory(path))?.sync_all()
+}
+
+fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -1,0 +1,77 @@
+//! Invitation tokens, and the requests that a device may send to a peer that does not count it as a member.
+
+use std::io;
+
+use reelswarm_crypto::{DeviceId, SigningKey};
+use reelswarm_log::{GroupId, Invitation, JoinRequest};
+use serde::{Deserialize, Serialize};
+
+use crate::contacts::EntryList;
+use crate::error::NodeError;
+use crate::record::Record;
+use crate::transport::request_as_guest;
+
+pub(crate) type TokenSecret = [u8; 16];
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Token {
+    pub group_id: GroupId,
+    /// The joiner reveals `secret` only to a TLS peer that proves this key.
+    pub inviter: DeviceId,
+    pub inviter_addresses: Vec<String>,
+    pub invitation: Invitation,
+    pub secret: TokenSecret,
+}
+
+impl Record for Token {
+    const TYPE_NAME: &'static str = "invite";
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum GuestMessage {
+    /// Redeems a token. The reply holds the joiner's admission chain and its contacts.
+    Join { secret: TokenSecret, request: Box<JoinRequest>, site: String },
+    /// Presents the sender's admission chain and `DeviceInfo`. The reply proves the sender's removal, or is empty.
+    Present(EntryList),
+    /// Tests reachability. The reply is empty.
+    Ping,
+}
+
+impl Record for GuestMessage {
+    const TYPE_NAME: &'static str = "guest-message";
+}
+
+pub(crate) type GuestReply = Result<EntryList, NodeError>;
+
+impl Record for GuestReply {
+    const TYPE_NAME: &'static str = "guest-reply";
+}
+
+impl GuestMessage {
+    /// After an I/O error the peer may or may not have acted on the message. Every message may be sent again.
+    pub async fn send(&self, signing_key: &SigningKey, peer: DeviceId, addresses: &[String]) -> io::Result<GuestReply> {
+        let reply = request_as_guest(signing_key, addresses, peer, &self.encode()).await?;
+        GuestReply::decode(&reply).map_err(|error| io::Error::other(format!("cannot decode the reply: {error}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reelswarm_crypto::AgreementKey;
+    use reelswarm_log::Role;
+
+    use super::*;
+    use crate::record::fuzz_record;
+
+    #[test]
+    fn corrupt_tokens_messages_and_replies_are_refused() {
+        let (signing_key, agreement_key) = (SigningKey::from_secret([1; 32]), AgreementKey::from_secret([2; 32]));
+        let (group_id, inviter, secret) = (GroupId::from_bytes([3; 32]), signing_key.device_id(), [4; 16]);
+        let invitation = Invitation::Member { name: "ben".into(), role: Role::Regular };
+        let request =
+            JoinRequest::sign(&signing_key, agreement_key.public_key(), group_id, inviter, invitation.clone());
+        fuzz_record(&Token { group_id, inviter, inviter_addresses: vec!["127.0.0.1:7400".into()], invitation, secret });
+        fuzz_record(&GuestMessage::Join { secret, request: Box::new(request), site: "london".into() });
+        fuzz_record(&GuestReply::Err(NodeError::other("refused")));
+    }
+}

@@ -1,0 +1,60 @@
+//! The joiner's side of an admission.
+
+use reelswarm_log::{Author, JoinRequest, Keyring, Log};
+
+use super::pending::PendingSetup;
+use super::{Enrollment, NetworkOptions};
+use crate::contacts::save_contacts;
+use crate::data_directory::DataDirectory;
+use crate::error::{ErrorKind, NodeError};
+use crate::guest::{GuestMessage, Token};
+use crate::record::Record;
+
+/// A joiner that learns of at most this many devices gives its address to the inviter at once. Otherwise the first few
+/// members could not find each other if the inviter stopped before their daemons started.
+const MAX_DEVICE_COUNT_FOR_EARLY_ADDRESS: usize = 4;
+
+/// Redeems `token` at the inviting device. After a failure, the same call can be repeated with the same `directory`.
+pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptions) -> Result<Enrollment, NodeError> {
+    let token = Token::decode_text(token).map_err(|error| {
+        let message = format!("the token is invalid: {error}. Copy the whole token that `reelswarm invite` printed");
+        NodeError::new(ErrorKind::Usage, message)
+    })?;
+    let setup = PendingSetup::begin(directory, network, &token.secret)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::other)?;
+    let send_message = |message: GuestMessage| {
+        runtime.block_on(message.send(&setup.signing_key, token.inviter, &token.inviter_addresses)).map_err(
+            |error| {
+                NodeError::other(format!(
+                    "no reply from the inviting device at {}: {error}. Check that its daemon is running and reachable, \
+                 then run the same command again",
+                    token.inviter_addresses.join(", ")
+                ))
+            },
+        )?
+    };
+
+    let agreement_key = setup.agreement_key.public_key();
+    let request =
+        JoinRequest::sign(&setup.signing_key, agreement_key, token.group_id, token.inviter, token.invitation.clone());
+    let site = setup.device_info.site.clone();
+    let contacts = send_message(GuestMessage::Join { secret: token.secret, request: Box::new(request), site })?;
+    let log = contacts.build_log(token.group_id).map_err(|error| {
+        NodeError::other(format!("the reply of the inviting device contains an invalid entry: {error}"))
+    })?;
+    save_contacts(directory, &contacts)?;
+
+    if log.current_device_count() <= MAX_DEVICE_COUNT_FOR_EARLY_ADDRESS
+        && let Err(error) = build_address_message(&setup, &log).and_then(send_message)
+    {
+        tracing::debug!(%error, "the address will be published when the daemon starts");
+    }
+    setup.commit(&log)
+}
+
+fn build_address_message(setup: &PendingSetup, log: &Log) -> Result<GuestMessage, NodeError> {
+    let device_id = setup.signing_key.device_id();
+    let keyring = Keyring::new(device_id, setup.agreement_key.clone());
+    let device_info = Author::new(log, &setup.signing_key, &keyring).set_device_info(setup.device_info.clone())?;
+    Ok(GuestMessage::Present(log.list_admission_chain(device_id).into_iter().chain(device_info).collect()))
+}

@@ -1,0 +1,57 @@
+//! Commands that prepare a data directory. They block, and need neither a daemon nor an async runtime.
+//!
+//! Invariant: the identity file is written last. A directory without it can be set up again after any crash.
+
+mod join;
+mod pending;
+mod root_key;
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+
+use reelswarm_crypto::DeviceId;
+use reelswarm_log::{Keyring, Log, create_group};
+use serde::{Deserialize, Serialize};
+
+pub use self::join::join_group;
+use self::pending::PendingSetup;
+pub(crate) use self::pending::delete_setup_seed;
+pub use self::root_key::{back_up_root_key, restore_root_key};
+use crate::data_directory::DataDirectory;
+use crate::error::NodeError;
+
+/// The initial values of the configuration keys with the same names.
+#[derive(Clone, Debug)]
+pub struct NetworkOptions {
+    pub site: String,
+    pub listen: SocketAddr,
+    pub advertise: Option<String>,
+}
+
+/// The device that `init` or `join` created.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrollment {
+    pub group_id: String,
+    pub group_name: String,
+    pub member_id: String,
+    pub member: String,
+    pub device_id: DeviceId,
+}
+
+/// Creates a group whose only device is an admin and holds the root key.
+pub fn init_group(
+    directory: &DataDirectory,
+    group_name: &str,
+    member_name: &str,
+    network: &NetworkOptions,
+) -> Result<Enrollment, NodeError> {
+    let setup = PendingSetup::begin(directory, network, &[])?;
+    let rng = &mut rand::rng();
+    let root_key = reelswarm_crypto::SigningKey::generate(rng);
+    let keyring = Keyring::new(setup.signing_key.device_id(), setup.agreement_key.clone());
+    let (group_id, entries) =
+        create_group(&root_key, &setup.signing_key, &keyring, group_name.trim(), member_name.trim(), rng)?;
+    root_key::save_root_key(directory, &root_key)?;
+    setup.commit(&Log::load(group_id, entries))
+}
