@@ -1,0 +1,379 @@
+//! The grammar of the command line. The doc comments are the help text.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValueParser};
+use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
+use reelswarm_node::api::messages::{LocalPath, Seconds};
+use reelswarm_node::config;
+use tracing_subscriber::filter::LevelFilter;
+
+const HELP_FOOTER: &str = "\
+FILE is a file ID, a unique prefix of one, or a unique name.
+To see a whole group work on this machine, run `reelswarm demo`.
+
+Exit codes: 0 success, 1 other error, 2 usage, 3 timeout, 4 the output exists, 5 not permitted,
+6 unknown file, 7 not enough space, 8 the daemon is not running";
+
+/// Share large files within a private group, with no server
+#[derive(Parser)]
+#[command(name = "reelswarm", version, after_help = HELP_FOOTER)]
+pub struct Arguments {
+    /// The directory that holds this device [default: reelswarm in the platform's data directory]
+    #[arg(long, global = true, env = "REELSWARM_DATA_DIR", value_name = "DIR", help_heading = "Global options")]
+    pub data_dir: Option<PathBuf>,
+    /// Print one JSON document on stdout
+    #[arg(long, global = true, help_heading = "Global options")]
+    pub json: bool,
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a local group, share a file and fetch it on every node
+    Demo(DemoArguments),
+    /// Create a group with this device as its admin
+    Init {
+        /// The name of the group
+        #[arg(long, value_name = "NAME")]
+        group: String,
+        /// Your member name
+        #[arg(long, value_name = "MEMBER")]
+        name: String,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Join a group with an invitation token
+    Join {
+        /// The output of `reelswarm invite`
+        token: String,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Run this device's node in the foreground
+    Daemon(DaemonArguments),
+    #[command(flatten)]
+    Client(ClientCommand),
+    /// Back up or restore the group's root key
+    #[command(subcommand)]
+    RootKey(RootKeyCommand),
+    /// Check config.toml and print the settings
+    Config,
+}
+
+/// The commands that need a running daemon.
+#[derive(Subcommand)]
+pub enum ClientCommand {
+    /// Show the state of this device, or whether a file is saved
+    Status {
+        /// A file ID, a unique prefix of one, or a unique name
+        #[arg(value_parser = NonEmptyStringValueParser::new())]
+        file: Option<String>,
+    },
+    /// Publish a file or directory and wait until it is saved
+    Share(ShareArguments),
+    /// Download, verify and decrypt a file
+    Fetch(FetchArguments),
+    /// List or search the live files
+    List(ListArguments),
+    /// Show or change the queue of background fetches
+    Jobs {
+        #[command(subcommand)]
+        command: Option<JobCommand>,
+    },
+    /// List the files that this device is sealing, fetching or serving
+    Transfers,
+    /// List the devices that seed a file
+    Seeders {
+        #[command(flatten)]
+        selector: FileSelector,
+        /// Check which seeders this device can reach now
+        #[arg(long)]
+        probe: bool,
+    },
+    /// Store and serve a file without decrypting it
+    Seed {
+        #[command(flatten)]
+        selector: FileSelector,
+        /// Cancel after this time; verified pieces are kept
+        #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+        timeout: Option<Seconds>,
+    },
+    /// Stop announcing this device as a seeder of a file
+    Unseed(FileSelector),
+    /// Withdraw a file that you shared
+    Retract {
+        #[command(flatten)]
+        selector: FileSelector,
+        /// Do not ask for confirmation
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// Give members who joined later the key of a file that you shared
+    Reshare(FileSelector),
+    /// List the members and their devices
+    Members,
+    /// Create a single-use token for a new member or device
+    Invite(InviteArguments),
+    /// Permanently remove a member or a device
+    Remove(RemoveArguments),
+    /// List the shares that are hidden because their sharer was removed
+    Voided,
+    /// Make a voided share live again
+    Restore(FileSelector),
+    /// List the files that have too few pinned copies
+    AtRisk,
+    /// Hand every pinned copy to other devices, before retiring this machine
+    Drain(DrainArguments),
+    /// List retracted files that are still stored here, or decrypt one
+    Recover {
+        /// A file ID, a unique prefix of one, or a unique name
+        #[arg(requires = "output", value_parser = NonEmptyStringValueParser::new())]
+        file: Option<String>,
+        /// The path to create; it must not exist
+        #[arg(long, short, requires = "file", value_name = "PATH", value_parser = build_path_parser())]
+        output: Option<LocalPath>,
+    },
+    /// Verify every stored piece and repair damaged copies
+    Scrub,
+    /// Free stored ciphertext that is neither seeded nor pinned
+    Gc,
+}
+
+#[derive(Args)]
+pub struct FileSelector {
+    /// A file ID, a unique prefix of one, or a unique name
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
+    pub file: String,
+}
+
+#[derive(Args)]
+pub struct DemoArguments {
+    /// The file to share [default: generated data]
+    #[arg(long, value_name = "PATH", value_parser = build_path_parser())]
+    pub file: Option<LocalPath>,
+    /// The amount of generated data
+    #[arg(long, default_value = "64MB", conflicts_with = "file", value_parser = parse_size)]
+    pub size: u64,
+    /// The number of daemons, from 2 to 100
+    #[arg(long, value_name = "N", default_value_t = 6, value_parser = value_parser!(u8).range(2..=100))]
+    pub nodes: u8,
+    /// Leave the group running
+    #[arg(long)]
+    pub keep: bool,
+}
+
+#[derive(Args)]
+pub struct NetworkArguments {
+    /// The location of this device; devices on one LAN use the same name
+    #[arg(long)]
+    pub site: String,
+    /// The address on which the daemon accepts other devices
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: SocketAddr,
+    /// The address that other devices dial [default: the listen address]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub advertise: Option<String>,
+}
+
+#[derive(Args)]
+pub struct DaemonArguments {
+    /// One of off, error, warn, info, debug and trace
+    #[arg(long, env = "REELSWARM_LOG", value_name = "LEVEL", default_value = "info")]
+    pub log_level: LevelFilter,
+    /// The format of the log on stderr
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Args)]
+pub struct WaitArguments {
+    /// Return at once; the daemon continues
+    #[arg(long)]
+    pub no_wait: bool,
+    /// Stop waiting after this time; the daemon continues
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub timeout: Option<Seconds>,
+}
+
+#[derive(Args)]
+pub struct ShareArguments {
+    /// The file or directory to share
+    #[arg(value_parser = build_path_parser())]
+    pub path: LocalPath,
+    /// The listed name [default: the last component of PATH]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// A label for `list --tag`; may be repeated
+    #[arg(long = "tag", value_name = "TAG")]
+    pub tags: Vec<String>,
+    /// The number of devices that keep a pinned copy [default: 2]
+    #[arg(long, value_name = "N")]
+    pub copies: Option<u8>,
+    #[command(flatten)]
+    pub wait: WaitArguments,
+}
+
+#[derive(Args)]
+pub struct FetchArguments {
+    #[command(flatten)]
+    pub selector: FileSelector,
+    /// The path to create; it must not exist
+    #[arg(long, short, value_name = "PATH", value_parser = build_path_parser())]
+    pub output: LocalPath,
+    /// Cancel after this time; verified pieces are kept
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, conflicts_with = "no_wait")]
+    pub timeout: Option<Seconds>,
+    /// Queue a background job that survives restarts
+    #[arg(long)]
+    pub no_wait: bool,
+    /// Jobs with a higher priority run first
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "no_wait", allow_negative_numbers = true)]
+    pub priority: i32,
+}
+
+#[derive(Args)]
+pub struct ListArguments {
+    /// Only names that contain every word, ignoring case and Unicode normalization
+    #[arg(value_name = "WORD")]
+    pub words: Vec<String>,
+    /// Only files that this member shared
+    #[arg(long, value_name = "MEMBER")]
+    pub sharer: Option<String>,
+    /// Only files with this tag
+    #[arg(long)]
+    pub tag: Option<String>,
+    /// Only files of at least this size, such as 500MB
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub min_size: Option<u64>,
+    /// Only files of at most this size
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub max_size: Option<u64>,
+    /// Only files shared within this time, such as 12h or 7d
+    #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+    pub newer_than: Option<Seconds>,
+    /// Only files shared at least this long ago
+    #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+    pub older_than: Option<Seconds>,
+    /// Only files that this device seeds or pins
+    #[arg(long)]
+    pub held: bool,
+    /// Skip this many matches
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub offset: usize,
+    /// Print at most this many matches
+    #[arg(long, value_name = "N")]
+    pub limit: Option<usize>,
+}
+
+#[derive(Subcommand)]
+pub enum JobCommand {
+    /// Stop a job until it is resumed
+    Pause { job: u64 },
+    /// Continue a paused job, or retry a failed one
+    Resume { job: u64 },
+    /// End a job without writing its output
+    Cancel { job: u64 },
+    /// Set a job's priority; higher values run first
+    #[command(allow_negative_numbers = true)]
+    Priority { job: u64, priority: i32 },
+}
+
+#[derive(Args)]
+pub struct InviteArguments {
+    /// The name of the new member
+    #[arg(required_unless_present = "device")]
+    pub member: Option<String>,
+    /// Make the new member an admin; needs the root key
+    #[arg(long)]
+    pub admin: bool,
+    /// Add another device to your own member
+    #[arg(long, conflicts_with_all = ["member", "admin"])]
+    pub device: bool,
+    /// The lifetime of the token, such as 3600 or 12h [default: 7d]
+    #[arg(long, alias = "expires", value_name = "SECONDS", value_parser = parse_seconds)]
+    pub expires_in: Option<Seconds>,
+}
+
+#[derive(Args)]
+pub struct RemoveArguments {
+    /// A member's name or ID
+    #[arg(required_unless_present = "device", value_parser = NonEmptyStringValueParser::new())]
+    pub member: Option<String>,
+    /// Remove only this device
+    #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
+    pub device: Option<String>,
+    /// Do not ask for confirmation
+    #[arg(long, short)]
+    pub yes: bool,
+}
+
+#[derive(Args)]
+pub struct DrainArguments {
+    /// Stop draining and accept pinned copies again
+    #[arg(long, conflicts_with_all = ["no_wait", "timeout"])]
+    pub cancel: bool,
+    #[command(flatten)]
+    pub wait: WaitArguments,
+}
+
+#[derive(Subcommand)]
+pub enum RootKeyCommand {
+    /// Write the root key to a new file
+    Backup {
+        /// The path to create; it must not exist
+        #[arg(long, short, value_name = "PATH", value_parser = build_path_parser())]
+        output: LocalPath,
+        /// Then delete the key from this device
+        #[arg(long)]
+        delete_original: bool,
+    },
+    /// Install a backed-up root key on this device
+    Restore {
+        /// A file written by `root-key backup`
+        path: PathBuf,
+    },
+}
+
+fn build_path_parser() -> impl TypedValueParser<Value = LocalPath> {
+    PathBufValueParser::new().try_map(LocalPath::resolve)
+}
+
+/// Accepts a number of seconds, or a duration with a unit.
+fn parse_seconds(text: &str) -> Result<Seconds, String> {
+    text.parse::<f64>().or_else(|_| config::parse_duration(text).map(|duration| duration.as_secs_f64()))?.try_into()
+}
+
+/// Accepts a number of bytes, or a size with a unit.
+fn parse_size(text: &str) -> Result<u64, String> {
+    text.parse().or_else(|_| config::parse_size(text))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn grammar_is_consistent() {
+        Arguments::command().debug_assert();
+    }
+
+    #[test]
+    fn seconds_accept_units_and_reject_unrepresentable_values() {
+        assert_eq!(parse_seconds("2.5").map(f64::from), Ok(2.5));
+        assert_eq!(parse_seconds("2m").map(f64::from), Ok(120.0));
+        for text in ["", "-1", "NaN", "inf", "1e300", "500 years", "soon"] {
+            assert!(parse_seconds(text).is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! `fetch`, `jobs` and `transfers`.
+
+use reelswarm_node::api::messages::{
+    CreateJob, FetchFile, FetchedFile, ListJobs, ListTransfers, TransferProgress, TransferSummary, UpdateJob,
+};
+use reelswarm_node::jobs::{Job, JobAction, JobId, JobState};
+
+use super::CommandResult;
+use crate::arguments::{FetchArguments, JobCommand};
+use crate::output::table::{render_fields, render_table};
+use crate::output::text::{abbreviate_id, format_size, format_variant};
+use crate::session::Session;
+
+pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> CommandResult {
+    let FetchArguments { selector, output: path, timeout, no_wait, priority } = arguments;
+    if no_wait {
+        return session.print_reply(CreateJob { file: selector.file, path, priority }, render_job).await;
+    }
+    let request = FetchFile { file: selector.file.clone(), path, timeout_seconds: timeout };
+    let file = session.send_with_progress(request, async || session.sample_transfer(&selector.file).await).await?;
+    session.format.print_result(&file, render_fetched_file)
+}
+
+pub fn render_fetched_file(file: &FetchedFile) -> String {
+    render_fields([
+        ("Verified", file.path.display().to_string()),
+        ("Size", format_size(file.size_bytes)),
+        ("BLAKE3", file.digest.to_string()),
+    ])
+}
+
+fn render_job(job: &Job) -> String {
+    let state = format_variant(job.state);
+    format!("Job {} is {state}, with priority {}. `reelswarm jobs` shows the queue.", job.job_id, job.priority)
+}
+
+pub async fn update_job(session: &Session, command: JobCommand) -> CommandResult {
+    let (job, action) = match command {
+        JobCommand::Pause { job } => (job, JobAction::Pause),
+        JobCommand::Resume { job } => (job, JobAction::Resume),
+        JobCommand::Cancel { job } => (job, JobAction::Cancel),
+        JobCommand::Priority { job, priority } => (job, JobAction::SetPriority(priority)),
+    };
+    session.print_reply(UpdateJob { job_id: JobId(job), action }, render_job).await
+}
+
+pub async fn list_jobs(session: &Session) -> CommandResult {
+    let reply = session.client.send_request(ListJobs {}).await?;
+    let transfers = session.client.send_request(ListTransfers {}).await?.transfers;
+    session.format.print_result(&reply, |reply| {
+        let rows = reply.jobs.iter().map(|job| {
+            let transfer = transfers
+                .iter()
+                .map(|transfer| &transfer.progress)
+                .find(|transfer| job.state == JobState::Running && transfer.file_id == job.file_id);
+            [
+                job.job_id.to_string(),
+                abbreviate_id(job.file_id),
+                format_variant(job.state),
+                job.priority.to_string(),
+                job.path.display().to_string(),
+                transfer
+                    .map(describe_progress)
+                    .or(job.reason.clone())
+                    .or(job.size_bytes.map(format_size))
+                    .unwrap_or_default(),
+            ]
+        });
+        render_table(["JOB", "FILE", "STATE", "PRIORITY", "OUTPUT", "DETAIL"], rows, "No jobs.")
+    })
+}
+
+pub async fn list_transfers(session: &Session) -> CommandResult {
+    let reply = session.client.send_request(ListTransfers {}).await?;
+    session.format.print_result(&reply, |reply| {
+        let rows = reply.transfers.iter().map(|TransferSummary { name, progress: transfer }| {
+            [
+                abbreviate_id(transfer.file_id),
+                name.clone().unwrap_or_default(),
+                format_variant(transfer.phase),
+                transfer.peer_count.to_string(),
+                format_size(transfer.uploaded_bytes),
+                describe_progress(transfer),
+            ]
+        });
+        render_table(["ID", "NAME", "PHASE", "PEERS", "SENT", "PROGRESS"], rows, "No transfers.")
+    })
+}
+
+fn describe_progress(transfer: &TransferProgress) -> String {
+    let amount = format!("{} of {}", format_size(transfer.completed_bytes), format_size(transfer.size_bytes));
+    match &transfer.waiting_reason {
+        Some(reason) if transfer.completed_bytes == 0 => reason.clone(),
+        Some(reason) => format!("{amount}; {reason}"),
+        None => amount,
+    }
+}

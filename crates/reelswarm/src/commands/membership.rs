@@ -1,0 +1,73 @@
+//! `members`, `invite`, `remove`, `voided` and `restore`.
+
+use reelswarm_node::api::messages::{
+    CreateInvitation, ListMembers, ListVoidedFiles, MemberList, RemoveMember, RestoreFile,
+};
+use reelswarm_node::control::Invitee;
+
+use super::CommandResult;
+use super::queries::render_files;
+use crate::arguments::{InviteArguments, RemoveArguments};
+use crate::output::table::render_table;
+use crate::output::text::{abbreviate_id, format_duration, get_unix_seconds};
+use crate::output::{Format, print_diagnostic};
+use crate::session::{Session, confirm_action};
+
+pub async fn list_members(session: &Session) -> CommandResult {
+    session.print_reply(ListMembers {}, render_members).await
+}
+
+fn render_members(reply: &MemberList) -> String {
+    let rows = reply.members.iter().flat_map(|member| {
+        member.devices.iter().map(|device| {
+            let roles = [device.is_admin.then_some("admin"), device.is_storage.then_some("storage")];
+            [
+                member.name.clone(),
+                abbreviate_id(&member.member_id),
+                abbreviate_id(device.device_id),
+                device.site.clone(),
+                device.addresses.join(", "),
+                roles.into_iter().flatten().collect::<Vec<_>>().join(", "),
+            ]
+        })
+    });
+    render_table(["MEMBER", "MEMBER ID", "DEVICE", "SITE", "ADDRESS", "ROLE"], rows, "No members.")
+}
+
+/// The token is alone on stdout, so that a shell can capture it.
+pub async fn create_invitation(session: &Session, arguments: InviteArguments) -> CommandResult {
+    let invitee = match arguments.member {
+        Some(name) if arguments.admin => Invitee::Admin { name },
+        Some(name) => Invitee::Member { name },
+        None => Invitee::Device,
+    };
+    let request = CreateInvitation { invitee, lifetime_seconds: arguments.expires_in };
+    let invitation = session.client.send_request(request).await?;
+    session.format.print_result(&invitation, |invitation| invitation.token.clone())?;
+    if session.format == Format::Text {
+        print_diagnostic(&format!(
+            "This secret token works once, within {}, while this daemon runs. On the new machine, run:\n\
+             reelswarm join TOKEN --site SITE --listen IP:PORT",
+            format_duration(invitation.expires_at.saturating_sub(get_unix_seconds()))
+        ));
+    }
+    Ok(())
+}
+
+pub async fn remove_member(session: &Session, arguments: RemoveArguments) -> CommandResult {
+    let RemoveArguments { member, device, yes } = arguments;
+    let target = match &device {
+        Some(device) => format!("device {device:?}"),
+        None => format!("member {:?}", member.as_deref().unwrap_or_default()),
+    };
+    confirm_action(&format!("Permanently remove {target} from the group?"), yes)?;
+    session.print_reply(RemoveMember { member, device }, |_| format!("Removed {target}.")).await
+}
+
+pub async fn list_voided_files(session: &Session) -> CommandResult {
+    session.print_reply(ListVoidedFiles {}, |reply| render_files(&reply.files, "No voided shares.")).await
+}
+
+pub async fn restore_file(session: &Session, file: String) -> CommandResult {
+    session.print_reply(RestoreFile { file }, |reply| format!("Restored {}.", abbreviate_id(reply.file_id))).await
+}

@@ -1,0 +1,98 @@
+//! One function per command.
+
+mod demo;
+mod demo_group;
+mod fetching;
+mod membership;
+mod queries;
+mod setup;
+mod sharing;
+mod storage;
+
+use std::time::Duration;
+
+use reelswarm_node::api::Client;
+use reelswarm_node::api::messages::Seconds;
+use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
+
+use crate::arguments::{ClientCommand, Command};
+use crate::output::{Failure, Format, print_diagnostic};
+use crate::session::Session;
+
+/// The daemon enforces `--timeout`, because it knows what is missing. The client allows this much longer for its reply.
+const REPLY_GRACE_PERIOD: Duration = Duration::from_secs(10);
+
+type CommandResult = Result<(), Failure>;
+
+pub fn run_command(command: Command, directory: DataDirectory, format: Format) -> CommandResult {
+    match command {
+        Command::Demo(arguments) => run_future(demo::run_demo(arguments, format)),
+        Command::Init { group, name, network } => setup::init_group(&directory, &group, &name, network, format),
+        Command::Join { token, network } => setup::join_group(&directory, &token, network, format),
+        Command::Daemon(arguments) => setup::run_daemon(&directory, &arguments, format),
+        Command::RootKey(command) => setup::run_root_key_command(&directory, command, format),
+        Command::Config => setup::print_config(&directory, format),
+        Command::Client(command) => {
+            let session = Session { client: Client::new(directory), format };
+            let result = run_future(run_with_timeout(&session, command));
+            if session.client.is_isolated() {
+                print_diagnostic(
+                    "warning: this device is isolated: no other device answers, so its index may be stale",
+                );
+            }
+            result
+        }
+    }
+}
+
+/// The runtime has no worker threads, which would add to the start-up time of every command.
+fn run_future(command: impl Future<Output = CommandResult>) -> CommandResult {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(NodeError::other)?.block_on(command)
+}
+
+async fn run_with_timeout(session: &Session, command: ClientCommand) -> CommandResult {
+    let timeout = match &command {
+        ClientCommand::Share(arguments) => arguments.wait.timeout,
+        ClientCommand::Drain(arguments) => arguments.wait.timeout,
+        ClientCommand::Fetch(arguments) => arguments.timeout,
+        ClientCommand::Seed { timeout, .. } => *timeout,
+        _ => None,
+    };
+    let result = dispatch_command(session, command);
+    let Some(Seconds(timeout)) = timeout else { return result.await };
+    let message = "timed out without a reply from the daemon; check that its process is not suspended";
+    tokio::time::timeout(timeout + REPLY_GRACE_PERIOD, result)
+        .await
+        .map_err(|_| NodeError::new(ErrorKind::Timeout, message))?
+}
+
+async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandResult {
+    match command {
+        ClientCommand::Status { file: None } => queries::print_status(session).await,
+        ClientCommand::Status { file: Some(file) } => sharing::print_share_status(session, file).await,
+        ClientCommand::Share(arguments) => sharing::share_file(session, arguments).await,
+        ClientCommand::Fetch(arguments) => fetching::fetch_file(session, arguments).await,
+        ClientCommand::List(arguments) => queries::list_files(session, arguments).await,
+        ClientCommand::Jobs { command: None } => fetching::list_jobs(session).await,
+        ClientCommand::Jobs { command: Some(command) } => fetching::update_job(session, command).await,
+        ClientCommand::Transfers => fetching::list_transfers(session).await,
+        ClientCommand::Seeders { selector, probe } => queries::list_seeders(session, selector.file, probe).await,
+        ClientCommand::Seed { selector, timeout } => storage::seed_file(session, selector.file, timeout).await,
+        ClientCommand::Unseed(selector) => storage::unseed_file(session, selector.file).await,
+        ClientCommand::Retract { selector, yes } => sharing::retract_file(session, selector.file, yes).await,
+        ClientCommand::Reshare(selector) => sharing::reshare_file(session, selector.file).await,
+        ClientCommand::Members => membership::list_members(session).await,
+        ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,
+        ClientCommand::Remove(arguments) => membership::remove_member(session, arguments).await,
+        ClientCommand::Voided => membership::list_voided_files(session).await,
+        ClientCommand::Restore(selector) => membership::restore_file(session, selector.file).await,
+        ClientCommand::AtRisk => storage::list_at_risk_files(session).await,
+        ClientCommand::Drain(arguments) => storage::drain_device(session, arguments).await,
+        ClientCommand::Recover { file, output } => match file.zip(output) {
+            Some((file, path)) => storage::recover_file(session, file, path).await,
+            None => storage::list_recoverable_files(session).await,
+        },
+        ClientCommand::Scrub => storage::scrub_store(session).await,
+        ClientCommand::Gc => storage::collect_garbage(session).await,
+    }
+}

@@ -1,0 +1,81 @@
+//! `status`, `list` and `seeders`.
+
+use reelswarm_node::api::messages::{GetStatus, ListFiles, ListSeeders, Seconds};
+use reelswarm_node::control::{FileSummary, NodeStatus};
+
+use super::CommandResult;
+use crate::arguments::ListArguments;
+use crate::output::table::{render_fields, render_table};
+use crate::output::text::{abbreviate_id, format_age, format_count, format_size, format_variant, get_unix_seconds};
+use crate::session::Session;
+
+pub async fn print_status(session: &Session) -> CommandResult {
+    session.print_reply(GetStatus {}, render_status).await
+}
+
+fn render_status(status: &NodeStatus) -> String {
+    let quota = status.quota_bytes.map_or("no quota".to_owned(), |quota| format!("quota {}", format_size(quota)));
+    let fields = [
+        ("State", format_variant(status.state) + if status.is_draining { ", draining" } else { "" }),
+        ("Group", status.group_name.clone()),
+        ("Member", status.member.clone() + if status.is_admin { " (admin)" } else { "" }),
+        ("Device", format!("{} at {}", abbreviate_id(status.device_id), status.site)),
+        ("Members", format!("{} with {}", status.member_count, format_count(status.device_count, "device"))),
+        ("Files", status.file_count.to_string()),
+        (
+            "Stored",
+            format!("{} ({} pinned), {quota}", format_size(status.stored_bytes), format_size(status.pinned_bytes)),
+        ),
+        ("Index", abbreviate_id(&status.index_digest)),
+    ];
+    render_fields(fields.into_iter().chain(status.warnings.iter().map(|warning| ("Warning", warning.clone()))))
+}
+
+pub async fn list_files(session: &Session, arguments: ListArguments) -> CommandResult {
+    let convert_age = |age: Seconds| get_unix_seconds().saturating_sub(age.0.as_secs());
+    let request = ListFiles {
+        search: Some(arguments.words.join(" ")),
+        sharer: arguments.sharer,
+        tag: arguments.tag,
+        min_size_bytes: arguments.min_size,
+        max_size_bytes: arguments.max_size,
+        min_shared_at: arguments.newer_than.map(convert_age),
+        max_shared_at: arguments.older_than.map(convert_age),
+        is_held: arguments.held.then_some(true),
+        offset: arguments.offset,
+        limit: arguments.limit,
+    };
+    let page = session.client.send_request(request).await?;
+    session.format.print_result(&page, |page| {
+        let table = render_files(&page.files, "No files.");
+        if page.files.len() == page.match_count {
+            return table;
+        }
+        format!("{table}\n\nShowing {} of {}.", page.files.len(), format_count(page.match_count, "file"))
+    })
+}
+
+pub fn render_files(files: &[FileSummary], empty_text: &str) -> String {
+    let rows = files.iter().map(|file| {
+        [
+            abbreviate_id(file.file_id),
+            file.name.clone() + if file.is_directory { "/" } else { "" },
+            if file.is_conflicted { "conflicted".to_owned() } else { format_size(file.size_bytes) },
+            file.sharer.clone(),
+            format_age(file.shared_at),
+            file.tags.join(", "),
+        ]
+    });
+    render_table(["ID", "NAME", "SIZE", "SHARER", "SHARED", "TAGS"], rows, empty_text)
+}
+
+pub async fn list_seeders(session: &Session, file: String, should_probe: bool) -> CommandResult {
+    let reply = session.client.send_request(ListSeeders { file, should_probe }).await?;
+    session.format.print_result(&reply, |reply| {
+        let rows = reply.seeders.iter().map(|seeder| {
+            let reachability = seeder.is_reachable.map_or("", |is_reachable| if is_reachable { "yes" } else { "no" });
+            [abbreviate_id(seeder.device_id), seeder.member.clone(), seeder.site.clone(), reachability.to_owned()]
+        });
+        render_table(["DEVICE", "MEMBER", "SITE", if should_probe { "REACHABLE" } else { "" }], rows, "No seeders.")
+    })
+}

@@ -1,0 +1,106 @@
+//! Commands that work on the data directory itself instead of through the local API.
+
+use std::io::{self, IsTerminal};
+use std::time::Duration;
+
+use reelswarm_node::DataDirectory;
+use reelswarm_node::config::Config;
+use reelswarm_node::setup::{self, Enrollment, NetworkOptions};
+use serde_json::{Map, Value, json};
+
+use super::CommandResult;
+use crate::arguments::{DaemonArguments, LogFormat, NetworkArguments, RootKeyCommand};
+use crate::output::Format;
+use crate::output::table::render_fields;
+use crate::output::text::{abbreviate_id, format_size, format_variant};
+
+impl From<NetworkArguments> for NetworkOptions {
+    fn from(NetworkArguments { site, listen, advertise }: NetworkArguments) -> Self {
+        Self { site, listen, advertise }
+    }
+}
+
+pub fn init_group(
+    directory: &DataDirectory,
+    group_name: &str,
+    member_name: &str,
+    network: NetworkArguments,
+    format: Format,
+) -> CommandResult {
+    let enrollment = setup::init_group(directory, group_name, member_name, &network.into())?;
+    let summary = "Created the group. Run `reelswarm daemon`, then add members with `reelswarm invite NAME`.";
+    format.print_result(&enrollment, |enrollment| render_enrollment(directory, enrollment, summary))
+}
+
+pub fn join_group(directory: &DataDirectory, token: &str, network: NetworkArguments, format: Format) -> CommandResult {
+    let enrollment = setup::join_group(directory, token, &network.into())?;
+    let summary = "Joined the group. Run `reelswarm daemon` to connect this device.";
+    format.print_result(&enrollment, |enrollment| render_enrollment(directory, enrollment, summary))
+}
+
+fn render_enrollment(directory: &DataDirectory, enrollment: &Enrollment, summary: &str) -> String {
+    let fields = render_fields([
+        ("Group", enrollment.group_name.clone()),
+        ("Member", enrollment.member.clone()),
+        ("Device", abbreviate_id(enrollment.device_id)),
+        ("Data directory", directory.path().display().to_string()),
+    ]);
+    format!("{fields}\n\n{summary}")
+}
+
+pub fn run_daemon(directory: &DataDirectory, arguments: &DaemonArguments, format: Format) -> CommandResult {
+    // Reporting a failed log write on stderr would panic when the log's disk is full.
+    let subscriber = tracing_subscriber::fmt()
+        .log_internal_errors(false)
+        .with_writer(io::stderr)
+        .with_max_level(arguments.log_level);
+    match arguments.log_format {
+        LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).with_target(false).init(),
+        LogFormat::Json => subscriber.json().init(),
+    }
+    reelswarm_node::run_daemon(directory)?;
+    format.print_result(&json!({}), |_| "The daemon stopped.".to_owned())
+}
+
+pub fn run_root_key_command(directory: &DataDirectory, command: RootKeyCommand, format: Format) -> CommandResult {
+    match command {
+        RootKeyCommand::Backup { output, delete_original } => {
+            setup::back_up_root_key(directory, &output, delete_original)?;
+            format.print_result(&json!({ "path": output }), |_| {
+                format!("Wrote the root key to {:?}. Whoever has this file controls the group.", &*output)
+            })
+        }
+        RootKeyCommand::Restore { path } => {
+            setup::restore_root_key(directory, &path)?;
+            format.print_result(&json!({}), |_| "This device now has the root key.".to_owned())
+        }
+    }
+}
+
+pub fn print_config(directory: &DataDirectory, format: Format) -> CommandResult {
+    let config = Config::load(directory)?;
+    let describe_text = |text: String| (json!(text), text);
+    let describe_limit = |limit: Option<u64>, suffix: &str| {
+        (json!(limit), limit.map_or("unlimited".to_owned(), |byte_count| format_size(byte_count) + suffix))
+    };
+    let describe_duration =
+        |value: Duration| (json!(value.as_secs_f64()), humantime::format_duration(value).to_string());
+    let settings = [
+        ("site", describe_text(config.site.clone())),
+        ("listen", describe_text(config.listen.to_string())),
+        ("advertise", describe_text(config.resolve_advertised_address()?)),
+        ("store_directory", describe_text(config.resolve_store_path(directory).display().to_string())),
+        ("quota", describe_limit(config.quota_bytes, "")),
+        ("storage_role", describe_text(format_variant(config.storage_role))),
+        ("lan_rate_limit", describe_limit(config.lan_bytes_per_second, "/s")),
+        ("wan_rate_limit", describe_limit(config.wan_bytes_per_second, "/s")),
+        ("repair_delay", describe_duration(config.repair_delay)),
+        ("storage_repair_delay", describe_duration(config.storage_repair_delay)),
+        ("grace_period", describe_duration(config.grace_period)),
+        ("scrub_rate", describe_limit(config.scrub_bytes_per_second, "/s")),
+        ("scrub_interval", describe_duration(config.scrub_interval)),
+    ];
+    let document: Map<String, Value> =
+        settings.iter().map(|(key, (value, _))| (key.to_string(), value.clone())).collect();
+    format.print_result(&document, |_| render_fields(settings.map(|(key, (_, text))| (key, text))))
+}

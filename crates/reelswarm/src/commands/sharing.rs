@@ -1,0 +1,85 @@
+//! `share`, `status FILE`, `retract` and `reshare`.
+
+use std::time::Instant;
+
+use reelswarm_node::api::messages::{GetShareStatus, ReshareFile, RetractFile, Seconds, ShareFile};
+use reelswarm_node::control::{ShareState, ShareStatus};
+use reelswarm_node::{ErrorKind, NodeError};
+
+use super::CommandResult;
+use crate::arguments::ShareArguments;
+use crate::output::Failure;
+use crate::output::progress::Progress;
+use crate::output::table::render_fields;
+use crate::output::text::{abbreviate_id, format_variant};
+use crate::session::{Session, confirm_action};
+
+pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {
+    let ShareArguments { path, name, tags, copies, wait } = arguments;
+    let start_time = Instant::now();
+    let request = ShareFile { path, name, tags, copy_count: copies, timeout_seconds: wait.timeout };
+    let mut status = session.client.send_request(request).await?;
+    let short_id = abbreviate_id(status.file_id);
+    if !wait.no_wait {
+        let remaining_time = wait.timeout.map(|timeout| Seconds(timeout.0.saturating_sub(start_time.elapsed())));
+        let result = wait_until_settled(session, &status.file_id.to_string(), remaining_time).await;
+        status = result.map_err(|error| {
+            let message = format!("share {short_id} is not confirmed as saved: {error}");
+            Failure::with_partial_result(NodeError::new(error.kind, message), &status)
+        })?;
+    }
+    let reason = status.reason.as_deref().unwrap_or_default();
+    let error = match status.state {
+        ShareState::Failed => NodeError::other(format!("share {short_id} failed: {reason}")),
+        ShareState::Pending if !wait.no_wait => NodeError::new(
+            ErrorKind::Timeout,
+            format!("the share is still pending: {reason}\nIt continues; check it with `reelswarm status {short_id}`."),
+        ),
+        _ => return session.format.print_result(&status, render_share_status),
+    };
+    Err(Failure::with_partial_result(error, &status))
+}
+
+async fn wait_until_settled(session: &Session, file: &str, timeout: Option<Seconds>) -> Result<ShareStatus, NodeError> {
+    let sample_progress = async || match session.sample_transfer(file).await {
+        Some(progress) => Some(progress),
+        None => {
+            let status = session.client.send_request(build_status_request(file)).await.ok()?;
+            Some(Progress::Waiting { reason: format!("pending: {}", status.reason?) })
+        }
+    };
+    let request = GetShareStatus { should_wait: true, timeout_seconds: timeout, ..build_status_request(file) };
+    session.send_with_progress(request, sample_progress).await
+}
+
+fn build_status_request(file: &str) -> GetShareStatus {
+    GetShareStatus { file: file.to_owned(), should_wait: false, timeout_seconds: None }
+}
+
+pub async fn print_share_status(session: &Session, file: String) -> CommandResult {
+    session.print_reply(build_status_request(&file), render_share_status).await
+}
+
+fn render_share_status(status: &ShareStatus) -> String {
+    let copy_count: usize = status.copies_by_site.values().sum();
+    let mut fields = vec![("File", status.file_id.to_string()), ("State", format_variant(status.state))];
+    fields.extend(status.reason.clone().map(|reason| ("Reason", reason)));
+    fields.push(("Copies", format!("{copy_count} pinned, {} required", status.required_copy_count)));
+    if copy_count > 0 {
+        let sites: Vec<_> = status.copies_by_site.iter().map(|(site, count)| format!("{site} ({count})")).collect();
+        fields.push(("Sites", sites.join(", ")));
+    }
+    render_fields(fields)
+}
+
+pub async fn retract_file(session: &Session, file: String, is_confirmed: bool) -> CommandResult {
+    confirm_action(&format!("Permanently retract {file:?} for every member?"), is_confirmed)?;
+    session.print_reply(RetractFile { file }, |reply| format!("Retracted {}.", abbreviate_id(reply.file_id))).await
+}
+
+pub async fn reshare_file(session: &Session, file: String) -> CommandResult {
+    let reply = session.client.send_request(ReshareFile { file }).await?;
+    session
+        .format
+        .print_result(&reply, |reply| format!("Every current member can now fetch {}.", abbreviate_id(reply.file_id)))
+}

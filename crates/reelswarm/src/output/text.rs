@@ -1,0 +1,88 @@
+//! Formatting of single values for a terminal.
+
+use std::borrow::Cow;
+use std::fmt::{Debug, Display};
+use std::time::{Duration, SystemTime};
+
+use bytesize::ByteSize;
+use indicatif::HumanDuration;
+
+/// 48 bits: among 50,000 files, the probability that any two abbreviations are equal is 4 in a million.
+const ABBREVIATED_ID_LENGTH: usize = 12;
+
+/// Makes visible the characters that could move the cursor, change colors or reorder a line.
+pub fn escape_text(text: &str) -> Cow<'_, str> {
+    replace_unsafe_characters(text, |character| character.escape_default().to_string())
+}
+
+/// Escapes the same characters in compact JSON, which may contain C1 and bidirectional controls literally.
+pub fn escape_json(json: &str) -> Cow<'_, str> {
+    replace_unsafe_characters(json, |character| format!("\\u{:04x}", u32::from(character)))
+}
+
+fn replace_unsafe_characters(text: &str, escape_character: fn(char) -> String) -> Cow<'_, str> {
+    if !text.contains(is_unsafe) {
+        return text.into();
+    }
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        if is_unsafe(character) { escaped.push_str(&escape_character(character)) } else { escaped.push(character) }
+    }
+    escaped.into()
+}
+
+fn is_unsafe(character: char) -> bool {
+    character.is_control()
+        || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+pub fn abbreviate_id(id: impl Display) -> String {
+    id.to_string().chars().take(ABBREVIATED_ID_LENGTH).collect()
+}
+
+pub fn format_size(size_bytes: u64) -> String {
+    ByteSize(size_bytes).display().si().to_string()
+}
+
+/// Formats an enum variant whose name is one word.
+pub fn format_variant(variant: impl Debug) -> String {
+    format!("{variant:?}").to_lowercase()
+}
+
+pub fn format_count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+pub fn format_duration(seconds: u64) -> String {
+    HumanDuration(Duration::from_secs(seconds)).to_string()
+}
+
+pub fn format_age(unix_seconds: u64) -> String {
+    match get_unix_seconds().saturating_sub(unix_seconds) {
+        0..60 => "just now".to_owned(),
+        age_seconds => format!("{} ago", format_duration(age_seconds)),
+    }
+}
+
+pub fn get_unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NAME: &str = "é\u{1b}[2J\n\u{9b}\u{202e}字";
+
+    #[test]
+    fn control_and_bidirectional_characters_are_escaped() {
+        assert_eq!(escape_text(NAME), r"é\u{1b}[2J\n\u{9b}\u{202e}字");
+    }
+
+    #[test]
+    fn escaped_json_decodes_to_the_same_text() {
+        let json = escape_json(&serde_json::to_string(NAME).unwrap()).into_owned();
+        assert!(!json.contains(is_unsafe));
+        assert_eq!(serde_json::from_str::<String>(&json).unwrap(), NAME);
+    }
+}

@@ -1,0 +1,161 @@
+//! Faults at the destination of a fetch, and interrupted fetches.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use rustix::process::Signal;
+
+use crate::harness::{SlowTransfer, Workspace};
+
+#[test]
+fn existing_output_is_never_replaced() {
+    let workspace = Workspace::new();
+    let [node] = workspace.start_group(["alice"]);
+    workspace.write_source("cut.mov", 1000);
+    node.publish_file(&["cut.mov"]);
+    fs::write(workspace.get_path("file"), "original").unwrap();
+    symlink("missing", workspace.get_path("symlink")).unwrap();
+    workspace.create_directory("directory");
+    for output_path in ["file", "symlink", "directory"] {
+        node.fetch_file("cut.mov", output_path).expect_failure(4, output_path);
+        node.run_command(&["fetch", "cut.mov", "-o", output_path, "--no-wait"]).expect_failure(4, output_path);
+    }
+    assert_eq!(workspace.read_file("file"), b"original");
+    assert!(!workspace.get_path("missing").exists());
+    workspace.assert_empty_directory("directory");
+}
+
+#[test]
+fn output_that_appears_in_mid_fetch_is_kept_and_one_of_two_racers_wins() {
+    let workspace = Workspace::new();
+    let mut transfer = SlowTransfer::new(&workspace);
+    let [fetch, racers @ ..] = ["outputs/taken", "outputs/raced", "outputs/raced"]
+        .map(|path| transfer.fetcher.start_fetch(&transfer.file_id, path));
+    fs::write(workspace.get_path("outputs/taken"), "original").unwrap();
+    transfer.remove_rate_limit();
+
+    fetch.wait_for_exit().expect_failure(4, "exists");
+    assert_eq!(workspace.read_file("outputs/taken"), b"original");
+    let mut exit_codes = racers.map(|racer| racer.wait_for_exit().exit_code);
+    exit_codes.sort();
+    assert_eq!(exit_codes, [Some(0), Some(4)]);
+    workspace.assert_equal_files("outputs/raced", "cut.mov");
+    assert_eq!(workspace.list_directory("outputs"), ["raced", "taken"]);
+}
+
+#[test]
+fn ending_the_command_cancels_its_output() {
+    let workspace = Workspace::new();
+    let mut transfer = SlowTransfer::new(&workspace);
+    let fetch = transfer.fetcher.start_fetch(&transfer.file_id, "outputs/killed");
+    let arguments = ["fetch", &transfer.file_id, "-o", "outputs/expired", "--timeout", "1"];
+    transfer.fetcher.run_command(&arguments).expect_failure(3, "verified pieces are kept");
+    drop(fetch);
+    transfer.remove_rate_limit();
+    transfer.fetcher.fetch_file(&transfer.file_id, "outputs/retry").expect_json();
+    transfer.fetcher.stop_daemon();
+    assert_eq!(workspace.list_directory("outputs"), ["retry"]);
+}
+
+#[test]
+fn fetch_resumes_from_its_verified_pieces_after_a_restart() {
+    let workspace = Workspace::new();
+    let SlowTransfer { mut sharer, mut fetcher, file_id } = SlowTransfer::new(&workspace);
+    let fetch = fetcher.start_fetch(&file_id, "outputs/cut.mov");
+    sharer.stop_daemon();
+    fetcher.stop_daemon();
+    fetch.wait_for_exit().expect_failure(8, "daemon");
+    workspace.assert_empty_directory("outputs");
+
+    // The only seeder is stopped, so the progress that `start_fetch` waits for comes from the piece store.
+    fetcher.start_daemon();
+    let fetch = fetcher.start_fetch(&file_id, "outputs/cut.mov");
+    sharer.set_config("");
+    sharer.start_daemon();
+    fetch.wait_for_exit().expect_json();
+    workspace.assert_equal_files("outputs/cut.mov", "cut.mov");
+}
+
+#[test]
+fn retraction_fails_a_running_fetch() {
+    let workspace = Workspace::new();
+    let SlowTransfer { sharer, fetcher, file_id } = SlowTransfer::new(&workspace);
+    let fetch = fetcher.start_fetch(&file_id, "outputs/cut.mov");
+    sharer.run_json(&["retract", &file_id]);
+    fetch.wait_for_exit().expect_failure(6, "retracted");
+    assert!(!workspace.get_path("outputs/cut.mov").exists());
+}
+
+#[test]
+fn timeout_applies_when_the_daemon_is_suspended() {
+    let workspace = Workspace::new();
+    let [node] = workspace.start_group(["alice"]);
+    node.signal_daemon(Signal::STOP);
+    node.run_command(&["fetch", "cut.mov", "-o", "output", "--timeout", "0"]).expect_failure(3, "suspended");
+}
+
+#[test]
+fn missing_destination_directory_is_not_recreated() {
+    let workspace = Workspace::new();
+    let mut transfer = SlowTransfer::new(&workspace);
+    let fetch = transfer.fetcher.start_fetch(&transfer.file_id, "outputs/cut.mov");
+    fs::remove_dir_all(workspace.get_path("outputs")).unwrap();
+    transfer.fetcher.fetch_file(&transfer.file_id, "outputs/second").expect_failure(1, "outputs");
+    transfer.remove_rate_limit();
+    fetch.wait_for_exit().expect_failure(1, "outputs");
+    assert!(!workspace.get_path("outputs").exists());
+}
+
+#[test]
+fn quota_below_the_file_size_is_an_early_error() {
+    let workspace = Workspace::new();
+    let [sharer, mut fetcher] = workspace.start_group(["sharer", "fetcher"]);
+    fetcher.set_config(r#"quota = "100 kB""#);
+    workspace.write_source("cut.mov", 500_000);
+    let file_id = sharer.publish_file(&["cut.mov"]);
+    fetcher.fetch_file(&file_id, "output").expect_failure(7, "quota");
+    fetcher.run_command(&["share", "cut.mov"]).expect_failure(7, "quota");
+    fetcher.set_config("");
+    fetcher.fetch_file(&file_id, "output").expect_json();
+    workspace.assert_equal_files("output", "cut.mov");
+}
+
+/// The fetcher's store and outputs share a tmpfs that exists only in its daemon's mount namespace.
+#[cfg(target_os = "linux")]
+#[test]
+#[ignore = "needs unprivileged user namespaces"]
+fn full_volume_fails_the_fetch_and_a_retry_succeeds() {
+    let workspace = Workspace::new();
+    let [mut sharer, mut fetcher] = workspace.start_group(["sharer", "fetcher"]);
+    sharer.set_config(r#"lan_rate_limit = "1 MB/s""#);
+    workspace.create_directory("volume");
+    let mount_point = workspace.get_path("volume");
+    fetcher.stop_daemon();
+    fetcher.set_config(&format!("store_directory = {:?}", mount_point.join("store")));
+    let script = r#"mount -t tmpfs -o size=100m tmpfs "$1" && cp -a "$2" "$1/store" && shift 2 && exec "$@""#;
+    let (mut command, daemon) = (std::process::Command::new("unshare"), fetcher.build_command());
+    command.args(["--map-root-user", "--mount", "sh", "-c", script, "sh"]).arg(&mount_point);
+    command.arg(fetcher.data_directory.join("store")).arg(daemon.get_program()).args(daemon.get_args());
+    fetcher.start_daemon_with(command);
+    let volume = format!("/proc/{}/root{}", fetcher.get_daemon_id().as_raw_nonzero(), mount_point.display());
+
+    workspace.write_source("cut.mov", 20_000_000);
+    let file_id = sharer.publish_file(&["cut.mov"]);
+    let fetch = fetcher.start_fetch(&file_id, "volume/first");
+    let filler_path = format!("{volume}/filler");
+    fs::write(&filler_path, vec![1; 101 << 20]).unwrap_err();
+    fetcher.fetch_file(&file_id, "volume/second").expect_failure(7, "20000000 bytes needed");
+    sharer.set_config("");
+    // The first fetch fails unless it had preallocated all of its space.
+    let output = fetch.wait_for_exit();
+    if output.exit_code == Some(0) {
+        workspace.assert_equal_files(&format!("{volume}/first"), "cut.mov");
+    } else {
+        output.expect_failure(7, "space");
+        assert_eq!(workspace.list_directory(&volume), ["filler", "store"]);
+    }
+
+    fs::remove_file(filler_path).unwrap();
+    fetcher.fetch_file(&file_id, "volume/second").expect_json();
+    workspace.assert_equal_files(&format!("{volume}/second"), "cut.mov");
+}

@@ -1,0 +1,14 @@
+//! End-to-end tests. Every node is a process of the real binary on the loopback interface.
+//!
+//! They form one test binary, so that the workspace is linked once.
+
+mod api;
+mod command_line;
+mod fetch_faults;
+mod harness;
+mod jobs;
+mod membership;
+mod promises;
+mod queries;
+mod share_faults;
+mod storage;

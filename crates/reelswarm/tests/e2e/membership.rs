@@ -1,0 +1,92 @@
+//! `invite`, `join`, `members`, `remove`, `voided`, `restore` and `root-key`.
+
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
+
+use crate::harness::{Workspace, collect_field, get_string};
+
+#[test]
+fn token_works_once_before_it_expires_and_tolerates_whitespace() {
+    let workspace = Workspace::new();
+    let [admin] = workspace.start_group(["admin"]);
+    let [mut bob, carol, dave] = ["bob", "carol", "dave"].map(|name| workspace.create_node(name));
+    let expiring_token = admin.create_token(&["dave", "--expires-in", "1"]);
+    let token = admin.run_text(&["invite", "bob"]);
+    let enrollment = bob.join_group(&format!("  {token}\n")).expect_json();
+    carol.join_group(&token).expect_failure(5, "used");
+    std::thread::sleep(Duration::from_secs(2));
+    dave.join_group(&expiring_token).expect_failure(5, "expired");
+
+    admin.run_command(&["invite", "bob"]).expect_failure(1, "bob");
+    bob.start_daemon();
+    bob.run_command(&["invite", "erin"]).expect_failure(5, "admin");
+    let members = &admin.run_json(&["members"])["members"];
+    assert_eq!(collect_field(members, "name"), ["admin", "bob"]);
+    assert_eq!(members[1]["member_id"], get_string(&enrollment, "member_id"));
+    assert_eq!(members[1]["devices"][0]["device_id"], get_string(&enrollment, "device_id"));
+    assert_eq!(admin.run_json(&["status"])["group_id"], get_string(&enrollment, "group_id"));
+}
+
+#[test]
+fn admin_removes_one_device_and_then_its_member() {
+    let workspace = Workspace::new();
+    let [admin, bob] = workspace.start_group(["admin", "bob"]);
+    let laptop = workspace.add_node("laptop", &bob, &["--device"]);
+    admin.wait_for_json(&["status"], |status| status["device_count"] == 3);
+    bob.run_command(&["remove", "admin"]).expect_failure(5, "admin");
+    admin.run_command(&["remove", "nobody"]).expect_failure(1, "nobody");
+
+    admin.run_json(&["remove", "--device", &get_string(&laptop.run_json(&["status"]), "device_id")[..12]]);
+    laptop.wait_for_json(&["status"], |status| status["is_removed"] == true);
+    workspace.write_source("cut.mov", 1000);
+    let file_id = admin.publish_file(&["cut.mov"]);
+    laptop.fetch_file(&file_id, "output").expect_failure(5, "removed");
+    bob.fetch_file(&file_id, "output").expect_json();
+
+    admin.run_json(&["remove", "bob"]);
+    assert_eq!(collect_field(&admin.run_json(&["members"])["members"], "name"), ["admin"]);
+    bob.wait_for_json(&["status"], |status| status["is_removed"] == true);
+    bob.run_command(&["share", "cut.mov"]).expect_failure(5, "removed");
+}
+
+#[test]
+fn admin_restores_a_share_that_a_removal_missed() {
+    let workspace = Workspace::new();
+    let [mut admin, mut sharer, mut holder] = workspace.start_group(["admin", "sharer", "holder"]);
+    admin.stop_daemon();
+    workspace.write_source("cut.mov", 50_000);
+    let file_id = sharer.publish_file(&["cut.mov"]);
+    sharer.wait_for_json(&["status", &file_id], |status| status["copies_by_site"]["london"] == 2);
+    sharer.stop_daemon();
+    holder.stop_daemon();
+    admin.start_daemon();
+    admin.run_json(&["remove", "sharer"]);
+    holder.start_daemon();
+
+    admin.wait_for_json(&["voided"], |reply| collect_field(&reply["files"], "name") == ["cut.mov"]);
+    assert_eq!(admin.run_json(&["list"])["match_count"], 0);
+    assert_eq!(admin.run_json(&["restore", "cut.mov"])["file_id"], file_id);
+    admin.fetch_file("cut.mov", "output").expect_json();
+    workspace.assert_equal_files("output", "cut.mov");
+}
+
+#[test]
+fn restored_root_key_lets_another_admin_remove_the_founder() {
+    let workspace = Workspace::new();
+    let [founder] = workspace.start_group(["founder"]);
+    let admin = workspace.add_node("admin", &founder, &["admin", "--admin"]);
+    admin.run_command(&["remove", "founder"]).expect_failure(5, "root key");
+    admin.run_command(&["invite", "third", "--admin"]).expect_failure(5, "root key");
+
+    let other_founder = workspace.create_node("other");
+    other_founder.init_group();
+    other_founder.run_json(&["root-key", "backup", "--output", "other.key"]);
+    admin.run_command(&["root-key", "restore", "other.key"]).expect_failure(1, "group");
+    founder.run_command(&["root-key", "backup", "--output", "other.key"]).expect_failure(4, "exists");
+
+    founder.run_json(&["root-key", "backup", "--output", "root.key"]);
+    assert_eq!(workspace.get_path("root.key").metadata().unwrap().mode() & 0o777, 0o600);
+    admin.run_json(&["root-key", "restore", "root.key"]);
+    admin.run_json(&["remove", "founder"]);
+    assert_eq!(collect_field(&admin.run_json(&["members"])["members"], "name"), ["admin"]);
+}
