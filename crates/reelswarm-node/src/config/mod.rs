@@ -144,7 +144,8 @@ fn deserialize_site<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String
         if site.is_empty() || site.len() > MAX_LABEL_BYTES || site.contains(char::is_control) {
             return Err(format!("site {site:?} must have 1 to {MAX_LABEL_BYTES} bytes and no control characters"));
         }
-        Ok(site.to_owned())
+        // Names that look equal must not form two sites.
+        Ok(quantity::normalize_whitespace(site))
     })
 }
 
