@@ -7,17 +7,16 @@ from faulttest.catalog import SharedFile
 from faulttest.group import Group
 from faulttest.stores import hash_copy, read_entry_database
 
-REQUIRED_COPY_COUNT = 2
 # A scan is not atomic, so it can miss a copy that is handed over to a machine which it has already read.
 MAX_SCAN_COUNT = 3
 
 
-def has_required_copies(hashes_by_node: dict[int, str]) -> bool:
-    return max(Counter(hashes_by_node.values()).values(), default=0) >= REQUIRED_COPY_COUNT
+def has_required_copies(hashes_by_node: dict[int, str], file: SharedFile) -> bool:
+    return max(Counter(hashes_by_node.values()).values(), default=0) >= file.copy_count
 
 
 def find_copies(group: Group, file: SharedFile) -> dict[int, str]:
-    """Returns ciphertext hashes by node index. Stops at the first two equal copies."""
+    """Returns ciphertext hashes by node index. Stops at `file.copy_count` equal copies."""
     # The damaged node is read last, since the checker disregards its copy until the repair.
     nodes = sorted(group.list_current_nodes(), key=lambda node: node is group.damaged_node)
     for _ in range(MAX_SCAN_COUNT):
@@ -25,7 +24,7 @@ def find_copies(group: Group, file: SharedFile) -> dict[int, str]:
         for node in nodes:
             if ciphertext_hash := hash_copy(node, file.file_id, file.size_bytes):
                 hashes_by_node[node.index] = ciphertext_hash
-                if has_required_copies(hashes_by_node):
+                if has_required_copies(hashes_by_node, file):
                     return hashes_by_node
     return hashes_by_node
 

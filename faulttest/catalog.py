@@ -18,6 +18,7 @@ class SharedFile:
     source_path: Path
     # A permanent file is never retracted, so it has to survive every later fault.
     is_permanent: bool
+    copy_count: int
     file_id: str = ""
     # `pending`, `saved` or `failed` as last reported, or `untracked` once the driver has stopped waiting for it.
     state: str = "pending"

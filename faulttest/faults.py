@@ -118,9 +118,6 @@ def run_clone(group: Group, node: Node, fault: Fault) -> None:
     clone.start_daemon()
     time.sleep(fault.duration_s)
     clone.retire_device()
-    # A device that has detected a clone issues no holdings or receipts until it is restarted.
-    node.kill_daemon()
-    node.start_daemon()
 
 
 def remove_member(group: Group, node: Node, fault: Fault) -> None:

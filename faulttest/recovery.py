@@ -84,7 +84,9 @@ class Recovery:
             copies.update(scan_copies(self._group, [files[file_id] for file_id in unrepaired_ids]))
             false_holdings.update(map_concurrently(list_false_holdings, inspected_nodes))
             at_risk_ids = self._admin.run_command("at-risk", phase=Phase.VERIFY).list_file_ids() & files.keys()
-            unrepaired_ids = {file_id for file_id in files if not has_required_copies(copies[file_id])}
+            unrepaired_ids = {
+                file_id for file_id, file in files.items() if not has_required_copies(copies[file_id], file)
+            }
             unrepaired_ids.update(at_risk_ids, *false_holdings.values())
             return not unrepaired_ids
 

@@ -57,10 +57,12 @@ class Workload:
     ) -> SharedFile:
         name, content = f"clip-{self._group.allocate_number()}.mov", rng.randbytes(size_bytes)
         is_permanent = rng.random() < PERMANENT_SHARE_PROBABILITY
-        file = SharedFile(name, size_bytes, node.member, node.directory / name, is_permanent)
+        copy_count = 3 if rng.random() < 0.1 else 2
+        options = (*options, "--copies", copy_count)
+        file = SharedFile(name, size_bytes, node.member, node.directory / name, is_permanent, copy_count)
         file.source_path.write_bytes(content)
         self._catalog.add_file(file)
-        source = {"name": name, "size_bytes": size_bytes, "content": hash_bytes(content)}
+        source = {"name": name, "size_bytes": size_bytes, "content": hash_bytes(content), "copy_count": copy_count}
         self.update_file(file, node.run_command("share", file.source_path, *options, phase=phase, source=source))
         return file
 
@@ -98,8 +100,6 @@ class Workload:
 
     def _share_random_file(self, node: Node, rng: random.Random) -> None:
         options = ["--no-wait"] if rng.random() < 0.3 else ["--timeout", str(REQUEST_TIMEOUT_S)]
-        if rng.random() < 0.1:
-            options += ["--copies", "3"]
         self.share_file(node, draw_file_size(rng), rng, *options)
 
     def _retract_own_file(self, node: Node, _: SharedFile, rng: random.Random) -> None:

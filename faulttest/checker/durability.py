@@ -6,7 +6,6 @@ from collections.abc import Iterable, Iterator
 from faulttest.checker.model import Model, Violation
 from faulttest.history import Phase
 
-REQUIRED_COPY_COUNT = 2
 REQUIRED_OTHER_MEMBER_COUNT = 2
 
 
@@ -21,11 +20,11 @@ def check_saved_files_listed(model: Model) -> Iterator[Violation]:
 
 
 def check_copy_counts(model: Model) -> Iterator[Violation]:
-    """The machine that a fault has damaged is assumed to have held a copy; the other copy must exist."""
+    """The machine that a fault has damaged is assumed to have held a copy; the other copies must exist."""
     for audit in model.events["copy_audit"]:
         fault = model.find_unrepaired_fault(audit)
-        expected_count = REQUIRED_COPY_COUNT - bool(fault)
         for file_id, hashes in audit.details["copies"].items():
+            expected_count = model.shares[file_id].copy_count - bool(fault)
             count = _count_equal_copies(value for node, value in hashes.items() if not fault or int(node) != fault.node)
             if count < expected_count and model.shares[file_id].must_exist_during(audit):
                 yield Violation(
@@ -50,7 +49,7 @@ def check_repairs(model: Model) -> Iterator[Violation]:
     for repair in model.events["repair"]:
         suffix = f"after {repair.end - repair.start:.0f} s without faults"
         for file_id, hashes in repair.details["copies"].items():
-            if (count := _count_equal_copies(hashes.values())) < REQUIRED_COPY_COUNT:
+            if (count := _count_equal_copies(hashes.values())) < model.shares[file_id].copy_count:
                 yield Violation(repair, f"saved file {file_id} has {count} intact copies {suffix}: {hashes}")
         for file_id in repair.details["at_risk"]:
             yield Violation(repair, f"saved file {file_id} is still at risk {suffix}")

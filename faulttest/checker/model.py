@@ -19,6 +19,7 @@ class Share:
     name: str
     size_bytes: int
     content: str
+    copy_count: int
     # When a client was first told that the share is saved.
     saved_time: float = math.inf
     # When the sharer first sent `retract`. Whatever the reply, the file may be gone from then on.

@@ -26,11 +26,12 @@ def build_status(digest: str, state: str = "ready") -> dict[str, Any]:
 class HistoryBuilder:
     """Starts as a valid run: three members converge, node 0 saves FILE_ID, and node 1 verifies it."""
 
-    def __init__(self) -> None:
+    def __init__(self, copy_count: int = 2) -> None:
         self.calls: list[Call] = []
         self.events: list[Event] = []
         self.time = 0.0
         self.current_nodes = [0, 1, 2]
+        self._copy_count = copy_count
         self.add_event("start", seed=1, node_count=3)
         self.add_event("finish")
         self.agree_on_list()
@@ -59,7 +60,7 @@ class HistoryBuilder:
     def share_file(self, file_id: str, state: str = "saved", exit_code: int = 0, reason: str | None = None) -> None:
         source = {"name": f"{file_id}.mov", "size_bytes": SIZE_BYTES, "content": get_content(file_id)}
         reply = {"file_id": file_id, "state": state, "reason": reason}
-        self.add_call(0, f"share {file_id}.mov", reply, exit_code, source=source)
+        self.add_call(0, f"share {file_id}.mov", reply, exit_code, source=source | {"copy_count": self._copy_count})
 
     def fetch_file(
         self,

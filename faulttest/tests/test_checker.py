@@ -171,6 +171,11 @@ class DurabilityTests(CheckerTestCase):
             self.history.audit_copies(hashes)
             self.assert_failed_checks("copy_counts")
 
+    def test_third_copy_is_missing(self) -> None:
+        self.history = HistoryBuilder(copy_count=3)
+        self.history.audit_copies({"0": "a", "1": "a"})
+        self.assert_failed_checks("copy_counts")
+
     def test_one_copy_suffices_only_until_the_repair(self) -> None:
         self.history.destroy_disk(1)
         self.history.audit_copies({"0": "a"})
