@@ -103,7 +103,7 @@ impl Log {
         let mut outcome = self.fold_entry(entry, &mut changed_references);
         self.postponed.enforce_limits();
         if let InsertOutcome::Applied(change) = &mut outcome {
-            change.is_validity_changed = self.membership.revalidate_entries();
+            change.is_validity_changed |= self.membership.revalidate_entries();
             if change.is_validity_changed {
                 self.digest_cache = DigestCache::default();
             }
@@ -177,7 +177,10 @@ impl Log {
                     worklist.extend(self.postponed.take_entries(device_id));
                 }
             }
-            Payload::Remove(removal) => self.membership.add_removal(entry.clone(), removal),
+            Payload::Remove(removal) => {
+                self.membership.add_removal(entry.clone(), removal);
+                change.is_validity_changed = true;
+            }
             Payload::Rekey(epoch) => self.epochs.add_epoch(entry, entry.author(), &epoch),
             Payload::DeviceInfo { version, info } => {
                 let register = Register { version, entry: entry.clone(), value: info };

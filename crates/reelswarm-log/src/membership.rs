@@ -24,6 +24,12 @@ pub(crate) struct Admission {
     is_valid: bool,
 }
 
+impl Admission {
+    pub fn is_covered_by(&self, target: RemovalTarget) -> bool {
+        [RemovalTarget::Device(self.device_id), RemovalTarget::Member(self.member_id)].contains(&target)
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Membership {
     root_id: Option<DeviceId>,
@@ -87,9 +93,20 @@ impl Membership {
         new_devices
     }
 
+    /// The usual removal, which names all of its target's admissions as survivors, needs no revalidation.
     pub fn add_removal(&mut self, entry: VerifiedEntry, removal: Remove) {
+        let target = removal.target;
         self.removals.push((entry, removal));
-        self.needs_revalidation = true;
+        self.apply_removal(self.removals.len() - 1);
+        let covered =
+            self.admissions.iter().filter(|admission| admission.is_authorized && admission.is_covered_by(target));
+        for device_id in covered.map(|admission| admission.device_id).collect::<Vec<_>>() {
+            let mut authored = self.admissions_by_author.get(&device_id).into_iter().flatten();
+            let has_cascade = authored.any(|index| self.compute_validity(*index) != self.admissions[*index].is_valid);
+            // An admin's removal also affects its removals, and repeated admissions can form a cycle.
+            self.needs_revalidation |= has_cascade || self.is_admin(device_id) || self.devices[&device_id].len() > 1;
+            self.update_device(device_id);
+        }
     }
 
     /// Recomputes validity from all entries if necessary, and returns whether it did. Must precede any query.
@@ -116,27 +133,33 @@ impl Membership {
         self.effective_removals.clear();
         let (by_root, by_others): (Vec<usize>, Vec<usize>) =
             (0..self.removals.len()).partition(|index| self.is_signed_by_root(&self.removals[*index].0));
-        for index in by_root.into_iter().chain(by_others) {
-            let (entry, removal) = &self.removals[index];
-            let author = entry.author();
-            let is_effective = self.is_signed_by_root(entry)
-                || (self.is_admin(author)
-                    && !self.requires_root(removal.target)
-                    && (!self.is_targeted(author, MemberId::from_founder(author)) || self.is_survivor(entry)));
-            if is_effective {
-                self.effective_removals.entry(removal.target).or_default().push(index);
-            }
+        by_root.into_iter().chain(by_others).for_each(|index| self.apply_removal(index));
+    }
+
+    /// Records the removal as effective if its author has authority over its target.
+    fn apply_removal(&mut self, index: usize) {
+        let (entry, removal) = &self.removals[index];
+        let author = entry.author();
+        let is_effective = self.is_signed_by_root(entry)
+            || (self.is_admin(author)
+                && !self.requires_root(removal.target)
+                && (!self.is_targeted(author, MemberId::from_founder(author)) || self.is_survivor(entry)));
+        if is_effective {
+            self.effective_removals.entry(removal.target).or_default().push(index);
         }
     }
 
     /// Returns whether the admission changed from void to valid.
     fn validate_admission(&mut self, index: usize) -> bool {
-        let admission = &self.admissions[index];
-        let has_become_valid = admission.is_authorized
-            && !admission.is_valid
-            && (self.has_authority(admission, |parent| self.is_active(parent)) || self.is_survivor(&admission.entry));
+        let has_become_valid = !self.admissions[index].is_valid && self.compute_validity(index);
         self.admissions[index].is_valid |= has_become_valid;
         has_become_valid
+    }
+
+    fn compute_validity(&self, index: usize) -> bool {
+        let admission = &self.admissions[index];
+        admission.is_authorized
+            && (self.has_authority(admission, |parent| self.is_active(parent)) || self.is_survivor(&admission.entry))
     }
 
     /// Returns whether the root signed `admission`, or its author has an admission that permits it and passes `filter`.

@@ -73,10 +73,7 @@ impl<'a> Author<'a> {
     pub fn remove_target(&self, target: RemovalTarget) -> AuthorResult {
         let signing_key = self.select_admin_key(self.log.membership.requires_root(target))?;
         let devices: BTreeSet<DeviceId> = (self.log.membership.iter_devices())
-            .filter(|(admission, _)| {
-                [RemovalTarget::Device(admission.device_id), RemovalTarget::Member(admission.member_id)]
-                    .contains(&target)
-            })
+            .filter(|(admission, _)| admission.is_covered_by(target))
             .map(|(admission, _)| admission.device_id)
             .collect();
         if devices.is_empty() || self.log.membership.has_removal(target) {
