@@ -15,6 +15,10 @@ A fresh receipt is still false if the file was deleted behind the daemon, so a h
 60 GB for each receipt would spoil the time to `saved`, so a verification lasts 5 s plus 1 s per 10 MB. That leaves a
 window of 100 minutes for 60 GB, which only serving and scrubbing cover.
 
+The first version took every completed fetch for a verification. But a resumed or repairing fetch reuses stored pieces
+without reading them, so a copy that was corrupted while partial got a receipt. Now only a copy's first fetch, within one
+process, counts; any other is followed by a full read before a receipt.
+
 ## Handover and surplus
 
 Repair after an absence leaves three pins when the holder returns. Never releasing one would add half to the storage of

@@ -11,6 +11,7 @@ use super::{Context, Durability, Output, PinId, Refusal};
 use crate::replica::{Action, ReplicaError};
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(10);
+const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 /// A verification supports receipts for this long, plus the file size divided by `REVERIFICATION_BYTES_PER_SECOND`.
 const MIN_VERIFICATION_VALIDITY: Duration = Duration::from_secs(5);
 /// Bounds the average rate at which requests can make this device reread one copy.
@@ -29,7 +30,11 @@ pub(super) struct CopyState {
     pub is_unrecorded: bool,
     /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
     pub is_provisional: bool,
+    /// This process created the copy and has not completed it yet, so a fetch hashes every piece. Any other fetch
+    /// reuses stored pieces without reading them, and does not count as a verification.
+    is_first_fetch: bool,
     verification_time: Option<Duration>,
+    damage_time: Option<Duration>,
     fetch_retry_time: Duration,
 }
 
@@ -71,7 +76,7 @@ impl Durability {
         self.mark_file(file_id);
         let copy = self.copies.entry(file_id).or_insert_with(|| {
             self.used_bytes += size_bytes;
-            CopyState::new(CopyRecord { size_bytes, ..CopyRecord::default() })
+            CopyState { is_first_fetch: true, ..CopyState::new(CopyRecord { size_bytes, ..CopyRecord::default() }) }
         });
         copy.record.last_use_uptime = uptime;
         copy
@@ -127,18 +132,30 @@ impl Durability {
             return;
         };
         // A report about an unknown copy may have crossed its deletion, so it does not count as a verification.
-        let verification_time = self.copies.contains_key(&file_id).then_some(context.now);
-        if should_seed || verification_time.is_none() {
+        let copy = self.copies.get(&file_id);
+        let verification_time = copy.and_then(|copy| {
+            (copy.is_verifying || copy.is_first_fetch).then_some(context.now).or(copy.verification_time)
+        });
+        let is_repaired_pin = copy.is_some_and(|copy| copy.is_pinned() && !copy.is_complete);
+        if should_seed || copy.is_none() {
             self.register_copy(file_id, size_bytes, context.now);
         }
         self.fetches.remove(&file_id);
         self.set_integrity(file_id, true, verification_time);
+        if is_repaired_pin {
+            // The fetch replaced only the pieces that were known to be damaged.
+            self.ensure_verified(file_id, context.now);
+        }
         if should_seed {
             self.set_seeded(file_id, true);
         }
     }
 
-    pub fn handle_copy_damaged(&mut self, file_id: FileId) {
+    pub fn handle_copy_damaged(&mut self, file_id: FileId, now: Duration) {
+        if let Some(copy) = self.copies.get_mut(&file_id).filter(|copy| copy.is_complete) {
+            // A failing disk would otherwise alternate between fetch and verification without a pause.
+            copy.fetch_retry_time = copy.damage_time.replace(now).map_or(now, |time| time + MIN_REPAIR_INTERVAL);
+        }
         self.set_integrity(file_id, false, None);
     }
 
@@ -147,7 +164,7 @@ impl Durability {
             self.has_visible_change |= copy.is_complete != is_complete;
             copy.is_complete = is_complete;
             copy.verification_time = verification_time;
-            copy.is_verifying = false;
+            (copy.is_verifying, copy.is_first_fetch) = (false, false);
             copy.is_provisional &= !is_complete;
             self.mark_file(file_id);
         }

@@ -192,7 +192,7 @@ impl Cluster {
             process.events.push(Event::FetchFailed { file_id, is_out_of_space: true });
         } else if copy.completed_bytes == size_bytes && process.replica.log().get_file_state(file_id) == FileState::Live
         {
-            (copy.is_committed, copy.is_corrupt) = (true, false);
+            copy.is_committed = true;
             process.events.push(Event::CopyCompleted { file_id, should_seed: false });
         } else {
             return process.events.push(Event::CopyProgress { file_id, completed_bytes: copy.completed_bytes });

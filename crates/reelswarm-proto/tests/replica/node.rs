@@ -170,7 +170,10 @@ impl Node {
                 Action::VerifyCopy(file_id) if self.disk.has_intact_copy(file_id) => {
                     process.events.push(Event::CopyCompleted { file_id, should_seed: false });
                 }
-                Action::VerifyCopy(file_id) => process.events.push(Event::CopyDamaged(file_id)),
+                Action::VerifyCopy(file_id) => {
+                    self.disk.copies.remove(&file_id);
+                    process.events.push(Event::CopyDamaged(file_id));
+                }
                 Action::NotifyChange { .. } => {}
             }
         }

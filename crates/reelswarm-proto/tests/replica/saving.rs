@@ -195,6 +195,18 @@ fn old_receipt_of_a_lost_copy_does_not_save_a_share() {
 }
 
 #[test]
+fn resumed_fetch_is_verified_before_its_receipt() {
+    let mut cluster = Cluster::new("aab", 12);
+    cluster.nodes[2].fetch_bytes_per_second = FILE_BYTES / 5;
+    let file_id = cluster.share_file(0);
+    cluster.advance_clock(Duration::from_secs(2));
+    cluster.nodes[2].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
+    cluster.start_node(2);
+    cluster.nodes[1].fetch_bytes_per_second = 0;
+    cluster.wait_until_saved(0, file_id);
+}
+
+#[test]
 fn failed_seal_keeps_its_reason_and_frees_the_replica() {
     let mut cluster = Cluster::new("abc", 11);
     let file_id = cluster.begin_share(0, FILE_BYTES, 2);
