@@ -133,7 +133,7 @@ impl Durability {
             }
             let is_accepted = request.operation != Operation::Query
                 && matches!(state, FileState::Offered | FileState::Live)
-                && !self.copies.get(&file_id).is_some_and(|copy| copy.get_complete_pin_id().is_some())
+                && self.copies.get(&file_id).is_none_or(|copy| copy.get_complete_pin_id().is_none())
                 && self.find_refusal(file_id, &request, context).is_none();
             self.requests.get_request(file_id, peer).is_accepted = is_accepted;
             if !is_accepted {
