@@ -1,4 +1,5 @@
 //! Seeded simulator for the production state machines.
 pub mod crowd;
+pub mod faults;
 
 pub mod reference;

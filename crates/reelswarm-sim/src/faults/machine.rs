@@ -1,0 +1,158 @@
+//! A simulated computer: its keys, the disk that survives a crash, and the process that does not.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
+use reelswarm_log::{DeviceInfo, EntryId, GroupId, Keyring, Log, MemberId, VerifiedEntry};
+use reelswarm_proto::replica::{CommandId, Identity, Replica, Settings, StoredCopyInfo, StoredState, WriteBatch};
+
+use super::transfer::Transfers;
+use super::workload::Continuation;
+use super::world::ProcessEvent;
+
+const VOLUME_BYTES: u64 = 1 << 40;
+
+#[derive(Clone)]
+pub(super) struct StoredCopy {
+    pub layout: PieceLayout,
+    pub pieces: BTreeSet<u32>,
+    /// Every piece is present and synced.
+    pub is_committed: bool,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Disk {
+    pub entries: BTreeMap<EntryId, VerifiedEntry>,
+    pub local_records: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub copies: BTreeMap<FileId, StoredCopy>,
+}
+
+impl Disk {
+    /// Returns the inserted entries.
+    pub fn apply_batch(&mut self, batch: WriteBatch) -> Vec<VerifiedEntry> {
+        let parse_entry = |bytes| VerifiedEntry::from_trusted_bytes(bytes).expect("a replica stores valid entries");
+        let entries: Vec<_> = batch.inserted_entries.iter().map(|(_, bytes)| parse_entry(bytes)).collect();
+        self.entries.retain(|entry_id, _| !batch.deleted_entries.contains(entry_id));
+        self.entries.extend(entries.iter().map(|entry| (entry.id(), entry.clone())));
+        for (key, value) in batch.local_records {
+            match value {
+                Some(value) => self.local_records.insert(key, value),
+                None => self.local_records.remove(&key),
+            };
+        }
+        entries
+    }
+
+    pub fn load_log(&self, group_id: GroupId) -> Log {
+        Log::load(group_id, self.entries.values().cloned())
+    }
+
+    pub fn has_committed_copy(&self, file_id: FileId) -> bool {
+        self.copies.get(&file_id).is_some_and(|copy| copy.is_committed)
+    }
+}
+
+pub(super) struct Process {
+    /// Unique in the world, so that the events of a crashed process do not reach its successor.
+    pub process_id: u64,
+    pub replica: Replica,
+    pub transfers: Transfers,
+    /// The monotonic clock reads `clock_offset + clock_rate * simulated time`.
+    pub clock_offset: Duration,
+    pub clock_rate: f64,
+    pub next_tick_time: Duration,
+    /// Indexes into the network's links.
+    pub links: BTreeMap<DeviceId, usize>,
+    pub unsynced_batch: Option<WriteBatch>,
+    pub commands: BTreeMap<CommandId, Continuation>,
+    /// `Some` while the process is paused.
+    pub deferred_events: Option<Vec<ProcessEvent>>,
+    pub has_been_ready: bool,
+}
+
+impl Process {
+    pub fn read_clock(&self, now: Duration) -> Duration {
+        self.clock_offset + now.mul_f64(self.clock_rate)
+    }
+}
+
+/// What a clone of a machine shares with the original.
+#[derive(Clone)]
+pub(super) struct Device {
+    pub identity: Identity,
+    pub device_id: DeviceId,
+    pub member_id: MemberId,
+    /// The machine that admitted it. `None` for the founder.
+    pub inviter_index: Option<usize>,
+    /// The disk right after joining.
+    pub initial_disk: Disk,
+}
+
+impl Device {
+    pub fn create_keyring(&self) -> Keyring {
+        Keyring::new(self.device_id, (*self.identity.agreement_key).clone())
+    }
+}
+
+pub(super) struct Machine {
+    pub device: Device,
+    /// Its address is the machine's index in decimal.
+    pub info: DeviceInfo,
+    pub settings: Settings,
+    pub disk: Disk,
+    pub backup: Disk,
+    pub is_disk_full: bool,
+    pub is_clone: bool,
+    pub process: Option<Process>,
+}
+
+impl Machine {
+    pub fn new(device: Device, info: DeviceInfo) -> Self {
+        let settings = Settings {
+            grace_period: Duration::from_secs(20),
+            absence_delay: Duration::from_secs(24),
+            storage_absence_delay: Duration::from_secs(12),
+            ..Settings::default()
+        };
+        let (disk, backup) = (device.initial_disk.clone(), device.initial_disk.clone());
+        Self { device, info, settings, disk, backup, is_disk_full: false, is_clone: false, process: None }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.deferred_events.is_none())
+    }
+
+    pub fn get_replica(&self) -> &Replica {
+        &self.process.as_ref().expect("the machine has a process").replica
+    }
+
+    pub fn get_process(&mut self) -> &mut Process {
+        self.process.as_mut().expect("the machine has a process")
+    }
+
+    pub fn get_free_bytes(&self) -> u64 {
+        if self.is_disk_full { 0 } else { VOLUME_BYTES }
+    }
+
+    pub fn load_stored_state(&self, group_id: GroupId) -> StoredState {
+        let describe_copy = |(&file_id, copy): (&FileId, &StoredCopy)| StoredCopyInfo {
+            file_id,
+            size_bytes: copy.layout.size_bytes(),
+            is_committed: copy.is_committed,
+        };
+        StoredState {
+            log: self.disk.load_log(group_id),
+            local_records: self.disk.local_records.clone().into_iter().collect(),
+            copies: self.disk.copies.iter().map(describe_copy).collect(),
+            free_bytes: self.get_free_bytes(),
+        }
+    }
+}
+
+/// Returns the admission chain and the `DeviceInfo` of `device_id`.
+pub(super) fn list_credentials(log: &Log, device_id: DeviceId) -> Vec<VerifiedEntry> {
+    let mut entries = log.list_admission_chain(device_id);
+    entries.extend(log.get_device_info_entry(device_id).cloned());
+    entries
+}

@@ -1,0 +1,282 @@
+//! What really happened, and the safety checks that compare each replica with it after every change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reelswarm_crypto::{DeviceId, Digest, FileId};
+use reelswarm_log::{
+    EntryId, EntryKind, FileDescription, FileState, Log, Manifest, MemberId, RemovalTarget, VerifiedEntry,
+};
+use reelswarm_proto::durability::DurabilityMessage;
+use reelswarm_proto::replica::{ControlMessage, ShareState, WriteBatch};
+
+use super::workload::Continuation;
+use super::world::{FOUNDER_INDEX, World};
+use super::{CheckResult, require};
+
+pub(super) struct FileRecord {
+    pub sharer: MemberId,
+    pub description: FileDescription,
+    pub manifest: Manifest,
+    pub is_saved: bool,
+    /// A device of the sharer has issued a retraction, successfully or not.
+    pub is_retraction_requested: bool,
+    /// The machines that have a complete, synced and pinned copy.
+    pub pinning_machines: BTreeSet<usize>,
+    /// Pinned copies that faults have destroyed.
+    lost_pin_count: usize,
+    /// The devices that have ever had a complete, synced copy.
+    pub past_holders: BTreeSet<DeviceId>,
+    /// The members that have ever had the `Share` on disk.
+    entry_members: BTreeSet<MemberId>,
+    /// The machines that have written the `Share` to their present disk.
+    pub entry_machines: BTreeSet<usize>,
+    /// Another device than the sharer's could unwrap the key when it issued a receipt.
+    has_key_holder: bool,
+    /// The devices that were current in the view of an author while it wrapped the key.
+    pub key_recipients: BTreeSet<DeviceId>,
+    /// The devices that were current in the sharer's view for the whole of `FinishShare`.
+    pub required_readers: BTreeSet<DeviceId>,
+    /// The IDs of the processes that have seen a permanent retraction.
+    retracting_processes: BTreeSet<u64>,
+}
+
+impl FileRecord {
+    pub fn new(
+        sharer: MemberId,
+        description: FileDescription,
+        manifest: Manifest,
+        key_recipients: BTreeSet<DeviceId>,
+    ) -> Self {
+        Self {
+            sharer,
+            description,
+            manifest,
+            is_saved: false,
+            is_retraction_requested: false,
+            pinning_machines: BTreeSet::new(),
+            lost_pin_count: 0,
+            past_holders: BTreeSet::new(),
+            entry_members: BTreeSet::new(),
+            entry_machines: BTreeSet::new(),
+            has_key_holder: false,
+            key_recipients,
+            required_readers: BTreeSet::new(),
+            retracting_processes: BTreeSet::new(),
+        }
+    }
+
+    pub fn record_copy_loss(&mut self, machine_index: usize) {
+        self.lost_pin_count += usize::from(self.pinning_machines.remove(&machine_index));
+    }
+
+    /// Only a fault may take a saved file below its copy count.
+    fn check_pin_count(&self, file_id: FileId, invariant: &str) -> CheckResult {
+        let Self { pinning_machines, lost_pin_count, description: FileDescription { copy_count, .. }, .. } = self;
+        let is_protected = self.is_saved && !self.is_retraction_requested;
+        require!(
+            !is_protected || pinning_machines.len() + lost_pin_count >= usize::from(*copy_count),
+            "{invariant}: saved file {file_id} is pinned on machines {pinning_machines:?} and faults destroyed \
+             {lost_pin_count} pins, expected {copy_count} in total"
+        );
+        Ok(())
+    }
+
+    fn check_listing(&mut self, file_id: FileId, log: &Log, process_id: u64) -> CheckResult {
+        let state = log.get_file_state(file_id);
+        require!(state != FileState::Conflicted, "P2: {file_id} is conflicted, but its sharer signed one share");
+        require!(
+            state != FileState::Retracted || self.is_retraction_requested,
+            "P2: {file_id} is retracted, but not by its sharer"
+        );
+        if log.is_permanently_retracted(file_id) {
+            self.retracting_processes.insert(process_id);
+        }
+        require!(
+            state == FileState::Retracted || !self.retracting_processes.contains(&process_id),
+            "I2: {file_id} is {state} after a permanent retraction"
+        );
+        if let Some(file) = log.get_file(file_id) {
+            let has_true_manifest = file.manifest.is_none_or(|manifest| manifest == self.manifest);
+            require!(
+                has_true_manifest && file.description == self.description && file.sharer == self.sharer,
+                "P2: {file_id} is listed with other properties than its sharer signed"
+            );
+        }
+        for (holder, _) in log.list_holders(file_id) {
+            require!(self.past_holders.contains(&holder), "P2: holder {holder} of {file_id} never had a complete copy");
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Oracle {
+    pub files: BTreeMap<FileId, FileRecord>,
+    /// Every entry that has ever been on a disk.
+    pub history: BTreeMap<EntryId, VerifiedEntry>,
+    /// The entries that have reached the disk of another device than their author.
+    pub published_entries: BTreeSet<EntryId>,
+    /// The member and the inviter of each device whose admission a user has requested.
+    pub inviters: BTreeMap<DeviceId, (MemberId, DeviceId)>,
+    /// The removals that admins have requested.
+    pub removal_targets: BTreeSet<RemovalTarget>,
+    /// The index digest of each entry set that some replica has had.
+    index_digests: BTreeMap<Vec<EntryId>, Digest>,
+}
+
+impl Oracle {
+    pub fn get_file(&mut self, file_id: FileId) -> &mut FileRecord {
+        self.files.get_mut(&file_id).expect("the simulator began this share")
+    }
+
+    pub fn record_disk_loss(&mut self, machine_index: usize) {
+        for file in self.files.values_mut() {
+            file.record_copy_loss(machine_index);
+            file.entry_machines.remove(&machine_index);
+        }
+    }
+
+    /// Returns whether an admin has requested the removal of `device_id` or of a device in its admission chain.
+    fn may_be_removed(&self, device_id: DeviceId) -> bool {
+        self.inviters.get(&device_id).is_some_and(|&(member_id, inviter)| {
+            self.removal_targets.contains(&RemovalTarget::Device(device_id))
+                || self.removal_targets.contains(&RemovalTarget::Member(member_id))
+                || self.may_be_removed(inviter)
+        })
+    }
+
+    fn check_log(&mut self, log: &Log, founder_id: DeviceId, process_id: u64) -> CheckResult {
+        let (entry_ids, digest) = (log.iter_entries().map(VerifiedEntry::id).collect(), log.compute_index_digest());
+        require!(*self.index_digests.entry(entry_ids).or_insert(digest) == digest, "I1: one entry set has two indexes");
+        for device_id in log.iter_current_device_ids() {
+            let is_invited = device_id == founder_id || self.inviters.contains_key(&device_id);
+            require!(is_invited, "P2: device {device_id} is current, but nobody with authority admitted it");
+        }
+        for &device_id in self.inviters.keys().chain([&founder_id]) {
+            let is_justified = !log.is_removed(device_id) || self.may_be_removed(device_id);
+            require!(is_justified, "P2: device {device_id} is removed, but not by an admin");
+        }
+        self.files.iter_mut().try_for_each(|(&file_id, file)| file.check_listing(file_id, log, process_id))
+    }
+}
+
+impl World {
+    pub fn store_batch(&mut self, machine_index: usize, batch: WriteBatch) {
+        let machine = &mut self.machines[machine_index];
+        for entry in machine.disk.apply_batch(batch) {
+            if entry.kind() == EntryKind::Share {
+                let file = self.oracle.get_file(entry.file_id().expect("a share names its file"));
+                file.entry_members.insert(machine.device.member_id);
+                file.entry_machines.insert(machine_index);
+            }
+            if entry.author() != machine.device.device_id && entry.author() != self.root_key.device_id() {
+                self.oracle.published_entries.insert(entry.id());
+            }
+            self.oracle.history.insert(entry.id(), entry);
+        }
+    }
+
+    /// Records the devices to which the running commands of `machine_index` may and must give a file key.
+    pub fn record_key_recipients(&mut self, machine_index: usize) {
+        let process = self.machines[machine_index].get_process();
+        let log = process.replica.log();
+        for continuation in process.commands.values_mut() {
+            let recipients = match continuation {
+                Continuation::BeginShare { key_recipients, .. } => key_recipients,
+                Continuation::FinishShare(file_id) => {
+                    let file = self.oracle.get_file(*file_id);
+                    file.required_readers.retain(|&device_id| log.is_current(device_id));
+                    &mut file.key_recipients
+                }
+                Continuation::Reshare(file_id)
+                    if log.get_member_id(process.replica.device_id()) == Some(self.oracle.files[file_id].sharer) =>
+                {
+                    &mut self.oracle.get_file(*file_id).key_recipients
+                }
+                _ => continue,
+            };
+            recipients.extend(log.iter_current_device_ids());
+        }
+    }
+
+    pub fn check_replica(&mut self, machine_index: usize) -> CheckResult {
+        self.record_key_recipients(machine_index);
+        let founder_id = self.machines[FOUNDER_INDEX].device.device_id;
+        let process = self.machines[machine_index].get_process();
+        let result = self.oracle.check_log(process.replica.log(), founder_id, process.process_id);
+        result.map_err(|violation| format!("{violation}, on machine {machine_index}"))?;
+        self.check_pins(machine_index)?;
+        self.check_saved_shares(machine_index)
+    }
+
+    pub fn check_pins(&mut self, machine_index: usize) -> CheckResult {
+        let machine = &self.machines[machine_index];
+        let mut changes = Vec::new();
+        for (&file_id, file) in &mut self.oracle.files {
+            let is_pinned = machine.disk.has_committed_copy(file_id)
+                && machine.get_replica().get_local_copy(file_id).is_some_and(|copy| copy.is_pinned);
+            let machines = &mut file.pinning_machines;
+            if if is_pinned { machines.insert(machine_index) } else { machines.remove(&machine_index) } {
+                changes.push((file_id, if is_pinned { "check.PinCreated" } else { "check.PinReleased" }));
+            }
+            file.check_pin_count(file_id, "I11")?;
+        }
+        for (file_id, name) in changes {
+            self.trace_event(machine_index, format_args!("{name} {file_id:?}"));
+            self.count_event(name);
+        }
+        Ok(())
+    }
+
+    fn check_saved_shares(&mut self, machine_index: usize) -> CheckResult {
+        let replica = self.machines[machine_index].get_replica();
+        let is_saved =
+            |file_id| replica.get_share_status(file_id).is_some_and(|status| status.state == ShareState::Saved);
+        let files = self.oracle.files.iter().filter(|(file_id, file)| !file.is_saved && is_saved(**file_id));
+        for file_id in files.map(|(file_id, _)| *file_id).collect::<Vec<_>>() {
+            self.trace_event(machine_index, format_args!("saved {file_id:?}"));
+            self.count_event("check.Saved");
+            let file = self.oracle.get_file(file_id);
+            file.is_saved = true;
+            let member_count = file.entry_members.iter().filter(|&&member_id| member_id != file.sharer).count();
+            require!(
+                member_count >= 2 || file.is_retraction_requested,
+                "I10: {file_id} is saved with its entry on disk at {member_count} other members"
+            );
+            require!(
+                file.has_key_holder || file.is_retraction_requested,
+                "I10: {file_id} is saved, but no other device has its key"
+            );
+            file.check_pin_count(file_id, "I10")?;
+        }
+        Ok(())
+    }
+
+    /// Checks a receipt against its issuer's disk at the moment it is sent.
+    pub fn check_message(&mut self, machine_index: usize, peer: DeviceId, bytes: &[u8]) -> CheckResult {
+        let message = ControlMessage::from_bytes(bytes).ok_or("a replica sends a malformed message")?;
+        let ControlMessage::Durability(message) = message else { return Ok(()) };
+        self.trace_event(machine_index, format_args!("sends to {peer:?} {message:?}"));
+        let DurabilityMessage::Reply { file_id, receipt: Some(receipt), .. } = message else { return Ok(()) };
+        self.count_event("check.Receipt");
+        let (machine, file) = (&mut self.machines[machine_index], self.oracle.get_file(file_id));
+        require!(
+            machine.get_process().has_been_ready,
+            "I4: machine {machine_index} issues a receipt before it reconciles"
+        );
+        let stored_log = machine.disk.load_log(self.group_id);
+        // A retraction or a removal can share the transaction that the receipt waited for.
+        let is_withdrawn = matches!(stored_log.get_file_state(file_id), FileState::Retracted | FileState::Voided);
+        require!(
+            is_withdrawn || stored_log.has_dependencies(file_id),
+            "I10: machine {machine_index} issues a receipt for {file_id} before the entries are on disk"
+        );
+        require!(
+            receipt.claim.pin_id.is_none() || file.past_holders.contains(&machine.device.device_id),
+            "I10: machine {machine_index} issues a receipt for {file_id} before the ciphertext is on disk"
+        );
+        file.has_key_holder = file.has_key_holder
+            || (machine.device.device_id != file_id.device() && machine.get_replica().unwrap_file_key(file_id).is_ok());
+        Ok(())
+    }
+}

@@ -1,0 +1,243 @@
+//! The commands that simulated users issue, and what follows their completion.
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use reelswarm_crypto::{DeviceId, Digest, FileId, MIN_PIECE_BYTES, ShareKind};
+use reelswarm_log::{FileDescription, FileState, Invitation, JoinRequest, Manifest, RemovalTarget, Role};
+use reelswarm_proto::replica::{Command, CommandOutput, ReplicaError};
+use reelswarm_proto::sync::SyncState;
+
+use super::machine::{Device, list_credentials};
+use super::oracle::FileRecord;
+use super::transfer::{JobKey, JobKind};
+use super::world::{FOUNDER_INDEX, World, generate_device};
+use super::{CheckResult, require};
+
+pub(super) const MAX_MACHINE_COUNT: usize = 10;
+const MAX_FILE_COUNT: usize = 14;
+const MAX_REMOVAL_COUNT: usize = 3;
+const MAX_PIECE_COUNT: u64 = 6;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Operation {
+    Share,
+    Fetch,
+    Seed,
+    Unseed,
+    /// Every holder of one file unseeds it at the same time.
+    UnseedEverywhere,
+    Retract,
+    Reshare,
+    CollectGarbage,
+    Drain,
+    AdmitMember,
+    AdmitDevice,
+    Remove,
+    RestoreShare,
+}
+
+pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 13] = [
+    (Operation::Share, 6),
+    (Operation::Fetch, 4),
+    (Operation::Seed, 4),
+    (Operation::Unseed, 8),
+    (Operation::UnseedEverywhere, 3),
+    (Operation::Retract, 4),
+    (Operation::Reshare, 4),
+    (Operation::CollectGarbage, 6),
+    (Operation::Drain, 3),
+    (Operation::AdmitMember, 2),
+    (Operation::AdmitDevice, 1),
+    (Operation::Remove, 1),
+    (Operation::RestoreShare, 2),
+];
+
+/// What the simulator does when a command completes.
+pub(super) enum Continuation {
+    None,
+    BeginShare { description: FileDescription, key_recipients: BTreeSet<DeviceId> },
+    ReserveSpace(JobKey),
+    FinishShare(FileId),
+    Retract(FileId),
+    Reshare(FileId),
+    Admit(Box<Device>),
+}
+
+impl World {
+    pub fn run_operation(&mut self, machine_index: usize, operation: Operation) -> CheckResult {
+        let machine = &self.machines[machine_index];
+        // The daemon makes commands wait while it is syncing.
+        if !machine.is_running() || machine.get_replica().get_sync_state() == SyncState::Syncing {
+            return Ok(());
+        }
+        let member_id = machine.device.member_id;
+        let file_id = self.oracle.files.keys().copied().choose(&mut self.rng);
+        self.trace_event(machine_index, format_args!("runs {operation:?}, file {file_id:?}"));
+        self.count_event(format!("command.{operation:?}"));
+        match (operation, file_id) {
+            (Operation::Share, _) => self.begin_share(machine_index),
+            (Operation::CollectGarbage, _) => self.submit_simple_command(machine_index, Command::CollectGarbage),
+            (Operation::Drain, _) => {
+                let is_draining = self.rng.random_bool(0.4);
+                self.submit_simple_command(machine_index, Command::SetDraining(is_draining));
+            }
+            (Operation::AdmitMember, _) => self.admit_member(machine_index),
+            (Operation::AdmitDevice, _) => self.admit_device(machine_index, Invitation::Device { member_id }),
+            (Operation::Remove, _) => self.remove_random_target(machine_index),
+            (Operation::RestoreShare, _) => self.restore_voided_share(machine_index),
+            (_, None) => {}
+            (Operation::Fetch, Some(file_id)) => self.start_fetch(machine_index, file_id, true),
+            (Operation::Seed, Some(file_id)) => self.submit_simple_command(machine_index, Command::Seed(file_id)),
+            (Operation::Unseed, Some(file_id)) => self.submit_simple_command(machine_index, Command::Unseed(file_id)),
+            (Operation::UnseedEverywhere, Some(file_id)) => {
+                for holder_index in self.oracle.files[&file_id].pinning_machines.clone() {
+                    if self.machines[holder_index].is_running() {
+                        self.submit_simple_command(holder_index, Command::Unseed(file_id));
+                        self.drain_actions(holder_index)?;
+                    }
+                }
+            }
+            (Operation::Retract, Some(file_id)) => {
+                let file = self.oracle.get_file(file_id);
+                file.is_retraction_requested |= file.sharer == member_id;
+                self.submit_command(machine_index, Command::Retract(file_id), Continuation::Retract(file_id));
+            }
+            (Operation::Reshare, Some(file_id)) => {
+                self.submit_command(machine_index, Command::Reshare(file_id), Continuation::Reshare(file_id));
+            }
+        }
+        self.drain_actions(machine_index)
+    }
+
+    pub fn submit_simple_command(&mut self, machine_index: usize, command: Command) {
+        self.submit_command(machine_index, command, Continuation::None);
+    }
+
+    fn begin_share(&mut self, machine_index: usize) {
+        if self.oracle.files.len() >= MAX_FILE_COUNT {
+            return;
+        }
+        let description = FileDescription {
+            name: format!("cut-{}.mov", self.allocate_id()),
+            size_bytes: self.rng.random_range(0..=MAX_PIECE_COUNT) * MIN_PIECE_BYTES as u64,
+            kind: ShareKind::File,
+            tags: Vec::new(),
+            copy_count: if self.rng.random_bool(0.2) { 3 } else { 2 },
+            // Wall clocks are off by decades in both directions.
+            shared_at_unix_seconds: self.rng.random::<u32>().into(),
+        };
+        let continuation =
+            Continuation::BeginShare { description: description.clone(), key_recipients: BTreeSet::new() };
+        self.submit_command(machine_index, Command::BeginShare(description), continuation);
+    }
+
+    pub fn admit_member(&mut self, inviter_index: usize) {
+        let role =
+            if inviter_index == FOUNDER_INDEX && self.rng.random_bool(0.3) { Role::Admin } else { Role::Regular };
+        let name = format!("member-{}", self.allocate_id());
+        self.admit_device(inviter_index, Invitation::Member { name, role });
+    }
+
+    fn admit_device(&mut self, inviter_index: usize, invitation: Invitation) {
+        if self.machines.len() < MAX_MACHINE_COUNT {
+            let (device, request) = self.create_joiner(inviter_index, invitation);
+            let root_key = (inviter_index == FOUNDER_INDEX).then(|| self.root_key.clone());
+            self.oracle.inviters.insert(device.device_id, (device.member_id, request.inviter));
+            self.submit_command(
+                inviter_index,
+                Command::Admit { request, root_key },
+                Continuation::Admit(device.into()),
+            );
+        }
+    }
+
+    pub fn create_joiner(&mut self, inviter_index: usize, invitation: Invitation) -> (Device, JoinRequest) {
+        let mut device = generate_device(Some(inviter_index), &mut self.rng);
+        if let Invitation::Device { member_id } = invitation {
+            device.member_id = member_id;
+        }
+        let (identity, inviter) = (&device.identity, self.machines[inviter_index].device.device_id);
+        let public_key = identity.agreement_key.public_key();
+        let request = JoinRequest::sign(&identity.signing_key, public_key, self.group_id, inviter, invitation);
+        (device, request)
+    }
+
+    fn remove_random_target(&mut self, machine_index: usize) {
+        let device = &self.machines[self.rng.random_range(0..self.machines.len())].device;
+        if device.inviter_index.is_none() || self.oracle.removal_targets.len() >= MAX_REMOVAL_COUNT {
+            return;
+        }
+        let target = if device.member_id != self.machines[FOUNDER_INDEX].device.member_id && self.rng.random() {
+            RemovalTarget::Member(device.member_id)
+        } else {
+            RemovalTarget::Device(device.device_id)
+        };
+        let replica = self.machines[machine_index].get_replica();
+        if replica.log().get_device(replica.device_id()).is_some_and(|device| device.role == Role::Admin) {
+            self.trace_event(machine_index, format_args!("removes {target}"));
+            self.oracle.removal_targets.insert(target);
+        }
+        let root_key = (machine_index == FOUNDER_INDEX).then(|| self.root_key.clone());
+        self.submit_simple_command(machine_index, Command::Remove { target, root_key });
+    }
+
+    fn restore_voided_share(&mut self, machine_index: usize) {
+        let log = self.machines[machine_index].get_replica().log();
+        if let Some(&file_id) = self.oracle.files.keys().find(|&&id| log.get_file_state(id) == FileState::Voided) {
+            let root_key = (machine_index == FOUNDER_INDEX).then(|| self.root_key.clone());
+            self.submit_simple_command(machine_index, Command::RestoreShare { file_id, root_key });
+        }
+    }
+
+    pub fn continue_operation(
+        &mut self,
+        machine_index: usize,
+        continuation: Continuation,
+        result: Result<CommandOutput, ReplicaError>,
+    ) -> CheckResult {
+        let machine = &self.machines[machine_index];
+        let get_stored_state = |file_id| machine.disk.load_log(self.group_id).get_file_state(file_id);
+        match (continuation, result) {
+            (
+                Continuation::BeginShare { description, key_recipients },
+                Ok(CommandOutput::ShareBegun { file_id, file_key }),
+            ) => {
+                let root = Digest::from_bytes(self.rng.random());
+                let manifest = Manifest { root, sealed_digest: file_key.seal_digest(root) };
+                let file = FileRecord::new(machine.device.member_id, description, manifest, key_recipients);
+                require!(self.oracle.files.insert(file_id, file).is_none(), "I8: file ID {file_id} is used twice");
+                self.start_seal(machine_index, file_id);
+            }
+            (Continuation::ReserveSpace(key), result) => self.handle_reservation(machine_index, key, result.is_ok()),
+            (Continuation::FinishShare(file_id), Ok(_)) => {
+                let is_stored = !matches!(get_stored_state(file_id), FileState::Unknown | FileState::Offered);
+                require!(is_stored, "machine {machine_index} confirms the share of {file_id} before it is on disk");
+                self.end_job(machine_index, (file_id, JobKind::Seal));
+            }
+            (Continuation::FinishShare(file_id), Err(_)) => {
+                self.fail_job(machine_index, (file_id, JobKind::Seal), false)
+            }
+            (Continuation::Retract(file_id), Ok(_)) => {
+                let is_effective = machine.get_replica().log().get_file_state(file_id) == FileState::Retracted;
+                require!(
+                    (is_effective && get_stored_state(file_id) == FileState::Retracted)
+                        || machine.get_replica().is_removed(),
+                    "machine {machine_index} confirms the retraction of {file_id} before it is on disk"
+                );
+                self.count_event("completed.Retract");
+            }
+            (Continuation::Admit(mut device), Ok(_)) => {
+                let log = machine.get_replica().log();
+                let contacts = log.iter_current_device_ids().chain([device.device_id]);
+                let entries = contacts.flat_map(|device_id| list_credentials(log, device_id));
+                device.initial_disk.entries = entries.map(|entry| (entry.id(), entry)).collect();
+                let joiner_index = self.add_machine(*device);
+                self.start_process(joiner_index)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
