@@ -44,3 +44,14 @@ No local state can tell the two apart. `Abandon` withdraws only an offer, and lo
 
 A wall-clock deadline ends early after a clock jump. Requiring both clocks to agree gives the same result as running
 time alone, so only running time is counted. A laptop that runs 8 hours a day keeps a retracted copy three times as long.
+
+## Planted bugs
+
+Each bug was enabled alone, and the test beside it failed.
+
+| Bug | Test |
+|---|---|
+| A receipt is sent before the write | `no_receipt_precedes_a_successful_write` |
+| A pin is released when its successor is chosen | `two_holders_cannot_hand_over_to_one_successor` |
+| Receipts never expire | `old_receipt_of_a_lost_copy_does_not_save_a_share` |
+| Every fetch counts as a verification | `resumed_fetch_is_verified_before_its_receipt` |
