@@ -91,7 +91,9 @@ class Crowd:
             result["killed_count"] = len(workload.killed_hosts)
         if self.plan.kills_sharer:
             result["saved_s"] = share.saved_after_s
-            result["fetching_at_kill_count"] = sum(fetch.completion_s > share.saved_after_s for fetch in share.fetches)
+            result["fetching_at_kill_count"] = sum(
+                fetch.arrival_s < share.saved_after_s < fetch.completion_s for fetch in share.fetches
+            )
         result |= self._summarize_fetches(workload, share) | summarize_copies(samples, self.sharer, source.size_bytes)
         return result | outcome | workload.verify_outputs()
 
@@ -127,14 +129,14 @@ class Crowd:
             workload.kill_host(self.sharer)
 
         share = workload.schedule_share(self.sharer, source, 0)
+        sharer_killed = workload.schedule_action(0, kill_sharer) if self.plan.kills_sharer else None
         for host in self.fetchers:
-            workload.schedule_fetch(host, share, self.plan.arrivals_s.get(host.index, 0))
+            prerequisite = sharer_killed if host.index in self.plan.groups.get("after_kill", []) else None
+            workload.schedule_fetch(host, share, self.plan.arrivals_s.get(host.index, 0), prerequisite)
         for sleep in self.plan.sleeps:
             workload.schedule_sleep(sleep)
         if self.plan.kill_count:
             workload.schedule_action(self.plan.kill_at_s, kill_fetchers)
-        if self.plan.kills_sharer:
-            workload.schedule_action(0, kill_sharer)
         return share
 
     def _summarize_fetches(self, workload: Workload, share: Share) -> Result:

@@ -73,6 +73,7 @@ class CrowdPlan:
     unranked: list[int] = field(default_factory=list)
     kill_count: int = 0
     kill_at_s: float = 0
+    # Kills the sharer once the share is saved. The group `after_kill` arrives then.
     kills_sharer: bool = False
     # The rates of the nodes' disks and of the source's disk. 0 uses the work directories as they are.
     disk_mbit_s: float = 0
@@ -166,7 +167,10 @@ def plan_throttled_disks(scale: Scale, rng: Random) -> CrowdPlan:
 
 
 def plan_sharer_killed(scale: Scale, rng: Random) -> CrowdPlan:
-    return dataclasses.replace(plan_uniform(scale, rng), kills_sharer=True)
+    """The second copy completes about when the crowd does, so only a later fetch is certain to outlive the sharer."""
+    plan = plan_uniform(scale, rng)
+    late = sample_tenth(plan.fetchers, rng)
+    return dataclasses.replace(plan, kills_sharer=True, groups={"after_kill": late}, unranked=late)
 
 
 SCENARIOS: dict[str, Callable[[Scale, Random], CrowdPlan]] = {

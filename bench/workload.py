@@ -57,8 +57,15 @@ class Workload(Timeline):
         self.shares.append(share := Share(sharer, source, start_s, file_id))
         return share
 
-    def schedule_fetch(self, host: Host, share: Share, arrival_s: float) -> Fetch:
+    def schedule_fetch(
+        self, host: Host, share: Share, arrival_s: float, prerequisite: Future[None] | None = None
+    ) -> Fetch:
+        """The fetcher arrives at `arrival_s`, or when `prerequisite` completes if that is later."""
+
         def run_fetch() -> None:
+            if prerequisite:
+                prerequisite.result()
+                fetch.arrival_s = self.get_elapsed_s()
             try:
                 self.testbed.fetch_file(host, share.file_id.result(), share.source.path)
                 fetch.completion_s = self.get_elapsed_s()
