@@ -14,12 +14,12 @@ STORE_DIRECTORY_NAME = "store"
 DATABASE_FILE_NAME = "entries.redb"
 IDENTITY_FILE_NAMES = {"identity", "contacts", "root.key", "config.toml"}
 
-# A copy has a header in its first piece-sized slot, then the piece data, then a page-aligned metadata log.
+# docs/formats/pieces.md specifies a stored copy: a header, the piece data, then a page-aligned metadata log.
 HEADER_BYTES = 40
 HEADER_SIZE_FIELD = slice(16, 24)
 LOG_ALIGNMENT_BYTES = 4096
 COMMIT_FRAME_BYTES = 21
-COMMIT_FRAME_PREFIX = b"\x01\x00\x00\x00\x03"
+COMMIT_FRAME_PREFIX = b"\x01\x00\x00\x00\x02"
 # Metadata logs differ between intact copies, so damage to one is recognized by this content instead of by its hash.
 LOG_DAMAGE = b"FAULTTEST-DAMAGE"
 
