@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
 use reelswarm_crypto::{DeviceId, PieceLayout};
 
 use super::exchange::Exchange;
 use super::message::{Answer, PieceHeader};
-use super::peer::{Peer, PieceInFlight, remove_piece};
-use super::piece_set::{PieceSet, Stripes, find_last_index, iterate_indexes};
+use super::peer::{PieceInFlight, remove_piece};
+use super::piece_set::{PieceSet, Stripes};
 use super::window::{Load, MAX_WINDOW_PIECES, SmoothedDuration, Window};
 use super::{Context, tune};
 
@@ -16,8 +15,6 @@ use super::{Context, tune};
 const CLAIM_TIMEOUT_FACTOR: u32 = 4;
 const MIN_CLAIM_TIMEOUT: Duration = Duration::from_millis(250);
 const INITIAL_CLAIM_LATENCY: Duration = Duration::from_millis(400);
-/// The rarest piece is sought among this many, so that writes stay nearly sequential.
-const RARITY_CANDIDATE_COUNT: usize = 32;
 
 pub struct Download {
     pub window: Window,
@@ -27,13 +24,16 @@ pub struct Download {
     pub is_mesh_stalled: bool,
     pub last_progress_time: Duration,
     /// Pieces that are stored, being stored, or claimed and not late.
-    covered_pieces: PieceSet,
+    pub covered_pieces: PieceSet,
     /// Pieces that have arrived and that the driver is verifying and writing.
     storing_pieces: PieceSet,
-    /// Pieces that came from outside the mesh, and those of them that came straight from a source.
+    /// Pieces that came from outside the mesh.
     pub imported_pieces: PieceSet,
-    pub pieces_from_source: PieceSet,
-    claim_latency: SmoothedDuration,
+    /// Pieces that their sender suggested, so that no other fetcher has them, and those of them from a source in this site.
+    pub first_copies: PieceSet,
+    pub local_first_copies: PieceSet,
+    /// From other peers, and from mesh neighbours.
+    claim_latencies: [SmoothedDuration; 2],
 }
 
 impl Download {
@@ -46,8 +46,9 @@ impl Download {
             covered_pieces: PieceSet::new(layout.piece_count()),
             storing_pieces: PieceSet::new(layout.piece_count()),
             imported_pieces: PieceSet::new(layout.piece_count()),
-            pieces_from_source: PieceSet::new(layout.piece_count()),
-            claim_latency: SmoothedDuration(INITIAL_CLAIM_LATENCY),
+            first_copies: PieceSet::new(layout.piece_count()),
+            local_first_copies: PieceSet::new(layout.piece_count()),
+            claim_latencies: [SmoothedDuration(INITIAL_CLAIM_LATENCY); 2],
         }
     }
 
@@ -67,18 +68,17 @@ impl Exchange {
             let peer = &mut self.peers[peer_index];
             let claim = remove_piece(&mut peer.claims, index).or_else(|| remove_piece(&mut peer.late_claims, index));
             if let Some(claim) = claim {
-                peer.min_latency = peer.min_latency.min(now - claim.time);
+                self.download.window.record_latency(peer.is_same_site, now - claim.time);
                 // One very late piece must not disable hedging.
-                let latency = (now - claim.time).min(self.download.get_claim_timeout());
-                self.download.claim_latency.add_sample(latency);
-                self.download.window.record_piece(peer.base_round_trip_time(), now);
+                let latency = (now - claim.time).min(self.download.get_claim_timeout(peer.is_mesh()));
+                self.download.claim_latencies[usize::from(peer.is_mesh())].add_sample(latency);
+                peer.claim_latency.add_sample(now - claim.time);
+                self.download.window.record_piece(peer.is_same_site, now);
                 self.download.is_mesh_stalled &= !peer.is_mesh();
                 if !peer.is_mesh() {
                     self.download.imported_pieces.insert(index);
                 }
-                if peer.is_source {
-                    self.download.pieces_from_source.insert(index);
-                }
+
                 if header.is_offer && peer.received_offers.len() < MAX_WINDOW_PIECES {
                     peer.received_offers.push_back(None);
                 }
@@ -114,28 +114,38 @@ impl Exchange {
         }
     }
 
-    /// Leaves offers unanswered while the disk is behind or their sender has late claims. A decline
-    /// would make the sender back off, whereas these offers are usable as soon as the condition ends.
+    /// Leaves an offer unanswered while the disk is behind or its sender has late claims. With a full
+    /// window, only a mesh neighbour is declined, since only it has other takers for its uplink.
     pub fn answer_offers(&mut self, context: &mut Context<'_>) {
-        if self.peers.iter().all(|peer| peer.received_offers.is_empty()) {
+        let mut peer_indexes: Vec<usize> =
+            (0..self.peers.len()).filter(|index| !self.peers[*index].received_offers.is_empty()).collect();
+        if peer_indexes.is_empty() {
             return;
         }
+        peer_indexes.sort_by_key(|index| self.peers[*index].claim_latency.0);
         let mut load = Load::default();
         self.peers.iter().for_each(|peer| load.add(peer.is_mesh(), peer.claims.len()));
-        let window_size = self.download.window.get_size(tune!("DOWN", 1.25), context.now);
+        let window_size = self.download.window.get_size(tune!("DOWN", 1.0), context.now);
         let max_claim_count = self.download.window.max_size.saturating_sub(self.download.storing_pieces.len() as usize);
-        for peer_index in 0..self.peers.len() {
+        for peer_index in peer_indexes {
             while load.total() < max_claim_count
                 && self.peers[peer_index].late_claims.is_empty()
+                && (self.peers[peer_index].is_mesh() || load.get_count(false) < window_size)
                 && let Some(suggested_index) = self.peers[peer_index].received_offers.pop_front()
             {
                 let selected_index = self.select_piece(&self.peers[peer_index], suggested_index, context);
                 let peer = &mut self.peers[peer_index];
                 let answer = match selected_index {
                     None => Answer::NothingNeeded,
-                    Some(_) if !load.has_room(peer.is_mesh(), window_size) => Answer::Busy,
+                    Some(_) if load.get_count(peer.is_mesh()) >= window_size => Answer::Busy,
                     Some(index) => {
                         load.add(peer.is_mesh(), 1);
+                        if suggested_index == Some(index) {
+                            self.download.first_copies.insert(index);
+                            if peer.is_same_site {
+                                self.download.local_first_copies.insert(index);
+                            }
+                        }
                         self.download.covered_pieces.insert(index);
                         peer.claims.push_back(PieceInFlight { index, time: context.now });
                         Answer::Claim(index)
@@ -147,9 +157,9 @@ impl Exchange {
     }
 
     pub fn expire_claims(&mut self, now: Duration) {
-        let timeout = self.download.get_claim_timeout();
         let mut late_indexes = Vec::new();
         for peer in &mut self.peers {
+            let timeout = self.download.get_claim_timeout(peer.is_mesh());
             while let Some(claim) = peer.claims.pop_front_if(|claim| now > claim.time + timeout) {
                 late_indexes.push(claim.index);
                 peer.late_claims.push_back(claim);
@@ -179,47 +189,10 @@ impl Exchange {
             peer.pending_update.interest = Some(peer.accepted_stripes);
         }
     }
-
-    fn select_piece(&self, sender: &Peer, suggested_index: Option<u32>, context: &mut Context<'_>) -> Option<u32> {
-        let words = sender.pieces.subtract(&self.download.covered_pieces, sender.accepted_stripes);
-        let is_fetching = |peer: &Peer| peer.interest != Stripes::NONE;
-        if sender.is_mesh() {
-            // Sources send in ascending order, so the highest index is the newest and the rarest.
-            let has_fetching_neighbour = self.peers.iter().any(|peer| peer.is_mesh() && is_fetching(peer));
-            return if has_fetching_neighbour { find_last_index(words) } else { iterate_indexes(words).next() };
-        }
-        // A piece that has entered the site is not imported again.
-        let is_reliable = |peer: &Peer| peer.late_claims.is_empty() && !peer.has_late_upload(context.now);
-        let neighbours: Vec<&Peer> = (self.peers.iter())
-            .filter(|peer| peer.is_mesh() && is_reliable(peer) && !self.download.is_mesh_stalled)
-            .collect();
-        let remove_imported = |word_index: usize, word: u64| match word {
-            0 => 0,
-            _ => neighbours.iter().fold(word, |word, peer| word & !peer.pieces.words()[word_index]),
-        };
-        if let Some(index) = suggested_index
-            && sender.pieces.contains(index)
-            && sender.accepted_stripes.contains_piece(index)
-            && !self.download.covered_pieces.contains(index)
-            && !neighbours.iter().any(|peer| peer.pieces.contains(index))
-        {
-            return Some(index);
-        }
-        let mut candidates =
-            iterate_indexes(words.enumerate().map(|(word_index, word)| remove_imported(word_index, word)));
-        let importers: Vec<&Peer> = self.peers.iter().filter(|peer| !peer.is_mesh() && is_fetching(peer)).collect();
-        if importers.is_empty() {
-            return candidates.next();
-        }
-        // Importers that take different pieces from one site can then serve each other.
-        candidates.take(RARITY_CANDIDATE_COUNT).min_by_key(|index| {
-            (importers.iter().filter(|peer| peer.pieces.contains(*index)).count(), context.rng.random::<u32>())
-        })
-    }
 }
 
 impl Download {
-    fn get_claim_timeout(&self) -> Duration {
-        (self.claim_latency.0 * CLAIM_TIMEOUT_FACTOR).max(MIN_CLAIM_TIMEOUT)
+    fn get_claim_timeout(&self, is_mesh: bool) -> Duration {
+        (self.claim_latencies[usize::from(is_mesh)].0 * CLAIM_TIMEOUT_FACTOR).max(MIN_CLAIM_TIMEOUT)
     }
 }

@@ -12,7 +12,7 @@ use super::Context;
 use super::download::Download;
 use super::message::{SwarmId, SwarmMessage, Update};
 use super::peer::Peer;
-use super::piece_set::{PieceRuns, PieceSet, Stripes};
+use super::piece_set::{PieceRuns, PieceSet};
 use super::upload::Upload;
 use super::window::MAX_WINDOW_PIECES;
 
@@ -21,8 +21,8 @@ const MAX_PEER_COUNT: usize = 128;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Closes a peer from which nothing has arrived for this long. Discovery opens it again if it is needed.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(45);
-/// Closes a peer when neither side accepts anything from the other.
-const UNINTERESTED_TIMEOUT: Duration = Duration::from_secs(10);
+/// Closes an exchange that neither side needs, such as one between importers of different stripes.
+const UNNEEDED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A peer that sent a bad piece or broke the protocol is not contacted for this long.
 const BAN_DURATION: Duration = Duration::from_secs(30);
 
@@ -72,7 +72,7 @@ impl Exchange {
         if self.stored_pieces.insert(index) {
             self.stored_order.push(index);
             self.download.record_stored_piece(index, now);
-            self.add_offerable_piece(index);
+            self.add_offerable_piece(index, now);
         }
     }
 
@@ -145,7 +145,9 @@ impl Exchange {
         for index in new_pieces.decode(self.layout.piece_count()) {
             peer.pieces.insert(index);
             peer.useful_pieces.remove(index);
-            self.upload.unsent_pieces.remove(index);
+            if self.is_source || !peer.is_same_site {
+                self.upload.unsent_pieces.remove(index);
+            }
         }
     }
 
@@ -167,13 +169,22 @@ impl Exchange {
         let now = context.now;
         self.ban_end_times.retain(|_, end_time| now < *end_time);
         self.expire_claims(now);
+        self.pause_slow_uplink(now);
+        self.release_withheld_pieces(now);
+        let piece_count = self.layout.piece_count();
+        let is_holder = !self.is_fetching();
+        for peer in &mut self.peers {
+            let is_peer_holder = peer.is_source || peer.pieces.len() == piece_count;
+            let (own_stripes, peer_stripes) = (peer.accepted_stripes.0, peer.interest.0);
+            let needed_stripes =
+                if is_holder || is_peer_holder { own_stripes | peer_stripes } else { own_stripes & peer_stripes };
+            if needed_stripes != 0 || !peer.is_open {
+                peer.last_needed_time = now;
+            }
+        }
         let has_timed_out = |peer: &&Peer| {
-            let timeout = match (peer.is_open, peer.interest, peer.accepted_stripes) {
-                (false, ..) => OPEN_TIMEOUT,
-                (true, Stripes::NONE, Stripes::NONE) => UNINTERESTED_TIMEOUT,
-                _ => SILENCE_TIMEOUT,
-            };
-            now - peer.last_message_time > timeout
+            now > peer.last_needed_time + UNNEEDED_TIMEOUT
+                || now > peer.last_message_time + if peer.is_open { SILENCE_TIMEOUT } else { OPEN_TIMEOUT }
         };
         while let Some(peer) = self.peers.iter().find(has_timed_out) {
             self.close_peer(peer.id, context);
@@ -194,6 +205,7 @@ impl Exchange {
 
     pub fn remove_peer(&mut self, peer_id: DeviceId) -> Option<Peer> {
         let peer = self.peers.swap_remove(self.find_peer(peer_id)?);
+        peer.sent_offers.iter().for_each(|offer| self.upload.restore_suggestion(offer.suggested_index, &peer.pieces));
         self.release_claims(peer.claims.iter().map(|claim| claim.index));
         Some(peer)
     }

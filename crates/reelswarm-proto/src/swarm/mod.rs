@@ -13,6 +13,7 @@ mod message;
 mod peer;
 mod piece_set;
 mod rendezvous;
+mod selection;
 mod upload;
 mod window;
 

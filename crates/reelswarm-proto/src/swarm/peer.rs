@@ -31,7 +31,8 @@ pub struct Peer {
     pub is_source: bool,
     pub pieces: PieceSet,
     pub last_message_time: Duration,
-    pub min_latency: Duration,
+    /// The latest time at which either side had a use for the exchange.
+    pub last_needed_time: Duration,
     /// Accumulates until the end of the current event.
     pub pending_update: Update,
     /// The length of the prefix of `Exchange::stored_order` that it has been told.
@@ -46,10 +47,13 @@ pub struct Peer {
     pub uploads: VecDeque<PieceInFlight>,
     pub answer_latency: SmoothedDuration,
     pub next_offer_time: Duration,
+    /// Whether its latest answers show that it does not get all pieces from the site that has them first.
+    pub needs_relay: bool,
 
     /// The stripes that this device accepts from it.
     pub accepted_stripes: Stripes,
     pub received_offers: VecDeque<Option<u32>>,
+    pub claim_latency: SmoothedDuration,
     pub claims: VecDeque<PieceInFlight>,
     /// Claims that timed out. Their pieces may be claimed from other peers, and this peer gets no new claim.
     pub late_claims: VecDeque<PieceInFlight>,
@@ -64,7 +68,7 @@ impl Peer {
             is_source: false,
             pieces: PieceSet::new(piece_count),
             last_message_time: now,
-            min_latency: Duration::from_millis(500),
+            last_needed_time: now,
             pending_update: Update::default(),
             announced_count: 0,
             interest: Stripes::NONE,
@@ -73,8 +77,10 @@ impl Peer {
             uploads: VecDeque::new(),
             answer_latency: SmoothedDuration::default(),
             next_offer_time: Duration::ZERO,
+            needs_relay: false,
             accepted_stripes: Stripes::NONE,
             received_offers: VecDeque::new(),
+            claim_latency: SmoothedDuration::default(),
             claims: VecDeque::new(),
             late_claims: VecDeque::new(),
         }
@@ -83,11 +89,6 @@ impl Peer {
     /// A mesh neighbour is another fetcher in this site. Any piece is accepted from it.
     pub fn is_mesh(&self) -> bool {
         self.is_same_site && !self.is_source
-    }
-
-    /// The round-trip time without queueing. Inside a site it is negligible.
-    pub fn base_round_trip_time(&self) -> Duration {
-        if self.is_same_site { Duration::ZERO } else { self.min_latency }
     }
 
     /// Returns the pieces of `stored_order` that the peer has not been told, and marks them as told.

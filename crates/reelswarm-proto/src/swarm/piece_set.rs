@@ -89,10 +89,6 @@ pub fn iterate_indexes(words: impl Iterator<Item = u64>) -> impl Iterator<Item =
     })
 }
 
-pub fn find_last_index(words: impl Words) -> Option<u32> {
-    words.enumerate().rfind(|(_, word)| *word != 0).map(|(word_index, word)| word_index as u32 * 64 + word.ilog2())
-}
-
 /// Piece indexes as runs. Each run is `2 * gap + is_long`, followed by `length - 2` if `is_long`,
 /// where `gap` counts the absent pieces since the previous run. A lone piece usually takes one byte.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,7 +139,6 @@ mod tests {
             let mut set = PieceSet::new(300);
             assert!(indexes.iter().all(|index| set.insert(*index)));
             assert_eq!(iterate_indexes(set.words().iter().copied()).collect::<Vec<_>>(), indexes);
-            assert_eq!(find_last_index(set.words().iter().copied()), indexes.last().copied());
         }
     }
 

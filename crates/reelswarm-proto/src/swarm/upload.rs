@@ -3,6 +3,7 @@
 //! The window counts unanswered offers and unwritten pieces. A piece is itself the next offer for
 //! as long as its receiver lacks other pieces, so a piece usually costs one message: its claim.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -19,15 +20,42 @@ use super::{Context, SwarmAction, tune};
 /// so frozen peers cannot hold the window.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A fetcher whose full window uploads at less than this fraction of its download rate has a slow uplink.
+const SLOW_UPLINK_RATIO: f64 = 0.4;
+const SLOW_UPLINK_DETECTION_TIME: Duration = Duration::from_secs(2);
+/// Each pause of a slow uplink lasts twice as long as the one before.
+const MIN_PAUSE_DURATION: Duration = Duration::from_secs(4);
+const MAX_PAUSE_DURATION: Duration = Duration::from_secs(64);
+
 pub struct Upload {
     pub window: Window,
     /// On a source, the stored pieces that no peer has or has been offered.
     pub unsent_pieces: PieceSet,
+    /// Pieces that are not offered to other sites yet, with the time at which they will be.
+    withheld_pieces: VecDeque<(u32, Duration)>,
+    /// The latest time at which the uplink kept up with the downlink.
+    last_balanced_time: Duration,
+    pause_end_time: Duration,
+    pause_duration: Duration,
 }
 
 impl Upload {
     pub fn new(layout: PieceLayout) -> Self {
-        Self { window: Window::new(layout.piece_bytes()), unsent_pieces: PieceSet::new(layout.piece_count()) }
+        Self {
+            window: Window::new(layout.piece_bytes()),
+            unsent_pieces: PieceSet::new(layout.piece_count()),
+            withheld_pieces: VecDeque::new(),
+            last_balanced_time: Duration::ZERO,
+            pause_end_time: Duration::ZERO,
+            pause_duration: MIN_PAUSE_DURATION,
+        }
+    }
+
+    /// Lets a piece be suggested again, unless the peer to which it was suggested has it.
+    pub fn restore_suggestion(&mut self, suggested_index: Option<u32>, peer_pieces: &PieceSet) {
+        if let Some(index) = suggested_index.filter(|index| !peer_pieces.contains(*index)) {
+            self.unsent_pieces.insert(index);
+        }
     }
 }
 
@@ -52,18 +80,54 @@ impl Peer {
 }
 
 impl Exchange {
-    pub fn add_offerable_piece(&mut self, index: u32) {
-        if self.is_source {
+    pub fn add_offerable_piece(&mut self, index: u32, now: Duration) {
+        if self.is_source || self.download.local_first_copies.contains(index) {
             self.upload.unsent_pieces.insert(index);
         }
-        let is_from_source = self.is_source || self.download.pieces_from_source.contains(index);
+        let is_first_copy = self.is_source || self.download.first_copies.contains(index);
+        if !is_first_copy {
+            self.upload.withheld_pieces.push_back((index, now + Duration::from_secs_f64(tune!("QI", 3.0))));
+        }
         let is_imported = self.download.imported_pieces.contains(index);
         for peer in &mut self.peers {
-            add_useful_piece(peer, index);
+            if is_first_copy || peer.is_mesh() || peer.needs_relay {
+                add_useful_piece(peer, index);
+            }
             // Nobody else can have offered such a piece to the peer.
-            if peer.useful_pieces.contains(index) && (is_from_source || (is_imported && peer.is_mesh())) {
+            if peer.useful_pieces.contains(index) && (is_first_copy || (is_imported && peer.is_mesh())) {
                 peer.next_offer_time = Duration::ZERO;
             }
+        }
+    }
+
+    pub fn release_withheld_pieces(&mut self, now: Duration) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.has_late_upload(now)) {
+            for offer in &mut peer.sent_offers {
+                self.upload.restore_suggestion(offer.suggested_index.take(), &peer.pieces);
+            }
+        }
+        while let Some((index, _)) = self.upload.withheld_pieces.pop_front_if(|(_, time)| now >= *time) {
+            self.peers.iter_mut().filter(|peer| !peer.is_mesh()).for_each(|peer| add_useful_piece(peer, index));
+        }
+    }
+
+    /// Uploads on a slow uplink add little, and delay the claims that drive this device's download.
+    /// An importer never pauses, since its site depends on it.
+    pub fn pause_slow_uplink(&mut self, now: Duration) {
+        let (load, window_size) = self.measure_upload_window(now);
+        let may_pause = self.is_fetching() && self.download.import_stripes == Stripes::NONE;
+        let upload = &mut self.upload;
+        let is_slow = window_size > 0
+            && load.total() >= window_size
+            && upload.window.get_rate(now) < tune!("SLOW", SLOW_UPLINK_RATIO) * self.download.window.get_rate(now);
+        if !may_pause {
+            upload.pause_end_time = now;
+        }
+        if !(may_pause && is_slow) {
+            upload.last_balanced_time = now;
+        } else if now > upload.last_balanced_time + SLOW_UPLINK_DETECTION_TIME.mul_f64(tune!("DET", 0.75)) {
+            upload.pause_end_time = now + upload.pause_duration;
+            upload.pause_duration = (2 * upload.pause_duration).min(MAX_PAUSE_DURATION);
         }
     }
 
@@ -83,21 +147,19 @@ impl Exchange {
         let peer = &mut self.peers[peer_index];
         let offer = peer.sent_offers.pop_front().ok_or(ProtocolViolation)?;
         peer.answer_latency.add_sample(context.now - offer.time);
-        peer.min_latency = peer.min_latency.min(context.now - offer.time);
+        self.upload.window.record_latency(peer.is_same_site, context.now - offer.time);
+        self.upload.restore_suggestion(offer.suggested_index, &peer.pieces);
         match answer {
             Answer::Claim(index) if !self.stored_pieces.contains(index) => return Err(ProtocolViolation),
             Answer::Claim(index) => self.send_piece(peer_index, index, context),
             Answer::NothingNeeded => {
-                peer.next_offer_time = context.now
-                    + Duration::from_secs_f64(if peer.is_mesh() { tune!("QM", 0.25) } else { tune!("QI", 2.0) });
+                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(tune!("QM", 0.7));
+                peer.needs_relay = false;
                 peer.useful_pieces.clear();
                 self.stored_order[offer.announced_count..].iter().for_each(|index| add_useful_piece(peer, *index));
             }
             Answer::Busy => {
-                peer.next_offer_time = context.now + Duration::from_secs_f64(tune!("BUSY", 0.5));
-                if let Some(index) = offer.suggested_index {
-                    self.upload.unsent_pieces.insert(index);
-                }
+                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(tune!("BUSY", 0.7));
             }
         }
         Ok(())
@@ -106,7 +168,7 @@ impl Exchange {
     pub fn handle_piece_sent(&mut self, peer_id: DeviceId, index: u32, now: Duration) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == peer_id) {
             remove_piece(&mut peer.uploads, index);
-            self.upload.window.record_piece(peer.base_round_trip_time(), now);
+            self.upload.window.record_piece(peer.is_same_site, now);
         }
     }
 
@@ -147,14 +209,15 @@ impl Exchange {
         }
         // A source's queue delays nobody, and any idle time of its uplink delays everybody.
         let gain = if self.is_source { tune!("SRC", 1.5) } else { 1.0 };
-        (load, self.upload.window.get_size(gain, now))
+        (load, if now < self.upload.pause_end_time { 0 } else { self.upload.window.get_size(gain, now) })
     }
 
     /// Picks the first piece that has never been sent, and an importer of its stripe. The choice
     /// favours peers that answer quickly, so that a slow peer rarely holds the only copy, and peers
     /// in other sites, so that the piece crosses this site's uplink only once.
     fn select_unsent_piece(&mut self, peer_indexes: &[usize], context: &mut Context<'_>) -> Option<(usize, u32)> {
-        let stripes = peer_indexes.iter().fold(0, |stripes, index| stripes | self.peers[*index].interest.0);
+        let importers = peer_indexes.iter().map(|index| &self.peers[*index]).filter(|peer| !self.is_mesh_upload(peer));
+        let stripes = importers.fold(0, |stripes, peer| stripes | peer.interest.0);
         while self.upload.unsent_pieces.len() > 0 {
             let words = self.upload.unsent_pieces.words().iter().map(|word| word & Stripes(stripes).word_mask());
             let index = iterate_indexes(words).next()?;
@@ -162,10 +225,22 @@ impl Exchange {
             let get_weight = |peer_index: &usize| {
                 let peer = &self.peers[*peer_index];
                 let site_weight = if peer.is_same_site { tune!("LOCAL", 0.25) } else { 1.0 };
-                let weight = site_weight / (peer.answer_latency.0.as_secs_f64() + 0.2).powi(3);
-                if peer.useful_pieces.contains(index) { weight } else { 0.0 }
+                let weight = site_weight / (peer.answer_latency.0.as_secs_f64() + tune!("FL", 0.02)).powi(2);
+                if peer.useful_pieces.contains(index) && !self.is_mesh_upload(peer) { weight } else { 0.0 }
             };
             if let Ok(peer_index) = peer_indexes.choose_weighted(context.rng, get_weight) {
+                if !self.is_source {
+                    // The receiver relays the piece to the remaining sites.
+                    let others = self
+                        .peers
+                        .iter_mut()
+                        .enumerate()
+                        .filter(|(other_index, peer)| other_index != peer_index && !peer.is_mesh());
+                    others.for_each(|(_, peer)| _ = peer.useful_pieces.remove(index));
+                    self.upload
+                        .withheld_pieces
+                        .push_back((index, context.now + Duration::from_secs_f64(tune!("QI", 3.0))));
+                }
                 return Some((*peer_index, index));
             }
         }
@@ -179,14 +254,17 @@ impl Exchange {
             self.set_peer_interest(peer_index, self.peers[peer_index].interest);
         }
         let (load, window_size) = self.measure_upload_window(now);
-        let has_room = load.has_room(self.peers[peer_index].is_mesh(), window_size);
+        let is_mesh = self.is_mesh_upload(&self.peers[peer_index]);
+        if !is_mesh {
+            self.upload.unsent_pieces.remove(index);
+        }
         let peer = &mut self.peers[peer_index];
         peer.useful_pieces.remove(index);
-        self.upload.unsent_pieces.remove(index);
-        let is_offer = !self.is_source
-            && has_room
+        peer.needs_relay |= !self.download.first_copies.contains(index);
+        let is_offer = (is_mesh || !self.is_source && self.upload.unsent_pieces.len() == 0)
+            && load.has_room(is_mesh, window_size)
             && peer.count_unoffered_pieces() as f64 >= tune!("RENEW", 1.0)
-            && !rand::RngExt::random_bool(context.rng, tune!("ROTATE", 0.05));
+            && !rand::RngExt::random_bool(context.rng, tune!("ROTATE", 0.02));
         if is_offer {
             let announced_count = self.stored_order.len();
             peer.sent_offers.push_back(SentOffer { time: now, announced_count, suggested_index: None });

@@ -10,6 +10,8 @@ use super::tune;
 
 /// Time constant of the rate estimate.
 const RATE_SMOOTHING_SECONDS: f64 = 1.0;
+/// Any longer latency includes queueing.
+const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(300);
 /// Limits the memory of one download. It fills 5 Gbit/s at a round-trip time of 100 ms.
 const MAX_WINDOW_BYTES: usize = 64 << 20;
 /// Also the limit on the unanswered offers of one peer.
@@ -34,6 +36,10 @@ impl Load {
         self.0[usize::from(is_mesh)] += piece_count;
     }
 
+    pub fn get_count(self, is_mesh: bool) -> usize {
+        self.0[usize::from(is_mesh)]
+    }
+
     pub fn total(self) -> usize {
         self.0[0] + self.0[1]
     }
@@ -47,6 +53,10 @@ impl Load {
 pub struct Window {
     pieces_per_second: f64,
     update_time: Duration,
+    peak_rate: f64,
+    /// The lowest latency of any peer in another site, which is a round trip without queueing.
+    remote_round_trip_time: Option<Duration>,
+    /// Averaged over the pieces. Inside a site it is negligible.
     round_trip_time: SmoothedDuration,
     pub max_size: usize,
 }
@@ -56,15 +66,24 @@ impl Window {
         Self {
             pieces_per_second: 0.0,
             update_time: Duration::ZERO,
+            peak_rate: 0.0,
+            remote_round_trip_time: None,
             round_trip_time: SmoothedDuration::default(),
             max_size: (MAX_WINDOW_BYTES / piece_bytes).min(MAX_WINDOW_PIECES / 2),
         }
     }
 
-    pub fn record_piece(&mut self, round_trip_time: Duration, now: Duration) {
+    pub fn record_latency(&mut self, is_same_site: bool, latency: Duration) {
+        if !is_same_site {
+            self.remote_round_trip_time = Some(self.remote_round_trip_time.unwrap_or(MAX_ROUND_TRIP_TIME).min(latency));
+        }
+    }
+
+    pub fn record_piece(&mut self, is_same_site: bool, now: Duration) {
         self.pieces_per_second = self.get_rate(now) + 1.0 / RATE_SMOOTHING_SECONDS;
         self.update_time = now;
-        self.round_trip_time.add_sample(round_trip_time);
+        self.peak_rate = self.peak_rate.max(self.pieces_per_second);
+        self.round_trip_time.add_sample(self.remote_round_trip_time.filter(|_| !is_same_site).unwrap_or_default());
     }
 
     /// Returns pieces per second.
@@ -74,8 +93,9 @@ impl Window {
 
     pub fn get_size(&self, gain: f64, now: Duration) -> usize {
         let rate = self.get_rate(now);
-        let queued_count = (tune!("A", 4.0) + rate * tune!("T", 0.15)).min(tune!("A0", 2.0) + rate * tune!("T0", 0.5));
-        let size = gain * queued_count + 3.0 * rate * self.round_trip_time.0.as_secs_f64();
+        let queued_count =
+            (tune!("A", 8.0) + rate * tune!("T", 0.05)).min(tune!("A0", 1.5) + self.peak_rate * tune!("T0", 0.5));
+        let size = gain * queued_count + tune!("RTT", 3.0) * rate * self.round_trip_time.0.as_secs_f64();
         (size as usize).min(self.max_size)
     }
 }
