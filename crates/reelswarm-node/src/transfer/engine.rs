@@ -243,7 +243,11 @@ impl Engine {
             }
             SessionEvent::Damaged => {
                 self.transfers.context.control.report_copy_damaged(session.file_id);
-                self.restart_exchange(swarm_id);
+                if session.copy.is_valid() {
+                    self.restart_exchange(swarm_id);
+                } else {
+                    self.close_lost_file(session.file_id);
+                }
             }
             SessionEvent::Released(Phase::Sealing) => file.is_sealing = false,
             SessionEvent::Released(_) => {
@@ -258,7 +262,7 @@ impl Engine {
     fn open_file(&mut self, file_id: FileId, copy: Arc<StoredCopy>, phase: Phase) -> Arc<Session> {
         let (swarm_id, now) = (file_id.into(), self.now);
         if self.files.get(&swarm_id).is_some_and(|file| !Arc::ptr_eq(&file.session.copy, &copy)) {
-            self.close_file(swarm_id, NodeError::other(format!("the stored copy of file {file_id} was deleted")));
+            self.close_lost_file(file_id);
         }
         let is_complete = copy.is_complete();
         let needs_restart =
@@ -309,6 +313,10 @@ impl Engine {
         if file.unsynced_bytes > 0 {
             file.start_checkpoint();
         }
+    }
+
+    fn close_lost_file(&mut self, file_id: FileId) {
+        self.close_file(file_id.into(), NodeError::other(format!("the stored copy of file {file_id} was lost")));
     }
 
     fn make_room_to_serve(&mut self) -> bool {

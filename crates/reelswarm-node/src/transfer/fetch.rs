@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
-use reelswarm_store::{StagedOutput, StoreError, StoredCopy};
+use reelswarm_store::{StoreError, StoredCopy};
 
 use super::plaintext::PlaintextWriter;
 use super::session::{Session, SessionEvent};
@@ -24,7 +24,7 @@ impl Transfers {
         let download = async {
             let info = self.wait_for_file(file_id, Some).await;
             let file_key = self.context.control.unwrap_file_key(file_id)?;
-            let writer = create_writer(output_path, &info, &file_key).await?;
+            let writer = self.create_writer(file_id, output_path, &info, &file_key).await?;
             let sealed_digest = tokio::select! {
                 result = self.complete_copy(file_id, &info, Some(&writer)) => result?,
                 error = writer.error.wait() => return Err(error.clone()),
@@ -57,7 +57,7 @@ impl Transfers {
                 format!("this device has no complete copy of {file_id}"),
             ));
         };
-        let writer = create_writer(output_path, &info, &file_key).await?;
+        let writer = self.create_writer(file_id, output_path, &info, &file_key).await?;
         decrypt_stored_pieces(&copy, &writer).await?;
         // The pieces of a directory that were decrypted before its listing were deferred.
         decrypt_stored_pieces(&copy, &writer).await?;
@@ -107,6 +107,19 @@ impl Transfers {
         .await
     }
 
+    async fn create_writer(
+        &self,
+        file_id: FileId,
+        path: PathBuf,
+        info: &FileInfo,
+        file_key: &FileKey,
+    ) -> Result<Arc<PlaintextWriter>, NodeError> {
+        let (kind, layout) = (info.kind, PieceLayout::new(info.size_bytes).map_err(NodeError::other)?);
+        let store = self.context.store.clone();
+        let output = run_blocking(move || store.stage_output(file_id, layout, kind, &path)).await?;
+        Ok(Arc::new(PlaintextWriter::new(output, layout, file_key)))
+    }
+
     async fn complete_copy(
         &self,
         file_id: FileId,
@@ -121,7 +134,10 @@ impl Transfers {
             let store = self.context.store.clone();
             let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
             let guard = self.acquire_session(file_id, copy, Phase::Fetching).await?;
-            download_pieces(&guard.session, writer).await?;
+            match download_pieces(&guard.session, writer).await {
+                Err(_) if !guard.session.copy.is_valid() && attempt_count < MAX_ATTEMPT_COUNT => continue,
+                result => result?,
+            }
             match self.commit_copy(&guard.session, writer).await {
                 Ok(sealed_digest) => {
                     control.report_copy_complete(file_id, writer.is_some()).await;
@@ -162,14 +178,21 @@ impl Transfers {
 
 /// Waits until every piece is stored, and meanwhile decrypts those that were stored earlier.
 async fn download_pieces(session: &Arc<Session>, writer: Option<&Arc<PlaintextWriter>>) -> Result<(), NodeError> {
-    if let Some(writer) = writer {
-        session.writers.lock().push(Arc::downgrade(writer));
+    let mut results = session.result.subscribe();
+    let download =
+        async { results.wait_for(Option::is_some).await.map_err(NodeError::other)?.clone().unwrap_or(Ok(())) };
+    let Some(writer) = writer else { return download.await };
+    session.writers.lock().push(Arc::downgrade(writer));
+    let mut download = std::pin::pin!(download);
+    loop {
         if decrypt_stored_pieces(&session.copy, writer).await.is_err() {
             session.report_event(SessionEvent::Damaged);
         }
+        tokio::select! {
+            result = &mut download => return result,
+            () = writer.listing_completed.notified() => {}
+        }
     }
-    let mut results = session.result.subscribe();
-    results.wait_for(Option::is_some).await.map_err(NodeError::other)?.clone().unwrap_or(Ok(()))
 }
 
 /// Continues past a damaged piece, so that one pass finds all of them, and returns the first error.
@@ -189,12 +212,6 @@ async fn decrypt_stored_pieces(copy: &Arc<StoredCopy>, writer: &Arc<PlaintextWri
     let results: Vec<Result<(), StoreError>> =
         jobs.buffered(*WORKER_COUNT).try_collect().await.map_err(NodeError::other)?;
     Ok(results.into_iter().collect::<Result<(), _>>()?)
-}
-
-async fn create_writer(path: PathBuf, info: &FileInfo, file_key: &FileKey) -> Result<Arc<PlaintextWriter>, NodeError> {
-    let (kind, layout) = (info.kind, PieceLayout::new(info.size_bytes).map_err(NodeError::other)?);
-    let output = run_blocking(move || StagedOutput::create(&path, kind, layout.size_bytes())).await?;
-    Ok(Arc::new(PlaintextWriter::new(output, layout, file_key)))
 }
 
 async fn publish_output(

@@ -1,11 +1,13 @@
 //! Decrypts pieces, in any order, into one staged output, and publishes it (invariant I9).
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use parking_lot::{Mutex, RwLock};
 use reelswarm_crypto::{
     Digest, FileKey, PieceCipher, PieceLayout, SubtreeHash, combine_subtrees, hash_plaintext_piece,
 };
 use reelswarm_store::{StagedOutput, WriteOutcome};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 use crate::error::NodeError;
 
@@ -18,6 +20,9 @@ pub struct PlaintextWriter {
     subtree_hashes: Mutex<Vec<Option<SubtreeHash>>>,
     /// The first failure. It ends this output, and not the download, which other outputs may share.
     pub error: SetOnce<NodeError>,
+    /// The first piece that arrived before a directory's listing and has to be written again, or `u32::MAX`.
+    first_deferred_index: AtomicU32,
+    pub listing_completed: Notify,
 }
 
 impl PlaintextWriter {
@@ -28,6 +33,8 @@ impl PlaintextWriter {
             output: RwLock::new(Some(output)),
             subtree_hashes: Mutex::new(vec![None; layout.piece_count() as usize]),
             error: SetOnce::new(),
+            first_deferred_index: AtomicU32::new(u32::MAX),
+            listing_completed: Notify::new(),
         }
     }
 
@@ -42,6 +49,12 @@ impl PlaintextWriter {
             let subtree_hash = hash_plaintext_piece(self.layout, index, plaintext);
             if matches!(output.write_at(self.layout.plaintext_offset(index), plaintext)?, WriteOutcome::Written) {
                 self.subtree_hashes.lock()[index as usize] = Some(subtree_hash);
+                if index + 1 >= self.first_deferred_index.load(Ordering::Relaxed) {
+                    self.first_deferred_index.store(u32::MAX, Ordering::Relaxed);
+                    self.listing_completed.notify_one();
+                }
+            } else {
+                self.first_deferred_index.fetch_min(index, Ordering::Relaxed);
             }
             Ok(())
         });

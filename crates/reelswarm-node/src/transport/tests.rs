@@ -162,7 +162,9 @@ async fn random_and_truncated_frames_are_errors_or_exact() {
         let bytes: Vec<u8> = (0..rng.random_range(0..12)).map(|_| rng.random_range(0..6)).collect();
         match read_frame(&mut bytes.as_slice(), &[FrameKind::Control, FrameKind::Handshake], || ()).await {
             Ok((_, payload)) => assert_eq!(payload, bytes[4..4 + usize::from(bytes[3])]),
-            Err(error) => assert!(matches!(error.kind(), std::io::ErrorKind::UnexpectedEof | std::io::ErrorKind::Other)),
+            Err(error) => {
+                assert!(matches!(error.kind(), std::io::ErrorKind::UnexpectedEof | std::io::ErrorKind::Other))
+            }
         }
     }
 }
