@@ -35,7 +35,8 @@ pub async fn share_file(session: &Session, arguments: ShareArguments) -> Command
             ErrorKind::Timeout,
             format!("the share is still pending: {reason}\nIt continues; check it with `reelswarm status {short_id}`."),
         ),
-        _ => return session.format.print_result(&status, render_share_status),
+        ShareState::Unknown => NodeError::other(format!("share {short_id} is not confirmed as saved: {reason}")),
+        ShareState::Pending | ShareState::Saved => return session.format.print_result(&status, render_share_status),
     };
     Err(Failure::with_partial_result(error, &status))
 }

@@ -46,7 +46,7 @@ fn admin_removes_one_device_and_then_its_member() {
     admin.run_json(&["remove", "bob"]);
     assert_eq!(collect_field(&admin.run_json(&["members"])["members"], "name"), ["admin"]);
     bob.wait_for_json(&["status"], |status| status["is_removed"] == true);
-    bob.run_command(&["share", "cut.mov"]).expect_failure(5, "removed");
+    bob.run_command(&["share", "cut.mov"]).expect_failure(5, "not a current device");
 }
 
 #[test]

@@ -137,13 +137,14 @@ fn missing_store_directory_is_not_recreated_and_nothing_is_retracted() {
     node.init_group();
     let [mounted_path, unmounted_path] = ["volume", "unmounted"].map(|name| workspace.get_path(name));
     workspace.create_directory("volume");
-    node.set_config(&format!("store_directory = {mounted_path:?}"));
+    workspace.create_directory("volume/store");
+    node.set_config(&format!("store_directory = {:?}", mounted_path.join("store")));
     node.start_daemon();
     workspace.write_source("cut.mov", 100_000);
     let file_id = node.publish_file(&["cut.mov"]);
 
     fs::rename(&mounted_path, &unmounted_path).unwrap();
-    node.run_command(&["share", "cut.mov", "--name", "second"]).expect_failure(1, "volume");
+    node.run_command(&["share", "cut.mov", "--no-wait"]).expect_failure(1, "volume");
     node.stop_daemon();
     node.run_command(&["daemon"]).expect_failure(1, "volume");
     assert!(!mounted_path.exists());
