@@ -14,6 +14,7 @@ from faulttest.checker.report import report_history
 from faulttest.driver import Driver
 from faulttest.group import create_group
 from faulttest.history import HISTORY_FILE_NAME, HistoryWriter
+from faulttest.volume import enter_private_mount_namespace
 
 # With one member removed and two at their quota, three machines can still hold a file shared with --copies 3.
 MIN_NODE_COUNT = 6
@@ -46,6 +47,7 @@ def main() -> int:
     arguments = parse_arguments()
     output_directory, work_directory = arguments.output_dir, arguments.work_dir.resolve()
     output_directory.mkdir(parents=True, exist_ok=True)
+    enter_private_mount_namespace()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))

@@ -1,5 +1,6 @@
 """One node's disk: ext4 on a loop device, which can fill up and lose power."""
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -18,8 +19,20 @@ EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 # `commit` and `noauto_da_alloc` disable the implicit syncs that would hide a missing fsync.
 MOUNT_OPTIONS = "loop,noatime,discard,noinit_itable,commit=600,noauto_da_alloc"
+CLONE_NEWNS = 0x20000
 SYNCED_CONTROL = b"S" * BLOCK_BYTES
 UNSYNCED_CONTROL = b"U" * BLOCK_BYTES
+
+
+def enter_private_mount_namespace() -> None:
+    """Call before starting any thread.
+
+    A mount namespace that another process creates copies every mount that it can see. Such a copy keeps a shut-down
+    file system alive after `umount`, and the next `mount` would return it without recovery.
+    """
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS):
+        raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNS) failed")
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 
 
 def sync_path(path: Path) -> None:

@@ -13,7 +13,7 @@ from bench.cluster import PORT
 from bench.network import UNLIMITED_LINK, Host, Network, Site, wrap_in_namespace
 from faulttest.partitions import apply_partition, list_blocked_pairs
 from faulttest.schedule import PARTITIONS, Fault
-from faulttest.volume import Volume, write_durably
+from faulttest.volume import Volume, enter_private_mount_namespace, write_durably
 
 
 def is_forwarded(network: Network, source: Host, destination: Host, port: int) -> bool:
@@ -25,6 +25,10 @@ def is_forwarded(network: Network, source: Host, destination: Host, port: int) -
 
 @unittest.skipUnless(sys.platform == "linux" and os.geteuid() == 0, "loop devices and namespaces require root")
 class InjectionTests(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls) -> None:
+        enter_private_mount_namespace()
+
     def create_volume(self) -> Volume:
         volume = Volume(Path(self.enterContext(tempfile.TemporaryDirectory())))
         volume.create_file_system()
