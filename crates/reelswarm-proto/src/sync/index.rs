@@ -7,7 +7,7 @@ use reelswarm_crypto::Digest;
 use reelswarm_log::EntryId;
 use serde::{Deserialize, Serialize};
 
-use super::message::{RangeQuery, RangeReply, RangeSummary, ShortId};
+use super::message::{RangeQuery, RangeReply, RangeSummary, ShortId, truncate_hash};
 
 pub(super) const FANOUT: usize = 16;
 /// Hexadecimal digits in the longest prefix.
@@ -199,7 +199,7 @@ impl EntryIndex {
     pub fn summarize_range(&mut self, partition: Partition, prefix: Prefix, salt: [u8; 8]) -> Option<RangeSummary> {
         let (id_count, fingerprint) = self.tries[partition as usize].fingerprint_range(prefix, 0)?;
         let hash = blake3::Hasher::new().update(&salt).update(fingerprint.as_bytes()).finalize();
-        let salted_fingerprint = std::array::from_fn(|index| hash.as_bytes()[index]);
+        let salted_fingerprint = truncate_hash(hash.as_bytes());
         Some(RangeSummary { entry_count: id_count as u32, salted_fingerprint })
     }
 

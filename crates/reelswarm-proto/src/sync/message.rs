@@ -27,7 +27,7 @@ pub struct ShortId(pub [u8; 8]);
 
 impl From<EntryId> for ShortId {
     fn from(entry_id: EntryId) -> Self {
-        Self(std::array::from_fn(|index| entry_id.as_bytes()[index]))
+        Self(truncate_hash(entry_id.as_bytes()))
     }
 }
 
@@ -151,6 +151,10 @@ impl SyncMessage {
             Self::RangeReplies { replies, .. } => replies.len() <= MAX_RANGES_PER_QUERY,
         }
     }
+}
+
+pub(super) fn truncate_hash(hash: &[u8; 32]) -> [u8; 8] {
+    *hash.first_chunk().expect("32 bytes contain 8")
 }
 
 fn is_valid_payload(entry_count: usize, size_bytes: usize) -> bool {

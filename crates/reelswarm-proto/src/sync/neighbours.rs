@@ -217,7 +217,9 @@ impl Neighbours {
 
     /// Periodically selects any device of the group, even one believed unreachable. This detects a healed partition.
     fn select_sample(&mut self, peers: &mut Peers, now: Duration) -> Option<DeviceId> {
-        if self.next_sample_time.is_some_and(|time| now < time) {
+        let probe_time = self.sampled_peer.and_then(|peer| self.probe_times.get(&peer));
+        let is_reply_late = probe_time.is_some_and(|&time| now >= time + peers.adapt_timeout(MIN_SAMPLE_INTERVAL));
+        if !is_reply_late && self.next_sample_time.is_some_and(|time| now < time) {
             return None;
         }
         let interval = SITE_SAMPLE_INTERVAL * peers.count_own_site_peers() as u32;

@@ -9,6 +9,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use reelswarm_crypto::DeviceId;
 
+use super::message::truncate_hash;
+
 /// How long an observation is valid. Shorter than the transport's idle timeout, so a reachable peer needs no dial.
 const PRESENCE_LIFETIME: Duration = Duration::from_secs(45);
 /// How long a peer is ignored after it violated the protocol.
@@ -31,8 +33,7 @@ pub(super) struct SiteId([u8; 8]);
 
 impl SiteId {
     fn from_name(name: &str) -> Self {
-        let hash = blake3::hash(name.as_bytes());
-        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
+        Self(truncate_hash(blake3::hash(name.as_bytes()).as_bytes()))
     }
 }
 

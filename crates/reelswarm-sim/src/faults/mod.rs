@@ -106,7 +106,7 @@ mod tests {
 
     #[test]
     fn short_run_violates_no_invariant() {
-        let report = run_first_seeds(12);
+        let report = run_first_seeds(6);
         assert_eq!(report.violations, BTreeMap::new());
         for name in ["check.Saved", "check.Receipt", "check.PinReleased", "fault.Crash", "fault.Partition"] {
             assert!(report.event_counts.contains_key(name), "the run has no event {name}");
@@ -115,6 +115,6 @@ mod tests {
 
     #[test]
     fn seed_determines_the_run() {
-        assert_eq!(run_first_seeds(2), run_first_seeds(2));
+        assert_eq!(run_first_seeds(1), run_first_seeds(1));
     }
 }

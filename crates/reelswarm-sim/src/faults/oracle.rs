@@ -122,6 +122,8 @@ pub(super) struct Oracle {
     pub removal_targets: BTreeSet<RemovalTarget>,
     /// The index digest of each entry set that some replica has had.
     index_digests: BTreeMap<Vec<EntryId>, Digest>,
+    /// The entry set that was last checked, by process ID.
+    checked_entry_ids: BTreeMap<u64, Vec<EntryId>>,
 }
 
 impl Oracle {
@@ -146,7 +148,11 @@ impl Oracle {
     }
 
     fn check_log(&mut self, log: &Log, founder_id: DeviceId, process_id: u64) -> CheckResult {
-        let (entry_ids, digest) = (log.iter_entries().map(VerifiedEntry::id).collect(), log.compute_index_digest());
+        let entry_ids: Vec<_> = log.iter_entries().map(VerifiedEntry::id).collect();
+        if self.checked_entry_ids.insert(process_id, entry_ids.clone()).as_ref() == Some(&entry_ids) {
+            return Ok(());
+        }
+        let digest = log.compute_index_digest();
         require!(*self.index_digests.entry(entry_ids).or_insert(digest) == digest, "I1: one entry set has two indexes");
         for device_id in log.iter_current_device_ids() {
             let is_invited = device_id == founder_id || self.inviters.contains_key(&device_id);
@@ -216,7 +222,8 @@ impl World {
             let is_pinned = machine.disk.has_committed_copy(file_id)
                 && machine.get_replica().get_local_copy(file_id).is_some_and(|copy| copy.is_pinned);
             let machines = &mut file.pinning_machines;
-            if if is_pinned { machines.insert(machine_index) } else { machines.remove(&machine_index) } {
+            let has_changed = if is_pinned { machines.insert(machine_index) } else { machines.remove(&machine_index) };
+            if has_changed {
                 changes.push((file_id, if is_pinned { "check.PinCreated" } else { "check.PinReleased" }));
             }
             file.check_pin_count(file_id, "I11")?;

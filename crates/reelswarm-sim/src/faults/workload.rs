@@ -73,7 +73,9 @@ impl World {
             return Ok(());
         }
         let member_id = machine.device.member_id;
-        let file_id = self.oracle.files.keys().copied().choose(&mut self.rng);
+        let needs_own_file = matches!(operation, Operation::Retract | Operation::Reshare) && self.rng.random_bool(0.4);
+        let files = self.oracle.files.iter().filter(|(_, file)| !needs_own_file || file.sharer == member_id);
+        let file_id = files.map(|(file_id, _)| *file_id).choose(&mut self.rng);
         self.trace_event(machine_index, format_args!("runs {operation:?}, file {file_id:?}"));
         self.count_event(format!("command.{operation:?}"));
         match (operation, file_id) {

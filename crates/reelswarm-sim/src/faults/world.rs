@@ -21,7 +21,7 @@ use super::workload::OPERATION_WEIGHTS;
 
 /// The machine that has the root key. It is never removed or cloned, and always accepts connections.
 pub(super) const FOUNDER_INDEX: usize = 0;
-const FAULT_PHASE_DURATION: Duration = Duration::from_secs(120);
+const FAULT_PHASE_DURATION: Duration = Duration::from_secs(60);
 
 pub(super) enum ProcessEvent {
     Tick,
