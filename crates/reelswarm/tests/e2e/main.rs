@@ -2,6 +2,7 @@
 //!
 //! They form one test binary, so that the workspace is linked once.
 
+mod admission;
 mod api;
 mod command_line;
 mod fetch_faults;
@@ -10,5 +11,6 @@ mod jobs;
 mod membership;
 mod promises;
 mod queries;
+mod recovery;
 mod share_faults;
 mod storage;

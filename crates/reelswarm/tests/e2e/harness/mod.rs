@@ -2,6 +2,7 @@
 
 mod command;
 mod node;
+mod replication;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use tempfile::TempDir;
 
 pub use self::command::RunningCommand;
 pub use self::node::Node;
+pub use self::replication::{copy_directory, wait_for_equal_indexes};
 
 /// Only ends a test that would otherwise hang, so it is generous enough for a loaded machine.
 const TEST_TIMEOUT: Duration = Duration::from_secs(90);

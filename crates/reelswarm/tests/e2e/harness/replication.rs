@@ -1,0 +1,40 @@
+//! Copies of data directories, and the convergence of the devices that run them.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::Value;
+
+use super::{Node, list_files_recursively, wait_until};
+
+/// Copies the regular files under `source`, as a backup tool does.
+pub fn copy_directory(source: &Path, destination: &Path) {
+    for source_path in list_files_recursively(source) {
+        let destination_path = destination.join(source_path.strip_prefix(source).unwrap());
+        fs::create_dir_all(destination_path.parent().unwrap()).unwrap();
+        fs::copy(source_path, destination_path).unwrap();
+    }
+}
+
+/// Waits until all `nodes` are ready with one index digest, and returns the status of the first.
+#[track_caller]
+pub fn wait_for_equal_indexes(nodes: &[&Node]) -> Value {
+    wait_until(|| {
+        let statuses: Vec<Value> = nodes.iter().map(|node| node.run_json(&["status"])).collect();
+        let is_equal =
+            |status: &Value| status["state"] == "ready" && status["index_digest"] == statuses[0]["index_digest"];
+        if statuses.iter().all(is_equal) { Ok(statuses[0].clone()) } else { Err(Value::from(statuses).to_string()) }
+    })
+}
+
+impl Node {
+    /// Gives this node the disk of the stopped `original`, but its own site and listen address.
+    pub fn copy_device(&self, original: &Node) {
+        self.init_group();
+        let config_path = self.data_directory.join("config.toml");
+        let own_config = fs::read(&config_path).unwrap();
+        fs::remove_dir_all(&self.data_directory).unwrap();
+        copy_directory(&original.data_directory, &self.data_directory);
+        fs::write(config_path, own_config).unwrap();
+    }
+}

@@ -1,0 +1,246 @@
+//! Empty, corrupt, restored, cloned and unwritable disks, and the repair of lost copies.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::json;
+
+use crate::harness::{
+    Node, Workspace, collect_field, copy_directory, corrupt_store, list_files_recursively, wait_for_equal_indexes,
+    wait_until,
+};
+
+const FILE_BYTES: usize = 300_000;
+
+/// Saves `cut.mov` from the first node, and moves the other holder to the second position.
+fn start_group_with_file<const N: usize>(workspace: &Workspace, names: [&str; N]) -> ([Node; N], String) {
+    let mut nodes = workspace.start_group(names);
+    workspace.write_source("cut.mov", FILE_BYTES);
+    let file_id = nodes[0].save_file("cut.mov");
+    wait_for_pins(&nodes.each_ref(), 2);
+    nodes.sort_by_cached_key(|node| !has_pin(node));
+    wait_for_equal_indexes(&nodes.each_ref());
+    (nodes, file_id)
+}
+
+fn has_pin(node: &Node) -> bool {
+    node.run_json(&["status"])["pinned_bytes"] != 0
+}
+
+#[track_caller]
+fn wait_for_pins(nodes: &[&Node], expected_count: usize) {
+    wait_until(|| {
+        let holders: Vec<_> = nodes.iter().filter(|node| has_pin(node)).map(|node| &node.name).collect();
+        (holders.len() == expected_count).then_some(()).ok_or(format!("pins on {holders:?}"))
+    });
+}
+
+#[track_caller]
+fn assert_fetchable(workspace: &Workspace, node: &Node, file_id: &str) {
+    node.fetch_file(file_id, "output").expect_json();
+    workspace.assert_equal_files("output", "cut.mov");
+    fs::remove_file(workspace.get_path("output")).unwrap();
+}
+
+fn rewrite_file(path: &Path, modify: impl FnOnce(&mut Vec<u8>)) {
+    let mut content = fs::read(path).unwrap();
+    modify(&mut content);
+    fs::write(path, content).unwrap();
+}
+
+#[test]
+fn lost_or_corrupt_entry_database_is_rebuilt_and_the_pin_survives() {
+    let workspace = Workspace::new();
+    let ([mut alice, bob, carol], file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
+    let damages: [fn(&Path); 5] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| rewrite_file(path, |content| content.fill(0x5a)),
+        |path| rewrite_file(path, |content| content.truncate(100)),
+        |path| rewrite_file(path, |content| content.truncate(content.len() / 2)),
+        |path| rewrite_file(path, |content| content.iter_mut().skip(4096).step_by(61).for_each(|byte| *byte ^= 0x81)),
+    ];
+    for damage_database in damages {
+        alice.stop_daemon();
+        damage_database(&alice.data_directory.join("entries.redb"));
+        alice.start_daemon();
+        alice.wait_for_json(&["status", &file_id], |status| status["state"] == "saved");
+        let status = wait_for_equal_indexes(&[&alice, &bob, &carol]);
+        assert_eq!((&status["member_count"], &status["pinned_bytes"]), (&json!(3), &json!(FILE_BYTES)));
+    }
+    drop((bob, carol));
+    assert_fetchable(&workspace, &alice, &file_id);
+}
+
+#[test]
+fn device_that_keeps_only_its_identity_and_configuration_catches_up() {
+    let workspace = Workspace::new();
+    let ([alice, mut holder, other], file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
+    holder.kill_daemon();
+    fs::remove_dir_all(holder.data_directory.join("store")).unwrap();
+    fs::remove_file(holder.data_directory.join("entries.redb")).unwrap();
+    fs::write(holder.data_directory.join("contacts"), "corrupt").unwrap();
+    holder.start_daemon();
+    wait_for_pins(&[&alice, &holder, &other], 2);
+    assert_eq!(wait_for_equal_indexes(&[&alice, &holder, &other])["file_count"], 1);
+    drop(alice);
+    assert_fetchable(&workspace, &holder, &file_id);
+
+    holder.stop_daemon();
+    rewrite_file(&holder.data_directory.join("identity"), |content| content[40] ^= 1);
+    holder.run_command(&["daemon"]).expect_failure(1, "backup");
+}
+
+#[test]
+fn restored_disk_that_shares_while_isolated_loses_no_saved_share() {
+    let workspace = Workspace::new();
+    let ([mut alice, mut bob, mut carol], old_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
+    alice.stop_daemon();
+    copy_directory(&alice.data_directory, &workspace.get_path("backup"));
+    alice.start_daemon();
+    let forgotten_id = alice.save_file("cut.mov");
+    alice.run_json(&["retract", &old_id]);
+    wait_for_equal_indexes(&[&alice, &bob, &carol]);
+    [&mut alice, &mut bob, &mut carol].into_iter().for_each(Node::stop_daemon);
+
+    fs::remove_dir_all(&alice.data_directory).unwrap();
+    copy_directory(&workspace.get_path("backup"), &alice.data_directory);
+    alice.start_daemon();
+    let new_id = alice.publish_file(&["cut.mov", "--name", "new.mov"]);
+    assert_eq!(alice.run_json(&["status", &new_id])["state"], "pending");
+    [&mut bob, &mut carol].into_iter().for_each(Node::start_daemon);
+    alice.wait_for_json(&["status", &new_id], |status| status["state"] == "saved");
+    wait_for_equal_indexes(&[&alice, &bob, &carol]);
+    assert_eq!(collect_field(&alice.run_json(&["list"])["files"], "file_id"), [&forgotten_id, &new_id]);
+    bob.wait_for_json(&["at-risk"], |reply| reply["files"] == json!([]));
+    assert_fetchable(&workspace, &alice, &forgotten_id);
+}
+
+#[test]
+fn running_clone_is_reported() {
+    let workspace = Workspace::new();
+    let ([_alice, mut original, other], file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
+    original.stop_daemon();
+    let mut clone = workspace.create_node("clone");
+    clone.copy_device(&original);
+    [&mut original, &mut clone].into_iter().for_each(Node::start_daemon);
+    for node in [&original, &clone] {
+        let status = node.wait_for_json(&["status"], |status| status["is_clone_detected"] == true);
+        assert!(status["warnings"].to_string().contains("clone"), "{status}");
+    }
+    assert_fetchable(&workspace, &other, &file_id);
+}
+
+#[test]
+fn moved_device_publishes_its_new_address_and_site() {
+    let workspace = Workspace::new();
+    let [alice, mut bob] = workspace.start_group(["alice", "bob"]);
+    bob.stop_daemon();
+    let mut moved = workspace.create_node("moved");
+    moved.site = "sydney".into();
+    moved.copy_device(&bob);
+    moved.set_config(r#"advertise = "localhost""#);
+    moved.start_daemon();
+    let reply = alice.wait_for_json(&["members"], |reply| reply["members"][1]["devices"][0]["site"] == "sydney");
+    assert!(reply["members"][1]["devices"][0]["addresses"][0].as_str().unwrap().starts_with("localhost:"), "{reply}");
+    let laptop = workspace.add_node("laptop", &moved, &["--device"]);
+    assert_eq!(wait_for_equal_indexes(&[&alice, &moved, &laptop])["device_count"], 3);
+}
+
+#[test]
+fn file_survives_the_loss_of_both_holders_in_turn() {
+    let workspace = Workspace::new();
+    let (mut nodes, file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol", "dave"]);
+    nodes.iter_mut().for_each(|node| node.set_config(r#"repair_delay = "3s""#));
+    let [sharer, holder, third, fourth] = nodes;
+    drop(sharer);
+    wait_for_pins(&[&holder, &third, &fourth], 2);
+    drop(holder);
+    wait_for_pins(&[&third, &fourth], 2);
+    drop(third);
+    assert_fetchable(&workspace, &fourth, &file_id);
+}
+
+#[test]
+fn two_copies_remain_when_both_holders_unseed_with_one_successor() {
+    let workspace = Workspace::new();
+    let (nodes, file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
+    for command in [&nodes[0], &nodes[1]].map(|holder| holder.spawn_command(&["unseed", &file_id])) {
+        command.wait_for_exit().expect_json();
+    }
+    let [first, second, successor] = nodes;
+    wait_for_pins(&[&successor], 1);
+    wait_for_pins(&[&first, &second], 1);
+    for node in [&first, &second] {
+        node.run_json(&["gc"]);
+    }
+    drop(successor);
+    assert_fetchable(&workspace, &first, &file_id);
+}
+
+#[test]
+fn background_scrub_repairs_a_corrupt_and_then_a_deleted_copy() {
+    let workspace = Workspace::new();
+    let ([sharer, mut holder, other], file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
+    drop(other);
+    holder.set_config(r#"scrub_interval = "1s""#);
+    let mut paths = list_files_recursively(&holder.data_directory.join("store")).into_iter();
+    let copy_path = paths.find(|path| path.to_string_lossy().contains(&file_id)).unwrap();
+    let read_ciphertext = || fs::read(&copy_path).ok().and_then(|content| Some(content.get(..FILE_BYTES)?.to_vec()));
+    let expected_ciphertext = read_ciphertext();
+    let wait_for_repair = || {
+        wait_until(|| (read_ciphertext() == expected_ciphertext).then_some(()).ok_or("the copy is damaged".into()));
+    };
+    corrupt_store(&holder.data_directory);
+    wait_for_repair();
+    fs::remove_file(&copy_path).unwrap();
+    wait_for_repair();
+    holder
+        .wait_for_json(&["scrub"], |report| report["checked_file_count"] == 1 && report["damaged_files"] == json!([]));
+    drop(sharer);
+    assert_fetchable(&workspace, &holder, &file_id);
+}
+
+#[test]
+fn pinned_copy_is_deleted_when_the_grace_period_ends() {
+    let workspace = Workspace::new();
+    let ([sharer, mut holder, _other], file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
+    holder.set_config(r#"grace_period = "1s""#);
+    sharer.run_json(&["retract", &file_id]);
+    wait_until(|| match &list_files_recursively(&holder.data_directory.join("store"))[..] {
+        [_marker_file] => Ok(()),
+        paths => Err(format!("the store holds {paths:?}")),
+    });
+    holder.run_command(&["recover", &file_id, "--output", "output"]).expect_failure(6, "recoverable");
+    assert_eq!(collect_field(&sharer.run_json(&["recover"])["files"], "name"), ["cut.mov"]);
+}
+
+/// A file size limit of 0 makes every write of the daemon fail, as a full disk does, and needs no privileges.
+#[cfg(target_os = "linux")]
+#[test]
+fn device_that_cannot_write_issues_no_receipt_and_recovers_without_a_restart() {
+    use rustix::process::{Resource, Rlimit, prlimit};
+
+    let workspace = Workspace::new();
+    let [alice, bob, mut carol] = workspace.start_group(["alice", "bob", "carol"]);
+    carol.stop_daemon();
+    let (mut command, daemon) = (std::process::Command::new("sh"), carol.build_command());
+    command.args(["-c", r#"trap "" XFSZ && exec "$@""#, "sh"]).arg(daemon.get_program()).args(daemon.get_args());
+    carol.start_daemon_with(command);
+    wait_for_equal_indexes(&[&alice, &bob, &carol]);
+    let limit_file_size =
+        |current| prlimit(Some(carol.get_daemon_id()), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+
+    limit_file_size(Some(0));
+    workspace.write_source("cut.mov", FILE_BYTES);
+    let file_id = alice.publish_file(&["cut.mov"]);
+    carol.wait_for_json(&["status"], |status| status["warnings"].to_string().contains("entries.redb"));
+    wait_for_pins(&[&alice, &bob], 2);
+    assert_eq!(alice.run_json(&["status", &file_id])["state"], "pending");
+    limit_file_size(None);
+    alice.wait_for_json(&["status", &file_id], |status| status["state"] == "saved");
+
+    drop((alice, bob));
+    carol.kill_daemon();
+    carol.start_daemon();
+    assert_eq!(carol.run_json(&["status"])["file_count"], 1);
+}

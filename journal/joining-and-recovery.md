@@ -1,0 +1,48 @@
+# Joining a group, and rejoining it with an empty database
+
+## Problem
+
+A new device knows one address, the inviter's, and no other device has to know its admission yet. The reply to its join
+can be lost, and the inviter can stop right after it. One admin on a 3 Mbit/s link has to admit 1,000 devices. A device
+whose database is lost is in the same position as a joiner, but has no inviter.
+
+## What the join reply holds
+
+| Option | Bytes from the admin for 1,000 joins | Basis |
+|---|---|---|
+| The whole membership | About 360 MB, 16 minutes | Computed from a measured 720 bytes per device |
+| Only the joiner's chain | The same: the inviter is then the only peer to synchronize from | Reasoned |
+| The chain and five contacts (chosen) | About 4.8 MB, 13 s, plus handshakes | Measured: 4,763 to 4,767 bytes per reply for devices 13 to 30 of a loopback group, and at most 8,518 below that. Extrapolated to 1,000 |
+
+The first draft always listed the inviter as a contact. A synchronizer prefers its own site, so the admin would have
+served about a quarter of its site's first loads, some 16 MB (reasoned). Now a large group lists it only if it knows no
+running device of another site.
+
+Contacts are chosen by XOR distance from the joiner. A random choice spreads load equally well, but the daemon uses the
+same selection for its `contacts` file, and a random one would rewrite that file at every change.
+
+Two devices that join and start only after the inviter has stopped would have no address of each other, because a daemon
+publishes its address. So `join` hands its signed address to the inviter while it knows at most four devices. Doing
+that always would add a handshake to every join.
+
+## A lost reply
+
+| Option | Outcome (reasoned) |
+|---|---|
+| New keys at each attempt | The token is spent on a device that does not exist, and the name is taken |
+| Store the keys before the request | Works, until the user tries a second token with keys that are already admitted |
+| Store a seed and derive the keys from it and the token (chosen) | The same token gives the same device, and another token a new one |
+
+## A lost database
+
+The admission chain is in `identity` and the contacts are in a file of their own. Every start inserts what the database
+lacks, so the first start after `join` and a start after a loss are one code path. A corrupt database is renamed and
+rebuilt.
+
+A wrong guess: that redb reports all damage as corruption. The end-to-end test truncates the file to 100 bytes, which
+gave an unexpected-end-of-file I/O error, and the daemon exited instead of rebuilding.
+
+## Not built
+
+Listening on `0.0.0.0` without `advertise` is refused. Guessing the address from the default route picks the wrong
+interface on machines with a VPN or a storage network, and the device would then be undialable without any error.
