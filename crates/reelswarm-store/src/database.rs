@@ -58,7 +58,7 @@ impl DatabaseError {
         match cause {
             redb::Error::DatabaseAlreadyOpen => Self::Locked { path },
             redb::Error::Corrupted(reason) => Self::Corrupted { path, reason },
-            redb::Error::Io(error) if error.kind() == ErrorKind::InvalidData => {
+            redb::Error::Io(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
                 Self::Corrupted { path, reason: error.to_string() }
             }
             redb::Error::Io(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
@@ -312,15 +312,17 @@ mod tests {
     }
 
     #[test]
-    fn corrupted_entry_is_detected_at_open() {
+    fn corrupted_or_truncated_file_is_detected_at_open() {
         let (_directory, path, database) = create_database();
         database.commit_batch(&build_batch(7)).unwrap();
         drop(database);
         let mut bytes = std::fs::read(&path).unwrap();
         let offset = bytes.windows(1000).position(|window| window == [7; 1000]).unwrap();
         bytes[offset + 500] ^= 1;
-        std::fs::write(&path, bytes).unwrap();
-        assert!(matches!(EntryDatabase::open(&path), Err(DatabaseError::Corrupted { .. })));
+        for length in [bytes.len(), bytes.len() / 2, 4096, 100, 3] {
+            std::fs::write(&path, &bytes[..length]).unwrap();
+            assert!(matches!(EntryDatabase::open(&path), Err(DatabaseError::Corrupted { .. })), "length={length}");
+        }
     }
 
     #[test]
