@@ -11,6 +11,8 @@ use reelswarm_crypto::{CryptoError, Digest, FileId};
 pub enum StoreError {
     #[error("output path {path:?} already exists; choose another path or move the existing file")]
     OutputExists { path: PathBuf },
+    #[error("output path {path:?} ends with a slash, but the share is a file; add the file's name to the path")]
+    OutputNamesDirectory { path: PathBuf },
     #[error(
         "not enough space on the volume of {path:?}: {needed_bytes} bytes needed, {available_bytes} bytes available; \
          free some space and retry"

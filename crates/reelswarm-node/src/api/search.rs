@@ -35,10 +35,14 @@ impl FileFilter {
             && self.is_held.is_none_or(|is_held| is_held == file.is_held)
             && self.sharer.as_ref().is_none_or(|sharer| *sharer == fold_text(file.sharer))
             && self.tag.as_ref().is_none_or(|expected| file.tags.iter().any(|tag| *expected == fold_text(tag)))
-            && (self.words.is_empty() || self.contains_words(&fold_text(file.name)))
+            && self.is_name_match(file.name)
     }
 
-    fn contains_words(&self, folded_name: &str) -> bool {
+    pub(super) fn is_name_match(&self, name: &str) -> bool {
+        if self.words.is_empty() {
+            return true;
+        }
+        let folded_name = fold_text(name);
         self.words.iter().all(|word| folded_name.contains(word))
     }
 }

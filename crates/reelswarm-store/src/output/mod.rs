@@ -62,7 +62,11 @@ impl StagedOutput {
         size_bytes: u64,
         registry_directory: Option<&Path>,
     ) -> Result<Self> {
-        let (path, parent_directory) = resolve_output_path(path)?;
+        let requested_path = path;
+        let (path, parent_directory) = resolve_output_path(requested_path)?;
+        if kind == ShareKind::File && requested_path.as_os_str().as_encoded_bytes().ends_with(b"/") {
+            return Err(StoreError::OutputNamesDirectory { path: requested_path.to_owned() });
+        }
         let unnamed_file = match kind {
             ShareKind::File => platform::allow_unsupported(platform::create_unnamed_file(&parent_directory))
                 .add_context("create a file in", &parent_directory)?,

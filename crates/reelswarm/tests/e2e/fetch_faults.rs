@@ -20,6 +20,7 @@ fn existing_output_is_never_replaced() {
         node.fetch_file("cut.mov", output_path).expect_failure(4, output_path);
         node.run_command(&["fetch", "cut.mov", "-o", output_path, "--no-wait"]).expect_failure(4, output_path);
     }
+    node.fetch_file("cut.mov", "missing/").expect_failure(1, "ends with a slash");
     assert_eq!(workspace.read_file("file"), b"original");
     assert!(!workspace.get_path("missing").exists());
     workspace.assert_empty_directory("directory");
