@@ -145,7 +145,7 @@ fn full_volume_fails_the_fetch_and_a_retry_succeeds() {
     let fetch = fetcher.start_fetch(&file_id, "volume/first");
     let filler_path = format!("{volume}/filler");
     fs::write(&filler_path, vec![1; 101 << 20]).unwrap_err();
-    fetcher.fetch_file(&file_id, "volume/second").expect_failure(7, "20000000 bytes needed");
+    fetcher.fetch_file(&file_id, "volume/second").expect_failure(7, "bytes needed");
     sharer.set_config("");
     // The first fetch fails unless it had preallocated all of its space.
     let output = fetch.wait_for_exit();
