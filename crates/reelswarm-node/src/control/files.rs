@@ -99,19 +99,24 @@ impl Control {
         self.lock_replica().may_serve(file_id)
     }
 
-    /// Returns the listed files that pass `is_match`, by name and ID.
-    pub fn search_files(&self, is_match: impl FnMut(&FileAttributes) -> bool) -> Vec<FileSummary> {
-        self.summarize_files(FileState::is_listed, is_match)
+    /// Returns the listed files that pass both filters, by name and ID. `is_name_match` runs before an entry is decoded.
+    pub fn search_files(
+        &self,
+        is_name_match: impl Fn(&str) -> bool,
+        is_match: impl FnMut(&FileAttributes) -> bool,
+    ) -> Vec<FileSummary> {
+        self.summarize_files(FileState::is_listed, is_name_match, is_match)
     }
 
     /// Returns the shares that a removal missed.
     pub fn list_voided_files(&self) -> Vec<FileSummary> {
-        self.summarize_files(|state| state == FileState::Voided, |_| true)
+        self.summarize_files(|state| state == FileState::Voided, |_| true, |_| true)
     }
 
     fn summarize_files(
         &self,
         is_included: fn(FileState) -> bool,
+        is_name_match: impl Fn(&str) -> bool,
         mut is_match: impl FnMut(&FileAttributes) -> bool,
     ) -> Vec<FileSummary> {
         let replica = self.lock_replica();
@@ -134,7 +139,8 @@ impl Control {
                 }
             })
         };
-        let mut files: Vec<_> = replica.log().iter_files(is_included).filter_map(summarize_file).collect();
+        let files = replica.log().search_files(|_, name| is_name_match(name));
+        let mut files: Vec<_> = files.filter(|file| is_included(file.state)).filter_map(summarize_file).collect();
         drop(replica);
         files.sort_unstable_by(|left, right| (&left.name, &left.file_id).cmp(&(&right.name, &right.file_id)));
         files

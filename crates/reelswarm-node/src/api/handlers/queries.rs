@@ -20,7 +20,7 @@ pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileP
     // A scan of a large index would delay the transfers that share this worker thread.
     let search = tokio::task::spawn_blocking(move || {
         let filter = FileFilter::new(&request);
-        let matches = control.search_files(|file| filter.is_match(file));
+        let matches = control.search_files(|name| filter.is_name_match(name), |file| filter.is_match(file));
         let match_count = matches.len();
         let files = matches.into_iter().skip(request.offset).take(request.limit.unwrap_or(usize::MAX)).collect();
         FilePage { files, match_count }
