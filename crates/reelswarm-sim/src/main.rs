@@ -24,9 +24,6 @@ fn main() -> ExitCode {
         Subcommand::Faults(options) => {
             let report = faults::run_seeds(&options);
             print_report(&report);
-            for (seed, violation) in &report.violations {
-                eprintln!("{violation}\n  reproduce: reelswarm-sim faults --first-seed {seed} --seeds 1 --trace");
-            }
             if !report.violations.is_empty() {
                 return ExitCode::FAILURE;
             }

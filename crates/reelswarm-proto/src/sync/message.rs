@@ -120,7 +120,7 @@ pub enum SyncMessage {
     Entries {
         request_id: u32,
         handled_count: u16,
-        entries: Vec<EncodedEntry>,
+        entries: Vec<PushedEntry>,
     },
 }
 
@@ -133,11 +133,8 @@ impl SyncMessage {
             | Self::Unsubscribe
             | Self::SetChanged { .. }
             | Self::RelayReply { .. } => true,
-            Self::Push { entries } | Self::Relay { entries, .. } => {
+            Self::Push { entries } | Self::Relay { entries, .. } | Self::Entries { entries, .. } => {
                 is_valid_payload(entries.len(), entries.iter().map(|entry| entry.encoding.len()).sum())
-            }
-            Self::Entries { entries, .. } => {
-                is_valid_payload(entries.len(), entries.iter().map(|entry| entry.len()).sum())
             }
             Self::Announce { short_ids } => short_ids.len() <= MAX_ANNOUNCED_IDS,
             Self::Pull { short_ids } => short_ids.len() <= MAX_ENTRIES_PER_MESSAGE,

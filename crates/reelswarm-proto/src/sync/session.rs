@@ -3,7 +3,7 @@
 //! All state is on the requesting side, which also sets the pace. Every received entry is applied at once, so a session
 //! with another peer continues where a failed one stopped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -13,8 +13,8 @@ use reelswarm_log::EntryId;
 
 use super::index::{EntryIndex, FANOUT, MAX_DEPTH, Partition, Prefix};
 use super::message::{
-    MAX_ENTRIES_PER_MESSAGE, MAX_LISTED_IDS_PER_QUERY, MAX_RANGES_PER_QUERY, RangeQuery, RangeReply, RangeSummary,
-    SyncMessage,
+    MAX_ENTRIES_PER_MESSAGE, MAX_LISTED_IDS_PER_QUERY, MAX_RANGES_PER_QUERY, PushedEntry, RangeQuery, RangeReply,
+    RangeSummary, ShortId, SyncMessage,
 };
 use super::verification::VerificationQueue;
 use super::{BatchId, Outbox};
@@ -160,17 +160,23 @@ impl Session {
         }
     }
 
-    /// Returns whether the reply answers a request of this session.
+    /// Returns whether the reply answers a request of this session. Removes the `entries` that were not requested, or
+    /// that gossip has delivered since the request.
     pub fn handle_entries(
         &mut self,
         request_id: u32,
         handled_count: usize,
+        entries: &mut Vec<PushedEntry>,
+        index: &EntryIndex,
         now: Duration,
     ) -> Result<bool, ProtocolViolation> {
         match self.take_request(request_id, now) {
             None => Ok(false),
             Some(Request::Entries(ids)) if (1..=ids.len()).contains(&handled_count) => {
                 self.missing_ids.extend(&ids[handled_count..]);
+                let missing_ids: BTreeSet<_> =
+                    ids.into_iter().filter(|&id| !index.contains(id)).map(ShortId::from).collect();
+                entries.retain(|entry| missing_ids.contains(&entry.short_id));
                 Ok(true)
             }
             Some(_) => Err(ProtocolViolation),

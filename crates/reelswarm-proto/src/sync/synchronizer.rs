@@ -290,13 +290,12 @@ impl Synchronizer {
             }
             SyncMessage::GetEntries { request_id, entry_ids } => {
                 let (entries, handled_count) = read_payload(reader, &entry_ids);
-                let entries = entries.into_iter().map(|entry| entry.encoding).collect();
                 let handled_count = handled_count as u16;
                 self.outbox.send_message(peer, SyncMessage::Entries { request_id, handled_count, entries });
             }
-            SyncMessage::Entries { request_id, handled_count, entries } => {
+            SyncMessage::Entries { request_id, handled_count, mut entries } => {
                 if let Some(session) = self.reconciler.sessions.get_mut(&peer)
-                    && session.handle_entries(request_id, handled_count.into(), now)?
+                    && session.handle_entries(request_id, handled_count.into(), &mut entries, &self.index, now)?
                 {
                     self.verification.submit_batch(peer, true, entries, &mut self.outbox);
                     session.await_batch(self.verification.get_last_batch_id());
@@ -325,10 +324,10 @@ impl Synchronizer {
         self.neighbours.send_probe(peer, true, summary, &mut self.outbox, self.now);
     }
 
-    fn handle_push(&mut self, peer: DeviceId, entries: Vec<PushedEntry>) {
+    fn handle_push(&mut self, peer: DeviceId, mut entries: Vec<PushedEntry>) {
         if self.verification.has_capacity(peer) {
-            let missing = entries.into_iter().filter(|entry| self.index.resolve_short_id(entry.short_id).is_none());
-            self.verification.submit_batch(peer, false, missing.map(|entry| entry.encoding), &mut self.outbox);
+            entries.retain(|entry| self.index.resolve_short_id(entry.short_id).is_none());
+            self.verification.submit_batch(peer, false, entries, &mut self.outbox);
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::EntryId;
 
-use super::message::EncodedEntry;
+use super::message::PushedEntry;
 use super::{BatchId, Outbox, SyncAction};
 
 /// Gossip from a peer is dropped while this many of its bytes await verification.
@@ -45,18 +45,18 @@ impl VerificationQueue {
             && self.pending_bytes.values().sum::<usize>() < MAX_PENDING_BYTES
     }
 
-    /// Emits one batch with those `encodings` that are not being verified already.
+    /// Emits one batch with those `received_entries` that are not being verified already.
     pub fn submit_batch(
         &mut self,
         peer: DeviceId,
         is_from_session: bool,
-        encodings: impl IntoIterator<Item = EncodedEntry>,
+        received_entries: Vec<PushedEntry>,
         outbox: &mut Outbox,
     ) {
         let mut batch =
             Batch { peer, is_from_session, valid_ids: Vec::new(), encoding_hashes: Vec::new(), cost_bytes: 0 };
         let mut entries = Vec::new();
-        for encoding in encodings {
+        for PushedEntry { encoding, .. } in received_entries {
             let hash = blake3::hash(&encoding).into();
             if self.pending_hashes.insert(hash) {
                 batch.encoding_hashes.push(hash);

@@ -30,7 +30,8 @@ impl World {
 
         let mut log = self.get_founder_log().clone();
         for (machine_index, _) in self.iter_current_machines() {
-            for entry in &entries_by_machine[machine_index] {
+            // An admission that was in progress has added a machine since.
+            for entry in entries_by_machine.get(machine_index).into_iter().flatten() {
                 let is_covered =
                     matches!(log.insert(entry.clone()), InsertOutcome::Duplicate | InsertOutcome::Obsolete);
                 require!(is_covered, "P1: the converged log lacks {entry:?} of machine {machine_index}");

@@ -92,7 +92,10 @@ fn run_seed(seed: u64, should_trace: bool, report: &Mutex<FaultReport>) {
         *report.event_counts.entry(name).or_default() += count;
     }
     if let Err(violation) = result {
-        report.violations.insert(seed, format!("seed {seed} at {:.3?}: {violation}", world.now));
+        let violation = format!("seed {seed} at {:.3?}: {violation}", world.now);
+        // Printed at once, because a panic in a later seed aborts a release build.
+        eprintln!("{violation}\n  reproduce: reelswarm-sim faults --first-seed {seed} --seeds 1 --trace");
+        report.violations.insert(seed, violation);
     }
 }
 
