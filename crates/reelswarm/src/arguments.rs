@@ -72,6 +72,12 @@ pub enum ClientCommand {
         #[arg(value_parser = NonEmptyStringValueParser::new())]
         file: Option<String>,
     },
+    /// Open this device's web page in the browser
+    Ui {
+        /// Only print the address
+        #[arg(long)]
+        no_open: bool,
+    },
     /// Publish a file or directory and wait until it is saved
     Share(ShareArguments),
     /// Download, verify and decrypt a file

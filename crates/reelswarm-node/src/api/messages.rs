@@ -42,6 +42,17 @@ impl From<Seconds> for f64 {
 #[serde(deny_unknown_fields)]
 pub struct GetStatus {}
 
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OpenWebPage {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListDirectory {
+    /// Defaults to the home directory of the daemon's user.
+    pub path: Option<LocalPath>,
+}
+
 /// Every filter that is present must match.
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,8 +69,20 @@ pub struct ListFiles {
     /// Whether this device seeds or pins the file.
     pub is_held: Option<bool>,
     #[serde(default)]
+    pub order: FileOrder,
+    #[serde(default)]
     pub offset: usize,
     pub limit: Option<usize>,
+}
+
+/// Ties are ordered by name, then by file ID.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileOrder {
+    #[default]
+    Name,
+    Newest,
+    Largest,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -235,6 +258,31 @@ pub struct EmptyReply {}
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FileReference {
     pub file_id: FileId,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct WebPageAddress {
+    /// Contains the access token.
+    pub url: String,
+    /// An HTML file with mode 0600 that redirects to `url`.
+    pub launch_path: LocalPath,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DirectoryListing {
+    pub path: LocalPath,
+    /// Directories first, then by name.
+    pub entries: Vec<DirectoryEntry>,
+    /// Exceeds the length of `entries` if the listing is truncated.
+    pub entry_count: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    pub name: String,
+    pub is_directory: bool,
+    /// Absent for a directory.
+    pub size_bytes: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

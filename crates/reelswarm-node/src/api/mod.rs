@@ -9,6 +9,7 @@ pub mod messages;
 mod routes;
 mod search;
 mod socket;
+mod web;
 
 use std::sync::Arc;
 
@@ -32,6 +33,7 @@ pub(crate) struct Services {
     control: Control,
     transfers: Transfers,
     jobs: JobQueue,
+    web_page: web::WebPage,
 }
 
 /// Serves the API and runs the job queue until the future is dropped. The caller holds the data directory's lock.
@@ -40,8 +42,10 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
     let fetcher = SwarmFetcher { control: control.clone(), transfers: transfers.clone() };
     let (jobs, scheduler) = JobQueue::open(&data_directory, fetcher)?;
     let listener = socket::bind_socket(&data_directory)?;
-    let router = routes::build_router(Arc::new(Services { control, transfers, jobs }));
+    let (web_page, web_server) = web::WebPage::new(data_directory.clone());
+    let router = routes::build_router(Arc::new(Services { control, transfers, jobs, web_page }));
     tokio::select! {
+        result = web_server.serve_page(router.clone()) => result,
         result = axum::serve(listener, router) => {
             result.map_err(describe_io_error("serve", &data_directory.socket_path()))
         }

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Services;
-use super::handlers::{fetching, membership, queries, sharing, storage};
+use super::handlers::{fetching, membership, queries, sharing, storage, web_page};
 use super::messages::*;
 use crate::control::{
     AtRiskFile, DrainStatus, FileSummary, Invitation, NodeState, NodeStatus, RecoverableFile, ScrubReport, ShareStatus,
@@ -83,6 +83,8 @@ define_routes! {
     POST "/v1/remove"        RemoveMember     => EmptyReply,                membership::remove_member;
     GET  "/v1/voided"        ListVoidedFiles  => FileList<FileSummary>,     membership::list_voided_files;
     POST "/v1/restore"       RestoreFile      => FileReference,             membership::restore_file;
+    POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page;
+    GET  "/v1/directory"     ListDirectory    => DirectoryListing,          web_page::list_directory;
 }
 
 /// `Json` limits the body to 2 MiB.

@@ -8,6 +8,7 @@ mod queries;
 mod setup;
 mod sharing;
 mod storage;
+mod web_page;
 
 use std::time::Duration;
 
@@ -70,6 +71,7 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
     match command {
         ClientCommand::Status { file: None } => queries::print_status(session).await,
         ClientCommand::Status { file: Some(file) } => sharing::print_share_status(session, file).await,
+        ClientCommand::Ui { no_open } => web_page::open_web_page(session, !no_open).await,
         ClientCommand::Share(arguments) => sharing::share_file(session, arguments).await,
         ClientCommand::Fetch(arguments) => fetching::fetch_file(session, arguments).await,
         ClientCommand::List(arguments) => queries::list_files(session, arguments).await,

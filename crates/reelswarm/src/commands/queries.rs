@@ -1,6 +1,6 @@
 //! `status`, `list` and `seeders`.
 
-use reelswarm_node::api::messages::{GetStatus, ListFiles, ListSeeders, Seconds};
+use reelswarm_node::api::messages::{FileOrder, GetStatus, ListFiles, ListSeeders, Seconds};
 use reelswarm_node::control::{FileSummary, NodeStatus};
 
 use super::CommandResult;
@@ -42,6 +42,7 @@ pub async fn list_files(session: &Session, arguments: ListArguments) -> CommandR
         min_shared_at: arguments.newer_than.map(convert_age),
         max_shared_at: arguments.older_than.map(convert_age),
         is_held: arguments.held.then_some(true),
+        order: FileOrder::Name,
         offset: arguments.offset,
         limit: arguments.limit,
     };

@@ -14,3 +14,4 @@ mod queries;
 mod recovery;
 mod share_faults;
 mod storage;
+mod web_page;

@@ -5,6 +5,7 @@ pub(super) mod membership;
 pub(super) mod queries;
 pub(super) mod sharing;
 pub(super) mod storage;
+pub(super) mod web_page;
 
 use std::pin::pin;
 

@@ -1,9 +1,11 @@
 //! Read-only views of the index and of the running transfers.
 
+use std::cmp::Reverse;
+
 use crate::api::Services;
 use crate::api::messages::{
-    FilePage, FileProgress, GetProgress, GetStatus, ListFiles, ListSeeders, ListTransfers, SeederList, TransferList,
-    TransferSummary,
+    FileOrder, FilePage, FileProgress, GetProgress, GetStatus, ListFiles, ListSeeders, ListTransfers, SeederList,
+    TransferList, TransferSummary,
 };
 use crate::api::search::FileFilter;
 use crate::control::{FileLookup, NodeStatus};
@@ -20,7 +22,12 @@ pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileP
     // A scan of a large index would delay the transfers that share this worker thread.
     let search = tokio::task::spawn_blocking(move || {
         let filter = FileFilter::new(&request);
-        let matches = control.search_files(|name| filter.is_name_match(name), |file| filter.is_match(file));
+        let mut matches = control.search_files(|name| filter.is_name_match(name), |file| filter.is_match(file));
+        match request.order {
+            FileOrder::Name => {}
+            FileOrder::Newest => matches.sort_by_cached_key(|file| Reverse(file.shared_at)),
+            FileOrder::Largest => matches.sort_by_cached_key(|file| Reverse(file.size_bytes)),
+        }
         let match_count = matches.len();
         let files = matches.into_iter().skip(request.offset).take(request.limit.unwrap_or(usize::MAX)).collect();
         FilePage { files, match_count }

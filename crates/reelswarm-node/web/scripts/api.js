@@ -1,0 +1,57 @@
+// The client of the daemon's local API, which docs/api.md specifies.
+
+const TOKEN_STORAGE_KEY = "token";
+
+export class ApiError extends Error {
+  constructor({ kind, message }) {
+    super(message);
+    this.kind = kind;
+  }
+}
+
+/** Moves the access token from the URL's fragment to this tab's storage, where it survives a reload. */
+export function storeToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) {
+    sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+    history.replaceState(null, "", "/");
+  }
+}
+
+/** Omits the `parameters` that are undefined or empty. */
+export function getJson(route, parameters = {}) {
+  const entries = Object.entries(parameters).filter(([, value]) => value !== undefined && value !== "");
+  return sendRequest(`${route}?${new URLSearchParams(entries)}`, { method: "GET" });
+}
+
+export function postJson(route, body) {
+  return sendRequest(route, { method: "POST", body: JSON.stringify(body) });
+}
+
+async function sendRequest(route, options) {
+  const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+  const response = await fetch(`/v1/${route}`, { ...options, headers }).catch(() => {
+    const message = "the daemon does not answer; start it, then run `reelswarm ui` to open this page again";
+    throw new ApiError({ kind: "daemon_not_running", message });
+  });
+  const reply = await response.json();
+  if (!response.ok) throw new ApiError(reply.error);
+  return reply;
+}
+
+/** Wraps `load` so that one call runs at a time, and the calls made meanwhile become one further call. */
+export function coalesceCalls(load) {
+  let isRunning = false;
+  let isRequested = false;
+  return async () => {
+    isRequested = true;
+    if (isRunning) return;
+    isRunning = true;
+    while (isRequested) {
+      isRequested = false;
+      await load().catch(reportError);
+    }
+    isRunning = false;
+  };
+}

@@ -1,0 +1,39 @@
+// Modal forms. The browser confines the focus to the dialog, closes it on Escape and then restores the focus.
+
+import { createElement, patchChildren } from "./dom.js";
+import { capitalizeText } from "./format.js";
+import { createButton, createHint } from "./widgets.js";
+
+/** The dialog closes when `onSubmit` resolves, and shows the error if it rejects. */
+export function openDialog({ title, content, submitLabel, onSubmit, isDestructive = false }) {
+  const errorMessage = createElement("p.form-error", { role: "alert" });
+  const variant = isDestructive ? "danger" : "primary";
+  const submitButton = onSubmit && createButton(submitLabel, undefined, { type: "submit", variant });
+  const closeButton = createButton(onSubmit ? "Cancel" : "Close", () => dialog.close(), { autofocus: isDestructive });
+
+  async function submitForm(event) {
+    event.preventDefault();
+    // The `disabled` attribute would remove the focus from the button.
+    if (!onSubmit || submitButton.ariaDisabled) return;
+    submitButton.ariaDisabled = "true";
+    try {
+      await onSubmit(dialog);
+      dialog.close();
+    } catch (error) {
+      if (!dialog.open) throw error;
+      patchChildren(errorMessage, createElement("span", {}, capitalizeText(error.message)));
+      submitButton.ariaDisabled = null;
+    }
+  }
+
+  const footer = createElement("footer", {}, closeButton, submitButton);
+  const heading = createElement("h2", {}, title);
+  const form = createElement("form", { onsubmit: submitForm }, heading, content, errorMessage, footer);
+  const dialog = createElement("dialog", { "aria-label": title, onclose: () => dialog.remove() }, form);
+  document.body.append(dialog);
+  dialog.showModal();
+}
+
+export function openConfirmation({ explanation, ...options }) {
+  openDialog({ content: createHint(explanation), isDestructive: true, ...options });
+}

@@ -1,0 +1,87 @@
+// The commands on files, with their dialogs.
+
+import { postJson } from "./api.js";
+import { openConfirmation, openDialog } from "./dialog.js";
+import { createElement, replaceControlCharacters } from "./dom.js";
+import { formatBaseName, formatSize } from "./format.js";
+import { showNotification } from "./notifications.js";
+import { createPathPicker, joinPath } from "./path-picker.js";
+import { invalidateIndex, refreshState, trackShare, untrackShare } from "./state.js";
+import { createField, createHint, createInput } from "./widgets.js";
+
+export function parseTags(text) {
+  return [...new Set(text.split(",").map((tag) => tag.trim()))].filter(Boolean);
+}
+
+export function openShareDialog() {
+  const picker = createPathPicker({ label: "File or directory", shouldListFiles: true });
+  const nameInput = createInput({ placeholder: "Same as on disk" });
+  const tagsInput = createInput({ placeholder: "dailies, ep104" });
+  const copyCountInput = createInput({ type: "number", min: 2, max: 255, value: 2, required: true });
+  const fields = [
+    createField("Name", nameInput),
+    createField("Tags", tagsInput),
+    createField("Copies", copyCountInput),
+  ];
+
+  async function shareFile() {
+    const path = picker.getExplicitPath();
+    const name = nameInput.value.trim() || undefined;
+    const request = { path, name, tags: parseTags(tagsInput.value), copy_count: copyCountInput.valueAsNumber };
+    const { file_id } = await postJson("share", request);
+    const displayName = name ?? formatBaseName(path);
+    showNotification(`Sharing “${displayName}”. Keep the original until it is saved.`);
+    trackShare(file_id, displayName);
+    invalidateIndex();
+  }
+
+  const content = [picker.element, createElement("div.field-row", {}, fields)];
+  openDialog({ title: "Share with the group", content, submitLabel: "Share", onSubmit: shareFile });
+}
+
+export function openFetchDialog(file) {
+  const picker = createPathPicker({ label: "Output directory" });
+  // Another member chose the name. It must not leave the directory or create a hidden file such as a shell profile.
+  const value = replaceControlCharacters(file.name).replace(/^\.|\//g, "_");
+  const nameInput = createInput({ value, required: true, pattern: "[^\\/]+", title: "A name without a slash" });
+
+  async function createJob() {
+    const path = joinPath(picker.input.value, nameInput.value);
+    await postJson("jobs", { file: file.file_id, path });
+    showNotification(`Fetching to ${path}. Transfers shows the progress.`);
+    refreshState();
+  }
+
+  const hint = createHint(
+    `${formatSize(file.size_bytes)}. It appears once it is verified, and never overwrites a file.`,
+  );
+  const content = [hint, picker.element, createField("Save as", nameInput)];
+  openDialog({ title: `Fetch “${file.name}”`, content, submitLabel: "Fetch", onSubmit: createJob });
+}
+
+export function openRetractDialog(file) {
+  openConfirmation({
+    title: `Retract “${file.name}”?`,
+    explanation:
+      "It is removed from every member's list, permanently. Files that were already fetched are not deleted.",
+    submitLabel: "Retract",
+    onSubmit: async () => {
+      await postJson("retract", { file: file.file_id });
+      showNotification(`Retracted “${file.name}”.`);
+      untrackShare(file.file_id);
+      invalidateIndex();
+    },
+  });
+}
+
+export function openReshareDialog(file) {
+  openDialog({
+    title: `Reshare “${file.name}”?`,
+    content: createHint("Members who joined after it was shared get its key and can fetch it. This cannot be undone."),
+    submitLabel: "Reshare",
+    onSubmit: async () => {
+      await postJson("reshare", { file: file.file_id });
+      showNotification(`Reshared “${file.name}” with every current member.`);
+    },
+  });
+}

@@ -1,0 +1,77 @@
+// Starts the page and switches between its views.
+//
+// A view has a `name`, an `icon`, an `element`, and a `refreshView` function that runs after each poll while it is shown.
+
+import { storeToken } from "./api.js";
+import { createElement, patchChildren } from "./dom.js";
+import { openShareDialog } from "./file-actions.js";
+import { capitalizeText } from "./format.js";
+import { createIcon } from "./icons.js";
+import { showError } from "./notifications.js";
+import { installShortcuts } from "./shortcuts.js";
+import { startPolling, state } from "./state.js";
+import { renderStatus } from "./status.js";
+import { filesView, focusSearch } from "./views/files.js";
+import { membersView } from "./views/members.js";
+import { subscriptionsView } from "./views/subscriptions.js";
+import { countActiveTransfers, transfersView } from "./views/transfers.js";
+
+const VIEWS = [filesView, transfersView, subscriptionsView, membersView];
+
+function getCurrentView() {
+  return VIEWS.find(({ name }) => location.hash === `#${name}`) ?? filesView;
+}
+
+function createNavigationLink(view) {
+  const count = view === transfersView && countActiveTransfers();
+  return createElement(
+    "a",
+    { href: `#${view.name}`, "aria-current": view === getCurrentView() && "page" },
+    createIcon(view.icon),
+    createElement("span.fill", {}, capitalizeText(view.name)),
+    count && createElement("span.count", {}, String(count)),
+  );
+}
+
+function renderPage() {
+  const currentView = getCurrentView();
+  const wasHidden = currentView.element.hidden;
+  for (const view of VIEWS) view.element.hidden = view !== currentView;
+  if (wasHidden) currentView.element.querySelector("h1").focus();
+  document.title = `${capitalizeText(currentView.name)} · reelswarm`;
+  patchChildren(document.getElementById("navigation"), VIEWS.map(createNavigationLink));
+  if (state.status || state.error) renderStatus(state);
+  // Queries block during the catch-up and would occupy the browser's connections.
+  if (state.status && state.status.state !== "syncing" && !state.error) currentView.refreshView();
+}
+
+function showView(view) {
+  location.hash = view.name;
+  renderPage();
+}
+
+function startSearch() {
+  showView(filesView);
+  focusSearch();
+}
+
+function handleLocation() {
+  storeToken();
+  renderPage();
+}
+
+addEventListener("error", (event) => showError(event.error?.message ?? event.message));
+addEventListener("unhandledrejection", (event) => showError(event.reason.message));
+addEventListener("hashchange", handleLocation);
+document.getElementById("main").append(...VIEWS.map((view) => view.element));
+installShortcuts([
+  { key: "/", description: "Search files", onPress: startSearch },
+  { key: "S", description: "Share a file or directory", onPress: openShareDialog },
+  ...VIEWS.map((view, index) => ({
+    key: `${index + 1}`,
+    description: `Show ${view.name}`,
+    onPress: () => showView(view),
+  })),
+]);
+handleLocation();
+startPolling(renderPage);

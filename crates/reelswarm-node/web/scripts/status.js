@@ -1,0 +1,29 @@
+// The device's status: the summary in the sidebar, and the banners above every view.
+
+import { createElement, patchChildren } from "./dom.js";
+import { capitalizeText, formatSize } from "./format.js";
+import { createRateSummary } from "./throughput-plot.js";
+import { createBadge, createHint, createProgressBar } from "./widgets.js";
+
+const STATE_WARNINGS = {
+  syncing: "Catching up with the group. Files and members appear when that is complete.",
+  isolated: "No other device answers. Lists may be out of date, and new shares stay pending.",
+};
+
+export function renderStatus({ status, error, samples }) {
+  const warnings = error ? [error.message] : [STATE_WARNINGS[status.state], ...status.warnings].filter(Boolean);
+  const createBanner = (text) => createElement(error ? "p.banner.failure" : "p.banner", {}, capitalizeText(text));
+  patchChildren(document.getElementById("banners"), warnings.map(createBanner));
+  if (!status) return;
+
+  const { group_name, member, site, stored_bytes, quota_bytes } = status;
+  const badge = createBadge(error ? "disconnected" : status.state);
+  patchChildren(document.getElementById("group-name"), createElement("span", {}, group_name));
+  patchChildren(
+    document.getElementById("device-status"),
+    createElement("div.inline", {}, createElement("strong.fill.truncated", {}, member), badge),
+    createHint(`${site} · ${formatSize(stored_bytes)}${quota_bytes ? ` of ${formatSize(quota_bytes)}` : ""} stored`),
+    quota_bytes && createProgressBar(stored_bytes, quota_bytes, "Storage quota"),
+    createRateSummary(samples),
+  );
+}

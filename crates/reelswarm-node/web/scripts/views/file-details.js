@@ -1,0 +1,138 @@
+// The panel of the selected file: commands, durability and delivery by site.
+
+import { coalesceCalls, getJson } from "../api.js";
+import { createElement, patchChildren } from "../dom.js";
+import { openFetchDialog, openReshareDialog, openRetractDialog } from "../file-actions.js";
+import { capitalizeText, formatCount, formatId, formatSize, formatTime } from "../format.js";
+import { state } from "../state.js";
+import {
+  createBadge,
+  createButton,
+  createCopyButton,
+  createEmptyState,
+  createHint,
+  createProgressBar,
+  createTags,
+} from "../widgets.js";
+
+/** `GET /v1/delivery` queries other devices, so only the sharer's page sends it, and not at every poll. */
+const MIN_DELIVERY_INTERVAL_MS = 2000;
+
+export const detailsElement = createElement("aside.details", { "aria-label": "File details" });
+
+/** `durability` and `delivery` are undefined while they load, and then a reply or an error. */
+let selection = { file: undefined, durability: undefined, delivery: undefined };
+let lastDeliveryTimeMs = -Infinity;
+
+const loadDurability = coalesceCalls(() => loadSection("durability", "share"));
+const loadDelivery = coalesceCalls(async () => {
+  if (!isOwnFile(selection.file) || performance.now() - lastDeliveryTimeMs < MIN_DELIVERY_INTERVAL_MS) return;
+  lastDeliveryTimeMs = performance.now();
+  await loadSection("delivery", "delivery");
+});
+
+/** `file` is an element of `GET /v1/files`, or undefined. */
+export function showDetails(file) {
+  if (file?.file_id !== selection.file?.file_id) selection = {};
+  selection.file = file;
+  renderDetails();
+  refreshDetails();
+}
+
+export function refreshDetails() {
+  loadDurability();
+  loadDelivery();
+}
+
+function isOwnFile(file) {
+  return file !== undefined && file.sharer === state.status?.member;
+}
+
+async function loadSection(field, route) {
+  const target = selection;
+  if (!target.file) return;
+  target[field] = await getJson(route, { file: target.file.file_id }).catch((error) => error);
+  renderDetails();
+}
+
+function renderDetails() {
+  const { file, durability, delivery } = selection;
+  if (!file) {
+    patchChildren(detailsElement, createEmptyState("file", "No file selected", "Its copies and delivery appear here."));
+    return;
+  }
+  patchChildren(
+    detailsElement,
+    renderSummary(file),
+    renderSection("Pinned copies", durability, renderDurability),
+    isOwnFile(file) && renderSection("Delivery", delivery, ({ sites }) => sites.map(renderSiteDelivery)),
+  );
+}
+
+function renderSection(title, reply, renderReply) {
+  const content = reply instanceof Error ? createHint(capitalizeText(reply.message)) : reply && renderReply(reply);
+  return createElement(
+    "section",
+    { "aria-label": title },
+    createElement("h3", {}, title),
+    content ?? createHint("Loading…"),
+  );
+}
+
+function renderSummary(file) {
+  const copyButton = createCopyButton("Copy", file.file_id, { variant: "quiet" });
+  const properties = [
+    ["Size", formatSize(file.size_bytes) + (file.is_directory ? ", directory" : "")],
+    ["Sharer", file.sharer],
+    ["Shared", formatTime(file.shared_at)],
+    ["Tags", file.tags.length ? createTags(file.tags) : "None"],
+    ["File ID", [createElement("code", {}, formatId(file.file_id)), copyButton]],
+  ];
+  const renderProperty = ([label, value]) => [createElement("dt", {}, label), createElement("dd.inline", {}, value)];
+  const buttons = [
+    createButton("Fetch…", () => openFetchDialog(file), {
+      variant: "primary",
+      icon: "download",
+      disabled: file.is_conflicted,
+    }),
+    isOwnFile(file) && [
+      createButton("Reshare", () => openReshareDialog(file)),
+      createButton("Retract", () => openRetractDialog(file), { variant: "danger" }),
+    ],
+  ];
+  return createElement(
+    "section",
+    {},
+    createElement("h2", {}, file.name),
+    createElement("div.inline.file-commands", {}, buttons),
+    createElement("dl.properties", {}, properties.map(renderProperty)),
+  );
+}
+
+function renderDurability({ state: shareState, reason, required_copy_count, copies_by_site }) {
+  const sites = Object.entries(copies_by_site);
+  const copyCount = sites.reduce((sum, [, count]) => sum + count, 0);
+  // Only the sharing device has the receipts that decide between pending and saved.
+  const isStateKnown = shareState !== "unknown";
+  const heading = createElement("strong.fill", {}, `${copyCount} of ${required_copy_count} required`);
+  return [
+    createElement("div.inline", {}, heading, isStateKnown && createBadge(shareState)),
+    isStateKnown && reason && createHint(capitalizeText(reason)),
+    sites.map(([site, count]) => renderSiteValue(site, formatCount(count, "copy", "copies"))),
+  ];
+}
+
+function renderSiteDelivery({ site, device_count, complete_count, fetching_count }) {
+  const fetching = fetching_count ? `${fetching_count} fetching · ` : "";
+  return createElement(
+    "div.site-delivery",
+    {},
+    renderSiteValue(site, `${fetching}on ${complete_count} of ${formatCount(device_count, "device")}`),
+    createProgressBar(complete_count, device_count, `Delivery to ${site}`),
+  );
+}
+
+function renderSiteValue(site, value) {
+  const label = createElement("span.fill.truncated", {}, site || "Unknown site");
+  return createElement("div.inline", {}, label, createElement("span.muted", {}, value));
+}

@@ -1,0 +1,162 @@
+// The members and their devices, with invitations and removals.
+
+import { coalesceCalls, getJson, postJson } from "../api.js";
+import { openConfirmation, openDialog } from "../dialog.js";
+import { createElement, patchChildren } from "../dom.js";
+import { formatCount, formatId, formatTime } from "../format.js";
+import { showNotification } from "../notifications.js";
+import { invalidateIndex, state } from "../state.js";
+import {
+  createButton,
+  createCard,
+  createCardRow,
+  createCardRows,
+  createCopyButton,
+  createField,
+  createHint,
+  createInput,
+  createSelect,
+  createTags,
+  createViewHeader,
+} from "../widgets.js";
+
+const ROLES = { member: "Member", admin: "Admin (needs the root key)" };
+const LIFETIME_OPTIONS = [
+  [86_400, "1 day"],
+  [3600, "1 hour"],
+  [604_800, "7 days"],
+];
+
+const content = createElement("div.cards");
+const filterInput = createInput({
+  type: "search",
+  placeholder: "Name or site",
+  "aria-label": "Filter members",
+  oninput: renderMembers,
+});
+const inviteButton = createButton("Invite member…", openMemberInvitation, {
+  variant: "primary",
+  icon: "add",
+  hidden: true,
+});
+let members = [];
+let loadedIndexVersion = 0;
+
+const refreshView = coalesceCalls(async () => {
+  if (loadedIndexVersion === state.indexVersion) return;
+  loadedIndexVersion = state.indexVersion;
+  inviteButton.hidden = !state.status.is_admin;
+  ({ members } = await getJson("members"));
+  renderMembers();
+});
+
+function renderMembers() {
+  const foldText = (text) => text.normalize("NFKD").toLowerCase();
+  const isMatch = (text) => foldText(text).includes(foldText(filterInput.value.trim()));
+  const matches = members.filter(({ name, devices }) => isMatch(name) || devices.some(({ site }) => isMatch(site)));
+  patchChildren(content, createCard(formatCount(matches.length, "member"), createCardRows(matches, renderMember)));
+}
+
+function isOwnDevice(device) {
+  return device.device_id === state.status.device_id;
+}
+
+function renderMember(member) {
+  const isOwnMember = member.devices.some(isOwnDevice);
+  const confirmRemoval = () => openRemoval(`${member.name} and all their devices`, { member: member.member_id });
+  return createCardRow({
+    key: member.member_id,
+    title: member.name,
+    labels: createTags([member.is_admin && "admin", isOwnMember && "you"].filter(Boolean)),
+    details: member.devices.map((device) => renderDevice(member, device)),
+    buttons: state.status.is_admin && !isOwnMember && createButton("Remove…", confirmRemoval, { variant: "quiet" }),
+  });
+}
+
+function renderDevice(member, device) {
+  const { device_id, site, addresses, is_storage } = device;
+  const confirmRemoval = () => openRemoval(`device ${formatId(device_id)} of ${member.name}`, { device: device_id });
+  const isRemovable = state.status.is_admin && member.devices.length > 1 && !isOwnDevice(device);
+  const properties = [site, ...addresses, is_storage && "storage", isOwnDevice(device) && "this device"];
+  return createElement(
+    "div.inline.muted",
+    { "data-key": device_id },
+    createElement("code", {}, formatId(device_id)),
+    createElement("span.truncated", {}, properties.filter(Boolean).join(" · ")),
+    isRemovable && createButton("Remove device…", confirmRemoval, { variant: "quiet" }),
+  );
+}
+
+function openRemoval(description, request) {
+  openConfirmation({
+    title: `Remove ${description}?`,
+    explanation:
+      "Removal is permanent. A removed device is disconnected and gets no new keys, but keeps what it fetched.",
+    submitLabel: "Remove",
+    onSubmit: async () => {
+      await postJson("remove", request);
+      showNotification(`Removed ${description}.`);
+      invalidateIndex();
+    },
+  });
+}
+
+function openMemberInvitation() {
+  const nameInput = createInput({ required: true });
+  const roleSelect = createSelect(Object.entries(ROLES));
+  const fields = [createField("Member name", nameInput), createField("Role", roleSelect)];
+  openInvitation("Invite a member", fields, () => ({ [roleSelect.value]: { name: nameInput.value.trim() } }));
+}
+
+function openDeviceInvitation() {
+  openInvitation("Add a device", createHint("The new device acts as you and gets your keys."), () => "device");
+}
+
+function openInvitation(title, fields, getInvitee) {
+  const lifetimeSelect = createSelect(LIFETIME_OPTIONS);
+  openDialog({
+    title,
+    content: [fields, createField("Expires after", lifetimeSelect)],
+    submitLabel: "Create invitation",
+    onSubmit: async (dialog) => {
+      const invitation = await postJson("invite", {
+        invitee: getInvitee(),
+        lifetime_seconds: Number(lifetimeSelect.value),
+      });
+      // Closing first makes the next dialog restore the focus to the button that opened this one.
+      dialog.close();
+      showInvitation(invitation);
+    },
+  });
+}
+
+function showInvitation({ token, expires_at }) {
+  openDialog({
+    title: "Invitation created",
+    content: [
+      createHint(
+        `Send this token privately. It works once, until ${formatTime(expires_at)}, while this device is online.`,
+      ),
+      createElement("code.code-block", { id: "invitation-token" }, token),
+      createCopyButton("Copy token", token, { variant: "primary", autofocus: true }),
+      createHint("On the new device, run:"),
+      createElement("code.code-block", {}, "reelswarm join TOKEN --site SITE --listen IP:PORT"),
+    ],
+  });
+}
+
+const subtitle = createHint("Everyone who can share and fetch in this group.");
+const header = createViewHeader(
+  "Members",
+  subtitle,
+  filterInput,
+  createButton("Add my device…", openDeviceInvitation),
+  inviteButton,
+);
+
+export const membersView = {
+  name: "members",
+  icon: "members",
+  element: createElement("div.scrolling-view", {}, header, content),
+  refreshView,
+};

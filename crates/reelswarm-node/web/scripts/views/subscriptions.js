@@ -1,0 +1,142 @@
+// The rules that fetch and share automatically: subscriptions and watched directories.
+
+import { coalesceCalls, getJson, postJson } from "../api.js";
+import { openConfirmation, openDialog } from "../dialog.js";
+import { createElement, patchChildren } from "../dom.js";
+import { parseTags } from "../file-actions.js";
+import { capitalizeText, formatPath } from "../format.js";
+import { createPathPicker } from "../path-picker.js";
+import {
+  createButton,
+  createCard,
+  createCardRow,
+  createEmptyState,
+  createField,
+  createHint,
+  createInput,
+  createTags,
+  createViewHeader,
+} from "../widgets.js";
+
+const SUBSCRIPTIONS = {
+  route: "subscriptions",
+  title: "Subscriptions",
+  icon: "subscriptions",
+  explanation: "A subscription fetches every matching share into a directory, and never overwrites a file.",
+  describeRule: ({ pattern, tag, sharer }) => [
+    "Fetch",
+    pattern ?? "every share",
+    tag && `tagged ${tag}`,
+    sharer && `from ${sharer}`,
+  ],
+};
+const WATCHES = {
+  route: "watches",
+  title: "Watched directories",
+  icon: "directory",
+  explanation: "Every finished export in a watched directory is shared with the whole group.",
+  describeRule: ({ pattern, tags }) => ["Share", pattern ?? "every export", tags.length && `as ${tags.join(", ")}`],
+};
+
+const content = createElement("div.cards");
+
+const refreshView = coalesceCalls(async () => {
+  patchChildren(content, await Promise.all([SUBSCRIPTIONS, WATCHES].map(loadCard)));
+});
+
+async function loadCard(kind) {
+  const { rules } = await getJson(kind.route);
+  const emptyState = createEmptyState(kind.icon, `No ${kind.title.toLowerCase()}`, kind.explanation);
+  return createCard(kind.title, rules.length ? rules.map((entry) => renderRule(kind, entry)) : emptyState);
+}
+
+function renderRule(kind, { rule_id, is_configured, error, rule }) {
+  const title = kind.describeRule(rule).filter(Boolean).join(" ");
+  const confirmRemoval = () =>
+    openConfirmation({
+      title: `Remove “${title}”?`,
+      explanation: "Files that were already fetched or shared are not affected.",
+      submitLabel: "Remove",
+      onSubmit: () => postJson(`${kind.route}/remove`, { rule_id }).then(refreshView),
+    });
+  return createCardRow({
+    key: rule_id,
+    title,
+    labels: is_configured && createTags(["config.toml"]),
+    details: [
+      createHint(formatPath(rule.directory)),
+      error && createElement("p.form-error", {}, capitalizeText(error)),
+    ],
+    buttons: !is_configured && createButton("Remove…", confirmRemoval, { variant: "quiet" }),
+  });
+}
+
+/** `fields` and `getParameters` supply what only this `kind` of rule has. */
+function openRuleDialog({ kind, title, directoryLabel, submitLabel, fields, getParameters }) {
+  const picker = createPathPicker({ label: directoryLabel });
+  const patternInput = createInput({ placeholder: "*.mov" });
+  const existingInput = createInput({ type: "checkbox" });
+  openDialog({
+    title,
+    submitLabel,
+    content: [
+      createHint(kind.explanation),
+      picker.element,
+      createElement("div.field-row", {}, fields, createField("Name pattern", patternInput)),
+      createElement("label.inline", {}, existingInput, "Include files that already exist"),
+    ],
+    onSubmit: async () => {
+      const directory = kind === WATCHES ? picker.getExplicitPath() : picker.input.value;
+      const parameters = {
+        directory,
+        pattern: readOptionalText(patternInput),
+        include_existing: existingInput.checked,
+      };
+      await postJson(kind.route, { ...parameters, ...getParameters() });
+      refreshView();
+    },
+  });
+}
+
+function readOptionalText(input) {
+  return input.value.trim() || undefined;
+}
+
+function openSubscriptionDialog() {
+  const tagInput = createInput({ placeholder: "Any tag" });
+  const sharerInput = createInput({ placeholder: "Any member" });
+  openRuleDialog({
+    kind: SUBSCRIPTIONS,
+    title: "New subscription",
+    directoryLabel: "Output directory",
+    submitLabel: "Subscribe",
+    fields: [createField("Tag", tagInput), createField("Sharer", sharerInput)],
+    getParameters: () => ({ tag: readOptionalText(tagInput), sharer: readOptionalText(sharerInput) }),
+  });
+}
+
+function openWatchDialog() {
+  const tagsInput = createInput({ placeholder: "dailies, ep104" });
+  openRuleDialog({
+    kind: WATCHES,
+    title: "Watch a directory",
+    directoryLabel: "Export directory",
+    submitLabel: "Watch",
+    fields: createField("Tags", tagsInput),
+    getParameters: () => ({ tags: parseTags(tagsInput.value) }),
+  });
+}
+
+const header = createViewHeader(
+  "Subscriptions",
+  createHint("Rules that fetch and share automatically on this device."),
+  createButton("Watch directory…", openWatchDialog),
+  createButton("New subscription…", openSubscriptionDialog, { variant: "primary", icon: "add" }),
+);
+
+export const subscriptionsView = {
+  name: "subscriptions",
+  icon: "subscriptions",
+  element: createElement("div.scrolling-view", {}, header, content),
+  refreshView,
+};

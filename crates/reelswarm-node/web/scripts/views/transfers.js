@@ -1,0 +1,131 @@
+// The running transfers, the recent shares and the queue of fetches.
+
+import { coalesceCalls, getJson, postJson } from "../api.js";
+import { createElement, patchChildren } from "../dom.js";
+import {
+  capitalizeText,
+  formatBaseName,
+  formatCount,
+  formatDuration,
+  formatId,
+  formatPath,
+  formatRate,
+  formatSize,
+} from "../format.js";
+import { refreshState, state, untrackShare } from "../state.js";
+import { createRateSummary, createThroughputPlot } from "../throughput-plot.js";
+import {
+  createBadge,
+  createButton,
+  createCard,
+  createCardRow,
+  createCardRows,
+  createEmptyState,
+  createHint,
+  createProgressBar,
+  createTags,
+  createViewHeader,
+} from "../widgets.js";
+
+const FINISHED_JOB_STATES = new Set(["completed", "cancelled"]);
+
+const content = createElement("div.cards");
+let jobs = [];
+
+const refreshView = coalesceCalls(async () => {
+  ({ jobs } = await getJson("jobs"));
+  const openJobs = jobs.filter((job) => !FINISHED_JOB_STATES.has(job.state));
+  openJobs.sort((left, right) => right.priority - left.priority || left.job_id - right.job_id);
+  const finishedJobs = jobs.filter((job) => FINISHED_JOB_STATES.has(job.state));
+  finishedJobs.sort((left, right) => right.job_id - left.job_id);
+  const jobFileIds = new Set(jobs.filter((job) => job.state === "running").map((job) => job.file_id));
+  const otherTransfers = state.transfers.filter(
+    ({ phase, file_id }) => phase !== "sealing" && !jobFileIds.has(file_id),
+  );
+  const emptyState = createEmptyState("download", "The queue is empty", "Select a file in Files and press Enter.");
+  patchChildren(
+    content,
+    createCard("Throughput", createRateSummary(state.samples), createThroughputPlot(state.samples)),
+    state.shares.length && createCard("Recent shares", state.shares.map(renderShare)),
+    createCard("Queue", openJobs.length ? createCardRows(openJobs, renderJob) : emptyState),
+    otherTransfers.length && createCard("Other transfers", createCardRows(otherTransfers, renderTransfer)),
+    finishedJobs.length && createCard("Finished", createCardRows(finishedJobs, renderJob)),
+  );
+});
+
+/** Counts the fetches and the pending shares. */
+export function countActiveTransfers() {
+  const fetchCount = state.transfers.filter(({ phase }) => phase === "fetching").length;
+  return fetchCount + state.shares.filter((share) => share.state === "pending").length;
+}
+
+function findTransfer(fileId, phase) {
+  return state.transfers.find((transfer) => transfer.file_id === fileId && transfer.phase === phase);
+}
+
+function renderShare(share) {
+  const transfer = findTransfer(share.file_id, "sealing");
+  return createCardRow({
+    key: share.file_id,
+    title: share.name,
+    labels: createBadge(share.state),
+    details: [transfer && renderProgress(transfer), share.reason && createHint(capitalizeText(share.reason))],
+    buttons:
+      share.state !== "pending" && createButton("Dismiss", () => untrackShare(share.file_id), { variant: "quiet" }),
+  });
+}
+
+function renderJob(job) {
+  const transfer = job.state === "running" && findTransfer(job.file_id, "fetching");
+  return createCardRow({
+    key: job.job_id,
+    title: formatBaseName(job.path),
+    labels: [
+      createBadge(transfer?.waiting_reason ? "waiting" : job.state),
+      job.priority && createTags([`priority ${job.priority}`]),
+    ],
+    details: [
+      createHint(formatPath(job.path)),
+      transfer && renderProgress(transfer),
+      job.reason && createElement("p.form-error", {}, capitalizeText(job.reason)),
+    ],
+    buttons: !FINISHED_JOB_STATES.has(job.state) && renderJobButtons(job),
+  });
+}
+
+function renderJobButtons(job) {
+  const updateJob = (action) => postJson("jobs/update", { job_id: job.job_id, action }).then(refreshState);
+  const prioritizeJob = () => updateJob({ set_priority: Math.max(...jobs.map(({ priority }) => priority)) + 1 });
+  const resumeLabel = { paused: "Resume", failed: "Retry" }[job.state];
+  return [
+    createButton(resumeLabel ?? "Pause", () => updateJob(resumeLabel ? "resume" : "pause"), { "data-key": "toggle" }),
+    createButton("Run first", prioritizeJob),
+    createButton("Cancel", () => updateJob("cancel"), { variant: "quiet" }),
+  ];
+}
+
+function renderTransfer(transfer) {
+  const { file_id, name, phase, uploaded_bytes, uploadRate, peer_count } = transfer;
+  const upload = `${formatSize(uploaded_bytes)} sent · ${formatRate(uploadRate)} · ${formatCount(peer_count, "peer")}`;
+  const details = phase === "serving" ? createHint(upload) : renderProgress(transfer);
+  return createCardRow({ key: file_id, title: name ?? formatId(file_id), labels: createBadge(phase), details });
+}
+
+function renderProgress({ completed_bytes, size_bytes, downloadRate, peer_count, waiting_reason }) {
+  const parts = [
+    `${formatSize(completed_bytes)} of ${formatSize(size_bytes)}`,
+    downloadRate &&
+      `${formatRate(downloadRate)} · ${formatDuration((size_bytes - completed_bytes) / downloadRate)} left`,
+    waiting_reason ?? formatCount(peer_count, "peer"),
+  ];
+  return [createProgressBar(completed_bytes, size_bytes, "Progress"), createHint(parts.filter(Boolean).join(" · "))];
+}
+
+const header = createViewHeader("Transfers", createHint("Transfers continue when this page is closed."));
+
+export const transfersView = {
+  name: "transfers",
+  icon: "transfers",
+  element: createElement("div.scrolling-view", {}, header, content),
+  refreshView,
+};

@@ -1,0 +1,1 @@
+"""Tests of the web page in Chromium, against real daemons."""

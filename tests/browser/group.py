@@ -1,0 +1,75 @@
+"""Daemons of the binary at `REELSWARM_BINARY`, on the loopback interface."""
+
+import json
+import os
+import socket
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+TIMEOUT_SECONDS = 60
+DAEMON_NOT_RUNNING_EXIT_CODE = 8
+
+
+def wait_until(predicate: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not predicate():
+        assert time.monotonic() < deadline, f"predicate is false after {TIMEOUT_SECONDS} s"
+        time.sleep(0.1)
+
+
+class Node:
+    def __init__(self, data_directory: Path, site: str, enrollment: list[str], config: str) -> None:
+        self.command = [os.environ["REELSWARM_BINARY"], "--json", "--data-dir", str(data_directory)]
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            port = listener.getsockname()[1]
+        self.run_json(*enrollment, "--site", site, "--listen", f"127.0.0.1:{port}")
+        config_path = data_directory / "config.toml"
+        config_path.write_text(f"{config}\n{config_path.read_text()}")
+        self.process = subprocess.Popen([*self.command, "daemon"])
+
+    def run_json(self, *arguments: str) -> Any:
+        return json.loads(subprocess.check_output([*self.command, *arguments], timeout=TIMEOUT_SECONDS))
+
+    def is_ready(self) -> bool:
+        try:
+            return bool(self.run_json("status")["state"] == "ready")
+        except subprocess.CalledProcessError as error:
+            if error.returncode != DAEMON_NOT_RUNNING_EXIT_CODE:
+                raise
+            return False
+
+    def list_file_names(self) -> list[str]:
+        return [file["name"] for file in self.run_json("list")["files"]]
+
+    def kill_daemon(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+class Group:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.nodes: list[Node] = []
+
+    def start_node(self, name: str, site: str = "london", token: str = "", config: str = "") -> Node:
+        """The first node creates the group. A later node joins with `token`, or with a new invitation."""
+        if self.nodes:
+            enrollment = ["join", token or self.nodes[0].run_json("invite", name)["token"]]
+        else:
+            enrollment = ["init", "--group", "Valmora Post", "--name", name]
+        node = Node(self.directory / name, site, enrollment, config)
+        self.nodes.append(node)
+        wait_until(node.is_ready)
+        return node
+
+    def share_file(self, node: Node, name: str, *options: str, size_bytes: int = 1000) -> bytes:
+        """Shares random content as `name`, waits until `node` lists it, and returns the content."""
+        content = os.urandom(size_bytes)
+        path = self.directory / f"source-{content[:8].hex()}"
+        path.write_bytes(content)
+        node.run_json("share", str(path), "--no-wait", "--name", name, *options)
+        wait_until(lambda: name in node.list_file_names())
+        return content

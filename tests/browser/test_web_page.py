@@ -1,0 +1,226 @@
+"""Each test performs one workflow in the page, and checks its effect on the daemons or the disk."""
+
+import os
+from pathlib import Path
+
+from playwright.sync_api import Locator, Page, expect
+
+from .group import Group, Node, wait_until
+
+
+def open_page(page: Page, node: Node) -> None:
+    page.goto(node.run_json("ui", "--no-open")["url"])
+    expect(page.locator("#file-count")).to_contain_text("file")
+
+
+def press_keys(page: Page, *keys: str) -> None:
+    for key in keys:
+        page.keyboard.press(key)
+
+
+def replace_text(page: Page, text: str) -> None:
+    """Replaces the text of the focused input."""
+    page.locator("input:focus").fill(text)
+
+
+def submit_dialog(page: Page) -> None:
+    press_keys(page, "Enter")
+    expect(page.get_by_role("dialog")).to_have_count(0)
+
+
+def click_button(scope: Page | Locator, name: str) -> None:
+    scope.get_by_role("button", name=name, exact=True).click()
+
+
+def get_file_rows(page: Page) -> Locator:
+    return page.get_by_role("listbox", name="Files").get_by_role("option")
+
+
+def test_launch_file_authenticates_and_other_tabs_have_no_access(group: Group, page: Page) -> None:
+    alice = group.start_node("alice")
+    address = alice.run_json("ui", "--no-open")
+    page.goto(address["url"].split("#")[0])
+    expect(page.locator("#banners")).to_contain_text("access token is missing")
+    expect(page.locator("body")).not_to_contain_text("alice")
+
+    page.goto(Path(address["launch_path"]).as_uri())
+    expect(page.locator("#device-status")).to_contain_text("alice")
+    assert "token" not in page.evaluate("location.href")
+    page.reload()
+    expect(page.get_by_text("Nothing is shared yet")).to_be_visible()
+    alice.kill_daemon()
+    expect(page.locator("#banners")).to_contain_text("The daemon does not answer")
+
+
+def test_share_fetch_and_retract_by_keyboard(group: Group, page: Page, tmp_path: Path) -> None:
+    alice = group.start_node("alice")
+    bob = group.start_node("bob", "mumbai")
+    source_path = tmp_path / "exports" / "cut.mov"
+    source_path.parent.mkdir()
+    source_path.write_bytes(os.urandom(300_000))
+    open_page(page, alice)
+    press_keys(page, "s")
+    replace_text(page, f"{tmp_path}/exp")
+    entries = page.get_by_role("dialog").get_by_role("option")
+    expect(entries).to_have_text(["exports"])
+    press_keys(page, "ArrowDown", "Enter")
+    expect(entries).to_have_text(["cut.mov300 kB"])
+    press_keys(page, "Shift+Tab", "Shift+Tab", "Enter")
+    expect(page.get_by_role("alert")).to_contain_text("Select an entry")
+    press_keys(page, "ArrowDown", "Enter")
+    submit_dialog(page)
+
+    expect(get_file_rows(page)).to_contain_text(["cut.mov"])
+    press_keys(page, "/", "ArrowDown")
+    copies = page.get_by_role("region", name="Pinned copies")
+    expect(copies).to_contain_text("Pending")
+    expect(copies).to_contain_text("member")
+    group.start_node("carol")
+    expect(copies).to_contain_text("Saved")
+    expect(copies).to_contain_text("mumbai1 copy")
+
+    open_page(page, bob)
+    press_keys(page, "/", "ArrowDown", "Enter")
+    replace_text(page, str(source_path.parent))
+    press_keys(page, "Enter")
+    expect(page.get_by_role("alert")).to_contain_text("exists")
+    replace_text(page, str(tmp_path))
+    submit_dialog(page)
+    expect(page.get_by_role("listbox", name="Files")).to_be_focused()
+    press_keys(page, "2")
+    expect(page.get_by_role("region", name="Finished")).to_contain_text("Completed")
+    assert (tmp_path / "cut.mov").read_bytes() == source_path.read_bytes()
+
+    open_page(page, alice)
+    expect(page.get_by_role("region", name="Delivery")).to_contain_text("mumbaion 1 of 1 device")
+    press_keys(page, "/", "ArrowDown", "Tab", "Tab", "Tab", "Enter")
+    expect(page.get_by_role("button", name="Cancel")).to_be_focused()
+    press_keys(page, "Tab")
+    submit_dialog(page)
+    expect(get_file_rows(page)).to_have_count(0)
+    wait_until(lambda: bob.list_file_names() == [])
+
+
+def test_search_filters_and_selection(group: Group, page: Page) -> None:
+    alice = group.start_node("alice")
+    group.share_file(alice, "Cafe\u0301 scene.mov", "--tag", "dailies", size_bytes=10)
+    group.share_file(alice, "mix.wav", size_bytes=30)
+    open_page(page, alice)
+    rows = get_file_rows(page)
+    page.get_by_label("Order").select_option("largest")
+    expect(rows).to_contain_text(["mix.wav", "scene.mov"])
+    rows.first.click()
+    group.share_file(alice, "reel.mov", size_bytes=50)
+    expect(rows).to_contain_text(["reel.mov", "mix.wav", "scene.mov"])
+    expect(rows.nth(1)).to_have_attribute("aria-selected", "true")
+
+    press_keys(page, "/")
+    page.keyboard.type("MOV caf\u00e9")
+    expect(page.locator("#file-count")).to_have_text("1 matching file")
+    expect(rows).to_contain_text(["scene.mov"])
+    page.keyboard.type("x")
+    expect(page.get_by_text("No matching files")).to_be_visible()
+    press_keys(page, "Escape")
+    expect(rows).to_have_count(3)
+    page.get_by_label("Filter by tag").fill("dailies")
+    expect(rows).to_have_count(1)
+
+
+def test_names_stay_text_and_outputs_stay_in_the_directory(group: Group, page: Page, tmp_path: Path) -> None:
+    alice = group.start_node("alice")
+    content = group.share_file(alice, "../<img src=x onerror=alert(1)>\u202evom.exe", "--tag", "<b>final")
+    output_directory = tmp_path / "output"
+    output_directory.mkdir()
+    open_page(page, alice)
+    expect(get_file_rows(page)).to_contain_text(["../<img src=x onerror=alert(1)>\\u{202e}vom.exe<b>final"])
+    get_file_rows(page).dblclick()
+    replace_text(page, str(output_directory))
+    expect(page.locator("img[src=x], b")).to_have_count(0)
+    submit_dialog(page)
+    output_path = output_directory / "_._<img src=x onerror=alert(1)>_vom.exe"
+    wait_until(output_path.exists)
+    assert output_path.read_bytes() == content
+
+
+def test_transfer_is_plotted_paused_resumed_and_cancelled(group: Group, page: Page, tmp_path: Path) -> None:
+    alice = group.start_node("alice", config='lan_rate_limit = "200 kB/s"')
+    bob = group.start_node("bob")
+    group.share_file(alice, "reel.mov", size_bytes=60_000_000)
+    open_page(page, bob)
+    get_file_rows(page).dblclick()
+    replace_text(page, str(tmp_path))
+    submit_dialog(page)
+    page.get_by_role("link", name="Transfers").click()
+    job = page.get_by_role("region", name="Queue").get_by_role("group", name="reel.mov")
+    expect(job).to_contain_text("left")
+    expect(page.locator(".plot svg")).not_to_have_attribute("aria-label", "Throughput plot with a peak of 0 B/s")
+
+    click_button(job, "Pause")
+    expect(job.get_by_role("button", name="Resume")).to_be_focused()
+    assert bob.run_json("jobs")["jobs"][0]["state"] == "paused"
+    press_keys(page, "Enter")
+    expect(job).to_contain_text("Running")
+    click_button(job, "Run first")
+    expect(job).to_contain_text("priority 1")
+    alice.kill_daemon()
+    expect(job).to_contain_text("seeder")
+    click_button(job, "Cancel")
+    expect(page.get_by_role("region", name="Finished")).to_contain_text("Cancelled")
+    assert not (tmp_path / "reel.mov").exists()
+
+
+def test_invite_reshare_and_remove(group: Group, page: Page, tmp_path: Path) -> None:
+    alice = group.start_node("alice")
+    content = group.share_file(alice, "cut.mov")
+    open_page(page, alice)
+    press_keys(page, "4")
+    click_button(page, "Invite member…")
+    replace_text(page, "bob")
+    press_keys(page, "Enter")
+    bob = group.start_node("bob", token=page.locator("#invitation-token").inner_text())
+    press_keys(page, "Escape")
+    expect(page.get_by_role("group", name="bob")).to_be_visible()
+    press_keys(page, "1")
+    click_button(page, "Reshare")
+    click_button(page.get_by_role("dialog"), "Reshare")
+    expect(page.get_by_role("log")).to_contain_text("Reshared")
+
+    open_page(page, bob)
+    expect(page.get_by_role("complementary").get_by_role("button")).to_have_text(["Fetch…", "Copy"])
+    press_keys(page, "4")
+    expect(page.get_by_role("group", name="alice")).to_be_visible()
+    expect(page.get_by_role("main").get_by_role("button")).to_have_text(["Add my device…"])
+    bob.run_json("fetch", "cut.mov", "--output", str(tmp_path / "cut.mov"))
+    assert (tmp_path / "cut.mov").read_bytes() == content
+
+    open_page(page, alice)
+    press_keys(page, "4")
+    click_button(page.get_by_role("group", name="bob"), "Remove…")
+    click_button(page, "Remove")
+    expect(page.get_by_role("heading", name="1 member")).to_be_visible()
+    assert alice.run_json("status")["member_count"] == 1
+
+
+def test_watched_export_arrives_through_a_subscription(group: Group, page: Page, tmp_path: Path) -> None:
+    alice = group.start_node("alice")
+    bob = group.start_node("bob")
+    for node, button_name, directory_name in [
+        (alice, "Watch directory…", "exports"),
+        (bob, "New subscription…", "inbox"),
+    ]:
+        (tmp_path / directory_name).mkdir()
+        open_page(page, node)
+        press_keys(page, "3")
+        click_button(page, button_name)
+        replace_text(page, str(tmp_path / directory_name))
+        page.get_by_role("dialog").get_by_label("Tag").fill("dailies")
+        submit_dialog(page)
+        expect(page.get_by_role("group", name="dailies")).to_contain_text(directory_name)
+
+    (tmp_path / "exports" / "day_12.mov").write_bytes(b"frames")
+    output_path = tmp_path / "inbox" / "day_12.mov"
+    wait_until(output_path.exists)
+    assert output_path.read_bytes() == b"frames"
+    click_button(page, "Remove…")
+    click_button(page, "Remove")
+    expect(page.get_by_text("No subscriptions")).to_be_visible()
