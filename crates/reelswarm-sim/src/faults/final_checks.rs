@@ -72,9 +72,12 @@ impl World {
 
     fn check_convergence(&self) -> CheckResult {
         let expected = self.get_founder_log();
+        // A crash during a join can leave a current device that never runs.
+        let lacks_live_peers = self.iter_current_machines().count() == 1 && expected.current_device_count() > 1;
+        let expected_state = if lacks_live_peers { SyncState::Isolated } else { SyncState::Ready };
         for (machine_index, machine) in self.iter_current_machines() {
             let (log, state) = (machine.get_replica().log(), machine.get_replica().get_sync_state());
-            require!(state == SyncState::Ready, "P1: machine {machine_index} is {state:?}");
+            require!(state == expected_state, "P1: machine {machine_index} is {state:?}, expected {expected_state:?}");
             require!(
                 log.iter_entries().eq(expected.iter_entries()),
                 "P1: machines {FOUNDER_INDEX} and {machine_index} have different entries"
