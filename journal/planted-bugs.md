@@ -1,0 +1,28 @@
+# Planted bugs in the fault simulator
+
+**Problem.** The simulator's first 190 seeds all passed, which shows nothing unless its checks can fail.
+
+Eight bugs were added to an uncommitted copy of the product. To save builds, all were in one binary and an environment
+variable enabled one at a time. Each ran `reelswarm-sim faults --seeds 20`. With none enabled, those seeds pass.
+
+| Bug | Change | Failed seeds of 20 | First violation |
+|---|---|---|---|
+| Receipt before fsync | `holder.rs` sends a receipt without waiting for the write | 19 | I10: receipt before the entries are on disk |
+| Order-dependent fold | `register.rs` keeps the first of two equal versions | 1 | I1: two orders of the history differ |
+| Foreign retraction accepted | `files.rs` ignores a retraction's author | 6 | P2: retracted, but not by its sharer |
+| Release before handover | `policy.rs` releases once a successor is selected | 15 | I11: too few pins |
+| Two holders hand over to one device | `policy.rs` takes any pin of the successor for a takeover | 7 | I11: too few pins |
+| No reconciliation at start | `has_reconciled` starts true | 6 | I4: receipt before reconciliation |
+| An interrupted offer is retracted | `maintenance.rs` signs `Retract` instead of `Abandon` | 4 | P2: retracted, but not by its sharer |
+| No repair | `policy.rs` never starts one | 11 | I12: too few pins after 300 s |
+
+The fold bug needs a restored or cloned disk that writes a version twice, so the six seeds of `cargo test` miss it.
+A skipped piece check cannot be planted here, because simulated pieces have no payload.
+
+## Mistakes in the simulator
+
+- Seed 297 indexed past the end of a list, because an admission completed after the faults had ended.
+- Seed 980 required `ready` of a founder that crashed during its first admission, so that its only peer never ran.
+  `isolated` is the specified state there, and the check now requires exactly that. Nobody but its author has reviewed this change.
+- With a fault phase of 120 simulated seconds a seed cost 0.57 CPU seconds, with a flat profile led by curve arithmetic.
+  The phase is now 60 s. Before that change, 440 seeds ran without a violation.
