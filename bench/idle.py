@@ -26,6 +26,20 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def measure_cost(testbed: Testbed, duration_s: float) -> Result:
+    """Returns the CPU use, memory and traffic per daemon over the next `duration_s`."""
+    cluster = testbed.get_cluster()
+    meter = UsageMeter(cluster)
+    with record_trace(testbed.network, None) as samples:
+        time.sleep(duration_s)
+        usage = meter.summarize_usage(delivered_bytes=0)
+    elapsed_s = samples[-1].time_s
+    result = {"cpu_percent": 100 * usage["daemon_cpu_s"] / len(cluster.hosts) / elapsed_s}
+    for template, count_bytes in (("up_{}_kb_s", count_sent_bytes), ("down_{}_kb_s", count_received_bytes)):
+        result |= summarize_values(template, [count_bytes(host, *samples) / 1e3 / elapsed_s for host in cluster.hosts])
+    return result | usage
+
+
 def measure_idle(arguments: argparse.Namespace, testbed: Testbed) -> Result:
     cluster, rng = testbed.start_group(), Random(arguments.seed)
     with Workload(testbed) as workload:
@@ -37,16 +51,8 @@ def measure_idle(arguments: argparse.Namespace, testbed: Testbed) -> Result:
             workload.schedule_action(0, partial(workload.wait_until_saved, share))
         incomplete_count = workload.wait_for_actions(arguments.timeout_s)
     time.sleep(arguments.warmup_s)
-
-    meter = UsageMeter(cluster)
-    with record_trace(testbed.network, None) as samples:
-        time.sleep(arguments.duration_s)
-        usage = meter.summarize_usage(delivered_bytes=0)
-    elapsed_s = samples[-1].time_s
-    result = {"scale": arguments.scale, "cpu_percent": 100 * usage["daemon_cpu_s"] / len(cluster.hosts) / elapsed_s}
-    for template, count_bytes in (("up_{}_kb_s", count_sent_bytes), ("down_{}_kb_s", count_received_bytes)):
-        result |= summarize_values(template, [count_bytes(host, *samples) / 1e3 / elapsed_s for host in cluster.hosts])
-    return result | usage | {"incomplete_count": incomplete_count} | workload.verify_outputs()
+    result = {"scale": arguments.scale} | measure_cost(testbed, arguments.duration_s)
+    return result | {"incomplete_count": incomplete_count} | workload.verify_outputs()
 
 
 def main() -> int:

@@ -1,15 +1,11 @@
 """Shares and fetches a small, unrelated file during a crowd, and times the arrival of its entry at every node."""
 
-import http.client
-import json
 import math
-import socket
-from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 from random import Random
 
+from bench.api import request_json
 from bench.bounds import compute_fetcher_bounds
 from bench.dataset import Source, generate_source
 from bench.network import Host
@@ -31,15 +27,6 @@ class Probe:
     start_s: float
     # From `start_s` to the first poll that listed the file, which is an upper bound on the latency.
     entry_latencies_s: dict[Host, float]
-
-
-def is_file_listed(data_directory: Path, name: str) -> bool:
-    """Uses the local API, because polling 1,000 nodes through the command line would load the host."""
-    with closing(http.client.HTTPConnection("localhost")) as connection:
-        connection.sock = socket.socket(socket.AF_UNIX)
-        connection.sock.connect(str(data_directory / "api.sock"))
-        connection.request("GET", f"/v1/files?search={name}")
-        return any(file["name"] == name for file in json.load(connection.getresponse())["files"])
 
 
 class Probes:
@@ -97,9 +84,9 @@ class Probes:
             poll_start_s = workload.get_elapsed_s()
             for host in pending_hosts:
                 try:
-                    if is_file_listed(self._cluster.get_data_directory(host), probe.source.path.name):
+                    if request_json(self._cluster, host, f"files?search={probe.source.path.name}")["files"]:
                         probe.entry_latencies_s[host] = workload.get_elapsed_s() - probe.start_s
-                except (OSError, http.client.HTTPException):
+                except OSError:
                     if host not in workload.killed_hosts:
                         raise
                     del probe.entry_latencies_s[host]

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use reelswarm_sim::{crowd, faults};
+use reelswarm_sim::{crowd, faults, reference};
 
 /// Seeded, deterministic simulations of reelswarm's production state machines.
 #[derive(Parser)]
@@ -12,22 +12,28 @@ enum Subcommand {
     Crowd(crowd::CrowdScenario),
     /// Runs random commands under random faults and checks the invariants. Exits with 1 on a violation.
     Faults(faults::FaultOptions),
+    /// Generates the reference index, and writes the data directories `current`, `week-old` and `empty`.
+    Reference(reference::DirectoryOptions),
+    /// Verifies and folds every entry of the reference index's history, as a joiner would without compaction.
+    Replay(reference::ReferenceConfig),
 }
 
 fn print_report(report: &impl serde::Serialize) {
     println!("{}", serde_json::to_string(report).expect("a report has only string keys"));
 }
 
-fn main() -> ExitCode {
+fn main() -> anyhow::Result<ExitCode> {
     match Subcommand::parse() {
         Subcommand::Crowd(scenario) => print_report(&crowd::simulate_crowd(scenario)),
+        Subcommand::Reference(options) => print_report(&reference::write_directories(options)?),
+        Subcommand::Replay(config) => print_report(&reference::replay_history(&config)?),
         Subcommand::Faults(options) => {
             let report = faults::run_seeds(&options);
             print_report(&report);
             if !report.violations.is_empty() {
-                return ExitCode::FAILURE;
+                return Ok(ExitCode::FAILURE);
             }
         }
     }
-    ExitCode::SUCCESS
+    Ok(ExitCode::SUCCESS)
 }

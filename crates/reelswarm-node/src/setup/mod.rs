@@ -10,8 +10,9 @@ mod tests;
 
 use std::net::SocketAddr;
 
-use reelswarm_crypto::DeviceId;
+use reelswarm_crypto::{AgreementKey, DeviceId, SigningKey};
 use reelswarm_log::{Keyring, Log, create_group};
+use reelswarm_store::{DatabaseBatch, EntryDatabase};
 use serde::{Deserialize, Serialize};
 
 pub use self::join::join_group;
@@ -48,10 +49,26 @@ pub fn init_group(
 ) -> Result<Enrollment, NodeError> {
     let setup = PendingSetup::begin(directory, network, &[])?;
     let rng = &mut rand::rng();
-    let root_key = reelswarm_crypto::SigningKey::generate(rng);
+    let root_key = SigningKey::generate(rng);
     let keyring = Keyring::new(setup.signing_key.device_id(), setup.agreement_key.clone());
     let (group_id, entries) =
         create_group(&root_key, &setup.signing_key, &keyring, group_name.trim(), member_name.trim(), rng)?;
     root_key::save_root_key(directory, &root_key)?;
     setup.commit(&Log::load(group_id, entries))
+}
+
+/// Writes the data directory of a device that `log` admits, with every entry of `log` in its database.
+pub fn import_device(
+    directory: &DataDirectory,
+    signing_key: SigningKey,
+    agreement_key: AgreementKey,
+    log: &Log,
+    network: &NetworkOptions,
+) -> Result<Enrollment, NodeError> {
+    let mut setup = PendingSetup::begin(directory, network, &[])?;
+    (setup.signing_key, setup.agreement_key) = (signing_key, agreement_key);
+    let inserted_entries = log.iter_entries().map(|entry| (*entry.id().as_bytes(), entry.as_bytes().to_vec()));
+    let batch = DatabaseBatch { inserted_entries: inserted_entries.collect(), ..DatabaseBatch::default() };
+    EntryDatabase::open(&directory.database_path())?.commit_batch(&batch)?;
+    setup.commit(log)
 }

@@ -4,6 +4,11 @@
 //! replaces files, moves holdings between devices, and replaces devices. Device activity and file popularity follow
 //! Zipf distributions. The files have no ciphertext.
 
+mod directories;
+mod replay;
+
+use std::collections::BTreeMap;
+
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
@@ -13,6 +18,9 @@ use reelswarm_log::{
     Author, AuthorError, DeviceInfo, FileDescription, Holding, Invitation, JoinRequest, Keyring, Log, Manifest,
     RemovalTarget, Role, VerifiedEntry, create_group,
 };
+
+pub use self::directories::{DirectoryOptions, write_directories};
+pub use self::replay::replay_history;
 
 /// The index of the only admin device, which is never replaced.
 pub const ADMIN_INDEX: usize = 0;
@@ -26,18 +34,49 @@ const RESTART_PROBABILITY: f64 = 0.3;
 /// The fraction of history steps that replace a file. The others move one holding.
 const FILE_REPLACEMENT_PROBABILITY: f64 = 0.1;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct ReferenceConfig {
+    #[arg(long = "seed", default_value_t = Self::default().rng_seed)]
     pub rng_seed: u64,
+    #[arg(long, default_value_t = Self::default().member_count)]
     pub member_count: usize,
+    #[arg(long, default_value_t = Self::default().device_count)]
     pub device_count: usize,
+    #[arg(long, default_value_t = Self::default().file_count)]
     pub file_count: usize,
     /// The minimum number of (file, seeder) pairs.
+    #[arg(long, default_value_t = Self::default().holding_count)]
     pub holding_count: usize,
     /// The minimum number of entries signed, compacted ones included.
+    #[arg(long, default_value_t = Self::default().history_length)]
     pub history_length: usize,
     /// How many devices are replaced during the history, each with an admission, a removal and a rekey.
+    #[arg(long, default_value_t = Self::default().replacement_count)]
     pub replacement_count: usize,
+    /// The entries of the last week. The default replaces 12,000 files: 300 an hour for 40 hours.
+    #[arg(long, default_value_t = Self::default().week_length)]
+    pub week_length: usize,
+    /// Changes to a device's holdings that are signed together. Each still counts as one entry of the history, so a
+    /// value above 1 saves time by skipping entries that compaction would drop.
+    #[arg(long, default_value_t = Self::default().holdings_batch_length)]
+    pub holdings_batch_length: usize,
+    /// Additional devices that share and hold nothing and are never replaced, for daemons to run as.
+    #[arg(skip)]
+    pub daemon_infos: Vec<DeviceInfo>,
+}
+
+impl ReferenceConfig {
+    pub fn validate_counts(&self) -> anyhow::Result<()> {
+        let &Self { member_count, device_count, file_count, holding_count, .. } = self;
+        anyhow::ensure!(device_count >= 6, "device_count is {device_count}, expected at least 6");
+        anyhow::ensure!(
+            (1..=device_count).contains(&member_count),
+            "member_count is {member_count}, expected 1 to {device_count}"
+        );
+        let max_count = file_count.saturating_mul(device_count / 2);
+        anyhow::ensure!(holding_count <= max_count, "holding_count is {holding_count}, expected at most {max_count}");
+        Ok(())
+    }
 }
 
 impl Default for ReferenceConfig {
@@ -50,6 +89,9 @@ impl Default for ReferenceConfig {
             holding_count: 1_000_000,
             history_length: 5_000_000,
             replacement_count: 100,
+            week_length: 750_000,
+            holdings_batch_length: 1,
+            daemon_infos: Vec::new(),
         }
     }
 }
@@ -76,19 +118,21 @@ pub struct ReferenceIndex {
     pub root_key: SigningKey,
     /// The current devices, most active first.
     pub devices: Vec<DeviceSecrets>,
+    /// One device for each of `daemon_infos`.
+    pub daemon_devices: Vec<DeviceSecrets>,
+    /// The retained entries before the last `week_length` entries, or the initial state if the history is shorter.
+    pub week_old_entries: Vec<VerifiedEntry>,
 }
 
-/// Generates an index, and calls `visit_entry` with every entry of its history, in causal order.
+/// Generates an index, and calls `visit_entry` with every entry that it signs, in causal order.
 ///
 /// # Panics
-/// If `config` has fewer than 6 devices, no member, more members than devices, or more holdings than half the devices
-/// for each file.
+/// If [`ReferenceConfig::validate_counts`] fails.
 pub fn generate_reference_index(
     config: &ReferenceConfig,
     mut visit_entry: impl FnMut(&VerifiedEntry),
 ) -> ReferenceIndex {
-    assert!(config.device_count >= 6, "device_count is {}, expected at least 6", config.device_count);
-    assert!((1..=config.device_count).contains(&config.member_count), "member_count must be 1 to device_count");
+    config.validate_counts().expect("the caller validated `config`");
     let holder_counts = compute_holder_counts(config);
     let mut generator = Generator::new(config, &mut visit_entry);
     generator.admit_initial_devices(config);
@@ -105,6 +149,9 @@ pub fn generate_reference_index(
     for period in 1..=period_count {
         let end_length = initial_length + config.history_length.saturating_sub(initial_length) * period / period_count;
         while let Some(popularity) = popularity.as_ref().filter(|_| generator.history_length < end_length) {
+            if generator.history_length + config.week_length >= config.history_length {
+                generator.record_week_old_entries();
+            }
             if generator.rng.random_bool(FILE_REPLACEMENT_PROBABILITY) {
                 generator.replace_file();
             } else {
@@ -115,6 +162,8 @@ pub fn generate_reference_index(
             generator.replace_device();
         }
     }
+    generator.record_week_old_entries();
+    generator.flush_all_holdings();
     generator.index
 }
 
@@ -125,7 +174,6 @@ fn compute_holder_counts(config: &ReferenceConfig) -> Vec<usize> {
     let iter_counts =
         |scale: usize| (1..=config.file_count).map(move |rank| (scale / rank).clamp(PINNED_COPY_COUNT, max_count));
     let (mut low, mut high) = (0, config.file_count * max_count);
-    assert!(config.holding_count <= high, "holding_count is {}, expected at most {high}", config.holding_count);
     while low < high {
         let scale = low.midpoint(high);
         if iter_counts(scale).sum::<usize>() < config.holding_count { low = scale + 1 } else { high = scale }
@@ -149,6 +197,9 @@ struct Generator<'a> {
     activity: WeightedIndex<f64>,
     /// Most popular first.
     files: Vec<LiveFile>,
+    /// The changes that each device has not signed yet.
+    pending_holdings: Vec<Vec<(FileId, Holding)>>,
+    holdings_batch_length: usize,
     history_length: usize,
     visit_entry: &'a mut dyn FnMut(&VerifiedEntry),
     rng: StdRng,
@@ -166,11 +217,19 @@ impl<'a> Generator<'a> {
                 .expect("the names are within their limits");
         let weights = (0..config.device_count).map(|rank| 1.0 / (rank as f64 + ACTIVITY_RANK_OFFSET));
         let mut generator = Self {
-            index: ReferenceIndex { log: Log::new(group_id), root_key, devices: vec![admin] },
+            index: ReferenceIndex {
+                log: Log::new(group_id),
+                root_key,
+                devices: vec![admin],
+                daemon_devices: Vec::new(),
+                week_old_entries: Vec::new(),
+            },
             admin_keyring,
             next_numbers: (0..config.device_count).map(|_| (rng.random(), 0)).collect(),
             activity: WeightedIndex::new(weights).expect("the weights are positive"),
             files: Vec::new(),
+            pending_holdings: vec![Vec::new(); config.device_count],
+            holdings_batch_length: config.holdings_batch_length,
             history_length: 0,
             visit_entry,
             rng,
@@ -207,6 +266,15 @@ impl<'a> Generator<'a> {
             self.index.devices.push(device);
         }
         (0..config.device_count).for_each(|device_index| self.publish_device_info(device_index));
+        for (index, info) in config.daemon_infos.iter().enumerate() {
+            let invitation = Invitation::Member { name: format!("daemon-{index}"), role: Role::Regular };
+            let device = self.admit_device(ADMIN_INDEX, invitation);
+            let keyring = device.create_keyring();
+            self.insert_entries(
+                Author::new(&self.index.log, &device.signing_key, &keyring).set_device_info(info.clone()),
+            );
+            self.index.daemon_devices.push(device);
+        }
     }
 
     fn admit_device(&mut self, inviter_index: usize, invitation: Invitation) -> DeviceSecrets {
@@ -276,7 +344,32 @@ impl<'a> Generator<'a> {
     }
 
     fn set_holding(&mut self, device_index: usize, file_id: FileId, holding: Holding) {
-        self.publish(device_index, |author, _| author.update_holdings([(file_id, holding)]));
+        self.history_length += 1;
+        self.pending_holdings[device_index].push((file_id, holding));
+        if self.pending_holdings[device_index].len() >= self.holdings_batch_length {
+            self.flush_holdings(device_index);
+        }
+    }
+
+    fn flush_holdings(&mut self, device_index: usize) {
+        let mut latest_changes = BTreeMap::new();
+        latest_changes.extend(self.pending_holdings[device_index].drain(..));
+        // `set_holding` has counted these entries.
+        let history_length = self.history_length;
+        self.publish(device_index, |author, _| author.update_holdings(latest_changes));
+        self.history_length = history_length;
+    }
+
+    fn flush_all_holdings(&mut self) {
+        (0..self.index.devices.len()).for_each(|device_index| self.flush_holdings(device_index));
+    }
+
+    /// Only the first call has an effect.
+    fn record_week_old_entries(&mut self) {
+        if self.index.week_old_entries.is_empty() {
+            self.flush_all_holdings();
+            self.index.week_old_entries = self.index.log.iter_entries().cloned().collect();
+        }
     }
 
     /// Chooses the file regardless of its age, which fragments the retracted ranges more than oldest first would.
@@ -308,6 +401,7 @@ impl<'a> Generator<'a> {
         self.publish(ADMIN_INDEX, |author, _| author.remove_target(target));
         self.publish(ADMIN_INDEX, |author, rng| author.rotate_epoch(rng));
         self.publish_device_info(device_index);
+        self.pending_holdings[device_index].clear();
         let holdings = self.collect_holdings().swap_remove(device_index);
         self.publish(device_index, |author, _| author.set_holdings(holdings));
     }
@@ -326,6 +420,11 @@ mod tests {
 
     #[test]
     fn generated_history_verifies_and_leaves_the_configured_live_state() {
+        check_generated_index(1);
+        check_generated_index(16);
+    }
+
+    fn check_generated_index(holdings_batch_length: usize) {
         let config = ReferenceConfig {
             rng_seed: 1,
             member_count: 6,
@@ -334,11 +433,18 @@ mod tests {
             holding_count: 200,
             history_length: 1_000,
             replacement_count: 3,
+            week_length: 200,
+            holdings_batch_length,
+            daemon_infos: Vec::new(),
         };
         let mut history = Vec::new();
-        let ReferenceIndex { log, devices, .. } =
+        let ReferenceIndex { log, devices, week_old_entries, .. } =
             generate_reference_index(&config, |entry| history.push(entry.clone()));
-        assert!(history.len() >= config.history_length && log.entry_count() < 200);
+        assert_eq!(history.len() >= config.history_length, holdings_batch_length == 1);
+        assert!(log.entry_count() < 200);
+        let week_old_log = Log::load(log.group_id(), week_old_entries);
+        assert_eq!(week_old_log.count_files(), 50);
+        assert_ne!(week_old_log.compute_index_digest(), log.compute_index_digest());
         assert_eq!((log.count_members(), log.current_device_count(), log.count_files()), (6, 20, 50));
 
         let files = log.list_files();
