@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, Signature};
-use reelswarm_proto::swarm::{PieceHeader, Role, Swarm, SwarmAction, SwarmId, TICK_INTERVAL};
+use reelswarm_proto::swarm::{PieceHeader, Role, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL};
 use reelswarm_store::StoredCopy;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
@@ -34,9 +34,13 @@ const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
 /// The channel has no bound of its own: each event ends a piece, a load or a command, and those are bounded.
 pub type EngineSender = mpsc::UnboundedSender<EngineEvent>;
 
+/// Carries at most one count for each coordinator that was asked.
+type FetcherCountSender = mpsc::UnboundedSender<(DeviceId, u32)>;
+
 pub enum EngineEvent {
     Acquire { file_id: FileId, copy: Arc<StoredCopy>, phase: Phase, reply: oneshot::Sender<SessionGuard> },
     Loaded(FileId, Option<Arc<StoredCopy>>),
+    CountFetchers(SwarmId, FetcherCountSender),
     Session(Arc<Session>, SessionEvent),
     ListChangedCopies(oneshot::Sender<Vec<Arc<StoredCopy>>>),
 }
@@ -121,6 +125,7 @@ pub struct Engine {
     transfers: Transfers,
     swarm: Swarm<LogDirectory>,
     files: BTreeMap<SwarmId, OpenFile>,
+    count_requests: Vec<(SwarmId, DeviceId, FetcherCountSender)>,
     now: Duration,
 }
 
@@ -128,7 +133,7 @@ impl Engine {
     pub fn new(transfers: Transfers) -> Self {
         let control = transfers.context.control.clone();
         let swarm = Swarm::new(control.device_id(), LogDirectory(control), rand::make_rng());
-        Self { transfers, swarm, files: BTreeMap::new(), now: Duration::ZERO }
+        Self { transfers, swarm, files: BTreeMap::new(), count_requests: Vec::new(), now: Duration::ZERO }
     }
 
     pub async fn run(
@@ -165,7 +170,7 @@ impl Engine {
         let (peer, result) = match event {
             SwarmEvent::Disconnected(peer) => return self.swarm.handle_disconnect(peer, self.now),
             SwarmEvent::Message(peer, bytes) => {
-                (peer, postcard::from_bytes(&bytes).map(|message| self.swarm.handle_message(peer, message, self.now)))
+                (peer, postcard::from_bytes(&bytes).map(|message| self.handle_message(peer, message)))
             }
             SwarmEvent::Piece { peer, header, payload } => (
                 peer,
@@ -177,6 +182,16 @@ impl Engine {
             tracing::warn!(%peer, %error, "malformed swarm message");
             self.transfers.context.transport.disconnect(peer);
         }
+    }
+
+    fn handle_message(&mut self, peer: DeviceId, message: SwarmMessage) {
+        if let SwarmMessage::FetcherCount(swarm_id, count) = message {
+            for (.., reply) in self.count_requests.extract_if(.., |request| (request.0, request.1) == (swarm_id, peer))
+            {
+                let _ = reply.send((peer, count));
+            }
+        }
+        self.swarm.handle_message(peer, message, self.now);
     }
 
     fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, signature: Signature, ciphertext: Vec<u8>) {
@@ -200,6 +215,12 @@ impl Engine {
                 None => self.swarm.remove_file(file_id, self.now),
             },
             EngineEvent::Session(session, event) => self.handle_session_event(&session, event),
+            EngineEvent::CountFetchers(swarm_id, reply) => {
+                let _ = reply.send((self.transfers.context.control.device_id(), self.swarm.count_fetchers(swarm_id)));
+                self.count_requests.retain(|(.., reply)| !reply.is_closed());
+                let coordinators = self.swarm.request_fetcher_counts(swarm_id, self.now);
+                self.count_requests.extend(coordinators.into_iter().map(|device| (swarm_id, device, reply.clone())));
+            }
             EngineEvent::ListChangedCopies(reply) => {
                 let changed_files = self.files.values().filter(|file| file.downloaded_bytes > 0);
                 let _ = reply.send(changed_files.map(|file| file.session.copy.clone()).collect());

@@ -15,22 +15,26 @@ mod session;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{Digest, FileId, SigningKey};
 use reelswarm_store::PieceStore;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
 
 use self::engine::{Engine, EngineEvent, EngineSender};
 use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;
-use crate::transport::{SwarmEvent, Transport};
+use crate::transport::{SwarmEvent, Transport, spawn_on_event_loop};
 
 /// Threads that seal or store the pieces of one file. Four exceed 10 Gbit/s.
 static WORKER_COUNT: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 4));
+
+const FETCHER_COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct TransferContext {
     pub signing_key: Arc<SigningKey>,
@@ -86,7 +90,7 @@ impl Transfers {
     pub fn start(context: TransferContext, swarm_events: mpsc::Receiver<SwarmEvent>) -> Self {
         let (engine, engine_events) = mpsc::unbounded_channel();
         let transfers = Self { context: Arc::new(context), engine, progress: Arc::default() };
-        tokio::spawn(Engine::new(transfers.clone()).run(engine_events, swarm_events));
+        spawn_on_event_loop(Engine::new(transfers.clone()).run(engine_events, swarm_events));
         transfers
     }
 
@@ -96,6 +100,18 @@ impl Transfers {
 
     pub fn list_progress(&self) -> Vec<TransferProgress> {
         self.progress.lock().values().cloned().collect()
+    }
+
+    /// Asks the coordinators of every site how many devices are fetching the file. A site that does not answer is omitted.
+    pub async fn count_fetchers(&self, file_id: FileId) -> BTreeMap<String, u32> {
+        let (reply, mut replies) = mpsc::unbounded_channel();
+        let _ = self.engine.send(EngineEvent::CountFetchers(file_id.into(), reply));
+        let (mut counts, deadline) = (BTreeMap::new(), Instant::now() + FETCHER_COUNT_TIMEOUT);
+        while let Ok(Some((coordinator, count))) = timeout_at(deadline, replies.recv()).await {
+            let site_count = counts.entry(self.context.control.get_site(coordinator).unwrap_or_default()).or_default();
+            *site_count = count.max(*site_count);
+        }
+        counts
     }
 
     /// Makes the pieces fetched so far durable. Call it before the daemon stops.

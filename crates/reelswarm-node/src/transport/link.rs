@@ -18,7 +18,7 @@ use super::frame::FrameKind;
 use super::handshake::{Hello, HelloReply, LinkNonce, dial_peer, write_handshake};
 use super::socket::configure_lane;
 use super::tls::TlsStream;
-use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent};
+use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent, spawn_on_event_loop};
 
 /// A peer that lets more than this accumulate is not reading, and its link is closed.
 const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
@@ -136,7 +136,7 @@ fn spawn_link(shared: &Arc<Shared>, peer: DeviceId, should_dial: bool) -> LinkHa
         silent_interval_count: 0,
         idle_interval_count: 0,
     };
-    shared.runtime.spawn(link.run(should_dial));
+    spawn_on_event_loop(link.run(should_dial));
     handle
 }
 
@@ -274,12 +274,17 @@ impl Link {
             self.primary_queues.take()
         };
         let (shared, state, peer, nonce) = (self.shared.clone(), self.handle.state.clone(), self.peer, self.nonce);
-        self.connections.spawn(async move {
+        let task = async move {
             if is_inbound {
                 write_handshake(&mut stream, HelloReply::Accepted(nonce)).await?;
             }
             run_connection(&shared, &state, peer, stream, queues).await
-        });
+        };
+        if is_lane {
+            self.connections.spawn_on(task, &self.shared.lane_runtime);
+        } else {
+            self.connections.spawn(task);
+        }
         Ok(())
     }
 

@@ -9,6 +9,7 @@
 //! device gets at most one bounded request and response as a *guest*.
 
 mod connection;
+mod event_loop;
 mod frame;
 mod handshake;
 mod link;
@@ -29,6 +30,7 @@ use reelswarm_crypto::{DeviceId, SigningKey};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 
+pub(crate) use self::event_loop::spawn_on_event_loop;
 use self::frame::FrameKind;
 pub use self::frame::{MAX_CONTROL_MESSAGE_BYTES, MAX_GUEST_REQUEST_BYTES, MAX_GUEST_RESPONSE_BYTES};
 pub use self::handshake::request_as_guest;
@@ -118,7 +120,8 @@ struct Shared {
     control_events: mpsc::Sender<LinkEvent>,
     swarm_events: mpsc::Sender<SwarmEvent>,
     guest_requests: mpsc::Sender<GuestRequest>,
-    runtime: tokio::runtime::Handle,
+    /// Runs the lanes, whose encryption needs more than one core.
+    lane_runtime: tokio::runtime::Handle,
 }
 
 #[derive(Clone)]
@@ -145,9 +148,9 @@ impl Transport {
             control_events,
             swarm_events,
             guest_requests,
-            runtime: tokio::runtime::Handle::current(),
+            lane_runtime: tokio::runtime::Handle::current(),
         });
-        tokio::spawn(listener::accept_connections(shared.clone(), listener));
+        spawn_on_event_loop(listener::accept_connections(shared.clone(), listener));
         (Self(shared), TransportEvents { control, swarm, guests })
     }
 

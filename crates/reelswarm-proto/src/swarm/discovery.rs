@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
 
 use super::exchange::Exchange;
-use super::message::{Assignment, SwarmMessage};
+use super::message::{Assignment, SwarmId, SwarmMessage};
 use super::peer::Peer;
 use super::piece_set::Stripes;
 use super::rendezvous::Rendezvous;
@@ -60,11 +60,9 @@ pub struct Discovery {
 
 impl Discovery {
     pub fn new(exchange: &Exchange, context: &mut Context<'_>) -> Self {
-        let mut sites = context.directory.list_site_devices().into_iter();
-        let site_devices = sites.find(|devices| devices.contains(&context.own_id)).unwrap_or(vec![context.own_id]);
         let is_scarce = context.directory.list_holders(exchange.file_id).len() <= MAX_SCARCE_HOLDER_COUNT;
         Self {
-            rendezvous: Rendezvous::new(exchange.swarm_id, site_devices),
+            rendezvous: create_rendezvous(exchange, context),
             start_time: context.now,
             assigned_stripes: None,
             assignment_deadline: context.now
@@ -118,7 +116,20 @@ impl Discovery {
         self.announce(exchange, neighbour_count, context);
     }
 
-    fn announce(&mut self, exchange: &Exchange, neighbour_count: usize, context: &mut Context<'_>) {
+    pub fn leave_coordinator(&self, swarm_id: SwarmId, context: &mut Context<'_>) {
+        if let Some(coordinator) = self.rendezvous.recipients().last() {
+            context.send(*coordinator, SwarmMessage::Leave(swarm_id));
+        }
+    }
+
+    /// An importer lets its stripes expire instead of leaving, since its site is about to finish too.
+    pub fn handle_completion(&self, swarm_id: SwarmId, context: &mut Context<'_>) {
+        if self.assigned_stripes == Some(Stripes::NONE) || self.fetcher_count == 1 {
+            self.leave_coordinator(swarm_id, context);
+        }
+    }
+
+    fn announce(&mut self, exchange: &mut Exchange, neighbour_count: usize, context: &mut Context<'_>) {
         let now = context.now;
         // The geometric mean is low if either direction is slow, and an importer needs both.
         let download_rate = exchange.download.window.get_rate(now);
@@ -140,6 +151,9 @@ impl Discovery {
         let is_due = self.last_announce_time.is_none_or(|time| now >= time + interval);
         if is_due {
             (self.last_announce_time, self.announced_speed) = (Some(now), speed);
+            // The site of a device that has just joined may have become known.
+            self.rendezvous.update_candidates(create_rendezvous(exchange, context));
+            exchange.peers.iter_mut().for_each(|peer| peer.is_same_site = context.directory.is_same_site(peer.id));
         }
         for coordinator in self.rendezvous.poll_recipients(is_due, now) {
             let neighbour_count = missing_neighbour_count as u8;
@@ -188,4 +202,10 @@ impl Discovery {
             self.next_holder_dial_time = context.now + HOLDER_RETRY_INTERVAL;
         }
     }
+}
+
+fn create_rendezvous(exchange: &Exchange, context: &Context<'_>) -> Rendezvous {
+    let mut sites = context.directory.list_site_devices().into_iter();
+    let site_devices = sites.find(|devices| devices.contains(&context.own_id)).unwrap_or(vec![context.own_id]);
+    Rendezvous::new(exchange.swarm_id, site_devices)
 }

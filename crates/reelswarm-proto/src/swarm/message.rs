@@ -44,6 +44,9 @@ pub enum SwarmMessage {
         is_reply: bool,
         table: ImporterTable,
     },
+    /// From any device to a coordinator, and the reply.
+    CountFetchers(SwarmId),
+    FetcherCount(SwarmId, u32),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

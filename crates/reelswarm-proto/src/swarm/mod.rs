@@ -27,6 +27,7 @@ use self::coordinator::Coordinator;
 use self::discovery::Discovery;
 use self::exchange::Exchange;
 pub use self::message::{Answer, PieceHeader, SwarmId, SwarmMessage, Update};
+use self::rendezvous::Rendezvous;
 
 macro_rules! tune {
     ($name:literal, $value:expr) => {{
@@ -144,6 +145,22 @@ impl<D: SwarmDirectory> Swarm<D> {
         self.files.get(&swarm_id).map_or(0, |file| file.exchange.stored_pieces.len())
     }
 
+    /// Returns how many fetchers of the file have this device as their coordinator.
+    pub fn count_fetchers(&self, swarm_id: SwarmId) -> u32 {
+        self.coordinators.get(&swarm_id).map_or(0, Coordinator::fetcher_count)
+    }
+
+    /// Returns the devices that were asked. Each replies with [`SwarmMessage::FetcherCount`].
+    pub fn request_fetcher_counts(&mut self, swarm_id: SwarmId, now: Duration) -> Vec<DeviceId> {
+        let context = &mut self.environment.create_context(now);
+        let sites = context.directory.list_site_devices().into_iter();
+        let mut devices: Vec<DeviceId> =
+            sites.flat_map(|devices| Rendezvous::new(swarm_id, devices).list_likely_coordinators()).collect();
+        devices.retain(|device| *device != context.own_id);
+        devices.iter().for_each(|device| context.send(*device, SwarmMessage::CountFetchers(swarm_id)));
+        devices
+    }
+
     pub fn poll_action(&mut self) -> Option<SwarmAction> {
         loop {
             match self.environment.actions.pop_front()? {
@@ -178,8 +195,8 @@ impl<D: SwarmDirectory> Swarm<D> {
         while let Some(peer) = exchange.peers.last() {
             exchange.close_peer(peer.id, context);
         }
-        if let Some(coordinator) = discovery.as_ref().and_then(|discovery| discovery.rendezvous.recipients().last()) {
-            context.send(*coordinator, SwarmMessage::Leave(swarm_id));
+        if let Some(discovery) = discovery {
+            discovery.leave_coordinator(swarm_id, context);
         }
     }
 
@@ -227,6 +244,11 @@ impl<D: SwarmDirectory> Swarm<D> {
                     coordinator.handle_table(peer, is_reply, table, context);
                 }
             }
+            SwarmMessage::CountFetchers(swarm_id) => {
+                let message = SwarmMessage::FetcherCount(swarm_id, self.count_fetchers(swarm_id));
+                self.environment.create_context(now).send(peer, message);
+            }
+            SwarmMessage::FetcherCount(..) => {}
             SwarmMessage::Leave(swarm_id) => {
                 self.coordinators.entry(swarm_id).and_modify(|coordinator| coordinator.remove_fetcher(peer));
             }
@@ -274,7 +296,9 @@ impl<D: SwarmDirectory> Swarm<D> {
         });
         for ActiveFile { exchange, discovery } in self.files.values_mut() {
             exchange.handle_tick(context);
-            discovery.take_if(|_| !exchange.is_fetching());
+            if let Some(discovery) = discovery.take_if(|_| !exchange.is_fetching()) {
+                discovery.handle_completion(exchange.swarm_id, context);
+            }
             discovery.iter_mut().for_each(|discovery| discovery.advance(exchange, context));
             exchange.advance(context);
         }

@@ -11,6 +11,7 @@ use super::message::SwarmId;
 
 /// With half of a site asleep, all of them are dark for one file in four billion.
 const CANDIDATE_COUNT: usize = 32;
+const LIKELY_COORDINATOR_COUNT: usize = 6;
 /// Until a candidate has answered, the number of contacted candidates doubles at this interval.
 const RACE_INTERVAL: Duration = Duration::from_millis(800);
 /// Exceeds the round-trip time of a saturated link.
@@ -33,6 +34,20 @@ impl Rendezvous {
         site_devices.truncate(CANDIDATE_COUNT);
         site_devices.shrink_to_fit();
         Self { contacted_count: site_devices.len().min(1), candidates: site_devices, has_answer: false, deadline: None }
+    }
+
+    pub fn list_likely_coordinators(mut self) -> Vec<DeviceId> {
+        self.candidates.truncate(LIKELY_COORDINATOR_COUNT);
+        self.candidates
+    }
+
+    /// Starts again with `newer` if the site's devices have changed in a way that affects the recipients.
+    pub fn update_candidates(&mut self, newer: Self) {
+        if newer.candidates.starts_with(self.recipients()) {
+            self.candidates = newer.candidates;
+        } else {
+            *self = newer;
+        }
     }
 
     /// The coordinator and every better candidate, since one of those may have woken up.
