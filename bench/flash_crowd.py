@@ -30,6 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
     add_scale_options(parser)
     parser.add_argument("--scenario", choices=SCENARIOS, default="uniform")
+    parser.add_argument("--subscribe", action="store_true", help="fetch through subscriptions instead of commands")
     parser.add_argument("--probes", action="store_true", help="time new entries and small fetches during the crowd")
     parser.add_argument("--completions", type=Path, metavar="PATH", help="write one JSON line per fetcher")
     parser.add_argument("--trace", action="store_true", help="summarize uplink utilization and bytes per node")
@@ -78,6 +79,8 @@ class Crowd:
             outcome = workload.run_to_completion(arguments.timeout_s)
 
         result: Result = {"scenario": arguments.scenario, "scale": arguments.scale}
+        if arguments.subscribe:
+            result["uses_subscriptions"] = True
         if arguments.trace:
             result["trace"] = self._summarize_trace(workload, share, samples)
         if arguments.trace_file:
@@ -105,11 +108,21 @@ class Crowd:
         source = generate_source(testbed.source_directory / "cut.mov", self.scale.size_bytes)
         deferred = {self.hosts[index] for index in plan.arrivals_s}
         testbed.time_setup(lambda: testbed.swarm.prepare(self.sharer, self.fetchers, source.path, deferred))
+        if self.arguments.subscribe:
+            self._add_subscriptions(source)
         evict_from_page_cache(source)
         if plan.disk_mbit_s:
             throttle_disk(testbed.source_directory, plan.source_mbit_s)
             map_concurrently(lambda directory: throttle_disk(directory, plan.disk_mbit_s), directories)
         return source
+
+    def _add_subscriptions(self, source: Source) -> None:
+        """Omits the fetchers that arrive late, since a subscription would start them at once."""
+        cluster, late = self.testbed.get_cluster(), {*self.plan.arrivals_s, *self.plan.groups.get("after_kill", [])}
+        map_concurrently(
+            lambda host: cluster.add_subscription(host, self.testbed.get_output_path(host, source.path)),
+            [host for host in self.fetchers if host.index not in late],
+        )
 
     def _create_probes(self) -> Probes:
         excluded = {self.plan.sharer, *self.plan.unranked, *(sleep.host_index for sleep in self.plan.sleeps)}

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::api::{self, ApiContext};
+use crate::audit::{flush_audit_log, run_audit_writer};
 use crate::config::Config;
 use crate::control::{Control, run_driver};
 use crate::data_directory::DataDirectory;
@@ -67,17 +68,23 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     let (stop_sender, stop_signal) = oneshot::channel::<()>();
     let mut driver = tokio::spawn(run_driver(
         control.clone(),
-        transport,
+        transport.clone(),
         transfers.clone(),
         events.control,
         events.guests,
         stop_signal,
     ));
+    tokio::spawn(run_audit_writer(control.clone()));
     start_maintenance(&control, directory, config, scrub_progress);
     tracing::info!(device_id = %control.device_id(), site = ?config.site, listen = %config.listen, "daemon started");
 
-    let context =
-        ApiContext { data_directory: directory.clone(), control: control.clone(), transfers: transfers.clone() };
+    let context = ApiContext {
+        data_directory: directory.clone(),
+        config: config.clone(),
+        control: control.clone(),
+        transfers: transfers.clone(),
+        transport,
+    };
     let result = tokio::select! {
         result = api::serve(context) => result,
         _ = terminate_signal.recv() => Ok(()),
@@ -86,8 +93,15 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     };
 
     drop(stop_sender);
-    let final_writes =
-        async { tokio::join!(transfers.checkpoint_copies(), update_contacts(&control, directory), driver).0 };
+    let final_writes = async {
+        tokio::join!(
+            transfers.checkpoint_copies(),
+            update_contacts(&control, directory),
+            flush_audit_log(&control),
+            driver
+        )
+        .0
+    };
     match timeout(SHUTDOWN_TIMEOUT, final_writes).await.map_err(NodeError::other).flatten() {
         Ok(()) => tracing::info!("daemon stopped"),
         Err(error) => tracing::warn!(%error, "daemon stopped; it will fetch some pieces and entries again"),

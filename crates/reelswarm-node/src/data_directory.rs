@@ -127,7 +127,7 @@ fn stage_private_file(path: &Path, content: &[u8]) -> io::Result<NamedTempFile> 
     Ok(staged_file)
 }
 
-fn sync_parent_directory(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(get_parent_directory(path))?.sync_all()
 }
 

@@ -4,6 +4,8 @@
 //! the log and durability, [`transfer`] moves file content, both share one [`transport`], and [`api`] exposes them.
 
 pub mod api;
+pub mod audit;
+pub mod automation;
 mod blocking;
 pub mod config;
 mod contacts;

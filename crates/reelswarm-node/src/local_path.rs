@@ -51,7 +51,11 @@ impl TryFrom<EncodedPath> for LocalPath {
             EncodedPath::Text(text) => PathBuf::from(text),
             EncodedPath::Bytes(bytes) => OsString::from_vec(bytes).into(),
         };
-        if path.is_absolute() { Ok(Self(path)) } else { Err(format!("path {path:?} must be absolute")) }
+        if path.is_absolute() {
+            Ok(Self(path))
+        } else {
+            Err(format!("path {path:?} must be absolute, starting with \"/\""))
+        }
     }
 }
 

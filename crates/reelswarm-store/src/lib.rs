@@ -2,6 +2,7 @@
 
 mod database;
 mod error;
+mod fingerprint;
 mod listing;
 mod mhl;
 mod output;
@@ -13,6 +14,7 @@ mod test_support;
 
 pub use database::{DATABASE_FORMAT_VERSION, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
 pub use error::StoreError;
+pub use fingerprint::{Fingerprint, compute_fingerprint, is_open_for_writing};
 pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};
 pub use mhl::write_mhl_manifest;
 pub use output::{StagedOutput, WriteOutcome};

@@ -9,6 +9,8 @@ use reelswarm_node::api::messages::{LocalPath, Seconds};
 use reelswarm_node::config;
 use tracing_subscriber::filter::LevelFilter;
 
+use crate::commands::{AutomationCommand, ServiceManager};
+
 const HELP_FOOTER: &str = "\
 FILE is a file ID, a unique prefix of one, or a unique name.
 To see a whole group work on this machine, run `reelswarm demo`.
@@ -61,6 +63,14 @@ pub enum Command {
     RootKey(RootKeyCommand),
     /// Check config.toml and print the settings
     Config,
+    /// Diagnose the configuration, the daemon, the network and the disk
+    Doctor,
+    /// Print a service definition that runs the daemon on this data directory
+    Service { manager: ServiceManager },
+    /// Print the completion script for a shell
+    Completions { shell: clap_complete::Shell },
+    /// Print the man page
+    Man,
 }
 
 /// The commands that need a running daemon.
@@ -91,6 +101,10 @@ pub enum ClientCommand {
     },
     /// List the files that this device is sealing, fetching or serving
     Transfers,
+    /// Show by site how many machines have a file and how many are fetching it
+    Delivery(FileSelector),
+    #[command(flatten)]
+    Automation(AutomationCommand),
     /// List the devices that seed a file
     Seeders {
         #[command(flatten)]
@@ -146,6 +160,17 @@ pub enum ClientCommand {
     Scrub,
     /// Free stored ciphertext that is neither seeded nor pinned
     Gc,
+    /// Export the shares, fetches, retractions and membership changes that this device made or saw
+    Audit {
+        /// Only records within this time, such as 12h or 30d
+        #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+        newer_than: Option<Seconds>,
+        /// Print CSV with full IDs
+        #[arg(long)]
+        csv: bool,
+    },
+    /// Print the metrics in the Prometheus text format
+    Metrics,
 }
 
 #[derive(Args)]
@@ -218,7 +243,7 @@ pub struct ShareArguments {
     /// The listed name [default: the last component of PATH]
     #[arg(long)]
     pub name: Option<String>,
-    /// A label for `list --tag`; may be repeated
+    /// A label for subscriptions and `list --tag`; may be repeated
     #[arg(long = "tag", value_name = "TAG")]
     pub tags: Vec<String>,
     /// The number of devices that keep a pinned copy [default: 2]
@@ -244,6 +269,9 @@ pub struct FetchArguments {
     /// Jobs with a higher priority run first
     #[arg(long, value_name = "N", default_value_t = 0, requires = "no_wait", allow_negative_numbers = true)]
     pub priority: i32,
+    /// Also write an ASC MHL manifest, and check the files against an existing one
+    #[arg(long, conflicts_with = "no_wait")]
+    pub mhl: bool,
 }
 
 #[derive(Args)]
@@ -296,8 +324,11 @@ pub enum JobCommand {
 #[derive(Args)]
 pub struct InviteArguments {
     /// The name of the new member
-    #[arg(required_unless_present = "device")]
+    #[arg(required_unless_present_any = ["device", "from_file"])]
     pub member: Option<String>,
+    /// Invite every member in a text file with one name per line, and print the tokens as CSV
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["member", "admin", "device"])]
+    pub from_file: Option<PathBuf>,
     /// Make the new member an admin; needs the root key
     #[arg(long)]
     pub admin: bool,
@@ -349,12 +380,12 @@ pub enum RootKeyCommand {
     },
 }
 
-fn build_path_parser() -> impl TypedValueParser<Value = LocalPath> {
+pub fn build_path_parser() -> impl TypedValueParser<Value = LocalPath> {
     PathBufValueParser::new().try_map(LocalPath::resolve)
 }
 
 /// Accepts a number of seconds, or a duration with a unit.
-fn parse_seconds(text: &str) -> Result<Seconds, String> {
+pub fn parse_seconds(text: &str) -> Result<Seconds, String> {
     text.parse::<f64>().or_else(|_| config::parse_duration(text).map(|duration| duration.as_secs_f64()))?.try_into()
 }
 

@@ -7,6 +7,8 @@ use std::time::Duration;
 pub use reelswarm_crypto::{Digest, FileId};
 use serde::{Deserialize, Serialize};
 
+use crate::audit::AuditRecord;
+use crate::automation::RuleStatus;
 use crate::control::{FileSummary, Invitee, MemberSummary, SeederSummary};
 use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
@@ -144,6 +146,9 @@ pub struct ReshareFile {
 pub struct FetchFile {
     pub file: String,
     pub path: LocalPath,
+    /// Adds an ASC MHL generation after the output is published.
+    #[serde(default)]
+    pub should_write_mhl: bool,
     pub timeout_seconds: Option<Seconds>,
 }
 
@@ -248,6 +253,50 @@ pub struct RestoreFile {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetDelivery {
+    pub file: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListAuditRecords {
+    /// The `next_cursor` of the previous page.
+    #[serde(default)]
+    pub cursor: u64,
+    #[serde(default)]
+    pub min_recorded_at: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetMetrics {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetDiagnosis {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListSubscriptions {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RemoveSubscription {
+    pub rule_id: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListWatches {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RemoveWatch {
+    pub rule_id: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub struct ErrorReply {
     pub error: NodeError,
 }
@@ -313,6 +362,66 @@ pub struct JobList {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct RuleList<R> {
+    pub rules: Vec<RuleStatus<R>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    pub file_id: FileId,
+    pub sites: Vec<SiteDelivery>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SiteDelivery {
+    pub site: String,
+    pub device_count: usize,
+    /// Devices that have announced that they seed the file.
+    pub complete_count: usize,
+    pub fetching_count: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AuditPage {
+    pub records: Vec<AuditRecord>,
+    /// Absent on the last page.
+    pub next_cursor: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Metrics {
+    /// The Prometheus text format.
+    pub text: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Diagnosis {
+    pub checks: Vec<Check>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Check {
+    pub subject: String,
+    pub severity: Severity,
+    /// The finding and, unless it is `Ok`, the corrective action.
+    pub message: String,
+}
+
+impl Check {
+    pub fn new(subject: &str, severity: Severity, message: impl Into<String>) -> Self {
+        Self { subject: subject.to_owned(), severity, message: message.into() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    Ok,
+    Warning,
+    Error,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub struct GarbageReport {
     pub freed_bytes: u64,
 }
@@ -323,6 +432,9 @@ pub struct FetchedFile {
     pub path: LocalPath,
     pub size_bytes: u64,
     pub digest: Digest,
+    /// The ASC MHL manifest, if the request asked for one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mhl_path: Option<LocalPath>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 mod client;
 mod handlers;
 pub mod messages;
+mod metrics;
 mod routes;
 mod search;
 mod socket;
@@ -15,21 +16,31 @@ use std::sync::Arc;
 
 pub use self::client::Client;
 pub use self::routes::ApiRequest;
+pub(crate) use self::search::fold_text;
+use crate::automation::Automation;
+use crate::config::Config;
 use crate::control::Control;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
 use crate::jobs::{JobQueue, SwarmFetcher};
 use crate::transfer::Transfers;
+use crate::transport::Transport;
 
 /// The parts of the daemon that the API exposes.
 pub struct ApiContext {
     pub data_directory: DataDirectory,
     pub control: Control,
     pub transfers: Transfers,
+    pub transport: Transport,
+    pub config: Config,
 }
 
 /// The argument of every handler.
 pub(crate) struct Services {
+    data_directory: DataDirectory,
+    config: Config,
+    transport: Transport,
+    automation: Automation,
     control: Control,
     transfers: Transfers,
     jobs: JobQueue,
@@ -38,17 +49,29 @@ pub(crate) struct Services {
 
 /// Serves the API and runs the job queue until the future is dropped. The caller holds the data directory's lock.
 pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
-    let ApiContext { data_directory, control, transfers } = context;
+    let ApiContext { data_directory, control, transfers, transport, config } = context;
     let fetcher = SwarmFetcher { control: control.clone(), transfers: transfers.clone() };
     let (jobs, scheduler) = JobQueue::open(&data_directory, fetcher)?;
+    let automation = Automation::start(&data_directory, &config, control.clone(), transfers.clone(), jobs.clone())?;
     let listener = socket::bind_socket(&data_directory)?;
     let (web_page, web_server) = web::WebPage::new(data_directory.clone());
-    let router = routes::build_router(Arc::new(Services { control, transfers, jobs, web_page }));
+    let services = Arc::new(Services {
+        data_directory: data_directory.clone(),
+        config,
+        transport,
+        automation,
+        control,
+        transfers,
+        jobs,
+        web_page,
+    });
+    let router = routes::build_router(services.clone());
     tokio::select! {
         result = web_server.serve_page(router.clone()) => result,
         result = axum::serve(listener, router) => {
             result.map_err(describe_io_error("serve", &data_directory.socket_path()))
         }
+        result = metrics::serve_metrics(services.config.metrics_listen, services.clone()) => result,
         () = scheduler.run() => Ok(()),
     }
 }

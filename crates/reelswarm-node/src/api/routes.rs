@@ -12,8 +12,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Services;
-use super::handlers::{fetching, membership, queries, sharing, storage, web_page};
+use super::handlers::{automation, diagnosis, fetching, membership, queries, reports, sharing, storage, web_page};
 use super::messages::*;
+use crate::automation::{RuleStatus, Subscription, Watch};
 use crate::control::{
     AtRiskFile, DrainStatus, FileSummary, Invitation, NodeState, NodeStatus, RecoverableFile, ScrubReport, ShareStatus,
 };
@@ -85,6 +86,17 @@ define_routes! {
     POST "/v1/restore"       RestoreFile      => FileReference,             membership::restore_file;
     POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page;
     GET  "/v1/directory"     ListDirectory    => DirectoryListing,          web_page::list_directory;
+    GET  "/v1/delivery"      GetDelivery      => Delivery,                  reports::get_delivery;
+    GET  "/v1/audit"         ListAuditRecords => AuditPage,                 reports::list_audit_records;
+    GET  "/v1/metrics"       GetMetrics       => Metrics,                   reports::get_metrics;
+    GET  "/v1/diagnosis"     GetDiagnosis     => Diagnosis,                 diagnosis::get_diagnosis;
+
+    GET  "/v1/subscriptions"        ListSubscriptions  => RuleList<Subscription>,   automation::list_subscriptions;
+    POST "/v1/subscriptions"        Subscription       => RuleStatus<Subscription>, automation::add_subscription;
+    POST "/v1/subscriptions/remove" RemoveSubscription => EmptyReply,               automation::remove_subscription;
+    GET  "/v1/watches"              ListWatches        => RuleList<Watch>,          automation::list_watches;
+    POST "/v1/watches"              Watch              => RuleStatus<Watch>,        automation::add_watch;
+    POST "/v1/watches/remove"       RemoveWatch        => EmptyReply,               automation::remove_watch;
 }
 
 /// `Json` limits the body to 2 MiB.

@@ -48,7 +48,7 @@ impl FileFilter {
 }
 
 /// Maps strings that differ only in case or Unicode normalization to one string.
-fn fold_text(text: &str) -> String {
+pub(crate) fn fold_text(text: &str) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }

@@ -15,7 +15,9 @@ use reelswarm_proto::replica::Settings;
 use serde::{Deserialize, Deserializer};
 
 pub use self::address::AdvertisedAddress;
+pub(crate) use self::quantity::deserialize_interval;
 pub use self::quantity::{parse_duration, parse_rate, parse_size};
+use crate::automation::{Subscription, Watch, check_directories};
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
 
@@ -62,6 +64,12 @@ pub struct Config {
     pub scrub_bytes_per_second: Option<u64>,
     #[serde(default = "get_default_scrub_interval", deserialize_with = "quantity::deserialize_interval")]
     pub scrub_interval: Duration,
+    #[serde(default, deserialize_with = "deserialize_metrics_address")]
+    pub metrics_listen: Option<SocketAddr>,
+    #[serde(default, rename = "subscription")]
+    pub subscriptions: Vec<Subscription>,
+    #[serde(default, rename = "watch")]
+    pub watches: Vec<Watch>,
 }
 
 fn get_default_repair_delay() -> Duration {
@@ -90,9 +98,10 @@ impl Config {
     pub fn load(directory: &DataDirectory) -> Result<Self, NodeError> {
         let path = directory.config_path();
         let text = fs::read_to_string(&path).map_err(describe_io_error("read", &path))?;
-        toml::from_str(&text).map_err(|error| {
+        let config: Self = toml::from_str(&text).map_err(|error| {
             NodeError::new(ErrorKind::Other, format!("{}: {}", path.display(), error.to_string().trim_end()))
-        })
+        })?;
+        check_directories(&config.subscriptions, &config.watches).map(|()| config)
     }
 
     /// Returns the text of a new configuration file and its parsed form.
@@ -116,6 +125,18 @@ impl Config {
 
     pub fn resolve_store_path(&self, directory: &DataDirectory) -> PathBuf {
         directory.path().join(self.store_directory.as_deref().unwrap_or("store".as_ref()))
+    }
+
+    /// A configured directory is never created, since its volume may be disconnected.
+    pub fn check_store_directory(&self, directory: &DataDirectory) -> Result<(), NodeError> {
+        let path = self.resolve_store_path(directory);
+        if self.store_directory.is_some() && !path.is_dir() {
+            return Err(NodeError::other(format!(
+                "store_directory {} is not a directory; connect its volume, or create it to start an empty store",
+                path.display()
+            )));
+        }
+        Ok(())
     }
 
     /// Returns what this device publishes about itself.
@@ -147,6 +168,10 @@ fn deserialize_site<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String
         // Names that look equal must not form two sites.
         Ok(quantity::normalize_whitespace(site))
     })
+}
+
+fn deserialize_metrics_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<SocketAddr>, D::Error> {
+    address::deserialize_listen_address(deserializer).map(Some)
 }
 
 fn deserialize_store_directory<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<PathBuf>, D::Error> {

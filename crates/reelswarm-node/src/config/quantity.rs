@@ -111,6 +111,6 @@ pub(super) fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -
 }
 
 /// A duration that paces recurring work, which zero would turn into a busy loop.
-pub(super) fn deserialize_interval<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+pub(crate) fn deserialize_interval<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
     deserialize_text(deserializer, |text| parse_bounded_duration(text, Duration::from_secs(1)))
 }

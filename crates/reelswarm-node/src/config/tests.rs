@@ -10,7 +10,11 @@ fn parse_config(extra_lines: &str) -> Result<Config, String> {
 }
 
 fn uncomment_template() -> String {
-    TEMPLATE.lines().filter(|line| line.contains(" = ")).flat_map(|line| [&line[2..], "\n"]).collect()
+    TEMPLATE
+        .lines()
+        .filter(|line| line.contains(" = ") || line.contains("[["))
+        .flat_map(|line| [&line[2..], "\n"])
+        .collect()
 }
 
 #[test]

@@ -106,7 +106,12 @@ impl Driver {
             Action::CancelFetch(file_id) => self.copy_tasks.cancel_fetch(file_id),
             Action::VerifyCopy(file_id) => self.copy_tasks.start_verification(file_id),
             Action::DeleteCopy(file_id) => self.copy_tasks.start_deletion(file_id),
-            Action::NotifyChange { .. } => self.control.0.changes.send_modify(|change_count| *change_count += 1),
+            Action::NotifyChange { log_changes, .. } => {
+                self.control.0.changes.send_modify(|change_count| *change_count += 1);
+                if !log_changes.is_empty() {
+                    self.control.publish_log_changes(log_changes);
+                }
+            }
         }
     }
 

@@ -171,9 +171,7 @@ impl Control {
     pub async fn probe_seeders(&self, file_id: FileId) -> Result<Vec<SeederSummary>, NodeError> {
         let probe_seeder = |seeder: SeederSummary| async move {
             let peer = seeder.device_id;
-            let is_reachable = peer == self.device_id()
-                || matches!(timeout(PROBE_TIMEOUT, self.send_guest_message(peer, GuestMessage::Ping)).await, Ok(Ok(_)))
-                || self.is_reachable(peer);
+            let is_reachable = peer == self.device_id() || self.probe_device(peer).await || self.is_reachable(peer);
             SeederSummary { is_reachable: Some(is_reachable), ..seeder }
         };
         Ok(stream::iter(self.list_seeders(file_id)?)
@@ -181,6 +179,18 @@ impl Control {
             .buffered(MAX_CONCURRENT_PROBE_COUNT)
             .collect()
             .await)
+    }
+
+    /// Whether `peer` accepts a new connection.
+    pub(crate) async fn probe_device(&self, peer: DeviceId) -> bool {
+        matches!(timeout(PROBE_TIMEOUT, self.send_guest_message(peer, GuestMessage::Ping)).await, Ok(Ok(_)))
+    }
+
+    /// Dials the configured address, which the log lacks while the device is isolated.
+    pub(crate) async fn probe_own_address(&self) -> bool {
+        let message = GuestMessage::Ping;
+        let ping = message.send(&self.0.signing_key, self.device_id(), &self.0.device_info.addresses);
+        matches!(timeout(PROBE_TIMEOUT, ping).await, Ok(Ok(_)))
     }
 
     pub fn get_share_status(&self, file_id: FileId) -> Result<ShareStatus, NodeError> {

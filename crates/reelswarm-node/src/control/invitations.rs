@@ -9,6 +9,7 @@ use reelswarm_store::{DatabaseBatch, LocalRecord};
 use serde::{Deserialize, Serialize};
 
 use super::{Control, Invitation, Invitee, get_unix_seconds};
+use crate::audit::AuditAction;
 use crate::error::{ErrorKind, NodeError};
 use crate::guest::{Token, TokenSecret};
 use crate::record::Record;
@@ -95,6 +96,11 @@ impl Control {
         self.wait_until_synced().await;
         let root_key = self.load_root_key().await;
         let invite_member = |name: &str, role| reelswarm_log::Invitation::Member { name: name.trim().to_owned(), role };
+        let audit_detail = match &invitee {
+            Invitee::Member { name } => format!("member {name}"),
+            Invitee::Admin { name } => format!("admin {name}"),
+            Invitee::Device => "another device of this member".to_owned(),
+        };
         let invitation = match invitee {
             Invitee::Member { name } => invite_member(&name, Role::Regular),
             Invitee::Admin { name } => invite_member(&name, Role::Admin),
@@ -114,6 +120,7 @@ impl Control {
         let expires_at = now + lifetime.as_secs();
         let batch = self.0.invitations.lock().add_token(compute_token_key(&secret, &invitation), expires_at, now)?;
         self.commit_batch(batch).await?;
+        self.audit_log().record_action(AuditAction::Invite, None, audit_detail);
         let inviter_addresses = self.0.device_info.addresses.clone();
         let token =
             Token { group_id: self.0.group_id, inviter: self.device_id(), inviter_addresses, invitation, secret };

@@ -6,6 +6,7 @@
 mod admission;
 mod copies;
 mod driver;
+mod events;
 mod files;
 mod invitations;
 mod membership;
@@ -25,15 +26,17 @@ use reelswarm_log::{DeviceInfo, GroupId, Role};
 use reelswarm_proto::replica::{Command, CommandId, CommandOutput, Event, Replica, ReplicaError};
 use reelswarm_proto::sync::{Presence, SyncState};
 use reelswarm_store::{DatabaseBatch, EntryDatabase, PieceStore};
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, broadcast, oneshot, watch};
 use tokio::time::Instant;
 
 pub(crate) use self::driver::run_driver;
+pub(crate) use self::events::IndexEvent;
 pub use self::files::{FileAttributes, FileInfo, FileLookup, ShareDescription};
 pub use self::invitations::DEFAULT_INVITATION_LIFETIME;
 use self::invitations::InvitationTable;
 pub use self::storage::CopyLease;
 pub use self::views::*;
+use crate::audit::AuditLog;
 use crate::blocking::run_blocking;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
@@ -62,6 +65,8 @@ struct Shared {
     has_actions: Notify,
     /// Counts the changes that may affect a query.
     changes: watch::Sender<u64>,
+    index_events: broadcast::Sender<IndexEvent>,
+    audit_log: AuditLog,
     next_command_id: AtomicU64,
     pending_commands: Mutex<HashMap<CommandId, CommandReply>>,
     /// Copies that the replica has dropped and the store still has. The number of copies bounds it.
@@ -93,6 +98,10 @@ impl Control {
     pub async fn wait_until_synced(&self) -> NodeState {
         self.wait_until(|| Some(get_node_state(&self.lock_replica())).filter(|state| *state != NodeState::Syncing))
             .await
+    }
+
+    pub(crate) async fn wait_until_ready(&self) {
+        self.wait_until(|| (get_node_state(&self.lock_replica()) == NodeState::Ready).then_some(())).await
     }
 
     pub fn get_status(&self) -> NodeStatus {
@@ -162,7 +171,7 @@ impl Control {
     }
 
     /// Calls `poll` after every change, until it returns a value.
-    async fn wait_until<T>(&self, poll: impl Fn() -> Option<T>) -> T {
+    pub(crate) async fn wait_until<T>(&self, poll: impl Fn() -> Option<T>) -> T {
         let mut changes = self.subscribe_changes();
         loop {
             if let Some(value) = poll() {

@@ -8,11 +8,13 @@ use parking_lot::Mutex;
 use reelswarm_log::{GroupId, InsertOutcome, Log, VerifiedEntry};
 use reelswarm_proto::replica::{Command, Identity, Replica, Settings, StoredCopyInfo, StoredState};
 use reelswarm_store::{CopySummary, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord, PieceStore};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, broadcast, watch};
 use tokio::time::Instant;
 
+use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
 use super::{Control, Shared};
+use crate::audit::AuditLog;
 use crate::config::Config;
 use crate::contacts::load_contacts;
 use crate::data_directory::{DataDirectory, describe_io_error};
@@ -67,6 +69,8 @@ impl Control {
             replica: Mutex::new(replica),
             has_actions: Notify::new(),
             changes: watch::Sender::default(),
+            index_events: broadcast::Sender::new(INDEX_EVENT_CAPACITY),
+            audit_log: AuditLog::new(directory),
             next_command_id: 0.into(),
             pending_commands: Mutex::default(),
             pending_deletions: watch::Sender::default(),
@@ -90,14 +94,8 @@ fn build_settings(config: &Config) -> Settings {
 }
 
 fn open_store(directory: &DataDirectory, config: &Config) -> Result<PieceStore, NodeError> {
-    let path = config.resolve_store_path(directory);
-    if config.store_directory.is_some() && !path.is_dir() {
-        return Err(NodeError::other(format!(
-            "store_directory {} is not a directory; connect its volume, or create it to start an empty store",
-            path.display()
-        )));
-    }
-    Ok(PieceStore::open(path)?)
+    config.check_store_directory(directory)?;
+    Ok(PieceStore::open(config.resolve_store_path(directory))?)
 }
 
 /// Replaces a corrupt database with an empty one, which reconciliation refills. The corrupt file is kept.

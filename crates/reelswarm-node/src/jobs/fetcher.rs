@@ -8,6 +8,7 @@ use reelswarm_crypto::FileId;
 use reelswarm_store::Source;
 use tokio_util::sync::CancellationToken;
 
+use crate::audit::AuditAction;
 use crate::control::{Control, FileLookup};
 use crate::error::{ErrorKind, NodeError};
 use crate::transfer::{FetchOutcome, Transfers};
@@ -32,7 +33,11 @@ pub(crate) struct SwarmFetcher {
 
 impl Fetcher for SwarmFetcher {
     async fn fetch_file(&self, file_id: FileId, path: PathBuf) -> FetchResult {
-        self.transfers.fetch_file(file_id, path).await
+        let detail = path.display().to_string();
+        let outcome = self.transfers.fetch_file(file_id, path).await?;
+        tracing::info!(%file_id, size_bytes = outcome.size_bytes, "fetched a file");
+        self.control.audit_log().record_action(AuditAction::Fetch, Some(file_id), detail);
+        Ok(outcome)
     }
 
     async fn wait_for_expected_content(&self, file_id: FileId) -> FetchResult {

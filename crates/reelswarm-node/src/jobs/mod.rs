@@ -15,8 +15,7 @@ use reelswarm_crypto::{Digest, FileId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use self::fetcher::Fetcher;
-pub(crate) use self::fetcher::{SwarmFetcher, get_expected_content};
+pub(crate) use self::fetcher::{Fetcher, SwarmFetcher, get_expected_content};
 use self::scheduler::{Command, Scheduler};
 use self::storage::JobStorage;
 use crate::data_directory::DataDirectory;
@@ -118,9 +117,12 @@ pub(crate) async fn check_output_path(path: &std::path::Path) -> Result<(), Node
         let message = format!("the output path {path:?} exists; choose another path");
         return Err(NodeError::new(ErrorKind::OutputExists, message));
     }
-    let parent = path.parent().unwrap_or(path);
-    if !tokio::fs::metadata(parent).await.is_ok_and(|metadata| metadata.is_dir()) {
-        return Err(NodeError::other(format!("{parent:?} is not an accessible directory; create or mount it first")));
+    check_directory(path.parent().unwrap_or(path)).await
+}
+
+pub(crate) async fn check_directory(path: &std::path::Path) -> Result<(), NodeError> {
+    if !tokio::fs::metadata(path).await.is_ok_and(|metadata| metadata.is_dir()) {
+        return Err(NodeError::other(format!("{path:?} is not an accessible directory; create or mount it first")));
     }
     Ok(())
 }

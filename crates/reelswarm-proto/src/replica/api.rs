@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
-use reelswarm_log::{DeviceInfo, EntryId, FileDescription, JoinRequest, Log, RemovalTarget};
+use reelswarm_log::{DeviceInfo, EntryId, FileDescription, JoinRequest, Log, LogChange, RemovalTarget};
 
 use super::{ReplicaError, VerificationJob, VerifiedBatch};
 
@@ -193,6 +193,8 @@ pub enum Action {
     /// Query results may have changed: wake the callers that wait on them.
     NotifyChange {
         is_membership_changed: bool,
+        /// The insertions since the last notification, except those of only `Holdings` and `DeviceInfo` entries.
+        log_changes: Vec<LogChange>,
     },
 }
 

@@ -23,7 +23,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use reelswarm_crypto::{DeviceId, FileId, ShareNumber, SigningKey};
-use reelswarm_log::{Author, Keyring, Log};
+use reelswarm_log::{Author, Keyring, Log, LogChange};
 
 pub use self::api::{
     Action, Command, CommandId, CommandOutput, Event, Identity, Settings, StoredCopyInfo, StoredState, WriteBatch,
@@ -86,6 +86,7 @@ pub struct Replica {
     actions: VecDeque<Action>,
     /// The pending [`Action::NotifyChange`], with its `is_membership_changed`.
     pending_notification: Option<bool>,
+    pending_log_changes: Vec<LogChange>,
 }
 
 impl Replica {
@@ -126,6 +127,7 @@ impl Replica {
             commands: VecDeque::new(),
             actions: VecDeque::new(),
             pending_notification: None,
+            pending_log_changes: Vec::new(),
         };
         replica.mirror_all_devices();
         replica.advance_state();
@@ -248,7 +250,8 @@ impl Replica {
             self.notify_change(false);
         }
         if let Some(is_membership_changed) = self.pending_notification.take() {
-            self.actions.push_back(Action::NotifyChange { is_membership_changed });
+            let log_changes = std::mem::take(&mut self.pending_log_changes);
+            self.actions.push_back(Action::NotifyChange { is_membership_changed, log_changes });
         }
     }
 

@@ -1,6 +1,6 @@
 //! The Linux implementation of the platform calls.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
@@ -41,6 +41,16 @@ pub(super) fn create_unnamed_file(directory: &Path) -> io::Result<File> {
 /// Gives an unnamed file the name `destination`, or fails with `EEXIST`.
 pub(crate) fn link_unnamed_file(file: &File, destination: &Path) -> io::Result<()> {
     Ok(rustix::fs::linkat(CWD, get_descriptor_path(file), CWD, destination, AtFlags::SYMLINK_FOLLOW)?)
+}
+
+/// `path` is canonical. The mode of a link in `/proc/PID/fd` is the access mode of its descriptor.
+pub(crate) fn has_writer(path: &Path) -> io::Result<bool> {
+    let processes = fs::read_dir("/proc")?.flatten();
+    let descriptor_lists = processes.filter_map(|process| fs::read_dir(process.path().join("fd")).ok());
+    Ok(descriptor_lists.flat_map(|list| list.map_while(Result::ok)).any(|descriptor| {
+        fs::read_link(descriptor.path()).is_ok_and(|target| target.starts_with(path))
+            && descriptor.metadata().is_ok_and(|metadata| !metadata.permissions().readonly())
+    }))
 }
 
 fn get_descriptor_path(file: &File) -> PathBuf {

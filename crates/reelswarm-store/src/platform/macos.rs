@@ -31,3 +31,11 @@ pub(super) fn create_unnamed_file(_directory: &Path) -> io::Result<File> {
 pub(crate) fn link_unnamed_file(_file: &File, _destination: &Path) -> io::Result<()> {
     Err(Errno::NOTSUP.into())
 }
+
+/// `lsof -F a` prints the line `aw` or `au` for a descriptor with write access. Its exit status is also 1 if it finds
+/// no descriptor, so only the output counts.
+pub(crate) fn has_writer(path: &Path) -> io::Result<bool> {
+    let selector = if path.is_dir() { "+D" } else { "--" };
+    let output = std::process::Command::new("/usr/sbin/lsof").args(["-w", "-F", "a", selector]).arg(path).output()?;
+    Ok(output.stdout.split(|byte| *byte == b'\n').any(|line| matches!(line, b"aw" | b"au")))
+}

@@ -15,6 +15,7 @@ use rustix::fs::{CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
 use crate::error::{IoContext, Result, StoreError};
+pub(crate) use system::has_writer;
 pub(crate) use system::link_unnamed_file;
 
 /// In unit tests, returns the error that the test injected for the system call. Expands to nothing otherwise.

@@ -12,21 +12,22 @@ use crate::output::text::{abbreviate_id, format_size, format_variant};
 use crate::session::Session;
 
 pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> CommandResult {
-    let FetchArguments { selector, output: path, timeout, no_wait, priority } = arguments;
+    let FetchArguments { selector, output: path, timeout, no_wait, priority, mhl } = arguments;
     if no_wait {
         return session.print_reply(CreateJob { file: selector.file, path, priority }, render_job).await;
     }
-    let request = FetchFile { file: selector.file.clone(), path, timeout_seconds: timeout };
+    let request = FetchFile { file: selector.file.clone(), path, should_write_mhl: mhl, timeout_seconds: timeout };
     let file = session.send_with_progress(request, async || session.sample_transfer(&selector.file).await).await?;
     session.format.print_result(&file, render_fetched_file)
 }
 
 pub fn render_fetched_file(file: &FetchedFile) -> String {
-    render_fields([
+    let fields = [
         ("Verified", file.path.display().to_string()),
         ("Size", format_size(file.size_bytes)),
         ("BLAKE3", file.digest.to_string()),
-    ])
+    ];
+    render_fields(fields.into_iter().chain(file.mhl_path.as_ref().map(|path| ("Manifest", path.display().to_string()))))
 }
 
 fn render_job(job: &Job) -> String {

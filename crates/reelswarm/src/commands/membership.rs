@@ -6,6 +6,7 @@ use reelswarm_node::api::messages::{
 use reelswarm_node::control::Invitee;
 
 use super::CommandResult;
+use super::bulk_invitation::invite_members;
 use super::queries::render_files;
 use crate::arguments::{InviteArguments, RemoveArguments};
 use crate::output::table::render_table;
@@ -36,6 +37,9 @@ fn render_members(reply: &MemberList) -> String {
 
 /// The token is alone on stdout, so that a shell can capture it.
 pub async fn create_invitation(session: &Session, arguments: InviteArguments) -> CommandResult {
+    if let Some(path) = &arguments.from_file {
+        return invite_members(session, path, arguments.expires_in).await;
+    }
     let invitee = match arguments.member {
         Some(name) if arguments.admin => Invitee::Admin { name },
         Some(name) => Invitee::Member { name },

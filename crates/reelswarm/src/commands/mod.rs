@@ -1,10 +1,14 @@
 //! One function per command.
 
+mod automation;
+mod bulk_invitation;
 mod demo;
 mod demo_group;
 mod fetching;
+mod installation;
 mod membership;
 mod queries;
+mod reports;
 mod setup;
 mod sharing;
 mod storage;
@@ -16,6 +20,8 @@ use reelswarm_node::api::Client;
 use reelswarm_node::api::messages::Seconds;
 use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 
+pub use self::automation::AutomationCommand;
+pub use self::installation::ServiceManager;
 use crate::arguments::{ClientCommand, Command};
 use crate::output::{Failure, Format, print_diagnostic};
 use crate::session::Session;
@@ -33,6 +39,10 @@ pub fn run_command(command: Command, directory: DataDirectory, format: Format) -
         Command::Daemon(arguments) => setup::run_daemon(&directory, &arguments, format),
         Command::RootKey(command) => setup::run_root_key_command(&directory, command, format),
         Command::Config => setup::print_config(&directory, format),
+        Command::Doctor => run_future(reports::run_doctor(directory, format)),
+        Command::Service { manager } => installation::print_service(manager, &directory, format),
+        Command::Completions { shell } => installation::print_completions(shell, format),
+        Command::Man => installation::print_man_page(format),
         Command::Client(command) => {
             let session = Session { client: Client::new(directory), format };
             let result = run_future(run_with_timeout(&session, command));
@@ -55,7 +65,8 @@ async fn run_with_timeout(session: &Session, command: ClientCommand) -> CommandR
     let timeout = match &command {
         ClientCommand::Share(arguments) => arguments.wait.timeout,
         ClientCommand::Drain(arguments) => arguments.wait.timeout,
-        ClientCommand::Fetch(arguments) => arguments.timeout,
+        // Hashing for a manifest follows the transfer and is not limited.
+        ClientCommand::Fetch(arguments) if !arguments.mhl => arguments.timeout,
         ClientCommand::Seed { timeout, .. } => *timeout,
         _ => None,
     };
@@ -78,6 +89,8 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Jobs { command: None } => fetching::list_jobs(session).await,
         ClientCommand::Jobs { command: Some(command) } => fetching::update_job(session, command).await,
         ClientCommand::Transfers => fetching::list_transfers(session).await,
+        ClientCommand::Delivery(selector) => reports::print_delivery(session, selector.file).await,
+        ClientCommand::Automation(command) => automation::run_command(session, command).await,
         ClientCommand::Seeders { selector, probe } => queries::list_seeders(session, selector.file, probe).await,
         ClientCommand::Seed { selector, timeout } => storage::seed_file(session, selector.file, timeout).await,
         ClientCommand::Unseed(selector) => storage::unseed_file(session, selector.file).await,
@@ -96,5 +109,7 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         },
         ClientCommand::Scrub => storage::scrub_store(session).await,
         ClientCommand::Gc => storage::collect_garbage(session).await,
+        ClientCommand::Audit { newer_than, csv } => reports::export_audit_records(session, newer_than, csv).await,
+        ClientCommand::Metrics => reports::print_metrics(session).await,
     }
 }

@@ -9,6 +9,7 @@ use reelswarm_node::setup::{self, Enrollment, NetworkOptions};
 use serde_json::{Map, Value, json};
 
 use super::CommandResult;
+use super::automation::{describe_subscription, describe_watch};
 use crate::arguments::{DaemonArguments, LogFormat, NetworkArguments, RootKeyCommand};
 use crate::output::Format;
 use crate::output::table::render_fields;
@@ -85,6 +86,7 @@ pub fn print_config(directory: &DataDirectory, format: Format) -> CommandResult 
     };
     let describe_duration =
         |value: Duration| (json!(value.as_secs_f64()), humantime::format_duration(value).to_string());
+    let metrics_address = config.metrics_listen.map(|address| address.to_string());
     let settings = [
         ("site", describe_text(config.site.clone())),
         ("listen", describe_text(config.listen.to_string())),
@@ -99,8 +101,16 @@ pub fn print_config(directory: &DataDirectory, format: Format) -> CommandResult 
         ("grace_period", describe_duration(config.grace_period)),
         ("scrub_rate", describe_limit(config.scrub_bytes_per_second, "/s")),
         ("scrub_interval", describe_duration(config.scrub_interval)),
+        ("metrics_listen", (json!(metrics_address), metrics_address.unwrap_or("off".to_owned()))),
+        ("subscription", describe_rules(&config.subscriptions, describe_subscription)),
+        ("watch", describe_rules(&config.watches, describe_watch)),
     ];
     let document: Map<String, Value> =
         settings.iter().map(|(key, (value, _))| (key.to_string(), value.clone())).collect();
     format.print_result(&document, |_| render_fields(settings.map(|(key, (_, text))| (key, text))))
+}
+
+fn describe_rules<R: serde::Serialize>(rules: &[R], describe_rule: fn(&R) -> [String; 2]) -> (Value, String) {
+    let descriptions: Vec<_> = rules.iter().map(|rule| describe_rule(rule).join(", ")).collect();
+    (json!(rules), if rules.is_empty() { "none".to_owned() } else { descriptions.join("; ") })
 }

@@ -1,5 +1,6 @@
 //! Results on stdout, as JSON or as text, and diagnostics on stderr.
 
+pub mod csv;
 pub mod progress;
 pub mod table;
 pub mod text;

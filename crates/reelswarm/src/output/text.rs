@@ -9,6 +9,8 @@ use indicatif::HumanDuration;
 
 /// 48 bits: among 50,000 files, the probability that any two abbreviations are equal is 4 in a million.
 const ABBREVIATED_ID_LENGTH: usize = 12;
+/// The end of the year 9999, beyond which RFC 3339 has no representation.
+const MAX_TIMESTAMP_SECONDS: u64 = 253_402_300_799;
 
 /// Makes visible the characters that could move the cursor, change colors or reorder a line.
 pub fn escape_text(text: &str) -> Cow<'_, str> {
@@ -62,6 +64,12 @@ pub fn format_age(unix_seconds: u64) -> String {
         0..60 => "just now".to_owned(),
         age_seconds => format!("{} ago", format_duration(age_seconds)),
     }
+}
+
+/// Formats RFC 3339 in UTC.
+pub fn format_timestamp(unix_seconds: u64) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.min(MAX_TIMESTAMP_SECONDS));
+    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 pub fn get_unix_seconds() -> u64 {

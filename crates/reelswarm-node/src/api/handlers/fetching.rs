@@ -1,13 +1,15 @@
 //! Foreground fetches and the job queue.
 
 use reelswarm_crypto::FileId;
+use reelswarm_store::write_mhl_manifest;
 
 use super::Deadline;
 use crate::api::Services;
-use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, UpdateJob};
+use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, LocalPath, UpdateJob};
+use crate::blocking::run_blocking;
 use crate::control::FileLookup;
 use crate::error::NodeError;
-use crate::jobs::{Job, check_output_path, get_expected_content};
+use crate::jobs::{Fetcher, Job, SwarmFetcher, check_output_path, get_expected_content};
 
 pub async fn fetch_file(services: &Services, request: FetchFile) -> Result<FetchedFile, NodeError> {
     let deadline = Deadline::new(request.timeout_seconds);
@@ -16,9 +18,19 @@ pub async fn fetch_file(services: &Services, request: FetchFile) -> Result<Fetch
         // The transfer checks the path only after the entry arrives, which may take indefinitely long.
         check_output_path(&request.path).await?;
     }
-    let fetch = services.transfers.fetch_file(file_id, request.path.to_path_buf());
+    let fetcher = SwarmFetcher { control: services.control.clone(), transfers: services.transfers.clone() };
+    let fetch = fetcher.fetch_file(file_id, request.path.to_path_buf());
     let outcome = services.run_transfer(file_id, deadline, fetch).await?;
-    Ok(FetchedFile { file_id, path: request.path, size_bytes: outcome.size_bytes, digest: outcome.digest })
+    let mhl_path = if request.should_write_mhl { Some(write_manifest(&request.path).await?) } else { None };
+    Ok(FetchedFile { file_id, path: request.path, size_bytes: outcome.size_bytes, digest: outcome.digest, mhl_path })
+}
+
+async fn write_manifest(output_path: &LocalPath) -> Result<LocalPath, NodeError> {
+    let path = output_path.clone();
+    let manifest_path = run_blocking(move || write_mhl_manifest(&path)).await.map_err(|error| {
+        NodeError::new(error.kind, format!("{:?} is an exact copy of the share, but: {error}", &**output_path))
+    })?;
+    LocalPath::resolve(manifest_path).map_err(NodeError::other)
 }
 
 pub async fn create_job(services: &Services, request: CreateJob) -> Result<Job, NodeError> {

@@ -1,8 +1,11 @@
 //! One function per route, independent of HTTP. A handler's future may be dropped at any await point.
 
+pub(super) mod automation;
+pub(super) mod diagnosis;
 pub(super) mod fetching;
 pub(super) mod membership;
 pub(super) mod queries;
+pub(super) mod reports;
 pub(super) mod sharing;
 pub(super) mod storage;
 pub(super) mod web_page;

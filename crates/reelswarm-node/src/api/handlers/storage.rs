@@ -6,6 +6,7 @@ use crate::api::messages::{
     CollectGarbage, FetchedFile, FileList, FileReference, GarbageReport, GetDrainStatus, ListAtRiskFiles,
     ListRecoverable, RecoverFile, ScrubStore, SeedFile, SetDraining, UnseedFile,
 };
+use crate::audit::AuditAction;
 use crate::control::{AtRiskFile, DrainStatus, FileLookup, RecoverableFile, ScrubReport};
 use crate::error::{ErrorKind, NodeError};
 
@@ -62,5 +63,12 @@ pub async fn recover_file(services: &Services, request: RecoverFile) -> Result<F
     services.control.wait_until_synced().await;
     let (file_id, file, file_key) = services.control.prepare_recovery(&request.file)?;
     let outcome = services.transfers.recover_file(file_id, file, file_key, request.path.to_path_buf()).await?;
-    Ok(FetchedFile { file_id, path: request.path, size_bytes: outcome.size_bytes, digest: outcome.digest })
+    services.control.audit_log().record_action(AuditAction::Recover, Some(file_id), request.path.display().to_string());
+    Ok(FetchedFile {
+        file_id,
+        path: request.path,
+        size_bytes: outcome.size_bytes,
+        digest: outcome.digest,
+        mhl_path: None,
+    })
 }

@@ -12,7 +12,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub use self::command::RunningCommand;
-pub use self::node::Node;
+pub use self::node::{Node, reserve_port};
 pub use self::replication::{copy_directory, wait_for_equal_indexes};
 
 /// Only ends a test that would otherwise hang, so it is generous enough for a loaded machine.

@@ -233,7 +233,7 @@ impl Drop for Node {
     }
 }
 
-fn reserve_port() -> UdpSocket {
+pub fn reserve_port() -> UdpSocket {
     wait_until(|| {
         let address = (Ipv4Addr::LOCALHOST, rand::random_range(PORT_RANGE));
         let reservation = UdpSocket::bind(address).and_then(|lock| TcpListener::bind(address).map(|_| lock));

@@ -1,0 +1,40 @@
+//! Subscriptions and watches.
+
+use crate::api::Services;
+use crate::api::messages::{EmptyReply, ListSubscriptions, ListWatches, RemoveSubscription, RemoveWatch, RuleList};
+use crate::automation::{RuleStatus, Subscription, Watch, check_directories};
+use crate::control::NodeState;
+use crate::error::NodeError;
+
+pub async fn list_subscriptions(
+    services: &Services,
+    _: ListSubscriptions,
+) -> Result<RuleList<Subscription>, NodeError> {
+    Ok(RuleList { rules: services.automation.subscriptions.list_statuses() })
+}
+
+pub async fn add_subscription(services: &Services, rule: Subscription) -> Result<RuleStatus<Subscription>, NodeError> {
+    check_directories(std::slice::from_ref(&rule), &services.automation.watches.list_rules())?;
+    if !rule.include_existing && services.control.wait_until_synced().await == NodeState::Isolated {
+        let message = "an isolated device cannot tell new shares from existing ones; subscribe once it is connected";
+        return Err(NodeError::other(message));
+    }
+    services.automation.subscriptions.add_rule(rule).await
+}
+
+pub async fn remove_subscription(services: &Services, request: RemoveSubscription) -> Result<EmptyReply, NodeError> {
+    services.automation.subscriptions.remove_rule(request.rule_id).await.map(|()| EmptyReply {})
+}
+
+pub async fn list_watches(services: &Services, _: ListWatches) -> Result<RuleList<Watch>, NodeError> {
+    Ok(RuleList { rules: services.automation.watches.list_statuses() })
+}
+
+pub async fn add_watch(services: &Services, rule: Watch) -> Result<RuleStatus<Watch>, NodeError> {
+    check_directories(&services.automation.subscriptions.list_rules(), std::slice::from_ref(&rule))?;
+    services.automation.watches.add_rule(rule).await
+}
+
+pub async fn remove_watch(services: &Services, request: RemoveWatch) -> Result<EmptyReply, NodeError> {
+    services.automation.watches.remove_rule(request.rule_id).await.map(|()| EmptyReply {})
+}

@@ -1,0 +1,130 @@
+//! The checks of `doctor` that need the daemon.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use bytesize::ByteSize;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use rand::seq::SliceRandom;
+use reelswarm_crypto::DeviceId;
+
+use crate::api::messages::{Check, Diagnosis, GetDiagnosis, Severity};
+use crate::api::{Services, fold_text};
+use crate::blocking::run_blocking;
+use crate::config::Config;
+use crate::control::{Control, NodeState, NodeStatus};
+use crate::error::NodeError;
+use crate::jobs::JobState;
+
+/// Devices of one site that are dialed, and sites that are probed at once.
+const PROBED_DEVICE_COUNT: usize = 8;
+const CONCURRENT_SITE_COUNT: usize = 8;
+/// Less free space or free quota than this is a warning, since a typical file would not fit.
+const LOW_SPACE_BYTES: u64 = 10_000_000_000;
+/// A saved share needs its entry at two members besides the sharer.
+const MIN_SAVING_MEMBER_COUNT: usize = 3;
+
+pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagnosis, NodeError> {
+    let (control, status) = (&services.control, services.control.get_status());
+    let mut checks = check_group(&status);
+    if Config::load(&services.data_directory).is_ok_and(|config| config != services.config) {
+        let message = "config.toml has changed since the daemon started; restart the daemon";
+        checks.push(Check::new("configuration", Severity::Warning, message));
+    }
+    let site_devices = control.list_site_devices();
+    checks.extend(check_site_names(site_devices.keys()));
+    let probes = stream::iter(site_devices).map(|(site, devices)| probe_site(control, site, devices));
+    let (address_check, site_checks) =
+        tokio::join!(check_address(services), probes.buffered(CONCURRENT_SITE_COUNT).collect::<Vec<_>>());
+    checks.push(address_check?);
+    checks.extend(site_checks.into_iter().flatten());
+    checks.extend(check_space(control, &status).await);
+    checks
+        .extend(services.automation.list_errors().into_iter().map(|error| Check::new("rules", Severity::Error, error)));
+    let failed_count = services.jobs.list_jobs().await?.iter().filter(|job| job.state == JobState::Failed).count();
+    if failed_count > 0 {
+        let message = format!("failed jobs: {failed_count}; `reelswarm jobs` shows the reasons");
+        checks.push(Check::new("jobs", Severity::Warning, message));
+    }
+    Ok(Diagnosis { checks })
+}
+
+fn check_group(status: &NodeStatus) -> Vec<Check> {
+    let (severity, message) = match status.state {
+        NodeState::Ready => (Severity::Ok, "the index is up to date"),
+        NodeState::Syncing => (Severity::Warning, "the daemon is catching up with the group; check again later"),
+        NodeState::Isolated => {
+            (Severity::Error, "no other device answers; check the network, the VPN and the firewall")
+        }
+    };
+    let mut checks = vec![Check::new("group", severity, message)];
+    checks.extend(status.warnings.iter().map(|warning| Check::new("device", Severity::Error, warning)));
+    if status.member_count < MIN_SAVING_MEMBER_COUNT {
+        let message = format!("shares stay pending until the group has {MIN_SAVING_MEMBER_COUNT} members; invite more");
+        checks.push(Check::new("members", Severity::Warning, message));
+    }
+    checks
+}
+
+fn check_site_names<'a>(sites: impl Iterator<Item = &'a String>) -> Vec<Check> {
+    let mut sites_by_folded_name = BTreeMap::new();
+    let checks = sites.filter_map(|site| {
+        let other = sites_by_folded_name.insert(fold_text(site), site)?;
+        let message = format!("{other:?} and {site:?} count as two sites; use one spelling of `site` in config.toml");
+        Some(Check::new("sites", Severity::Warning, message))
+    });
+    checks.collect()
+}
+
+/// Dials this device at its advertised address. The handshake proves that this daemon answered, and no other program.
+async fn check_address(services: &Services) -> Result<Check, NodeError> {
+    let address = services.config.resolve_advertised_address()?;
+    let (severity, finding) = if !services.control.probe_own_address().await {
+        (Severity::Warning, "does not lead to this daemon from this machine; check `advertise` and `listen`")
+    } else if address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback()) {
+        (Severity::Warning, "is a loopback address, which no other machine can dial; change `listen`")
+    } else {
+        (Severity::Ok, "leads to this daemon from this machine")
+    };
+    Ok(Check::new("address", severity, format!("{address} {finding}")))
+}
+
+/// Returns `None` if the site has no other device.
+async fn probe_site(control: &Control, site: String, mut devices: Vec<DeviceId>) -> Option<Check> {
+    devices.retain(|device_id| *device_id != control.device_id());
+    devices.shuffle(&mut rand::rng());
+    devices.sort_by_cached_key(|device_id| !control.is_reachable(*device_id));
+    devices.truncate(PROBED_DEVICE_COUNT);
+    let results = join_all(devices.into_iter().map(|device_id| control.probe_device(device_id))).await;
+    let answer_count = results.iter().filter(|has_answered| **has_answered).count();
+    let summary = format!("{answer_count} of {} dialed devices at site {site:?} answered", results.len());
+    match (results.len(), answer_count) {
+        (0, _) => None,
+        (_, 0) => {
+            let message = format!("{summary}; check that they run and that no firewall blocks their port");
+            Some(Check::new("reachability", Severity::Warning, message))
+        }
+        _ => Some(Check::new("reachability", Severity::Ok, summary)),
+    }
+}
+
+async fn check_space(control: &Control, status: &NodeStatus) -> Vec<Check> {
+    let check_amount = |subject, free_bytes: u64, description: &str, correction: &str| {
+        let summary = format!("{} {description}", ByteSize(free_bytes).display().si());
+        if free_bytes < LOW_SPACE_BYTES {
+            return Check::new(subject, Severity::Warning, format!("only {summary}; {correction}"));
+        }
+        Check::new(subject, Severity::Ok, summary)
+    };
+    let store = control.store().clone();
+    let disk_check = match run_blocking(move || store.get_free_bytes()).await {
+        Ok(bytes) => check_amount("disk", bytes, "free on the store's volume", "free space or set `store_directory`"),
+        Err(error) => Check::new("disk", Severity::Error, error.message),
+    };
+    let quota_check = status.quota_bytes.map(|quota_bytes| {
+        let unpinned_bytes = quota_bytes.saturating_sub(status.pinned_bytes);
+        check_amount("quota", unpinned_bytes, "of the quota not taken by pinned copies", "raise `quota`")
+    });
+    [disk_check].into_iter().chain(quota_check).collect()
+}

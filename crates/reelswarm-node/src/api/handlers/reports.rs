@@ -1,0 +1,31 @@
+//! Delivery by site, the audit record and the metrics.
+
+use crate::api::Services;
+use crate::api::messages::{AuditPage, Delivery, GetDelivery, GetMetrics, ListAuditRecords, Metrics, SiteDelivery};
+use crate::api::metrics::render_metrics;
+use crate::audit::read_audit_page;
+use crate::error::NodeError;
+
+pub async fn get_delivery(services: &Services, request: GetDelivery) -> Result<Delivery, NodeError> {
+    let file_id = services.resolve_file(&request.file).await?;
+    let seeders = services.control.list_seeders(file_id)?;
+    let fetcher_counts = services.transfers.count_fetchers(file_id).await;
+    let sites = services.control.list_site_devices().into_iter().map(|(site, devices)| {
+        let complete_count = seeders.iter().filter(|seeder| seeder.site == site).count();
+        // Another device reports the number of fetchers, and it may be stale.
+        let fetching_count = fetcher_counts.get(&site).map_or(0, |count| *count as usize);
+        let fetching_count = fetching_count.min(devices.len().saturating_sub(complete_count));
+        SiteDelivery { site, device_count: devices.len(), complete_count, fetching_count }
+    });
+    Ok(Delivery { file_id, sites: sites.collect() })
+}
+
+pub async fn list_audit_records(services: &Services, request: ListAuditRecords) -> Result<AuditPage, NodeError> {
+    let (mut records, next_cursor) = read_audit_page(&services.control, request.cursor).await?;
+    records.retain(|record| record.recorded_at >= request.min_recorded_at);
+    Ok(AuditPage { records, next_cursor })
+}
+
+pub async fn get_metrics(services: &Services, _: GetMetrics) -> Result<Metrics, NodeError> {
+    Ok(Metrics { text: render_metrics(services).await? })
+}

@@ -1,0 +1,85 @@
+//! Derives audit records from log entries. An entry whose author never had the right to sign it gives no record.
+
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{FileState, Log, LogChange, Payload, RemovalTarget, Role, VerifiedEntry};
+
+use super::{AuditAction, AuditRecord};
+
+pub(super) fn build_record(
+    log: &Log,
+    recorded_at: u64,
+    action: AuditAction,
+    device_id: DeviceId,
+    file_id: Option<FileId>,
+) -> AuditRecord {
+    let member = log.get_device(device_id).map(|device| device.member_name.to_owned());
+    let file_name = file_id.and_then(|file_id| log.get_file(file_id)).map(|file| file.description.name);
+    AuditRecord { recorded_at, action, member, device_id, file_id, file_name, detail: String::new() }
+}
+
+pub(super) fn describe_change(log: &Log, change: &LogChange, recorded_at: u64) -> Vec<AuditRecord> {
+    let mut records = Vec::new();
+    for entry in &change.added {
+        let mut add_record = |action, file: Option<(FileId, Option<String>)>, detail| {
+            let (file_id, file_name) = file.unzip();
+            let record = build_record(log, recorded_at, action, entry.author(), None);
+            records.push(AuditRecord { file_id, file_name: file_name.flatten(), detail, ..record });
+        };
+        match entry.decode_payload() {
+            Some(Payload::Share { file_id, description, .. }) => {
+                let detail = format!("{} bytes", description.size_bytes);
+                add_record(AuditAction::Share, Some((file_id, Some(description.name))), detail);
+            }
+            Some(Payload::Grant { file_id, .. }) if is_from_sharer(log, entry, file_id) => {
+                add_record(AuditAction::Reshare, Some((file_id, find_name(log, change, file_id))), String::new());
+            }
+            Some(Payload::Retract(retract)) => {
+                for &file_id in &change.changed_files {
+                    if file_id.device() == retract.device_id
+                        && retract.ranges.contains_range(file_id.share_number().into())
+                        && is_from_sharer(log, entry, file_id)
+                        && log.get_file_state(file_id) == FileState::Retracted
+                    {
+                        let file = (file_id, find_name(log, change, file_id));
+                        add_record(AuditAction::Retract, Some(file), String::new());
+                    }
+                }
+            }
+            Some(Payload::Admit(admit)) => {
+                if let Some(detail) = describe_device(log, admit.request.device_id) {
+                    add_record(AuditAction::Admit, None, detail);
+                }
+            }
+            Some(Payload::Remove(removal)) if may_remove(log, entry.author()) => {
+                let detail = match removal.target {
+                    RemovalTarget::Device(device_id) => describe_device(log, device_id),
+                    RemovalTarget::Member(id) => log.get_member_name(id).map(|name| format!("member {name} ({id})")),
+                };
+                add_record(AuditAction::Remove, None, detail.unwrap_or_else(|| removal.target.to_string()));
+            }
+            _ => {}
+        }
+    }
+    records
+}
+
+fn is_from_sharer(log: &Log, entry: &VerifiedEntry, file_id: FileId) -> bool {
+    log.get_member_id(entry.author()) == log.get_member_id(file_id.device())
+}
+
+fn may_remove(log: &Log, author: DeviceId) -> bool {
+    log.root_id() == Some(author) || log.get_device(author).is_some_and(|device| device.role == Role::Admin)
+}
+
+fn describe_device(log: &Log, device_id: DeviceId) -> Option<String> {
+    let device = log.get_device(device_id)?;
+    let role = if device.role == Role::Admin { "admin " } else { "" };
+    Some(format!("{role}device {device_id} of member {}", device.member_name))
+}
+
+/// A retraction compacts the entries that have the name.
+fn find_name(log: &Log, change: &LogChange, file_id: FileId) -> Option<String> {
+    let mut dropped_entries = change.dropped.iter().filter(|entry| entry.file_id() == Some(file_id));
+    let description = dropped_entries.find_map(VerifiedEntry::describe_file).map(|(description, _)| description);
+    description.or_else(|| Some(log.get_file(file_id)?.description)).map(|description| description.name)
+}

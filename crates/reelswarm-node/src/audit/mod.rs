@@ -1,0 +1,145 @@
+//! The record of the shares, fetches, retractions and membership changes that this device made or saw.
+//!
+//! One background task formats and appends the records, so no transfer or command waits for them.
+
+mod entries;
+mod segments;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::LogChange;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use self::entries::{build_record, describe_change};
+use self::segments::Segments;
+use crate::blocking::run_blocking;
+use crate::control::{Control, get_unix_seconds};
+use crate::data_directory::DataDirectory;
+use crate::error::NodeError;
+
+/// Events that wait for the disk: several times a first synchronization. The excess is reported as a gap.
+const MAX_PENDING_EVENT_COUNT: usize = 250_000;
+/// Events share one sync per this interval. A crash loses those that are still waiting.
+const WRITE_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditAction {
+    Share,
+    Reshare,
+    Retract,
+    Fetch,
+    Recover,
+    Invite,
+    Admit,
+    Remove,
+    /// Events were lost, because the disk was full or too slow.
+    Gap,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AuditRecord {
+    /// When this device made or saw the change, in seconds since the Unix epoch.
+    pub recorded_at: u64,
+    pub action: AuditAction,
+    /// Who acted. `member` is absent if `device_id` is the root key.
+    pub member: Option<String>,
+    pub device_id: DeviceId,
+    pub file_id: Option<FileId>,
+    pub file_name: Option<String>,
+    pub detail: String,
+}
+
+enum Event {
+    LogChange(LogChange),
+    Local { action: AuditAction, file_id: Option<FileId>, detail: String },
+}
+
+#[derive(Default)]
+struct PendingEvents {
+    events: Vec<(u64, Event)>,
+    lost_count: usize,
+}
+
+pub(crate) struct AuditLog {
+    pending: Mutex<PendingEvents>,
+    has_events: Notify,
+    /// Locked on blocking threads only.
+    segments: Arc<Mutex<Segments>>,
+}
+
+impl AuditLog {
+    pub fn new(directory: &DataDirectory) -> Self {
+        let segments = Arc::new(Mutex::new(Segments::new(directory.path().join("audit"))));
+        Self { pending: Mutex::default(), has_events: Notify::new(), segments }
+    }
+
+    /// Records something that this device did and that leaves no entry in the log.
+    pub fn record_action(&self, action: AuditAction, file_id: Option<FileId>, detail: String) {
+        self.enqueue_events([Event::Local { action, file_id, detail }]);
+    }
+
+    pub fn record_log_changes(&self, changes: Vec<LogChange>) {
+        self.enqueue_events(changes.into_iter().map(Event::LogChange));
+    }
+
+    fn enqueue_events(&self, events: impl IntoIterator<Item = Event>) {
+        let (mut pending, now) = (self.pending.lock(), get_unix_seconds());
+        pending.events.extend(events.into_iter().map(|event| (now, event)));
+        pending.lost_count += pending.events.len().saturating_sub(MAX_PENDING_EVENT_COUNT);
+        pending.events.truncate(MAX_PENDING_EVENT_COUNT);
+        self.has_events.notify_one();
+    }
+}
+
+pub(crate) async fn run_audit_writer(control: Control) {
+    loop {
+        control.audit_log().has_events.notified().await;
+        tokio::time::sleep(WRITE_DELAY).await;
+        flush_audit_log(&control).await;
+    }
+}
+
+pub(crate) async fn flush_audit_log(control: &Control) {
+    let control = control.clone();
+    if let Err(error) = run_blocking(move || write_pending_events(&control)).await {
+        tracing::warn!(%error, "cannot write the audit record");
+    }
+}
+
+fn write_pending_events(control: &Control) -> Result<(), NodeError> {
+    let audit_log = control.audit_log();
+    let mut segments = audit_log.segments.lock();
+    let PendingEvents { mut events, lost_count } = std::mem::take(&mut *audit_log.pending.lock());
+    let unwritten_count = events.len() + lost_count;
+    if lost_count > 0 {
+        let detail = format!("up to {lost_count} events were not recorded");
+        events.push((get_unix_seconds(), Event::Local { action: AuditAction::Gap, file_id: None, detail }));
+    }
+    let mut records = Vec::new();
+    for (recorded_at, event) in events {
+        let replica = control.lock_replica();
+        match event {
+            Event::LogChange(change) => records.extend(describe_change(replica.log(), &change, recorded_at)),
+            Event::Local { action, file_id, detail } => {
+                let record = build_record(replica.log(), recorded_at, action, control.device_id(), file_id);
+                records.push(AuditRecord { detail, ..record });
+            }
+        }
+    }
+    segments.append_records(&records).inspect_err(|_| audit_log.pending.lock().lost_count += unwritten_count)
+}
+
+/// Returns the records of the first segment whose number is at least `cursor`, and the cursor of the next segment.
+pub(crate) async fn read_audit_page(
+    control: &Control,
+    cursor: u64,
+) -> Result<(Vec<AuditRecord>, Option<u64>), NodeError> {
+    flush_audit_log(control).await;
+    let segments = control.audit_log().segments.clone();
+    run_blocking(move || segments.lock().read_page(cursor)).await
+}

@@ -1,0 +1,85 @@
+//! Stores audit records as JSON lines in numbered files.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use super::AuditRecord;
+use crate::data_directory::{create_private_directory, describe_io_error, sync_parent_directory};
+use crate::error::NodeError;
+
+/// A segment of this size gets no further records. One segment is one page of the export.
+const SEGMENT_BYTES: u64 = 4 << 20;
+/// Older segments are deleted. 1 GiB holds about 2.5 million records.
+const MAX_SEGMENT_COUNT: u64 = 256;
+/// Bounds how far one write can exceed `SEGMENT_BYTES`.
+const MAX_RECORDS_PER_WRITE: usize = 2048;
+
+pub(super) struct Segments {
+    directory: PathBuf,
+    /// Unknown until the first write, so that the start of the daemon reads nothing.
+    last_number: Option<u64>,
+}
+
+impl Segments {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory, last_number: None }
+    }
+
+    pub fn append_records(&mut self, records: &[AuditRecord]) -> Result<(), NodeError> {
+        let result = records.chunks(MAX_RECORDS_PER_WRITE).try_for_each(|chunk| self.write_chunk(chunk));
+        result.map_err(describe_io_error("write in", &self.directory))
+    }
+
+    fn write_chunk(&mut self, records: &[AuditRecord]) -> io::Result<()> {
+        let mut number = match self.last_number.take() {
+            Some(number) => number,
+            None => self.list_numbers()?.pop().unwrap_or(0),
+        };
+        let mut content = Vec::new();
+        for record in records {
+            // The line break comes first, so that a torn write cannot corrupt the next record.
+            content.push(b'\n');
+            serde_json::to_writer(&mut content, record)?;
+        }
+        let mut file = File::options().create(true).append(true).open(self.get_path(number))?;
+        let previous_bytes = file.metadata()?.len();
+        file.write_all(&content)?;
+        file.sync_data()?;
+        if previous_bytes == 0 {
+            sync_parent_directory(&self.get_path(number))?;
+        }
+        if previous_bytes + content.len() as u64 >= SEGMENT_BYTES {
+            number += 1;
+            for expired_number in self.list_numbers()?.into_iter().filter(|other| other + MAX_SEGMENT_COUNT <= number) {
+                fs::remove_file(self.get_path(expired_number))?;
+            }
+        }
+        self.last_number = Some(number);
+        Ok(())
+    }
+
+    /// Skips torn lines.
+    pub fn read_page(&self, cursor: u64) -> Result<(Vec<AuditRecord>, Option<u64>), NodeError> {
+        let numbers = self.list_numbers().map_err(describe_io_error("list", &self.directory))?;
+        let mut numbers = numbers.into_iter().filter(|number| *number >= cursor);
+        let Some(path) = numbers.next().map(|number| self.get_path(number)) else { return Ok((Vec::new(), None)) };
+        let content = fs::read(&path).map_err(describe_io_error("read", &path))?;
+        Ok((content.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice).collect(), numbers.next()))
+    }
+
+    fn list_numbers(&self) -> io::Result<Vec<u64>> {
+        create_private_directory(&self.directory)?;
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let name = entry?.file_name();
+            numbers.extend(name.to_str().and_then(|name| name.strip_suffix(".jsonl")?.parse::<u32>().ok()));
+        }
+        numbers.sort_unstable();
+        Ok(numbers.into_iter().map(u64::from).collect())
+    }
+
+    fn get_path(&self, number: u64) -> PathBuf {
+        self.directory.join(format!("{number:08}.jsonl"))
+    }
+}

@@ -1,0 +1,90 @@
+//! Rules that fetch and share files with no command: subscriptions and watches.
+//!
+//! Each rule is one task with one state file. A device without rules runs nothing here.
+
+mod output_name;
+mod rules;
+mod subscription;
+mod table;
+mod watch;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::rules::{Label, NamePattern, Subscription, Watch};
+pub(crate) use self::table::RuleTable;
+use crate::config::Config;
+use crate::control::Control;
+use crate::data_directory::DataDirectory;
+use crate::error::{ErrorKind, NodeError};
+use crate::jobs::JobQueue;
+use crate::local_path::LocalPath;
+use crate::transfer::Transfers;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RuleStatus<R> {
+    pub rule_id: String,
+    /// The rule is in `config.toml`, and only an edit of that file removes it.
+    pub is_configured: bool,
+    /// Why the rule is not working at present. It is retried.
+    pub error: Option<String>,
+    pub rule: R,
+}
+
+/// The parts of the daemon that rules use.
+pub(crate) struct Environment {
+    control: Control,
+    transfers: Transfers,
+    /// Locked from the choice of an output path until its job exists, since subscriptions may share a directory.
+    jobs: tokio::sync::Mutex<JobQueue>,
+}
+
+pub(crate) struct Automation {
+    pub subscriptions: RuleTable<Subscription>,
+    pub watches: RuleTable<Watch>,
+}
+
+impl Automation {
+    /// Starts the configured and the stored rules. They stop when the result is dropped.
+    pub fn start(
+        directory: &DataDirectory,
+        config: &Config,
+        control: Control,
+        transfers: Transfers,
+        jobs: JobQueue,
+    ) -> Result<Self, NodeError> {
+        let environment = Arc::new(Environment { control, transfers, jobs: jobs.into() });
+        let subscriptions = RuleTable::start(directory, &config.subscriptions, environment.clone());
+        let watches = RuleTable::start(directory, &config.watches, environment);
+        check_directories(&subscriptions.list_rules(), &watches.list_rules())?;
+        Ok(Self { subscriptions, watches })
+    }
+
+    pub fn list_errors(&self) -> Vec<String> {
+        let subscriptions = self.subscriptions.list_statuses().into_iter().map(|status| (status.rule_id, status.error));
+        let watches = self.watches.list_statuses().into_iter().map(|status| (status.rule_id, status.error));
+        subscriptions
+            .chain(watches)
+            .filter_map(|(rule_id, error)| Some(format!("rule {rule_id}: {}", error?)))
+            .collect()
+    }
+}
+
+/// Refuses a watch that would share what a subscription fetches: two such devices would exchange one file forever.
+pub(crate) fn check_directories(subscriptions: &[Subscription], watches: &[Watch]) -> Result<(), NodeError> {
+    let resolve_links = |path: &LocalPath| path.canonicalize().unwrap_or_else(|_| path.to_path_buf());
+    for subscription in subscriptions {
+        for watch in watches {
+            if resolve_links(&subscription.directory).starts_with(resolve_links(&watch.directory)) {
+                let message = format!(
+                    "the watch on {:?} would share again what the subscription fetches into {:?}; use separate \
+                     directories",
+                    &*watch.directory, &*subscription.directory
+                );
+                return Err(NodeError::new(ErrorKind::Usage, message));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,31 @@
+//! Derives local file names from the name of a share, which any member controls.
+
+use reelswarm_crypto::FileId;
+
+/// The limit of one path component on Linux and macOS.
+const MAX_NAME_BYTES: usize = 255;
+/// A longer suffix after the last dot is truncated like the rest of the name.
+const MAX_EXTENSION_BYTES: usize = 16;
+/// As many digits of the file ID as `list` shows.
+const ID_PREFIX_LENGTH: usize = 12;
+
+/// Returns the preferred name, and an alternative that contains the file ID. Each is one visible path component.
+pub(super) fn list_output_names(share_name: &str, file_id: FileId) -> [String; 2] {
+    let name: String = share_name
+        .char_indices()
+        .map(
+            |(index, character)| if is_reserved(character) || (index, character) == (0, '.') { '_' } else { character },
+        )
+        .collect();
+    let extension_index = name.rfind('.').filter(|index| name.len() - index <= MAX_EXTENSION_BYTES);
+    let (stem, extension) = name.split_at(extension_index.unwrap_or(name.len()));
+    [String::new(), format!(" ({})", &file_id.to_string()[..ID_PREFIX_LENGTH])].map(|suffix| {
+        let stem = &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix.len() - extension.len())];
+        format!("{stem}{suffix}{extension}")
+    })
+}
+
+/// An SMB server reads a backslash as a separator, and a bidirectional control can disguise the extension.
+fn is_reserved(character: char) -> bool {
+    character.is_control() || matches!(character, '/' | '\\' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}

@@ -1,0 +1,136 @@
+//! The definitions of rules, which are the same in `config.toml`, in the local API and on disk.
+
+use std::fmt;
+use std::time::Duration;
+
+use reelswarm_log::{MAX_FILE_NAME_BYTES, MAX_LABEL_BYTES, MAX_TAGS};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use unicode_normalization::UnicodeNormalization;
+
+use crate::api::fold_text;
+use crate::config::deserialize_interval;
+use crate::local_path::LocalPath;
+
+/// Fetches each new share that passes every filter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Subscription {
+    pub directory: LocalPath,
+    pub tag: Option<Label>,
+    pub sharer: Option<Label>,
+    pub pattern: Option<NamePattern>,
+    /// The priority of the jobs.
+    #[serde(default)]
+    pub priority: i32,
+    /// Also fetches the files that are listed when the rule first runs.
+    #[serde(default)]
+    pub include_existing: bool,
+}
+
+/// Shares each file and subdirectory of `directory` once it has stopped changing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Watch {
+    pub directory: LocalPath,
+    #[serde(default, deserialize_with = "deserialize_tags")]
+    pub tags: Vec<Label>,
+    pub pattern: Option<NamePattern>,
+    #[serde(default = "Watch::get_default_quiet_period")]
+    #[serde(serialize_with = "serialize_duration", deserialize_with = "deserialize_interval")]
+    pub quiet_period: Duration,
+    /// Also shares what is in `directory` when the rule first runs.
+    #[serde(default)]
+    pub include_existing: bool,
+}
+
+impl Watch {
+    pub fn get_default_quiet_period() -> Duration {
+        Duration::from_secs(30)
+    }
+}
+
+fn serialize_duration<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&humantime::format_duration(*duration))
+}
+
+fn deserialize_tags<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Label>, D::Error> {
+    let tags = Vec::deserialize(deserializer)?;
+    if tags.len() > MAX_TAGS {
+        return Err(serde::de::Error::custom(format!("{} tags exceed the limit of {MAX_TAGS}", tags.len())));
+    }
+    Ok(tags)
+}
+
+/// A tag or a member name, without surrounding whitespace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Label(String);
+
+impl Label {
+    /// Ignores case and Unicode normalization.
+    pub(super) fn is_match(&self, text: &str) -> bool {
+        fold_text(&self.0) == fold_text(text.trim())
+    }
+}
+
+impl TryFrom<String> for Label {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        if !(1..=MAX_LABEL_BYTES).contains(&text.trim().len()) {
+            return Err(format!("the tag or member name {text:?} must have 1 to {MAX_LABEL_BYTES} bytes"));
+        }
+        Ok(Self(text.trim().to_owned()))
+    }
+}
+
+impl fmt::Display for Label {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+/// A glob pattern for a whole name, which ignores case and Unicode normalization.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct NamePattern {
+    text: String,
+    folded_pattern: glob::Pattern,
+}
+
+impl NamePattern {
+    pub(super) fn is_match(&self, name: &str) -> bool {
+        self.folded_pattern.matches(&fold_name(name))
+    }
+}
+
+/// Composes accents again, so that `?` matches one accented letter.
+fn fold_name(name: &str) -> String {
+    fold_text(name).nfc().collect()
+}
+
+impl TryFrom<String> for NamePattern {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        if !(1..=MAX_FILE_NAME_BYTES).contains(&text.trim().len()) {
+            return Err(format!("pattern {text:?} must have 1 to {MAX_FILE_NAME_BYTES} bytes"));
+        }
+        match glob::Pattern::new(&fold_name(text.trim())) {
+            Ok(folded_pattern) => Ok(Self { text: text.trim().to_owned(), folded_pattern }),
+            Err(error) => Err(format!("pattern {text:?} is invalid: {}; write one such as \"*.mov\"", error.msg)),
+        }
+    }
+}
+
+impl From<NamePattern> for String {
+    fn from(pattern: NamePattern) -> Self {
+        pattern.text
+    }
+}
+
+impl fmt::Display for NamePattern {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.text)
+    }
+}

@@ -1,0 +1,210 @@
+//! Turns each matching offer or share into one job of the queue.
+//!
+//! The state file lists the IDs of the handled files, one per line. A handled file never gets a second job, whatever
+//! becomes of its job or its output.
+
+use std::collections::{BTreeSet, HashSet};
+use std::convert::Infallible;
+use std::fs::File as StateFile;
+use std::io::Write;
+use std::path::Path;
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::{File, FileState, Log};
+use serde::Serialize;
+
+use super::output_name::list_output_names;
+use super::table::{Rule, RuleContext, write_file};
+use super::{Environment, Subscription};
+use crate::api::fold_text;
+use crate::blocking::run_blocking;
+use crate::control::{Control, IndexEvent};
+use crate::data_directory::describe_io_error;
+use crate::error::{ErrorKind, NodeError};
+use crate::jobs::{JobQueue, JobState};
+use crate::local_path::LocalPath;
+
+impl Rule for Subscription {
+    const PLURAL_NAME: &'static str = "subscriptions";
+
+    fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    fn get_identity(&self) -> impl Serialize {
+        (&self.tag, &self.sharer, &self.pattern)
+    }
+
+    async fn build_initial_state(&self, environment: &Environment) -> Result<Vec<u8>, NodeError> {
+        if self.include_existing {
+            return Ok(Vec::new());
+        }
+        // Against the empty index of a new device, the whole library would count as new.
+        environment.control.wait_until_ready().await;
+        Ok(encode_file_ids(&self.scan_index(&environment.control, FileState::is_listed).await?))
+    }
+
+    async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
+        let control = &context.environment.control;
+        // Subscribing before the scan leaves no gap between the two.
+        let mut events = control.subscribe_index_events();
+        let handled_ids = load_handled_ids(context).await?;
+        let mut subscriber = Subscriber { rule: self, context, handled_ids, keyless_ids: BTreeSet::new() };
+        let mut next_event = Some(IndexEvent::Unspecified);
+        loop {
+            let (mut file_ids, mut needs_scan, mut has_new_keys) = (BTreeSet::new(), false, false);
+            while let Some(event) = next_event {
+                match event {
+                    IndexEvent::File(file_id) => drop(file_ids.insert(file_id)),
+                    IndexEvent::Epoch => has_new_keys = true,
+                    IndexEvent::Unspecified => needs_scan = true,
+                }
+                next_event = (!events.is_empty()).then(|| events.try_recv().unwrap_or(IndexEvent::Unspecified));
+            }
+            if needs_scan {
+                file_ids = self.scan_index(control, is_fetchable).await?;
+            } else if has_new_keys {
+                file_ids.append(&mut subscriber.keyless_ids);
+            }
+            subscriber.deliver_files(file_ids).await?;
+            context.set_error(None);
+            next_event = Some(events.recv().await.unwrap_or(IndexEvent::Unspecified));
+        }
+    }
+}
+
+fn is_fetchable(state: FileState) -> bool {
+    matches!(state, FileState::Offered | FileState::Live)
+}
+
+impl Subscription {
+    fn is_match(&self, file: &File, log: &Log) -> bool {
+        let sharer_name = || log.get_member_name(file.sharer).unwrap_or_default();
+        self.tag.as_ref().is_none_or(|expected| file.description.tags.iter().any(|tag| expected.is_match(tag)))
+            && self.sharer.as_ref().is_none_or(|expected| expected.is_match(sharer_name()))
+            && self.pattern.as_ref().is_none_or(|pattern| pattern.is_match(&file.description.name))
+    }
+
+    async fn scan_index(
+        &self,
+        control: &Control,
+        is_included: fn(FileState) -> bool,
+    ) -> Result<BTreeSet<FileId>, NodeError> {
+        let (rule, control) = (self.clone(), control.clone());
+        run_blocking(move || {
+            let replica = control.lock_replica();
+            let files = replica.log().iter_files(is_included).filter(|file| rule.is_match(file, replica.log()));
+            Ok::<_, NodeError>(files.map(|file| file.file_id).collect())
+        })
+        .await
+    }
+}
+
+struct Subscriber<'a> {
+    rule: &'a Subscription,
+    context: &'a RuleContext,
+    handled_ids: BTreeSet<FileId>,
+    /// Matching files whose key this device cannot derive yet.
+    keyless_ids: BTreeSet<FileId>,
+}
+
+impl Subscriber<'_> {
+    async fn deliver_files(&mut self, file_ids: BTreeSet<FileId>) -> Result<(), NodeError> {
+        let mut files = Vec::new();
+        for file_id in file_ids {
+            files.extend(self.select_file(file_id));
+            tokio::task::consume_budget().await;
+        }
+        if files.is_empty() {
+            return Ok(());
+        }
+        // Of several shares with one name, the oldest gets that name, as if each had arrived at once.
+        files.sort_by_key(|file| (file.description.shared_at_unix_seconds, file.file_id.share_number().counter));
+        let queue = self.context.environment.jobs.lock().await;
+        let mut jobs = queue.list_jobs().await?;
+        jobs.retain(|job| job.path.parent() == Some(&*self.rule.directory));
+        // Another rule may have queued the file, or this one just before a crash.
+        let queued_ids: HashSet<_> = jobs.iter().map(|job| job.file_id).collect();
+        jobs.retain(|job| matches!(job.state, JobState::Queued | JobState::Running | JobState::Paused));
+        let mut claimed_names: HashSet<_> =
+            jobs.iter().filter_map(|job| Some(fold_text(job.path.file_name()?.to_str()?))).collect();
+        for file in files {
+            if !queued_ids.contains(&file.file_id) {
+                self.create_job(&queue, &file, &mut claimed_names).await?;
+            }
+            append_handled_id(&self.context.state_path, file.file_id).await?;
+            self.handled_ids.insert(file.file_id);
+        }
+        Ok(())
+    }
+
+    fn select_file(&mut self, file_id: FileId) -> Option<File> {
+        let control = &self.context.environment.control;
+        if self.handled_ids.contains(&file_id) || file_id.device() == control.device_id() {
+            return None;
+        }
+        let replica = control.lock_replica();
+        let file = replica.log().get_file(file_id);
+        let file = file.filter(|file| is_fetchable(file.state) && self.rule.is_match(file, replica.log()))?;
+        if replica.unwrap_file_key(file_id).is_err() {
+            self.keyless_ids.insert(file_id);
+            return None;
+        }
+        Some(file)
+    }
+
+    /// `claimed_names` are folded, because the volume may treat names that differ in case as equal.
+    async fn create_job(
+        &self,
+        queue: &JobQueue,
+        file: &File,
+        claimed_names: &mut HashSet<String>,
+    ) -> Result<(), NodeError> {
+        let names = list_output_names(&file.description.name, file.file_id);
+        for name in &names {
+            if !claimed_names.insert(fold_text(name)) {
+                continue;
+            }
+            let path = LocalPath::resolve(self.rule.directory.join(name)).map_err(NodeError::other)?;
+            match queue.create_job(file.file_id, path, self.rule.priority).await {
+                Err(error) if error.kind == ErrorKind::OutputExists => {}
+                result => return result.map(drop),
+            }
+        }
+        tracing::warn!(file_id = %file.file_id, ?names, "a subscription skipped a file, since both output names exist");
+        Ok(())
+    }
+}
+
+/// Each ID follows a line break, so that a torn append cannot corrupt the next one.
+fn encode_file_ids<'a>(file_ids: impl IntoIterator<Item = &'a FileId>) -> Vec<u8> {
+    file_ids.into_iter().flat_map(|file_id| format!("\n{file_id}").into_bytes()).collect()
+}
+
+async fn append_handled_id(path: &Path, file_id: FileId) -> Result<(), NodeError> {
+    let path = path.to_owned();
+    run_blocking(move || {
+        StateFile::options()
+            .append(true)
+            .open(&path)
+            .and_then(|mut file| file.write_all(&encode_file_ids([&file_id])).and_then(|()| file.sync_data()))
+            .map_err(describe_io_error("write", &path))
+    })
+    .await
+}
+
+/// Omits permanently retracted files, and rewrites the state file once they are the majority of it.
+async fn load_handled_ids(context: &RuleContext) -> Result<BTreeSet<FileId>, NodeError> {
+    let (content, control) = (context.read_state().await?, context.environment.control.clone());
+    let (stored_count, file_ids) = run_blocking(move || {
+        let mut file_ids: BTreeSet<FileId> = String::from_utf8_lossy(&content).lines().flat_map(str::parse).collect();
+        let stored_count = file_ids.len();
+        file_ids.retain(|file_id| !control.lock_replica().log().is_permanently_retracted(*file_id));
+        Ok::<_, NodeError>((stored_count, file_ids))
+    })
+    .await?;
+    if stored_count > 2 * file_ids.len() {
+        write_file(context.state_path.clone(), encode_file_ids(&file_ids)).await?;
+    }
+    Ok(file_ids)
+}

@@ -1,0 +1,227 @@
+//! Stores, starts and stops the rules of one kind.
+//!
+//! `ID.json` holds a rule that a command added. `ID.state` holds what any rule has already done.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Environment, RuleStatus};
+use crate::blocking::run_blocking;
+use crate::data_directory::{
+    DataDirectory, create_private_directory, describe_io_error, replace_private_file, sync_parent_directory,
+};
+use crate::error::{ErrorKind, NodeError};
+use crate::jobs::check_directory;
+
+/// Rules of one kind beyond which a command adds none. Each subscription scans the index once per start.
+const MAX_RULE_COUNT: usize = 64;
+/// The delay before a failed rule runs again doubles between these bounds.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Names both the subdirectory of the data directory and the command that lists the rules.
+    const PLURAL_NAME: &'static str;
+
+    fn directory(&self) -> &Path;
+
+    /// Returns the fields that determine the ID. A change of any other field keeps the state.
+    fn get_identity(&self) -> impl Serialize;
+
+    /// Returns the first content of the state file.
+    fn build_initial_state(&self, environment: &Environment)
+    -> impl Future<Output = Result<Vec<u8>, NodeError>> + Send;
+
+    /// The state file exists, and the index is not `syncing`.
+    fn run_until_failure(&self, context: &RuleContext) -> impl Future<Output = Result<Infallible, NodeError>> + Send;
+}
+
+pub(crate) struct RuleContext {
+    pub environment: Arc<Environment>,
+    pub state_path: PathBuf,
+    error: Mutex<Option<String>>,
+}
+
+impl RuleContext {
+    pub fn set_error(&self, error: Option<String>) {
+        let previous_error = std::mem::replace(&mut *self.error.lock(), error.clone());
+        if let Some(reason) = error.filter(|reason| Some(reason) != previous_error.as_ref()) {
+            tracing::warn!(state_path = ?self.state_path, ?reason, "a subscription or watch is not working");
+        }
+    }
+
+    pub async fn read_state(&self) -> Result<Vec<u8>, NodeError> {
+        tokio::fs::read(&self.state_path).await.map_err(describe_io_error("read", &self.state_path))
+    }
+}
+
+pub(super) async fn write_file(path: PathBuf, content: Vec<u8>) -> Result<(), NodeError> {
+    run_blocking(move || {
+        create_private_directory(path.parent().expect("the path is inside the data directory"))
+            .and_then(|()| replace_private_file(&path, &content))
+            .map_err(describe_io_error("write", &path))
+    })
+    .await
+}
+
+struct RunningRule<R> {
+    rule: R,
+    is_configured: bool,
+    context: Arc<RuleContext>,
+    _task: AbortOnDropHandle<()>,
+}
+
+#[derive(Clone)]
+pub(crate) struct RuleTable<R> {
+    directory: PathBuf,
+    environment: Arc<Environment>,
+    rules: Arc<Mutex<BTreeMap<String, RunningRule<R>>>>,
+    /// Serializes additions and removals.
+    update_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl<R: Rule> RuleTable<R> {
+    /// Skips a damaged record, so that it cannot keep the daemon from starting.
+    pub(super) fn start(data_directory: &DataDirectory, configured_rules: &[R], environment: Arc<Environment>) -> Self {
+        let directory = data_directory.path().join(R::PLURAL_NAME);
+        let table = Self { directory, environment, rules: Arc::default(), update_lock: Arc::default() };
+        configured_rules.iter().for_each(|rule| table.start_rule(rule.clone(), true));
+        for path in fs::read_dir(&table.directory).into_iter().flatten().flatten().map(|entry| entry.path()) {
+            if path.extension().is_some_and(|extension| extension == "json") {
+                match fs::read(&path).and_then(|content| Ok(serde_json::from_slice(&content)?)) {
+                    Ok(rule) => table.start_rule(rule, false),
+                    Err(error) => tracing::warn!(?path, %error, "skipping an unreadable rule"),
+                }
+            } else if !path.with_extension("json").exists()
+                && !table.rules.lock().values().any(|running| running.context.state_path == path)
+            {
+                // The rule has left the configuration. The next start repeats a failed deletion.
+                let _ = fs::remove_file(path);
+            }
+        }
+        table
+    }
+
+    pub fn list_rules(&self) -> Vec<R> {
+        self.rules.lock().values().map(|running| running.rule.clone()).collect()
+    }
+
+    pub fn list_statuses(&self) -> Vec<RuleStatus<R>> {
+        let rules = self.rules.lock();
+        let statuses = rules.iter().map(|(rule_id, running)| RuleStatus {
+            rule_id: rule_id.clone(),
+            is_configured: running.is_configured,
+            error: running.context.error.lock().clone(),
+            rule: running.rule.clone(),
+        });
+        statuses.collect()
+    }
+
+    /// Returns once the rule is on disk. Adding an existing rule changes nothing.
+    pub async fn add_rule(&self, rule: R) -> Result<RuleStatus<R>, NodeError> {
+        // In a task of its own, a client that disconnects cannot leave the disk and the table different.
+        let table = self.clone();
+        tokio::spawn(async move { table.insert_rule(rule).await }).await.map_err(NodeError::other)?
+    }
+
+    pub async fn remove_rule(&self, rule_id: String) -> Result<(), NodeError> {
+        let table = self.clone();
+        tokio::spawn(async move { table.delete_rule(&rule_id).await }).await.map_err(NodeError::other)?
+    }
+
+    async fn insert_rule(&self, rule: R) -> Result<RuleStatus<R>, NodeError> {
+        let _guard = self.update_lock.lock().await;
+        let rule_id = compute_rule_id(&rule);
+        if let Ok(status) = self.get_status(&rule_id) {
+            let message = format!("rule {rule_id} has the same directory and filters; remove it first");
+            return if status.rule == rule { Ok(status) } else { Err(NodeError::other(message)) };
+        }
+        if self.rules.lock().len() >= MAX_RULE_COUNT {
+            return Err(NodeError::other(format!("the limit is {MAX_RULE_COUNT} {}; remove one", R::PLURAL_NAME)));
+        }
+        check_directory(rule.directory()).await?;
+        write_file(self.get_path(&rule_id, "state"), rule.build_initial_state(&self.environment).await?).await?;
+        write_file(self.get_path(&rule_id, "json"), serde_json::to_vec(&rule).map_err(NodeError::other)?).await?;
+        self.start_rule(rule, false);
+        self.get_status(&rule_id)
+    }
+
+    async fn delete_rule(&self, rule_id: &str) -> Result<(), NodeError> {
+        let _guard = self.update_lock.lock().await;
+        if self.get_status(rule_id)?.is_configured {
+            let message = format!("rule {rule_id} is in config.toml; delete it there and restart the daemon");
+            return Err(NodeError::new(ErrorKind::Usage, message));
+        }
+        let path = self.get_path(rule_id, "json");
+        run_blocking(move || {
+            fs::remove_file(&path)
+                .and_then(|()| sync_parent_directory(&path))
+                .map_err(describe_io_error("delete", &path))
+        })
+        .await?;
+        // The task may still be writing the state file, so the next start deletes it.
+        self.rules.lock().remove(rule_id);
+        Ok(())
+    }
+
+    fn get_status(&self, rule_id: &str) -> Result<RuleStatus<R>, NodeError> {
+        self.list_statuses().into_iter().find(|status| status.rule_id == rule_id).ok_or_else(|| {
+            NodeError::other(format!("there is no rule {rule_id:?}; `reelswarm {}` shows the IDs", R::PLURAL_NAME))
+        })
+    }
+
+    fn get_path(&self, rule_id: &str, extension: &str) -> PathBuf {
+        self.directory.join(rule_id).with_extension(extension)
+    }
+
+    fn start_rule(&self, rule: R, is_configured: bool) {
+        self.rules.lock().entry(compute_rule_id(&rule)).or_insert_with_key(|rule_id| {
+            let (environment, state_path) = (self.environment.clone(), self.get_path(rule_id, "state"));
+            let context = Arc::new(RuleContext { environment, state_path, error: Mutex::default() });
+            let task = tokio::spawn(supervise_rule(rule.clone(), context.clone()));
+            RunningRule { rule, is_configured, context, _task: AbortOnDropHandle::new(task) }
+        });
+    }
+}
+
+fn compute_rule_id(rule: &impl Rule) -> String {
+    let mut hasher = blake3::Hasher::new();
+    // Collecting the components drops a trailing slash.
+    hasher.update(rule.directory().components().collect::<PathBuf>().as_os_str().as_encoded_bytes()).update(&[0]);
+    hasher.update(&serde_json::to_vec(&rule.get_identity()).expect("an identity consists of strings"));
+    hasher.finalize().to_hex()[..8].to_owned()
+}
+
+async fn supervise_rule(rule: impl Rule, context: Arc<RuleContext>) {
+    let mut retry_delay = MIN_RETRY_DELAY;
+    loop {
+        let start_time = Instant::now();
+        let Err(error) = run_rule(&rule, &context).await;
+        context.set_error(Some(error.message));
+        if start_time.elapsed() > MAX_RETRY_DELAY {
+            retry_delay = MIN_RETRY_DELAY;
+        }
+        sleep(retry_delay).await;
+        retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
+    }
+}
+
+async fn run_rule(rule: &impl Rule, context: &RuleContext) -> Result<Infallible, NodeError> {
+    let path = &context.state_path;
+    if !tokio::fs::try_exists(path).await.map_err(describe_io_error("inspect", path))? {
+        write_file(path.clone(), rule.build_initial_state(&context.environment).await?).await?;
+    }
+    check_directory(rule.directory()).await?;
+    context.environment.control.wait_until_synced().await;
+    rule.run_until_failure(context).await
+}

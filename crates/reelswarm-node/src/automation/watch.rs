@@ -1,0 +1,220 @@
+//! Shares each item of a directory once it has stopped changing and no process has it open for writing.
+//!
+//! It polls, because network volumes deliver no reliable change events. The interval grows with the number of files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use reelswarm_crypto::{Digest, FileId};
+use reelswarm_log::FileState;
+use reelswarm_store::{Fingerprint, compute_fingerprint, is_open_for_writing};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::table::{Rule, RuleContext, write_file};
+use super::{Environment, Label, Watch};
+use crate::blocking::run_blocking;
+use crate::control::{Control, ShareState};
+use crate::data_directory::describe_io_error;
+use crate::error::NodeError;
+use crate::transfer::ShareOptions;
+
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// Spaces the scans of all items, so that an idle watch inspects at most 200 files a second on average.
+const RESCAN_DELAY_PER_FILE: Duration = Duration::from_millis(5);
+/// The same for listings of the watched directory, which cost less per name.
+const LISTING_DELAY_PER_ITEM: Duration = Duration::from_millis(1);
+/// Each failed share doubles the wait before the next attempt, up to this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 7;
+/// Versions that have left the directory are remembered up to this count, so that a remounted volume is not shared again.
+const MAX_ABSENT_VERSION_COUNT: usize = 10_000;
+/// Programs rename files with these suffixes when they have finished.
+const TEMPORARY_SUFFIXES: [&str; 6] = [".tmp", ".part", ".partial", ".crdownload", ".download", "~"];
+
+#[derive(Default, Serialize, Deserialize)]
+struct WatchState {
+    /// The content fingerprints that must not be shared again.
+    handled_versions: BTreeSet<Digest>,
+    /// The share whose outcome is not recorded yet.
+    sealing: Option<(Digest, FileId)>,
+}
+
+struct Observation {
+    fingerprint: Result<Fingerprint, NodeError>,
+    unchanged_since: Instant,
+    failure_count: u32,
+    error: Option<NodeError>,
+}
+
+impl Rule for Watch {
+    const PLURAL_NAME: &'static str = "watches";
+
+    fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    fn get_identity(&self) -> impl Serialize {
+        &self.pattern
+    }
+
+    async fn build_initial_state(&self, _: &Environment) -> Result<Vec<u8>, NodeError> {
+        let mut state = WatchState::default();
+        if !self.include_existing {
+            for path in self.list_items().await? {
+                state.handled_versions.extend(inspect_item(&path).await.map(|fingerprint| fingerprint.content));
+            }
+        }
+        serde_json::to_vec(&state).map_err(NodeError::other)
+    }
+
+    async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
+        let state = serde_json::from_slice(&context.read_state().await?).map_err(|error| {
+            NodeError::other(format!("{:?} is corrupt ({error}); delete it to reset the watch", context.state_path))
+        })?;
+        let mut watcher = Watcher { rule: self, context, state, observations: BTreeMap::new() };
+        watcher.record_outcome().await?;
+        let mut rescan_time = Instant::now();
+        loop {
+            let should_rescan = Instant::now() >= rescan_time;
+            let file_count = watcher.poll_items(should_rescan).await?;
+            if should_rescan {
+                rescan_time = Instant::now() + RESCAN_DELAY_PER_FILE.mul_f64(file_count as f64);
+            }
+            let listing_delay = LISTING_DELAY_PER_ITEM.mul_f64(watcher.observations.len() as f64);
+            sleep((self.quiet_period / 2).min(MAX_POLL_INTERVAL).max(listing_delay)).await;
+        }
+    }
+}
+
+impl Watch {
+    async fn list_items(&self) -> Result<BTreeSet<PathBuf>, NodeError> {
+        let rule = self.clone();
+        run_blocking(move || {
+            let entries = fs::read_dir(&*rule.directory).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+            let entries = entries.map_err(describe_io_error("list", &rule.directory))?;
+            Ok::<_, NodeError>(entries.iter().filter(|entry| rule.is_match(entry)).map(fs::DirEntry::path).collect())
+        })
+        .await
+    }
+
+    /// Excludes symbolic links, which would share something outside the directory.
+    fn is_match(&self, entry: &fs::DirEntry) -> bool {
+        let name = entry.file_name().to_string_lossy().to_ascii_lowercase();
+        entry.file_type().is_ok_and(|file_type| file_type.is_file() || file_type.is_dir())
+            && !name.starts_with('.')
+            && !TEMPORARY_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+            && self.pattern.as_ref().is_none_or(|pattern| pattern.is_match(&name))
+    }
+}
+
+async fn inspect_item(path: &Path) -> Result<Fingerprint, NodeError> {
+    let path = path.to_owned();
+    run_blocking(move || compute_fingerprint(&path)).await
+}
+
+struct Watcher<'a> {
+    rule: &'a Watch,
+    context: &'a RuleContext,
+    state: WatchState,
+    observations: BTreeMap<PathBuf, Observation>,
+}
+
+impl Watcher<'_> {
+    /// Inspects the handled items only if `should_rescan` is set. Returns the number of files in all items.
+    async fn poll_items(&mut self, should_rescan: bool) -> Result<usize, NodeError> {
+        let mut previous_observations = std::mem::take(&mut self.observations);
+        for path in self.rule.list_items().await? {
+            let observation = match previous_observations.remove(&path) {
+                Some(observation) if !should_rescan && self.is_handled(&observation) => observation,
+                previous => self.poll_item(&path, previous).await?,
+            };
+            self.observations.insert(path, observation);
+        }
+        self.context.set_error(self.observations.iter().find_map(|(path, observation)| {
+            observation.error.as_ref().map(|error| format!("cannot share {path:?}: {error}"))
+        }));
+        let fingerprints = self.observations.values().flat_map(|observation| &observation.fingerprint);
+        let (versions, file_counts): (BTreeSet<_>, Vec<_>) =
+            fingerprints.map(|fingerprint| (fingerprint.content, fingerprint.file_count)).collect();
+        // The mount point of a disconnected volume is an empty directory.
+        if !versions.is_empty() && self.state.handled_versions.len() > versions.len() + MAX_ABSENT_VERSION_COUNT {
+            self.state.handled_versions.retain(|version| versions.contains(version));
+        }
+        Ok(file_counts.iter().sum())
+    }
+
+    fn is_handled(&self, observation: &Observation) -> bool {
+        let versions = &self.state.handled_versions;
+        observation.fingerprint.as_ref().is_ok_and(|fingerprint| versions.contains(&fingerprint.content))
+    }
+
+    async fn poll_item(&mut self, path: &Path, previous: Option<Observation>) -> Result<Observation, NodeError> {
+        let fingerprint = inspect_item(path).await;
+        let mut observation = match previous {
+            Some(previous) if previous.fingerprint == fingerprint => previous,
+            _ => Observation { fingerprint, unchanged_since: Instant::now(), failure_count: 0, error: None },
+        };
+        let delay = self.rule.quiet_period * (1 << observation.failure_count.min(MAX_BACKOFF_EXPONENT));
+        if self.is_handled(&observation) || observation.unchanged_since.elapsed() < delay {
+            return Ok(observation);
+        }
+        observation.error = match self.start_share(path, observation.fingerprint.clone()).await {
+            Ok(()) => self.record_outcome().await?,
+            Err(error) => Some(error),
+        };
+        observation.failure_count += u32::from(observation.error.is_some());
+        observation.unchanged_since = Instant::now();
+        Ok(observation)
+    }
+
+    /// Does nothing if the item is empty or has a writer.
+    async fn start_share(&mut self, path: &Path, fingerprint: Result<Fingerprint, NodeError>) -> Result<(), NodeError> {
+        let (fingerprint, item_path) = (fingerprint?, path.to_owned());
+        // A writer may write and close during the search for writers, so the fingerprint is compared after it.
+        if fingerprint.size_bytes == 0
+            || run_blocking(move || is_open_for_writing(&item_path)).await?
+            || inspect_item(path).await? != fingerprint
+        {
+            return Ok(());
+        }
+        let tags = self.rule.tags.iter().map(Label::to_string).collect();
+        let copy_count = reelswarm_proto::replica::MIN_COPY_COUNT;
+        let options = ShareOptions { path: path.to_owned(), name: None, tags, copy_count };
+        let file_id = self.context.environment.transfers.start_share(options).await?;
+        self.state.sealing = Some((fingerprint.content, file_id));
+        Ok(())
+    }
+
+    /// Waits until the share in `state.sealing` is sealed or has failed, and returns the cause of a failure.
+    async fn record_outcome(&mut self) -> Result<Option<NodeError>, NodeError> {
+        let Some((version, file_id)) = self.state.sealing else { return Ok(None) };
+        self.save_state().await?;
+        let control = &self.context.environment.control;
+        let error = control.wait_until(|| poll_sealing(control, file_id)).await.err();
+        if error.is_none() {
+            self.state.handled_versions.insert(version);
+        }
+        self.state.sealing = None;
+        self.save_state().await.map(|()| error)
+    }
+
+    async fn save_state(&self) -> Result<(), NodeError> {
+        write_file(self.context.state_path.clone(), serde_json::to_vec(&self.state).map_err(NodeError::other)?).await
+    }
+}
+
+/// Returns `None` during sealing. A retraction counts as success, so that the watch does not undo it.
+fn poll_sealing(control: &Control, file_id: FileId) -> Option<Result<(), NodeError>> {
+    let failure = control.get_share_status(file_id).ok().filter(|status| status.state == ShareState::Failed);
+    match control.lock_replica().log().get_file_state(file_id) {
+        FileState::Offered if failure.is_none() => None,
+        FileState::Offered | FileState::Abandoned | FileState::Unknown => {
+            let reason = failure.and_then(|status| status.reason);
+            Some(Err(NodeError::other(reason.as_deref().unwrap_or("sealing was interrupted"))))
+        }
+        _ => Some(Ok(())),
+    }
+}

@@ -1,0 +1,48 @@
+//! Passes changes of the log to subscriptions and to the audit record.
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::{EntryKind, LogChange};
+use tokio::sync::broadcast;
+
+use super::Control;
+use crate::audit::AuditLog;
+
+/// A receiver that falls further behind gets an error, and scans the index instead.
+pub(super) const INDEX_EVENT_CAPACITY: usize = 1024;
+
+/// A change that may have made a file fetchable.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum IndexEvent {
+    /// An `Offer`, `Share` or `Grant` has arrived.
+    File(FileId),
+    /// A key epoch has arrived.
+    Epoch,
+    /// Any file may have changed.
+    Unspecified,
+}
+
+impl Control {
+    pub(crate) fn subscribe_index_events(&self) -> broadcast::Receiver<IndexEvent> {
+        self.0.index_events.subscribe()
+    }
+
+    pub(crate) fn audit_log(&self) -> &AuditLog {
+        &self.0.audit_log
+    }
+
+    pub(super) fn publish_log_changes(&self, changes: Vec<LogChange>) {
+        // Sending fails if there is no subscription.
+        let send_event = |event| _ = self.0.index_events.send(event);
+        for entry in changes.iter().flat_map(|change| &change.added) {
+            match (entry.kind(), entry.file_id()) {
+                (EntryKind::Offer | EntryKind::Share | EntryKind::Grant, Some(id)) => send_event(IndexEvent::File(id)),
+                (EntryKind::Admit | EntryKind::Rekey, _) => send_event(IndexEvent::Epoch),
+                _ => {}
+            }
+        }
+        if changes.iter().any(|change| change.is_validity_changed) {
+            send_event(IndexEvent::Unspecified);
+        }
+        self.0.audit_log.record_log_changes(changes);
+    }
+}

@@ -1,0 +1,61 @@
+//! `invite --from-file`.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use reelswarm_node::api::messages::{CreateInvitation, ListMembers, Seconds};
+use reelswarm_node::control::{Invitation, Invitee};
+use reelswarm_node::{ErrorKind, NodeError};
+use serde::Serialize;
+use serde_json::json;
+
+use super::CommandResult;
+use crate::output::csv::render_csv;
+use crate::output::text::format_timestamp;
+use crate::session::Session;
+
+#[derive(Serialize)]
+struct NamedInvitation<'a> {
+    member: &'a str,
+    #[serde(flatten)]
+    invitation: Invitation,
+}
+
+/// Prints all tokens or none. Nobody can use a token that was not printed, since the daemon stores only its hash.
+pub async fn invite_members(session: &Session, path: &Path, lifetime_seconds: Option<Seconds>) -> CommandResult {
+    let text = std::fs::read_to_string(path)
+        .map_err(|error| NodeError::other(format!("cannot read {path:?} as UTF-8 text: {error}")))?;
+    let members = session.client.send_request(ListMembers {}).await?.members;
+    let names = parse_names(&text, members.iter().map(|member| member.name.as_str()).collect())
+        .map_err(|reason| NodeError::new(ErrorKind::Usage, format!("{}: {reason}", path.display())))?;
+    let mut invitations = Vec::new();
+    for member in names {
+        let request = CreateInvitation { invitee: Invitee::Member { name: member.to_owned() }, lifetime_seconds };
+        let describe_error =
+            |error: NodeError| NodeError::new(error.kind, format!("cannot invite {member:?}: {error}"));
+        let invitation = session.client.send_request(request).await.map_err(describe_error)?;
+        invitations.push(NamedInvitation { member, invitation });
+    }
+    session.format.print_result(&json!({ "invitations": invitations }), |_| {
+        let rows = invitations.iter().map(|NamedInvitation { member, invitation }| {
+            [member.to_string(), invitation.token.clone(), format_timestamp(invitation.expires_at)]
+        });
+        render_csv(["member", "token", "expires_at"], rows)
+    })
+}
+
+fn parse_names<'a>(text: &'a str, mut used_names: BTreeSet<&'a str>) -> Result<Vec<&'a str>, String> {
+    let mut names = Vec::new();
+    for (line_index, name) in text.trim_start_matches('\u{feff}').lines().map(str::trim).enumerate() {
+        let reject_line = |reason| Err(format!("line {}: {name:?} {reason}", line_index + 1));
+        if name.is_empty() || name.starts_with('#') {
+            continue;
+        } else if name.contains([',', ';', '"']) || name.contains(char::is_control) {
+            return reject_line("looks like a table row; write one name per line, without quotes or separators");
+        } else if !used_names.insert(name) {
+            return reject_line("is already a member or occurs twice; delete the line");
+        }
+        names.push(name);
+    }
+    if names.is_empty() { Err("expected one member name per line, found none".to_owned()) } else { Ok(names) }
+}

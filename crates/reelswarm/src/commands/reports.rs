@@ -1,0 +1,111 @@
+//! `delivery`, `audit`, `metrics` and `doctor`.
+
+use std::time::Duration;
+
+use reelswarm_node::api::Client;
+use reelswarm_node::api::messages::{
+    Check, Diagnosis, GetDelivery, GetDiagnosis, GetMetrics, ListAuditRecords, Seconds, Severity,
+};
+use reelswarm_node::audit::AuditRecord;
+use reelswarm_node::config::Config;
+use reelswarm_node::{DataDirectory, NodeError};
+
+use super::CommandResult;
+use crate::output::csv::render_csv;
+use crate::output::table::render_table;
+use crate::output::text::{abbreviate_id, format_count, format_timestamp, format_variant, get_unix_seconds};
+use crate::output::{Failure, Format};
+use crate::session::Session;
+
+/// Many times the duration of the daemon's network probes.
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub async fn print_delivery(session: &Session, file: String) -> CommandResult {
+    let delivery = session.client.send_request(GetDelivery { file }).await?;
+    session.format.print_result(&delivery, |delivery| {
+        let rows = delivery.sites.iter().map(|site| {
+            let counts = [site.complete_count, site.fetching_count, site.device_count];
+            let [complete, fetching, devices] = counts.map(|count| count.to_string());
+            [site.site.clone(), complete, fetching, devices]
+        });
+        render_table(["SITE", "COMPLETE", "FETCHING", "DEVICES"], rows, "No sites.")
+    })
+}
+
+pub async fn print_metrics(session: &Session) -> CommandResult {
+    session.print_reply(GetMetrics {}, |metrics| metrics.text.trim_end().to_owned()).await
+}
+
+pub async fn export_audit_records(session: &Session, max_age: Option<Seconds>, is_csv: bool) -> CommandResult {
+    let min_recorded_at = max_age.map_or(0, |age| get_unix_seconds().saturating_sub(age.0.as_secs()));
+    let mut export = session.client.send_request(ListAuditRecords { cursor: 0, min_recorded_at }).await?;
+    while let Some(cursor) = export.next_cursor {
+        let page = session.client.send_request(ListAuditRecords { cursor, min_recorded_at }).await?;
+        export.records.extend(page.records);
+        export.next_cursor = page.next_cursor;
+    }
+    session.format.print_result(&export, |export| {
+        let rows = export.records.iter().map(|record| list_cells(record, is_csv));
+        if is_csv {
+            return render_csv(
+                ["recorded_at", "action", "member", "device_id", "file_id", "file_name", "detail"],
+                rows,
+            );
+        }
+        render_table(["TIME", "ACTION", "MEMBER", "DEVICE", "FILE", "NAME", "DETAIL"], rows, "No records.")
+    })
+}
+
+fn list_cells(record: &AuditRecord, has_full_ids: bool) -> [String; 7] {
+    let format_id = |id: String| if has_full_ids { id } else { abbreviate_id(id) };
+    [
+        format_timestamp(record.recorded_at),
+        format_variant(record.action),
+        record.member.clone().unwrap_or_default(),
+        format_id(record.device_id.to_string()),
+        format_id(record.file_id.map(|file_id| file_id.to_string()).unwrap_or_default()),
+        record.file_name.clone().unwrap_or_default(),
+        record.detail.clone(),
+    ]
+}
+
+/// Fails if any check has the severity `Error`.
+pub async fn run_doctor(directory: DataDirectory, format: Format) -> CommandResult {
+    let mut checks = vec![match check_config(&directory) {
+        Ok(()) => Check::new("configuration", Severity::Ok, format!("{} is valid", directory.config_path().display())),
+        Err(error) => Check::new("configuration", Severity::Error, error.message),
+    }];
+    let client = Client::new(directory);
+    match tokio::time::timeout(DIAGNOSIS_TIMEOUT, client.send_request(GetDiagnosis {})).await {
+        Ok(Ok(diagnosis)) => checks.extend(diagnosis.checks),
+        Ok(Err(error)) => checks.push(Check::new("daemon", Severity::Error, error.message)),
+        Err(_) => checks.push(Check::new("daemon", Severity::Error, "the daemon does not reply; restart it")),
+    }
+    let error_count = checks.iter().filter(|check| check.severity == Severity::Error).count();
+    let diagnosis = Diagnosis { checks };
+    if error_count == 0 {
+        return format.print_result(&diagnosis, render_diagnosis);
+    }
+    if format == Format::Text {
+        format.print_result(&diagnosis, render_diagnosis)?;
+    }
+    let error = NodeError::other(format!("{} failed", format_count(error_count, "check")));
+    Err(Failure::with_partial_result(error, &diagnosis))
+}
+
+fn check_config(directory: &DataDirectory) -> Result<(), NodeError> {
+    let config = Config::load(directory)?;
+    config.check_store_directory(directory)?;
+    config.resolve_advertised_address().map(drop)
+}
+
+fn render_diagnosis(diagnosis: &Diagnosis) -> String {
+    let rows = diagnosis.checks.iter().flat_map(|check| {
+        let mut labels = Some((format_variant(check.severity), check.subject.clone()));
+        check.message.lines().map(move |line| {
+            let (severity, subject) = labels.take().unwrap_or_default();
+            [severity, subject, line.to_owned()]
+        })
+    });
+    render_table(["RESULT", "CHECK", "DETAIL"], rows, "")
+}
