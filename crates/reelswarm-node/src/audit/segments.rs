@@ -83,3 +83,38 @@ impl Segments {
         self.directory.join(format!("{number:08}.jsonl"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reelswarm_crypto::DeviceId;
+
+    use super::*;
+    use crate::audit::AuditAction;
+
+    #[test]
+    fn pages_skip_torn_lines_and_expired_segments() {
+        let directory = tempfile::tempdir().unwrap();
+        let build_record = |recorded_at, detail_bytes| AuditRecord {
+            recorded_at,
+            action: AuditAction::Fetch,
+            member: None,
+            device_id: DeviceId::from_bytes([1; 32]),
+            file_id: None,
+            file_name: None,
+            detail: "x".repeat(detail_bytes as usize),
+        };
+        Segments::new(directory.path().into()).append_records(&[build_record(1, 0)]).unwrap();
+        let mut segments = Segments::new(directory.path().into());
+        fs::write(segments.get_path(MAX_SEGMENT_COUNT - 1), "\n{\"recorded_at\":2").unwrap();
+        for record in [build_record(3, SEGMENT_BYTES), build_record(4, 0)] {
+            segments.append_records(&[record]).unwrap();
+        }
+        let (mut times, mut next_cursor) = (Vec::new(), Some(0));
+        while let Some(cursor) = next_cursor {
+            let records;
+            (records, next_cursor) = segments.read_page(cursor).unwrap();
+            times.extend(records.iter().map(|record| record.recorded_at));
+        }
+        assert_eq!(times, [3, 4]);
+    }
+}

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::rules::{Label, NamePattern, Subscription, Watch};
-pub(crate) use self::table::RuleTable;
+pub(crate) use self::table::{RuleTable, check_distinct_rules};
 use crate::config::Config;
 use crate::control::Control;
 use crate::data_directory::DataDirectory;

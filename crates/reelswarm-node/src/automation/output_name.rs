@@ -29,3 +29,27 @@ pub(super) fn list_output_names(share_name: &str, file_id: FileId) -> [String; 2
 fn is_reserved(character: char) -> bool {
     character.is_control() || matches!(character, '/' | '\\' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn random_names_become_one_visible_component() {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+        for _ in 0..2000 {
+            let characters = ['.', '/', '\\', '\0', ' ', 'a', 'é', '字'];
+            let name: String =
+                (0..1 << rng.random_range(0..10)).map(|_| characters.choose(&mut rng).unwrap()).collect();
+            for output_name in list_output_names(&name, FileId::from_bytes([1; _])) {
+                assert_eq!(Path::new(&output_name).file_name(), Some(output_name.as_ref()), "{name:?}");
+                assert!(output_name.len() <= MAX_NAME_BYTES && !output_name.starts_with('.'), "{name:?}");
+            }
+        }
+    }
+}

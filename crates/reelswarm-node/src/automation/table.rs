@@ -2,7 +2,7 @@
 //!
 //! `ID.json` holds a rule that a command added. `ID.state` holds what any rule has already done.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -102,7 +102,8 @@ impl<R: Rule> RuleTable<R> {
                     Ok(rule) => table.start_rule(rule, false),
                     Err(error) => tracing::warn!(?path, %error, "skipping an unreadable rule"),
                 }
-            } else if !path.with_extension("json").exists()
+            } else if path.extension().is_some_and(|extension| extension == "state")
+                && !path.with_extension("json").exists()
                 && !table.rules.lock().values().any(|running| running.context.state_path == path)
             {
                 // The rule has left the configuration. The next start repeats a failed deletion.
@@ -192,6 +193,14 @@ impl<R: Rule> RuleTable<R> {
             RunningRule { rule, is_configured, context, _task: AbortOnDropHandle::new(task) }
         });
     }
+}
+
+/// Refuses two rules with one ID, of which only the first would run.
+pub(crate) fn check_distinct_rules<R: Rule>(rules: &[R]) -> Result<(), NodeError> {
+    let mut rule_ids = BTreeSet::new();
+    let Some(rule) = rules.iter().find(|rule| !rule_ids.insert(compute_rule_id(*rule))) else { return Ok(()) };
+    let (name, directory) = (R::PLURAL_NAME, rule.directory());
+    Err(NodeError::other(format!("config.toml has two {name} with the same filters on {directory:?}; delete one")))
 }
 
 fn compute_rule_id(rule: &impl Rule) -> String {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Deserializer};
 pub use self::address::AdvertisedAddress;
 pub(crate) use self::quantity::deserialize_interval;
 pub use self::quantity::{parse_duration, parse_rate, parse_size};
-use crate::automation::{Subscription, Watch, check_directories};
+use crate::automation::{Subscription, Watch, check_directories, check_distinct_rules};
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
 
@@ -101,6 +101,8 @@ impl Config {
         let config: Self = toml::from_str(&text).map_err(|error| {
             NodeError::new(ErrorKind::Other, format!("{}: {}", path.display(), error.to_string().trim_end()))
         })?;
+        check_distinct_rules(&config.subscriptions)?;
+        check_distinct_rules(&config.watches)?;
         check_directories(&config.subscriptions, &config.watches).map(|()| config)
     }
 

@@ -113,7 +113,10 @@ async fn deliver_file(nodes: &[DemoNode], path: LocalPath) -> Result<DemoReport,
 
 async fn fetch_output(node: &DemoNode, file_id: FileId, start_time: Instant) -> Result<NodeReport, NodeError> {
     let path = LocalPath::resolve(node.directory.path().with_extension("output")).map_err(NodeError::other)?;
-    let output = node.client.send_request(FetchFile { file: file_id.to_string(), path, timeout_seconds: None }).await?;
+    let output = node
+        .client
+        .send_request(FetchFile { file: file_id.to_string(), path, should_write_mhl: false, timeout_seconds: None })
+        .await?;
     Ok(NodeReport {
         member: node.member.clone(),
         site: node.site,

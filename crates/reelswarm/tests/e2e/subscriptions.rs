@@ -147,4 +147,6 @@ fn invalid_rules_are_refused() {
         node.set_config(&format!("[[subscription]]\n{line}"));
         node.run_command(&["config"]).expect_failure(1, line);
     }
+    node.set_config(&"[[watch]]\ndirectory = \"/exports\"\n".repeat(2));
+    node.run_command(&["config"]).expect_failure(1, "two watches");
 }

@@ -1,6 +1,6 @@
 //! `watch`, and watches in `config.toml`.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 
 use crate::harness::{Node, Workspace, collect_field, get_string, wait_until};
