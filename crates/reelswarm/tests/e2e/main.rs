@@ -17,6 +17,6 @@ mod recovery;
 mod reports;
 mod share_faults;
 mod storage;
-mod web_page;
 mod subscriptions;
 mod watches;
+mod web_page;
