@@ -38,6 +38,10 @@ class VolumeCluster(Cluster):
     def get_data_directory(self, host: Host) -> Path:
         return self.directories[host.index] / "volume" / "data"
 
+    def start_daemon(self, host: Host) -> None:
+        # In the tool's own session, a paused daemon gets SIGHUP when the shell that started the tool exits.
+        self.start_process(host, ["setsid", *self.build_command(host, "daemon")])
+
 
 class Node:
     def __init__(self, host: Host, cluster: VolumeCluster, history: HistoryWriter) -> None:

@@ -1,0 +1,61 @@
+# Fault testing of real daemons
+
+## Problem
+
+Editors delete their original after reading `saved`. The simulator runs the state machines, but not the daemon's
+threads, sockets, system calls or command line. A second test has to drive real processes, and must not take the
+product's word for what is on its disks. `faulttest/` was written by a model that wrote no product code, from the list in
+`faulttest/PROMISES.md`.
+
+## Decisions
+
+Options are reasoned unless a measurement is given.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Power loss | One ext4 loop image per node, stopped with `EXT4_IOC_SHUTDOWN` and no log flush. Measured: `mkfs` 22 ms, `mount` 32 ms. A control file proves each loss | SIGKILL keeps the page cache. `LD_PRELOAD` does not see rustix's raw system calls. The test kernel has no device mapper |
+| Partitions | `ip rule ... blackhole` per pair on the routers: silent, one-way if needed, and selectable by port | nftables is one more dependency. A rule on the sender returns an error at once, which is easier to handle than silence |
+| Counting copies | Read the stores, and require committed copies with equal hashes | A fetch succeeds with one copy, so it reveals an early `saved` or release only if the other copy then happens to be destroyed |
+| Never destroying the last copy | One machine loses data per round, and the repair must finish within 120 s | Skipping a fault when its target has the last copy would hide exactly the bug that left one copy |
+| Time to identical lists | New requests stop at the heal; requests in flight and repairs continue. The figure includes the polling, so it is an upper bound | Under continuous writes, correct nodes need never be identical at one instant |
+
+## Runs
+
+All on 2 cores shared with compilers, with debug builds, so the times say little about the product.
+
+| Daemons | Seed | Duration | Faults | Saved shares | Identical lists after a heal | Result |
+|---|---|---|---|---|---|---|
+| 6 | 1 | 121 s | 21 | 37 | max 10.9 s | Passed |
+| 6 | 2 | 147 s | 24 | 54 | max 2.2 s | Aborted by a bug in the tool (below) |
+| 6 | 2 | 619 s | 129, of every kind | 187 | median 2.4 s, max 4.4 s; one partition of 191 s | Passed. All 54 control files reverted |
+| 36 | 1 | Stopped at 330 s | 46 | 84 | 60.7 s | Failed (below). Load average 77 |
+| 6 | 1 | 108 s | 32 | 73 | max 4.4 s | Passed, with the binary of the failed run |
+
+## Product violations
+
+- **A fetch that timed out still published its output** (`partial_outputs`, 5 times with 36 daemons). The command exited
+  3, in one case with "timed out at 16.4 kB of 16.4 kB", and a file was at the path. In the code, the timeout drops the
+  fetch's future, which does not stop the blocking task that publishes. The 6-daemon runs never hit that interval; the
+  overloaded host widened it. An overloaded run is therefore worth keeping for its safety checks.
+- **Convergence took 60.7 s** in the same run: 49 s to equal digests, then 12 s for the remaining queries. One `status`
+  sweep took up to 5.6 s, and the round's 25 s of faults took about 100 s. CPU starvation is the likely cause, but this
+  run cannot show that. The limit was not changed.
+
+## The checks can fail
+
+Each check has a synthetic history that fails it. One bug was also planted in the real daemon: a launcher with a seccomp
+filter made `fsync`, `fdatasync` and `syncfs` return 0 without effect, so every receipt preceded its sync. With seed 1,
+which passes on the same binary without the filter, two rounds gave 61 `copy_counts`, 20 `entry_counts` and 11
+`output_directories` violations, among others. After the first round, with one power loss on one machine, the damaged
+outputs were caught but `copy_counts` had not fired; it did when the whole group lost power. The audit counts cached
+copies too, so a popular file can hide the loss of a pinned one.
+
+## Mistakes in the tool
+
+- After one power loss, the remounted volume returned `EIO`. The kernel log had no unmount of it. Creating another mount
+  namespace beside a mounted volume reproduced this: its copy of the mount keeps the shut-down file system alive. The
+  tool now mounts in a private namespace.
+- A paused daemon died of SIGHUP when the shell that had started the tool in the background exited, and was reported as a
+  crash. Daemons now run in their own sessions.
+- The first version restarted a device after its clone was gone, on the guess that it would otherwise never issue
+  receipts again. The product promises to recover by itself, so the restart was removed.
