@@ -88,7 +88,7 @@ export function createPathPicker({ label, shouldListFiles = false }) {
     followInput();
   }
 
-  /** Rejects a directory that is merely open, so that one Enter cannot publish the home directory. */
+  /** Rejects a directory that is merely open, so that one Enter cannot select the home directory. */
   function getExplicitPath() {
     if (input.value.endsWith("/")) throw new Error("select an entry, or remove the final slash to use this directory");
     return input.value;

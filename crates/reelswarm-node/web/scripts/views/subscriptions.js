@@ -86,7 +86,7 @@ function openRuleDialog({ kind, title, directoryLabel, submitLabel, fields, getP
       createElement("label.inline", {}, existingInput, "Include files that already exist"),
     ],
     onSubmit: async () => {
-      const directory = kind === WATCHES ? picker.getExplicitPath() : picker.input.value;
+      const directory = picker.getExplicitPath();
       const parameters = {
         directory,
         pattern: readOptionalText(patternInput),

@@ -1,0 +1,39 @@
+# The web page
+
+## Problem
+
+Editors need search, sharing and transfers without a terminal. The local API is protected by the mode of a Unix socket,
+which a browser cannot open. A TCP port is reachable by every local user and, through the browser, by every web site,
+and the API can share any readable file with the whole group. The build must need only cargo.
+
+## Access (reasoned, not measured)
+
+| Option | Decision |
+|---|---|
+| A fixed port, open from the daemon's start | Rejected. Several daemons on one host collide, and a storage server never needs it. The port opens on the first `ui`. The cost: no bookmark survives a restart |
+| The token in a cookie | Rejected. Cookies are not scoped by port, so any other server on `127.0.0.1` would receive it |
+| The token in the fragment, then session storage and a header | Chosen |
+| The URL as the argument of `open` or `xdg-open` | Rejected. Other users can read arguments. A single-use code would still leave a race |
+| A redirect file with mode 0600 | Chosen. A sandboxed browser may be unable to read it, so the address is also printed |
+| Unbounded connections | Rejected. A local user could exhaust the daemon's descriptors. With a limit of 64, only the page can be blocked |
+
+## Rendering and updates (reasoned, not measured)
+
+A framework needs a build step or a vendored copy. The page builds DOM nodes, and Trusted Types turn any assignment of
+markup into an error. Replacing a list at each poll would drop the keyboard focus, so one function patches by key.
+
+The page polls once a second instead of subscribing to events: the throughput plot needs periodic samples anyway, and
+`EventSource` cannot send a header. The first version requested delivery for any selected file. Since the newest file
+is selected on load, every open page would have queried other devices about the same cut during its flash crowd. Now
+only the sharer's page does.
+
+A browser's file dialog hides paths, and uploading 60 GB to the local daemon would copy it once more before sealing. The
+page has its own picker on `GET /v1/directory`. It starts in the home directory, which one Enter would then share, so
+sharing, watching and subscribing reject a directory that is merely open.
+
+## Search on 50,000 files
+
+The daemon filters and sorts. The page holds 400 results, creates elements for the visible ones, and keeps one request
+in flight; keystrokes during it become one further request, so there is no debounce delay. Filtering in the browser was
+considered and not built: it needs the whole list again after each of 300 shares an hour, and a second implementation of
+case and Unicode folding.
