@@ -26,3 +26,13 @@ A skipped piece check cannot be planted here, because simulated pieces have no p
   `isolated` is the specified state there, and the check now requires exactly that. Nobody but its author has reviewed this change.
 - With a fault phase of 120 simulated seconds a seed cost 0.57 CPU seconds, with a flat profile led by curve arithmetic.
   The phase is now 60 s. Before that change, 440 seeds ran without a violation.
+
+## A real bug
+
+Of seeds 0 to 999 at commit 218b34b (0.18 CPU seconds each), seeds 598, 907 and 940 failed: a device kept a retracted file
+after its grace period. Its database had been restored to before the share, and it was already ready when the `Retract`
+arrived. The log reports no changed file for a retraction whose share it never had, so the copy was not evaluated again.
+Durability now matches each new retraction against its copies.
+
+The three seeds passed after the fix, but that proved nothing, because other commits had changed their traces. The test
+`retraction_frees_a_copy_whose_share_a_restored_database_never_saw` reproduces the case directly.

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
-use reelswarm_log::{Keyring, Log, LogChange};
+use reelswarm_log::{EntryKind, Keyring, Log, LogChange, Payload, VerifiedEntry};
 
 use self::absence::AbsenceMonitor;
 use self::copies::CopyState;
@@ -209,6 +209,12 @@ impl Durability {
         if change.is_validity_changed {
             self.mark_all_files(context.log);
         }
+        // Becoming ready marks every file, so a bulk load needs no scan for each retraction.
+        if context.is_ready() {
+            for entry in change.added.iter().filter(|entry| entry.kind() == EntryKind::Retract) {
+                self.mark_retracted_copies(entry);
+            }
+        }
         for &file_id in &change.changed_files {
             if file_id.device() == self.device_id
                 || self.copies.contains_key(&file_id)
@@ -220,6 +226,14 @@ impl Durability {
         if change.is_membership_changed {
             self.update_collections(|collection| collection.expedite_probes(context.now));
         }
+    }
+
+    /// `changed_files` omits a retracted file that has no entries in the log, as after a restore of the database.
+    fn mark_retracted_copies(&mut self, entry: &VerifiedEntry) {
+        let Some(Payload::Retract(retract)) = entry.decode_payload() else { return };
+        self.marked_files.extend(self.copies.keys().filter(|file_id| {
+            file_id.device() == retract.device_id && retract.ranges.contains_range(file_id.share_number().into())
+        }));
     }
 
     pub fn handle_message(&mut self, peer: DeviceId, message: DurabilityMessage, context: Context) {

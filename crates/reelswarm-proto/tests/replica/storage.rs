@@ -84,3 +84,26 @@ fn retraction_frees_cached_copies_at_once_and_pinned_ones_after_the_grace_period
     cluster.wait_until(|cluster| cluster.nodes[2].disk.copies.is_empty());
     assert!(cluster.get_replica(2).list_recoverable_files().is_empty());
 }
+
+#[test]
+fn retraction_frees_a_copy_whose_share_a_restored_database_never_saw() {
+    let mut cluster = Cluster::new("aaab", 5);
+    cluster.stop_node(2);
+    let mut backup = cluster.nodes[1].disk.clone();
+    let (file_id, _) = cluster.save_file(0);
+    cluster.seed_file(1, file_id);
+    cluster.stop_node(1);
+    cluster.run_command(0, Command::Retract(file_id)).unwrap();
+    cluster.wait_until_converged();
+    backup.copies = cluster.nodes[1].disk.copies.clone();
+    cluster.nodes[1].disk = backup;
+    // Node 1 becomes ready through node 2, which has neither the share nor its retraction.
+    for index in [1, 2] {
+        cluster.nodes[index].partition = 1;
+        cluster.start_node(index);
+    }
+    cluster.advance_clock(Duration::from_secs(10));
+    assert!(cluster.nodes[1].disk.has_intact_copy(file_id));
+    cluster.nodes.iter_mut().for_each(|node| node.partition = 0);
+    cluster.wait_until(|cluster| cluster.nodes[1].disk.copies.is_empty());
+}
