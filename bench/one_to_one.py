@@ -50,15 +50,21 @@ def build_sites(arguments: argparse.Namespace) -> list[Site]:
     ]
 
 
+def count_allocated_bytes(directory: Path) -> int:
+    return sum(path.lstat().st_blocks for path in directory.rglob("*")) * 512
+
+
 def measure_fetches(testbed: Testbed, source: Source, timeout_s: float) -> Result:
     sharer, *fetchers = testbed.network.hosts
     with record_trace(testbed.network, None) as samples, Workload(testbed) as workload:
         share = workload.schedule_share(sharer, source, 0)
         fetches = [workload.schedule_fetch(host, share, 0) for host in fetchers]
         outcome = workload.run_to_completion(timeout_s)
+    stored_bytes = sum(count_allocated_bytes(testbed.swarm.directories[host.index]) for host in fetchers)
     return {
         "elapsed_s": max(fetch.completion_s for fetch in fetches),
         "sharer_copies": count_sent_bytes(sharer, *samples) / max(1, source.size_bytes),
+        "fetcher_stored_mb": stored_bytes / 1e6,
         **outcome,
         **workload.verify_outputs(),
     }
