@@ -15,7 +15,6 @@ use super::directory::LogDirectory;
 use super::piece_io::{ClaimedPiece, ReceivedPiece, store_piece};
 use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard};
 use super::{Phase, TransferProgress, Transfers, WORKER_COUNT};
-use crate::control::FileLookup;
 use crate::error::NodeError;
 use crate::transport::SwarmEvent;
 
@@ -353,13 +352,9 @@ impl Engine {
     /// Closes the served copies that are idle, or that may no longer be served.
     fn close_served_files(&mut self, max_idle_time: Duration) {
         let control = &self.transfers.context.control;
-        let may_serve = |Session { file_id, copy, .. }: &Session| {
-            control.may_serve(*file_id)
-                || (copy.is_plaintext_only() && matches!(control.get_file(*file_id), FileLookup::Shared(_)))
-        };
         let should_close = |file: &&OpenFile| {
             file.get_phase() == Phase::Serving
-                && (file.get_idle_time(self.now) > max_idle_time || !may_serve(&file.session))
+                && (file.get_idle_time(self.now) > max_idle_time || !control.may_serve(file.session.file_id))
         };
         let swarm_ids: Vec<SwarmId> =
             self.files.values().filter(should_close).map(|file| file.session.swarm_id).collect();

@@ -133,10 +133,6 @@ impl Transfers {
             attempt_count += 1;
             let store = self.context.store.clone();
             let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
-            match writer {
-                Some(writer) => writer.attach_to_copy(&copy),
-                None => copy.require_ciphertext(),
-            }
             let guard = self.acquire_session(file_id, copy, Phase::Fetching).await?;
             match download_pieces(&guard.session, writer).await {
                 Err(_) if !guard.session.copy.is_valid() && attempt_count < MAX_ATTEMPT_COUNT => continue,
@@ -144,9 +140,7 @@ impl Transfers {
             }
             match self.commit_copy(&guard.session, writer).await {
                 Ok(sealed_digest) => {
-                    if !guard.session.copy.is_plaintext_only() {
-                        control.report_copy_complete(file_id, writer.is_some()).await;
-                    }
+                    control.report_copy_complete(file_id, writer.is_some()).await;
                     return Ok(sealed_digest);
                 }
                 Err(error) if guard.session.copy.is_complete() || attempt_count == MAX_ATTEMPT_COUNT => {

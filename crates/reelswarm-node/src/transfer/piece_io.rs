@@ -23,17 +23,6 @@ pub fn store_piece(session: &Session, piece: ReceivedPiece) -> Result<PieceVerdi
     if ciphertext.len() != layout.ciphertext_len(index) || signed_hash.verify(session.file_id, layout, index).is_err() {
         return Ok(PieceVerdict::Invalid);
     }
-    if let [writer] = session.list_writers().as_slice()
-        && writer.replaces_ciphertext(&session.copy)
-    {
-        let tag = *ciphertext.last_chunk().expect("ciphertext_len includes the tag");
-        writer.write_piece(index, &mut ciphertext);
-        if let Some(error) = writer.error.get() {
-            return Err(error.clone());
-        }
-        session.copy.record_plaintext_piece(index, tag, signed_hash);
-        return Ok(PieceVerdict::Stored);
-    }
     session.copy.write_piece(index, &ciphertext, signed_hash)?;
     if let Some((last_writer, other_writers)) = session.list_writers().split_last() {
         other_writers.iter().for_each(|writer| writer.write_piece(index, &mut ciphertext.clone()));

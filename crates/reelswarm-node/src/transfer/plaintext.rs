@@ -1,13 +1,12 @@
 //! Decrypts pieces, in any order, into one staged output, and publishes it (invariant I9).
 
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use reelswarm_crypto::{
     Digest, FileKey, PieceCipher, PieceLayout, SubtreeHash, combine_subtrees, hash_plaintext_piece,
 };
-use reelswarm_store::{StagedOutput, StoredCopy, WriteOutcome};
+use reelswarm_store::{StagedOutput, WriteOutcome};
 use tokio::sync::{Notify, SetOnce};
 
 use crate::error::NodeError;
@@ -15,9 +14,6 @@ use crate::error::NodeError;
 pub struct PlaintextWriter {
     layout: PieceLayout,
     cipher: PieceCipher,
-    /// Moves to the copy that this output backs.
-    sealing_cipher: Mutex<Option<PieceCipher>>,
-    backed_copy: Mutex<Weak<StoredCopy>>,
     /// `None` once published, so that a duplicate piece cannot write to the user's file.
     output: RwLock<Option<StagedOutput>>,
     /// The hash of each piece that has been written.
@@ -34,28 +30,12 @@ impl PlaintextWriter {
         Self {
             layout,
             cipher: PieceCipher::new(file_key),
-            sealing_cipher: Mutex::new(Some(PieceCipher::new(file_key))),
-            backed_copy: Mutex::default(),
             output: RwLock::new(Some(output)),
             subtree_hashes: Mutex::new(vec![None; layout.piece_count() as usize]),
             error: SetOnce::new(),
             first_deferred_index: AtomicU32::new(u32::MAX),
             listing_completed: Notify::new(),
         }
-    }
-
-    pub fn attach_to_copy(&self, copy: &Arc<StoredCopy>) {
-        let Some(cipher) = self.sealing_cipher.lock().take() else { return };
-        self.use_output(|output| {
-            if copy.attach_plaintext(output, cipher)? {
-                *self.backed_copy.lock() = Arc::downgrade(copy);
-            }
-            Ok(())
-        });
-    }
-
-    pub fn replaces_ciphertext(&self, copy: &Arc<StoredCopy>) -> bool {
-        copy.is_plaintext_only() && self.backed_copy.lock().as_ptr() == Arc::as_ptr(copy)
     }
 
     pub fn has_piece(&self, index: u32) -> bool {

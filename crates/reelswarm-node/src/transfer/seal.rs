@@ -57,7 +57,6 @@ impl Transfers {
         let (control, store) = (&self.context.control, self.context.store.clone());
         let _lease = control.reserve_space(file_id, layout.size_bytes()).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
-        copy.require_ciphertext();
         let guard = self.acquire_session(file_id, copy.clone(), Phase::Sealing).await?;
         on_start();
         let sealer = Arc::new(Sealer {

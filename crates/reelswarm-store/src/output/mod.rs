@@ -91,12 +91,6 @@ impl StagedOutput {
         Ok(Self { path, parent_directory, size_bytes, content, staging, written_ranges, has_sync_failed })
     }
 
-    /// Returns a descriptor that stays readable after publishing, or `None` for a directory.
-    pub(crate) fn duplicate_file(&self) -> Result<Option<File>> {
-        let Content::File(file) = &self.content else { return Ok(None) };
-        file.try_clone().map(Some).add_context("open", &self.path)
-    }
-
     /// Writes `bytes` at `offset` of the file or of the directory's packed stream.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
         check_range(offset, bytes.len(), self.size_bytes)?;

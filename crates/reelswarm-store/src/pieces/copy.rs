@@ -7,11 +7,10 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use reelswarm_crypto::{Digest, FileId, PieceCipher, PieceLayout, SignedHash, TAG_BYTES, hash_piece};
+use reelswarm_crypto::{Digest, FileId, PieceLayout, SignedHash, hash_piece};
 
 use super::format::{self, PieceMetadata, Record};
 use super::state::CopyState;
@@ -31,12 +30,6 @@ pub struct StoredCopy {
     write_finished: Condvar,
     /// The end offset of the last marker. Its lock serializes log appends, and is acquired before `state`.
     log_end: Mutex<u64>,
-    /// The output from which `CopyState::plaintext_pieces` are sealed again.
-    plaintext: OnceLock<(File, PieceCipher)>,
-    /// Set for a copy that will be pinned or seeded.
-    requires_ciphertext: AtomicBool,
-    /// Serializes the conversion of plaintext pieces to stored ciphertext. Acquired before every other lock.
-    conversion_lock: Mutex<()>,
 }
 
 impl StoredCopy {
@@ -58,9 +51,6 @@ impl StoredCopy {
             state: Mutex::new(state),
             write_finished: Condvar::new(),
             log_end: Mutex::new(log_end),
-            plaintext: OnceLock::new(),
-            requires_ciphertext: AtomicBool::new(false),
-            conversion_lock: Mutex::new(()),
         })
     }
 
@@ -101,59 +91,6 @@ impl StoredCopy {
         !self.is_invalid.load(Ordering::Acquire)
     }
 
-    /// Returns whether `output` now backs this copy. Only the first single-file output does.
-    pub fn attach_plaintext(&self, output: &crate::StagedOutput, cipher: PieceCipher) -> Result<bool> {
-        let Some(file) = output.duplicate_file()? else { return Ok(false) };
-        Ok(self.plaintext.set((file, cipher)).is_ok())
-    }
-
-    /// Makes [`Self::commit`] store the ciphertext of every piece.
-    pub fn require_ciphertext(&self) {
-        self.requires_ciphertext.store(true, Ordering::Release);
-    }
-
-    pub fn is_plaintext_only(&self) -> bool {
-        self.plaintext.get().is_some() && !self.requires_ciphertext.load(Ordering::Acquire)
-    }
-
-    /// Marks a piece as present. The caller has verified it and written it to the attached output.
-    pub fn record_plaintext_piece(&self, piece_index: u32, tag: [u8; TAG_BYTES], signed_hash: SignedHash) {
-        let mut state = self.state.lock();
-        if state.get_piece(piece_index).is_none() && !state.writing_pieces.contains(&piece_index) {
-            state.set_piece(piece_index, Some(PieceMetadata { tag: tag.into(), signed_hash }));
-            state.dirty_pieces.pop();
-            state.plaintext_pieces.insert(piece_index);
-        }
-    }
-
-    fn convert_plaintext_pieces(&self) -> Result<()> {
-        let _guard = self.conversion_lock.lock();
-        let piece_indexes = self.state.lock().plaintext_pieces.clone();
-        let mut buffer = Vec::new();
-        for piece_index in piece_indexes {
-            self.read_piece(piece_index, &mut buffer)?;
-            let (offset, data_bytes) = (format::get_piece_offset(self.layout, piece_index), buffer.len() - TAG_BYTES);
-            platform::write_at(&self.file, offset, &buffer[..data_bytes]).add_context("write", &self.path)?;
-            let mut state = self.state.lock();
-            state.plaintext_pieces.remove(&piece_index);
-            state.dirty_pieces.push(piece_index);
-        }
-        Ok(())
-    }
-
-    fn read_ciphertext(&self, piece_index: u32, tag: &[u8], buffer: &mut Vec<u8>) -> io::Result<()> {
-        let is_plaintext = self.state.lock().plaintext_pieces.contains(&piece_index);
-        if let Some((file, cipher)) = self.plaintext.get().filter(|_| is_plaintext) {
-            self.read_piece_data(file, self.layout.plaintext_offset(piece_index), piece_index, buffer)?;
-            // An edited output reuses the nonce, so `buffer` must not leave the process before its hash is checked.
-            cipher.seal_piece(piece_index, buffer);
-        } else {
-            self.read_piece_data(&self.file, format::get_piece_offset(self.layout, piece_index), piece_index, buffer)?;
-            buffer.extend_from_slice(tag);
-        }
-        Ok(())
-    }
-
     /// Stores `ciphertext`, which includes the tag, unless the piece is present. The caller has verified both arguments.
     pub fn write_piece(&self, piece_index: u32, ciphertext: &[u8], signed_hash: SignedHash) -> Result<()> {
         self.check_valid()?;
@@ -188,8 +125,11 @@ impl StoredCopy {
             result => result?,
         }
         let PieceMetadata { tag, signed_hash } = self.require_piece(&self.state.lock(), piece_index)?;
-        if self.read_ciphertext(piece_index, tag.as_slice(), buffer).is_ok() && hash_piece(buffer) == signed_hash.hash {
-            return Ok(signed_hash);
+        if self.read_piece_data(piece_index, buffer).is_ok() {
+            buffer.extend_from_slice(tag.as_slice());
+            if hash_piece(buffer) == signed_hash.hash {
+                return Ok(signed_hash);
+            }
         }
         buffer.clear();
         self.discard_piece(piece_index);
@@ -203,12 +143,7 @@ impl StoredCopy {
 
     /// Checks that every piece is present and that the hashes match `manifest_root`, then makes the copy durable.
     /// If the hashes do not match and the copy was never committed, discards every piece so that a retry can succeed.
-    /// A plaintext-only copy is checked but stays uncommitted, so it never backs a receipt.
     pub fn commit(&self, manifest_root: Digest) -> Result<()> {
-        if self.is_plaintext_only() {
-            return self.check_complete(&mut self.state.lock(), manifest_root);
-        }
-        self.convert_plaintext_pieces()?;
         let result = self.persist_changes(Some(manifest_root));
         if matches!(result, Err(StoreError::ManifestMismatch { .. })) {
             self.checkpoint()?;
@@ -267,19 +202,21 @@ impl StoredCopy {
         state.get_piece(piece_index).copied().ok_or(StoreError::MissingPiece { file_id: self.file_id, piece_index })
     }
 
-    fn read_piece_data(&self, file: &File, offset: u64, piece_index: u32, buffer: &mut Vec<u8>) -> io::Result<()> {
+    fn read_piece_data(&self, piece_index: u32, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let offset = format::get_piece_offset(self.layout, piece_index);
         let data_bytes = self.layout.plaintext_len(piece_index);
         let mut filled_bytes = 0;
         // Reading into spare capacity avoids zeroing it, but reads the whole capacity, so that must not be much larger.
         if buffer.len() < data_bytes && buffer.capacity() <= data_bytes + data_bytes / 8 {
             buffer.clear();
             buffer.reserve_exact(self.layout.ciphertext_len(piece_index));
-            let read_bytes =
-                rustix::io::retry_on_intr(|| rustix::io::pread(file, rustix::buffer::spare_capacity(buffer), offset))?;
+            let read_bytes = rustix::io::retry_on_intr(|| {
+                rustix::io::pread(&self.file, rustix::buffer::spare_capacity(buffer), offset)
+            })?;
             filled_bytes = read_bytes.min(data_bytes);
         }
         buffer.resize(data_bytes, 0);
-        file.read_exact_at(&mut buffer[filled_bytes..], offset + filled_bytes as u64)
+        self.file.read_exact_at(&mut buffer[filled_bytes..], offset + filled_bytes as u64)
     }
 
     fn discard_piece(&self, piece_index: u32) {

@@ -18,8 +18,6 @@ pub(super) struct CopyState {
     pub dirty_pieces: Vec<u32>,
     /// Indices with a write in progress.
     pub writing_pieces: HashSet<u32>,
-    /// Present pieces whose data is only in the plaintext output. They are never written to the log.
-    pub plaintext_pieces: HashSet<u32>,
 }
 
 impl CopyState {
@@ -51,7 +49,6 @@ impl CopyState {
     }
 
     pub fn set_piece(&mut self, piece_index: u32, metadata: Option<PieceMetadata>) {
-        self.plaintext_pieces.remove(&piece_index);
         let previous = std::mem::replace(&mut self.pieces[piece_index as usize], metadata);
         if previous != metadata {
             self.present_count = self.present_count + usize::from(metadata.is_some()) - usize::from(previous.is_some());

@@ -32,7 +32,7 @@ pub(super) fn should_preallocate(file: &File) -> io::Result<bool> {
 }
 
 pub(super) fn create_unnamed_file(directory: &Path) -> io::Result<File> {
-    let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(directory, flags, Mode::from_raw_mode(0o666))?);
     // Without /proc the file could not be linked after the download.
     if get_descriptor_path(&file).exists() { Ok(file) } else { Err(Errno::NOTSUP.into()) }
