@@ -1,18 +1,13 @@
 //! The blocking work for one piece that arrives or leaves (invariant I7).
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use reelswarm_crypto::{DeviceId, Signature, SignedHash, hash_piece};
 use reelswarm_proto::swarm::PieceHeader;
 
 use super::session::{PieceVerdict, Session, SessionEvent};
 use crate::error::NodeError;
-use crate::transport::{OutgoingPiece, PieceExtent};
-
-/// Saves one read and one hash of each served piece. Off because it violates I7; set it only to measure the upper
-/// bound of zero-copy transfer (journal/bulk-transport.md).
-static SHOULD_SKIP_SERVING_CHECK: LazyLock<bool> =
-    LazyLock::new(|| std::env::var_os("REELSWARM_SKIP_SERVING_CHECK").is_some());
+use crate::transport::OutgoingPiece;
 
 pub struct ReceivedPiece {
     pub peer: DeviceId,
@@ -43,16 +38,6 @@ pub struct ClaimedPiece {
 }
 
 impl OutgoingPiece for ClaimedPiece {
-    fn locate_extent(&self) -> Option<PieceExtent> {
-        if !*SHOULD_SKIP_SERVING_CHECK {
-            self.load()?;
-        }
-        let (range, tag, signed_hash) = self.session.copy.locate_piece(self.header.index).ok()?;
-        let mut header = postcard::to_stdvec(&(&self.header, signed_hash.signature)).expect("a header is serializable");
-        header.extend(tag);
-        Some(PieceExtent { header, copy: self.session.copy.clone(), range })
-    }
-
     fn load(&self) -> Option<(Vec<u8>, Vec<u8>)> {
         let (copy, index) = (&self.session.copy, self.header.index);
         let mut ciphertext = Vec::new();

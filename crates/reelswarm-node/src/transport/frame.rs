@@ -79,7 +79,7 @@ pub async fn read_frame(
     let kind = *(expected_kinds.iter().find(|kind| **kind as u32 == kind_number))
         .ok_or_else(|| io::Error::other(format!("frame has kind {kind_number}, expected {expected_kinds:?}")))?;
     kind.check_length(payload_bytes)?;
-    let mut payload = Vec::with_capacity(payload_bytes + TAG_BYTES);
+    let mut payload = Vec::with_capacity(payload_bytes);
     let mut reader = reader.take(payload_bytes as u64);
     while payload.len() < payload_bytes {
         if reader.read_buf(&mut payload).await? == 0 {

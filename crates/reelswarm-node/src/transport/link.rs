@@ -16,7 +16,6 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use super::connection::{Message, WriteQueues, run_connection};
 use super::frame::FrameKind;
 use super::handshake::{Hello, HelloReply, LinkNonce, dial_peer, write_handshake};
-use super::raw_lane::run_raw_lane;
 use super::socket::configure_lane;
 use super::tls::TlsStream;
 use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent, spawn_on_event_loop};
@@ -279,10 +278,7 @@ impl Link {
             if is_inbound {
                 write_handshake(&mut stream, HelloReply::Accepted(nonce)).await?;
             }
-            match queues {
-                Some(queues) if is_lane => run_raw_lane(&shared, &state, peer, stream, queues.pieces).await,
-                queues => run_connection(&shared, &state, peer, stream, queues).await,
-            }
+            run_connection(&shared, &state, peer, stream, queues).await
         };
         if is_lane {
             self.connections.spawn_on(task, &self.shared.lane_runtime);

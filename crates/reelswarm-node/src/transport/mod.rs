@@ -15,7 +15,6 @@ mod handshake;
 mod link;
 mod listener;
 mod rate_limit;
-mod raw_lane;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -87,18 +86,6 @@ pub struct GuestRequest {
 pub trait OutgoingPiece: Send + Sync + 'static {
     /// Returns the header and the payload, or `None` to send nothing. May block on the disk.
     fn load(&self) -> Option<(Vec<u8>, Vec<u8>)>;
-
-    /// Like [`Self::load`], for a lane.
-    fn locate_extent(&self) -> Option<PieceExtent> {
-        None
-    }
-}
-
-pub struct PieceExtent {
-    /// Ends with the tag of the piece.
-    pub header: Vec<u8>,
-    pub copy: Arc<reelswarm_store::StoredCopy>,
-    pub range: std::ops::Range<u64>,
 }
 
 pub struct TransportEvents {

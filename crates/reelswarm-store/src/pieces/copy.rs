@@ -136,18 +136,6 @@ impl StoredCopy {
         Err(corrupt_piece)
     }
 
-    pub fn get_file(&self) -> &File {
-        &self.file
-    }
-
-    /// Returns the range of a piece in [`Self::get_file`], its tag and its signed hash. Does not verify the data.
-    pub fn locate_piece(&self, piece_index: u32) -> Result<(std::ops::Range<u64>, Vec<u8>, SignedHash)> {
-        self.check_valid()?;
-        let PieceMetadata { tag, signed_hash } = self.require_piece(&self.state.lock(), piece_index)?;
-        let offset = format::get_piece_offset(self.layout, piece_index);
-        Ok((offset..offset + self.layout.plaintext_len(piece_index) as u64, tag.as_slice().to_vec(), signed_hash))
-    }
-
     /// Makes the pieces stored so far survive power loss.
     pub fn checkpoint(&self) -> Result<()> {
         self.persist_changes(None)
