@@ -1,4 +1,4 @@
-"""Measures restart, queries, rejoin, memory and disk of two daemons on the reference index."""
+"""Measures restart, queries, rejoin, memory and disk of daemons on the reference index."""
 
 import argparse
 import json
@@ -22,6 +22,8 @@ from bench.testbed import Testbed, create_parser, parse_count, run_benchmark
 from bench.usage import ProcessUsage, read_process_usage
 
 POLL_INTERVAL_S = 0.01
+# Blocks until the catch-up ends. Polling `status` instead would slow the catch-up.
+CATCH_UP_ROUTE = "files?max_size_bytes=0"
 # Files among which the one with the most seeders is queried.
 SAMPLED_FILE_COUNT = 1000
 
@@ -34,7 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--history-length", type=parse_count, default=5_000_000)
     parser.add_argument("--replacement-count", type=int, default=100)
     parser.add_argument("--link-mbit-s", type=float, default=100)
-    parser.add_argument("--core-count", type=parse_count, default=2, help="shared by both daemons and this script")
+    parser.add_argument("--core-count", type=parse_count, default=2, help="shared by the daemons and this script")
     parser.add_argument("--trial-count", type=parse_count, default=3)
     parser.set_defaults(timeout_s=60)
     return parser.parse_args()
@@ -43,7 +45,7 @@ def parse_arguments() -> argparse.Namespace:
 def generate_index(arguments: argparse.Namespace, cluster: Cluster, directory: Path) -> Result:
     report_path = directory / "report.json"
     if not report_path.exists():
-        server, client = cluster.hosts
+        server, client, _ = cluster.hosts
         options = {
             "seed": arguments.seed,
             "server-listen": f"{server.address}:{PORT}",
@@ -65,19 +67,23 @@ def time_call_ms(function: Callable[[], object]) -> float:
 
 
 class Trial:
-    """Runs on fresh copies of the data directories. Each daemon has to reach the generator's index digest."""
+    """Runs on fresh copies of the data directories. The server must load the generator's index digest."""
 
     def __init__(self, testbed: Testbed, index_directory: Path, expected_digest: str, timeout_s: float) -> None:
         self._cluster, self._network = testbed.get_cluster(), testbed.network
-        self._server, self._client = self._cluster.hosts
+        self._server, self._client, self._peer = self._cluster.hosts
         self._index_directory, self._expected_digest, self._timeout_s = index_directory, expected_digest, timeout_s
 
     def measure_all(self) -> Result:
+        for host in self._cluster.hosts:
+            shutil.rmtree(self._cluster.get_data_directory(host), ignore_errors=True)
         result = self._measure_restart()
+        result["invited_join_s"] = self._invite_peer()
         result |= self._measure_catch_up("rejoin", "week-old") | self._measure_catch_up("join", "empty")
         result["server_peak_rss_mb"] = self._read_usage(self._server).peak_rss_mb
         result |= self._measure_queries()
         result["queries_peak_rss_mb"] = self._read_usage(self._server).peak_rss_mb
+        self._cluster.stop_daemon(self._peer)
         self._cluster.stop_daemon(self._server)
         result["restart_after_kill_s"] = self._start_daemon(self._server)
         self._wait_for_digest(self._server)
@@ -91,13 +97,30 @@ class Trial:
         usage = self._read_usage(self._server)
         return result | {"restart_cpu_s": usage.cpu_s, "restart_peak_rss_mb": usage.peak_rss_mb}
 
+    def _invite_peer(self) -> float:
+        """Times a new member from `invite` to an equal index. It then keeps the server from being isolated."""
+        cluster, start = self._cluster, time.monotonic()
+        token = cluster.run_json(self._server, "invite", "peer")["token"]
+        site = request_json(cluster, self._server, "status")["site"]
+        cluster.run_json(self._peer, "join", token, "--site", site, "--listen", f"{self._peer.address}:{PORT}")
+        self._start_daemon(self._peer)
+        request_bytes(cluster, self._peer, CATCH_UP_ROUTE)
+
+        def has_peer_site() -> bool:
+            members = request_json(cluster, self._server, "members")["members"]
+            return any(member["name"] == "peer" and member["devices"][0]["site"] == site for member in members)
+
+        wait_until(has_peer_site, self._timeout_s, "the new member's site listed")
+        self._expected_digest = request_json(cluster, self._server, "status")["index_digest"]
+        self._wait_for_digest(self._peer)
+        return time.monotonic() - start
+
     def _measure_catch_up(self, label: str, directory_name: str) -> Result:
         cluster, client = self._cluster, self._client
         self._restore_directory(client, directory_name)
         before, start = self._network.read_traffic().hosts[client.index], time.monotonic()
         self._start_daemon(client)
-        # This request blocks until the catch-up ends. Polling `status` instead would slow it.
-        request_bytes(cluster, client, "files?max_size_bytes=0")
+        request_bytes(cluster, client, CATCH_UP_ROUTE)
         self._wait_for_digest(client)
         elapsed_s = time.monotonic() - start
         after, cpu_s = self._network.read_traffic().hosts[client.index], self._read_usage(client).cpu_s
@@ -120,7 +143,7 @@ class Trial:
     def _measure_queries(self) -> Result:
         cluster, server = self._cluster, self._server
         self._start_daemon(self._client)
-        for host in cluster.hosts:
+        for host in (server, self._client):
             cluster.wait_until_ready(host)
         listing = request_bytes(cluster, server, "files")
         if listing != request_bytes(cluster, self._client, "files"):
@@ -148,8 +171,9 @@ class Trial:
         return result
 
     def _restore_directory(self, host: Host, name: str) -> None:
-        shutil.rmtree(self._cluster.get_data_directory(host), ignore_errors=True)
-        shutil.copytree(self._index_directory / name, self._cluster.get_data_directory(host))
+        directory = shutil.copytree(self._index_directory / name, self._cluster.get_data_directory(host))
+        # The daemon's first fsync would otherwise write the whole copy.
+        subprocess.check_call(["sync", *directory.iterdir()])
 
     def _start_daemon(self, host: Host) -> float:
         """Returns the seconds until the first reply to `status`."""
@@ -176,14 +200,14 @@ def measure_index(arguments: argparse.Namespace, testbed: Testbed) -> Result:
     testbed.group_setup_s = time.monotonic() - start
     print(format_json(report), file=sys.stderr)
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.core_count])
-    trial = Trial(testbed, directory, report.pop("index_digest"), arguments.timeout_s)
-    results = [trial.measure_all() for _ in range(arguments.trial_count)]
+    create_trial = partial(Trial, testbed, directory, report.pop("index_digest"), arguments.timeout_s)
+    results = [create_trial().measure_all() for _ in range(arguments.trial_count)]
     return report | {name: compute_percentiles((row[name] for row in results), (0, 50, 100)) for name in results[0]}
 
 
 def main() -> int:
     arguments = parse_arguments()
-    site = Site(UNLIMITED_LINK, [Link(arguments.link_mbit_s, arguments.link_mbit_s)] * 2)
+    site = Site(UNLIMITED_LINK, [Link(arguments.link_mbit_s, arguments.link_mbit_s)] * 3)
     return run_benchmark(arguments, [site], partial(measure_index, arguments))
 
 

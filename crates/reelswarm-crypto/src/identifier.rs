@@ -26,7 +26,9 @@ macro_rules! define_byte_string {
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.pad(&hex::encode(self.0))
+                let mut digits = [0; 2 * $length];
+                hex::encode_to_slice(self.0, &mut digits).expect("`digits` has two elements for each byte");
+                formatter.pad(str::from_utf8(&digits).expect("hexadecimal digits are ASCII"))
             }
         }
 

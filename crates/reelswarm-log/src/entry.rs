@@ -11,7 +11,7 @@ use reelswarm_crypto::{DeviceId, FileId, Signature, SignatureBatch, SigningKey, 
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_ENTRY_BYTES;
-use crate::payload::{FileDescription, Manifest, Payload, encode_value};
+use crate::payload::{FileDescription, FileView, Manifest, Payload, encode_value};
 use crate::validation::{check_field, check_length};
 use crate::{EntryError, EntryId, GroupId};
 
@@ -61,18 +61,24 @@ pub struct VerifiedEntry(Arc<[u8]>);
 impl VerifiedEntry {
     /// Reads an entry that this node verified before it stored it. Never call this on bytes from a peer.
     pub fn from_trusted_bytes(bytes: &[u8]) -> Result<Self, EntryError> {
-        Self::parse(bytes).map(|(entry, _)| entry)
+        Self::from_trusted_record(compute_entry_id(bytes)?, bytes)
     }
 
-    fn parse(bytes: &[u8]) -> Result<(Self, Option<Payload>), EntryError> {
-        let entry = Self([compute_entry_id(bytes)?.as_bytes(), bytes].concat().into());
+    /// Like [`Self::from_trusted_bytes`], for a store whose checksum also covers `entry_id`. It saves the hashing.
+    pub fn from_trusted_record(entry_id: EntryId, bytes: &[u8]) -> Result<Self, EntryError> {
+        check_entry_length(bytes)?;
+        Self::parse(entry_id, bytes).map(|(entry, _)| entry)
+    }
+
+    fn parse(entry_id: EntryId, bytes: &[u8]) -> Result<(Self, Option<Payload>), EntryError> {
+        let entry = Self([entry_id.as_bytes(), bytes].concat().into());
         let payload = entry.try_decode_payload()?;
         Ok((entry, payload))
     }
 
     /// Runs every check except that of the envelope's signature.
     fn parse_and_validate(bytes: &[u8]) -> Result<Self, EntryError> {
-        let (entry, payload) = Self::parse(bytes)?;
+        let (entry, payload) = Self::parse(compute_entry_id(bytes)?, bytes)?;
         if let Some(payload) = payload {
             if encode_value(&payload) != entry.payload_bytes() {
                 return Err(EntryError::NotCanonical);
@@ -97,7 +103,7 @@ impl VerifiedEntry {
     }
 
     fn read_field<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {
-        *self.as_bytes()[offset..].first_chunk().expect("`compute_entry_id` checked the length")
+        *self.as_bytes()[offset..].first_chunk().expect("every constructor checks the length")
     }
 
     fn signature(&self) -> Signature {
@@ -151,11 +157,11 @@ impl VerifiedEntry {
         self.decode_payload()?.file_id()
     }
 
-    /// The file name in an `Offer` or `Share`, read without decoding the rest of the payload.
-    pub(crate) fn file_name(&self) -> Option<&str> {
+    /// Reads the start of an `Offer` or `Share`, without decoding the manifest and the wraps.
+    pub(crate) fn view_file(&self) -> Option<FileView<'_>> {
         let payload_bytes = matches!(self.kind(), EntryKind::Offer | EntryKind::Share).then(|| self.payload_bytes())?;
-        let (_tag, _file_id, name): (u32, &[u8], &str) = postcard::from_bytes(payload_bytes).ok()?;
-        Some(name)
+        let (_tag, view): (u32, FileView) = postcard::from_bytes(payload_bytes).ok()?;
+        Some(view)
     }
 
     /// Returns the description in an `Offer` or `Share`, and the manifest of a `Share`.
@@ -185,8 +191,12 @@ impl fmt::Debug for VerifiedEntry {
 
 /// Computes the ID of unverified `bytes`, so that a caller can skip an entry that it already has.
 pub fn compute_entry_id(bytes: &[u8]) -> Result<EntryId, EntryError> {
-    check_length("entry", bytes.len(), PAYLOAD_OFFSET + SIGNATURE_BYTES..=MAX_ENTRY_BYTES)?;
+    check_entry_length(bytes)?;
     Ok(hash_body(&bytes[..bytes.len() - SIGNATURE_BYTES]))
+}
+
+fn check_entry_length(bytes: &[u8]) -> Result<(), EntryError> {
+    check_length("entry", bytes.len(), PAYLOAD_OFFSET + SIGNATURE_BYTES..=MAX_ENTRY_BYTES)
 }
 
 fn hash_body(body: &[u8]) -> EntryId {

@@ -11,7 +11,7 @@ use reelswarm_crypto::{DeviceId, FileId, ShareNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
-use crate::payload::Retract;
+use crate::payload::{FileView, Retract};
 use crate::{EntryKind, FileRef, LogChange, ShareRanges, VerifiedEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -200,19 +200,18 @@ impl FileTable {
         })
     }
 
-    /// Like `iter_states` for the files whose ID and name pass `filter`. Deriving a state costs more than reading a
-    /// name, so it first skips the files with no matching entry.
+    /// Like `iter_states` for the files that pass `filter`. Deriving a state costs more than reading a view, so it
+    /// first skips the files with no matching entry.
     pub fn search_states<'a>(
         &'a self,
         membership: &'a Membership,
-        filter: impl Fn(&FileId, &str) -> bool,
-    ) -> impl Iterator<Item = (FileId, FileState, &'a VerifiedEntry)> {
+        filter: impl Fn(&FileView) -> bool,
+    ) -> impl Iterator<Item = (FileView<'a>, FileState, &'a VerifiedEntry)> {
         self.buckets.values().flat_map(|bucket| split_bucket(bucket)).filter_map(move |records| {
-            let file_id = records[0].0;
-            let is_match = |entry: &VerifiedEntry| entry.file_name().is_some_and(|name| filter(&file_id, name));
-            records.iter().find(|(_, entry)| is_match(entry))?;
-            let (state, entry) = self.derive_state(file_id, records, membership);
-            Some((file_id, state, entry.filter(|entry| is_match(entry))?))
+            let view_match = |entry: &'a VerifiedEntry| entry.view_file().filter(|view| filter(view));
+            let first_match = records.iter().find_map(|(_, entry)| view_match(entry))?;
+            let (state, entry) = self.derive_state(records[0].0, records, membership);
+            Some((if records.len() == 1 { first_match } else { view_match(entry?)? }, state, entry?))
         })
     }
 
@@ -238,9 +237,13 @@ impl FileTable {
         } else {
             (FileState::Unknown, None)
         };
-        let is_retracted = self
-            .iter_covering_retractions(file_id)
-            .any(|retraction| retraction.is_permanent || membership.is_valid_for(&retraction.entry, device_id));
+        // A permanent retraction would have dropped `records`, so a scan of all files searches few ranges.
+        let may_be_retracted =
+            records.is_empty() || self.get_retractions(device_id).iter().any(|retraction| !retraction.is_permanent);
+        let is_retracted = may_be_retracted
+            && self
+                .iter_covering_retractions(file_id)
+                .any(|retraction| retraction.is_permanent || membership.is_valid_for(&retraction.entry, device_id));
         (if is_retracted { FileState::Retracted } else { state }, entry)
     }
 }

@@ -86,12 +86,17 @@ impl Log {
     /// discards an entry that precedes its author's admission.
     pub fn load(group_id: GroupId, entries: impl IntoIterator<Item = VerifiedEntry>) -> Self {
         let mut log = Self::new(group_id);
-        let (membership_entries, other_entries): (Vec<_>, Vec<_>) =
+        let (membership_entries, mut other_entries): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|entry| entry.kind().is_membership());
-        let mut changed_references = Vec::new();
-        for entry in membership_entries.into_iter().chain(other_entries) {
-            log.fold_entry(entry, &mut changed_references);
-            changed_references.clear();
+        // The holdings precede the files, whose tables then do not add to the peak memory of the inversion.
+        let holdings_entries = other_entries.extract_if(.., |entry| entry.kind() == EntryKind::Holdings);
+        log.holdings.defer_inversion();
+        for entry in membership_entries.into_iter().chain(holdings_entries) {
+            log.fold_entry(entry, &mut Vec::new());
+        }
+        log.holdings.invert_slots();
+        for entry in other_entries {
+            log.fold_entry(entry, &mut Vec::new());
         }
         log.postponed.enforce_limits();
         log.membership.revalidate_entries();

@@ -87,6 +87,13 @@ impl FileRef {
         Self(*hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes"))
     }
 
+    /// Returns an integer that is unique to the reference, and faster to compare.
+    pub(crate) fn to_sort_key(self) -> u128 {
+        let mut bytes = [0; 16];
+        bytes[..self.0.len()].copy_from_slice(&self.0);
+        u128::from_le_bytes(bytes)
+    }
+
     pub(crate) fn shard(self) -> u8 {
         self.0[0]
     }

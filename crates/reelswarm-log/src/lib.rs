@@ -37,8 +37,8 @@ pub use ids::{EntryId, FileRef, GroupId, MemberId};
 pub use keyring::Keyring;
 pub use limits::*;
 pub use payload::{
-    Admit, DeviceInfo, Epoch, FileDescription, Genesis, Holding, Holdings, Invitation, JoinRequest, Manifest, Payload,
-    RemovalTarget, Remove, Retract, Role, Wraps,
+    Admit, DeviceInfo, Epoch, FileDescription, FileView, Genesis, Holding, Holdings, Invitation, JoinRequest, Manifest,
+    Payload, RemovalTarget, Remove, Retract, Role, Wraps,
 };
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};

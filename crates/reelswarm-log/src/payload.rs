@@ -202,6 +202,20 @@ pub struct FileDescription {
     pub shared_at_unix_seconds: u64,
 }
 
+/// The file ID and the `FileDescription` of an `Offer` or `Share`, borrowed from its encoding. The fields are in the
+/// order of that encoding.
+#[derive(Clone, Debug, Deserialize)]
+pub struct FileView<'a> {
+    pub file_id: FileId,
+    pub name: &'a str,
+    pub size_bytes: u64,
+    pub kind: ShareKind,
+    #[serde(borrow)]
+    pub tags: Vec<&'a str>,
+    pub copy_count: u8,
+    pub shared_at_unix_seconds: u64,
+}
+
 /// What is known only after sealing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {

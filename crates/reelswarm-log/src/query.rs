@@ -7,7 +7,7 @@ use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 
 use crate::holdings::decode_slot_files;
 use crate::membership::Admission;
-use crate::payload::{DeviceInfo, FileDescription, Holding, Manifest, Role};
+use crate::payload::{DeviceInfo, FileDescription, FileView, Holding, Manifest, Role};
 use crate::{EntryId, EntryKind, FileRef, FileState, Log, MemberId, ResolveError, VerifiedEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +67,12 @@ impl Log {
     /// Also answers for a removed member.
     pub fn get_member_name(&self, member_id: MemberId) -> Option<&str> {
         self.membership.get_member_name(member_id)
+    }
+
+    /// Iterates over every current or removed device, with the name of its member.
+    pub fn iter_member_names(&self) -> impl Iterator<Item = (DeviceId, &str)> {
+        let admissions = self.membership.iter_devices().map(|(admission, _)| admission);
+        admissions.filter_map(|admission| Some((admission.device_id, self.get_member_name(admission.member_id)?)))
     }
 
     /// Also answers for a removed device.
@@ -183,8 +189,16 @@ impl Log {
     /// Iterates over the files in any state whose ID and name pass `filter`, unsorted. If few files match, it is
     /// several times faster than filtering `iter_files`.
     pub fn search_files(&self, filter: impl Fn(&FileId, &str) -> bool) -> impl Iterator<Item = File> {
-        let states = self.files.search_states(&self.membership, filter);
-        states.filter_map(|(file_id, state, entry)| self.describe_file(file_id, state, entry))
+        let states = self.files.search_states(&self.membership, move |view| filter(&view.file_id, view.name));
+        states.filter_map(|(view, state, entry)| self.describe_file(view.file_id, state, entry))
+    }
+
+    /// Like `search_files`, but copies no text and decodes no manifest.
+    pub fn search_file_views(
+        &self,
+        filter: impl Fn(&FileView) -> bool,
+    ) -> impl Iterator<Item = (FileView<'_>, FileState)> {
+        self.files.search_states(&self.membership, filter).map(|(view, state, _)| (view, state))
     }
 
     /// Returns the files of the sharing device `device_id` that have retained entries, in any state.

@@ -32,13 +32,13 @@ impl FileFilter {
     pub(super) fn is_match(&self, file: &FileAttributes) -> bool {
         self.size_bytes.contains(&file.size_bytes)
             && self.shared_at.contains(&file.shared_at)
-            && self.is_held.is_none_or(|is_held| is_held == file.is_held)
+            && self.is_held.is_none_or(|is_held| is_held == (file.is_held)())
             && self.sharer.as_ref().is_none_or(|sharer| *sharer == fold_text(file.sharer))
             && self.tag.as_ref().is_none_or(|expected| file.tags.iter().any(|tag| *expected == fold_text(tag)))
             && self.is_name_match(file.name)
     }
 
-    pub(super) fn is_name_match(&self, name: &str) -> bool {
+    fn is_name_match(&self, name: &str) -> bool {
         if self.words.is_empty() {
             return true;
         }
@@ -62,8 +62,9 @@ mod tests {
     use super::*;
 
     fn is_match(query: &str, name: &str) -> bool {
-        let tags = ["Dailies".to_owned()];
-        let file = FileAttributes { name, sharer: "Zoë", size_bytes: 10, tags: &tags, shared_at: 50, is_held: false };
+        let tags = ["Dailies"];
+        let file =
+            FileAttributes { name, sharer: "Zoë", size_bytes: 10, tags: &tags, shared_at: 50, is_held: &|| false };
         FileFilter::new(&serde_urlencoded::from_str(query).unwrap()).is_match(&file)
     }
 

@@ -10,7 +10,7 @@ use reelswarm_proto::replica::{self, Command, CommandOutput, ReplicaError};
 use tokio::time::timeout;
 
 use super::selector::{CandidateKind, select_candidate};
-use super::{AtRiskFile, Control, FileSummary, SeederSummary, ShareState, ShareStatus, get_unix_seconds};
+use super::{AtRiskFile, Control, SeederSummary, ShareState, ShareStatus, get_unix_seconds};
 use crate::error::{ErrorKind, NodeError};
 use crate::guest::GuestMessage;
 
@@ -50,17 +50,6 @@ pub struct ShareDescription {
     pub copy_count: u8,
 }
 
-/// What a search can filter on.
-pub struct FileAttributes<'a> {
-    pub name: &'a str,
-    pub sharer: &'a str,
-    pub size_bytes: u64,
-    pub tags: &'a [String],
-    pub shared_at: u64,
-    /// This device seeds or pins the file.
-    pub is_held: bool,
-}
-
 /// Queries.
 impl Control {
     pub fn get_file(&self, file_id: FileId) -> FileLookup {
@@ -97,53 +86,6 @@ impl Control {
 
     pub fn may_serve(&self, file_id: FileId) -> bool {
         self.lock_replica().may_serve(file_id)
-    }
-
-    /// Returns the listed files that pass both filters, by name and ID. `is_name_match` runs before an entry is decoded.
-    pub fn search_files(
-        &self,
-        is_name_match: impl Fn(&str) -> bool,
-        is_match: impl FnMut(&FileAttributes) -> bool,
-    ) -> Vec<FileSummary> {
-        self.summarize_files(FileState::is_listed, is_name_match, is_match)
-    }
-
-    /// Returns the shares that a removal missed.
-    pub fn list_voided_files(&self) -> Vec<FileSummary> {
-        self.summarize_files(|state| state == FileState::Voided, |_| true, |_| true)
-    }
-
-    fn summarize_files(
-        &self,
-        is_included: fn(FileState) -> bool,
-        is_name_match: impl Fn(&str) -> bool,
-        mut is_match: impl FnMut(&FileAttributes) -> bool,
-    ) -> Vec<FileSummary> {
-        let replica = self.lock_replica();
-        let summarize_file = |file: File| {
-            let FileDescription { name, size_bytes, kind, tags, shared_at_unix_seconds: shared_at, .. } =
-                file.description;
-            let sharer = replica.log().get_member_name(file.sharer).unwrap_or_default();
-            let copy = replica.get_local_copy(file.file_id);
-            let is_held = copy.is_some_and(|copy| copy.is_complete && (copy.is_seeded || copy.is_pinned));
-            is_match(&FileAttributes { name: &name, sharer, size_bytes, tags: &tags, shared_at, is_held }).then(|| {
-                FileSummary {
-                    file_id: file.file_id,
-                    name,
-                    size_bytes,
-                    sharer: sharer.to_owned(),
-                    is_conflicted: file.state == FileState::Conflicted,
-                    is_directory: kind == ShareKind::Directory,
-                    tags,
-                    shared_at,
-                }
-            })
-        };
-        let files = replica.log().search_files(|_, name| is_name_match(name));
-        let mut files: Vec<_> = files.filter(|file| is_included(file.state)).filter_map(summarize_file).collect();
-        drop(replica);
-        files.sort_unstable_by(|left, right| (&left.name, &left.file_id).cmp(&(&right.name, &right.file_id)));
-        files
     }
 
     /// Resolves a full file ID in any state, or the name or ID prefix of one listed or offered file.

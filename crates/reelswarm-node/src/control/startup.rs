@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reelswarm_log::{GroupId, InsertOutcome, Log, VerifiedEntry};
+use reelswarm_log::{EntryId, GroupId, InsertOutcome, Log, VerifiedEntry};
 use reelswarm_proto::replica::{Command, Identity, Replica, Settings, StoredCopyInfo, StoredState};
 use reelswarm_store::{CopySummary, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord, PieceStore};
 use tokio::sync::{Notify, broadcast, watch};
@@ -115,9 +115,11 @@ fn load_database(directory: &DataDirectory, group_id: GroupId) -> Result<LoadedD
     let path = directory.database_path();
     let database = EntryDatabase::open(&path)?;
     let (mut entries, mut decoding_error) = (Vec::new(), None);
-    database.load_entries(|_, encoding| match VerifiedEntry::from_trusted_bytes(encoding) {
-        Ok(entry) => entries.push(entry),
-        Err(error) => decoding_error = Some(error),
+    database.load_entries(|id, encoding| {
+        match VerifiedEntry::from_trusted_record(EntryId::from_bytes(*id), encoding) {
+            Ok(entry) => entries.push(entry),
+            Err(error) => decoding_error = Some(error),
+        }
     })?;
     if let Some(error) = decoding_error {
         return Err(DatabaseError::Corrupted { path, reason: error.to_string() });

@@ -1,6 +1,6 @@
 //! Read-only views of the index and of the running transfers.
 
-use std::cmp::Reverse;
+use reelswarm_log::FileView;
 
 use crate::api::Services;
 use crate::api::messages::{
@@ -22,14 +22,13 @@ pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileP
     // A scan of a large index would delay the transfers that share this worker thread.
     let search = tokio::task::spawn_blocking(move || {
         let filter = FileFilter::new(&request);
-        let mut matches = control.search_files(|name| filter.is_name_match(name), |file| filter.is_match(file));
-        match request.order {
-            FileOrder::Name => {}
-            FileOrder::Newest => matches.sort_by_cached_key(|file| Reverse(file.shared_at)),
-            FileOrder::Largest => matches.sort_by_cached_key(|file| Reverse(file.size_bytes)),
-        }
-        let match_count = matches.len();
-        let files = matches.into_iter().skip(request.offset).take(request.limit.unwrap_or(usize::MAX)).collect();
+        let get_priority = |file: &FileView| match request.order {
+            FileOrder::Name => 0,
+            FileOrder::Newest => file.shared_at_unix_seconds,
+            FileOrder::Largest => file.size_bytes,
+        };
+        let page = request.offset..request.offset.saturating_add(request.limit.unwrap_or(usize::MAX));
+        let (files, match_count) = control.search_files(|file| filter.is_match(file), get_priority, page);
         FilePage { files, match_count }
     });
     search.await.map_err(NodeError::other)
