@@ -75,8 +75,7 @@ class Trial:
         self._index_directory, self._expected_digest, self._timeout_s = index_directory, expected_digest, timeout_s
 
     def measure_all(self) -> Result:
-        for host in self._cluster.hosts:
-            shutil.rmtree(self._cluster.get_data_directory(host), ignore_errors=True)
+        shutil.rmtree(self._cluster.get_data_directory(self._peer), ignore_errors=True)
         result = self._measure_restart()
         result["invited_join_s"] = self._invite_peer()
         result |= self._measure_catch_up("rejoin", "week-old") | self._measure_catch_up("join", "empty")
@@ -98,19 +97,20 @@ class Trial:
         return result | {"restart_cpu_s": usage.cpu_s, "restart_peak_rss_mb": usage.peak_rss_mb}
 
     def _invite_peer(self) -> float:
-        """Times a new member from `invite` to an equal index. It then keeps the server from being isolated."""
+        """Times a new device from `invite` to an equal index. It then keeps the server from being isolated."""
         cluster, start = self._cluster, time.monotonic()
-        token = cluster.run_json(self._server, "invite", "peer")["token"]
+        token = cluster.run_json(self._server, "invite", "--device")["token"]
         site = request_json(cluster, self._server, "status")["site"]
-        cluster.run_json(self._peer, "join", token, "--site", site, "--listen", f"{self._peer.address}:{PORT}")
+        peer = cluster.run_json(self._peer, "join", token, "--site", site, "--listen", f"{self._peer.address}:{PORT}")
         self._start_daemon(self._peer)
         request_bytes(cluster, self._peer, CATCH_UP_ROUTE)
 
         def has_peer_site() -> bool:
             members = request_json(cluster, self._server, "members")["members"]
-            return any(member["name"] == "peer" and member["devices"][0]["site"] == site for member in members)
+            devices = (device for member in members for device in member["devices"])
+            return any(device["device_id"] == peer["device_id"] and device["site"] == site for device in devices)
 
-        wait_until(has_peer_site, self._timeout_s, "the new member's site listed")
+        wait_until(has_peer_site, self._timeout_s, "the new device's site listed")
         self._expected_digest = request_json(cluster, self._server, "status")["index_digest"]
         self._wait_for_digest(self._peer)
         return time.monotonic() - start
@@ -171,6 +171,7 @@ class Trial:
         return result
 
     def _restore_directory(self, host: Host, name: str) -> None:
+        shutil.rmtree(self._cluster.get_data_directory(host), ignore_errors=True)
         directory = shutil.copytree(self._index_directory / name, self._cluster.get_data_directory(host))
         # The daemon's first fsync would otherwise write the whole copy.
         subprocess.check_call(["sync", *directory.iterdir()])

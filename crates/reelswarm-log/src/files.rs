@@ -207,12 +207,23 @@ impl FileTable {
         membership: &'a Membership,
         filter: impl Fn(&FileView) -> bool,
     ) -> impl Iterator<Item = (FileView<'a>, FileState, &'a VerifiedEntry)> {
-        self.buckets.values().flat_map(|bucket| split_bucket(bucket)).filter_map(move |records| {
+        (0..=u8::MAX).flat_map(|shard| self.list_described_files(shard)).filter_map(move |records| {
             let view_match = |entry: &'a VerifiedEntry| entry.view_file().filter(|view| filter(view));
             let first_match = records.iter().find_map(|(_, entry)| view_match(entry))?;
             let (state, entry) = self.derive_state(records[0].0, records, membership);
             Some((if records.len() == 1 { first_match } else { view_match(entry?)? }, state, entry?))
         })
+    }
+
+    /// Returns the records of the files in `shard` that have an `Offer` or `Share`. In this short loop the cache misses
+    /// on their entries overlap, and a shard is small enough to stay in the cache until it is decoded.
+    fn list_described_files(&self, shard: u8) -> Vec<&[(FileId, VerifiedEntry)]> {
+        let buckets = self.buckets.range(FileRef::get_shard_range(shard));
+        let mut files: Vec<_> = buckets.flat_map(|(_, bucket)| split_bucket(bucket)).collect();
+        files.retain(|records| {
+            records.iter().any(|(_, entry)| matches!(entry.kind(), EntryKind::Offer | EntryKind::Share))
+        });
+        files
     }
 
     fn derive_state<'a>(

@@ -34,8 +34,8 @@ pub(crate) struct HoldingsTable {
     slots: BTreeMap<(DeviceIndex, u16), Register<()>>,
     /// One element for each slot that lists the file, so a device may occur more than once.
     holders: HashMap<FileRef, Vec<PackedHolder>>,
-    /// While set, `holders` is not maintained.
-    is_inversion_deferred: bool,
+    /// During a bulk load, collects what `holders` will contain.
+    deferred_pairs: Option<Vec<(FileRef, PackedHolder)>>,
 }
 
 pub(crate) fn decode_slot_files(entry: &VerifiedEntry) -> Vec<(FileRef, Holding)> {
@@ -46,22 +46,17 @@ pub(crate) fn decode_slot_files(entry: &VerifiedEntry) -> Vec<(FileRef, Holding)
 }
 
 impl HoldingsTable {
-    /// Starts a bulk load, which `invert_slots` must end before any query.
+    /// Starts a bulk load of an empty table, which `invert_slots` must end before any query.
     pub fn defer_inversion(&mut self) {
-        self.is_inversion_deferred = true;
+        self.deferred_pairs = Some(Vec::new());
     }
 
     /// Builds `holders` with one sort. Inserting the pairs one by one costs two cache misses each.
     pub fn invert_slots(&mut self) {
-        let mut pairs = Vec::new();
-        for (&(device_index, _), slot) in &self.slots {
-            let files = decode_slot_files(&slot.entry).into_iter();
-            pairs.extend(files.map(|(file_ref, holding)| (file_ref, PackedHolder::new(device_index, holding))));
-        }
+        let Some(mut pairs) = self.deferred_pairs.take() else { return };
         pairs.sort_unstable_by_key(|(file_ref, _)| file_ref.to_sort_key());
         let groups = pairs.chunk_by(|left, right| left.0 == right.0);
         self.holders = groups.map(|group| (group[0].0, group.iter().map(|(_, holder)| *holder).collect())).collect();
-        self.is_inversion_deferred = false;
     }
 
     /// Appends the files whose holders changed to `changed_references`.
@@ -75,9 +70,13 @@ impl HoldingsTable {
         let register = Register { version: holdings.version, entry: entry.clone(), value: () };
         let outcome = write_register(&mut self.slots, (device_index, holdings.slot), register);
         let WriteOutcome::Written { replaced } = &outcome else { return outcome };
-        if self.is_inversion_deferred {
+        if let Some(pairs) = self.deferred_pairs.as_mut().filter(|_| replaced.is_none()) {
+            let files = holdings.files.iter();
+            pairs.extend(files.map(|&(file_ref, holding)| (file_ref, PackedHolder::new(device_index, holding))));
             return outcome;
         }
+        // A database rarely holds a superseded slot, so a replacement just ends the bulk load.
+        self.invert_slots();
         let old_files = replaced.as_ref().map(decode_slot_files).unwrap_or_default();
 
         for &(file_ref, holding) in old_files.iter().filter(|file| !holdings.files.contains(file)) {
