@@ -98,6 +98,7 @@ class Trial:
 
     def _invite_peer(self) -> float:
         """Times a new device from `invite` to an equal index. It then keeps the server from being isolated."""
+        request_bytes(self._cluster, self._server, CATCH_UP_ROUTE)
         cluster, start = self._cluster, time.monotonic()
         token = cluster.run_json(self._server, "invite", "--device")["token"]
         site = request_json(cluster, self._server, "status")["site"]
