@@ -12,6 +12,7 @@ mod exchange;
 mod message;
 mod peer;
 mod piece_set;
+mod pull;
 mod rendezvous;
 mod selection;
 mod upload;

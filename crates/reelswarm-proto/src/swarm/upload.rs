@@ -144,6 +144,14 @@ impl Exchange {
         answer: Answer,
         context: &mut Context<'_>,
     ) -> Result<(), ProtocolViolation> {
+        if let Answer::Claim(index) = answer
+            && tune!("PULL", 0.0) > 0.0
+            && self.is_mesh_upload(&self.peers[peer_index])
+            && self.stored_pieces.contains(index)
+        {
+            self.send_piece(peer_index, index, context);
+            return Ok(());
+        }
         let peer = &mut self.peers[peer_index];
         let offer = peer.sent_offers.pop_front().ok_or(ProtocolViolation)?;
         peer.answer_latency.add_sample(context.now - offer.time);
@@ -176,8 +184,11 @@ impl Exchange {
         let now = context.now;
         let (mut load, window_size) = self.measure_upload_window(now);
         while load.has_room(true, window_size) || load.has_room(false, window_size) {
-            let is_eligible =
-                |peer: &Peer| load.has_room(self.is_mesh_upload(peer), window_size) && peer.can_take_offer(now);
+            let is_eligible = |peer: &Peer| {
+                load.has_room(self.is_mesh_upload(peer), window_size)
+                    && peer.can_take_offer(now)
+                    && !(tune!("PULL", 0.0) > 0.0 && self.is_mesh_upload(peer))
+            };
             let eligible_indexes: Vec<usize> =
                 (0..self.peers.len()).filter(|index| is_eligible(&self.peers[*index])).collect();
             let (peer_index, suggested_index) = match self.select_unsent_piece(&eligible_indexes, context) {
@@ -261,7 +272,8 @@ impl Exchange {
         let peer = &mut self.peers[peer_index];
         peer.useful_pieces.remove(index);
         peer.needs_relay |= !self.download.first_copies.contains(index);
-        let is_offer = (is_mesh || !self.is_source && self.upload.unsent_pieces.len() == 0)
+        let is_offer = !(tune!("PULL", 0.0) > 0.0 && is_mesh)
+            && (is_mesh || !self.is_source && self.upload.unsent_pieces.len() == 0)
             && load.has_room(is_mesh, window_size)
             && peer.count_unoffered_pieces() as f64 >= tune!("RENEW", 1.0)
             && !rand::RngExt::random_bool(context.rng, tune!("ROTATE", 0.02));
