@@ -6,6 +6,7 @@ import resource
 import signal
 import sys
 import tempfile
+import threading
 import time
 import traceback
 from collections.abc import Callable
@@ -20,6 +21,8 @@ from bench.swarm import Swarm
 from bench.tcp_swarm import TcpSwarm
 
 BASELINES = ("libtorrent", "libtorrent-tuned", "tcp")
+# `list.remove` is not atomic, because comparing hosts runs Python code.
+FETCHING_HOSTS_LOCK = threading.Lock()
 
 
 @dataclass
@@ -55,7 +58,8 @@ class Testbed:
     def fetch_file(self, host: Host, file_id: str, source_path: Path) -> None:
         self.fetching_hosts.append(host)
         self.swarm.fetch_file(host, file_id, self.get_output_path(host, source_path))
-        self.fetching_hosts.remove(host)
+        with FETCHING_HOSTS_LOCK:
+            self.fetching_hosts.remove(host)
 
     def set_frozen(self, host: Host, is_frozen: bool) -> None:
         """The kernel of a frozen host still accepts connections and acknowledges data."""
