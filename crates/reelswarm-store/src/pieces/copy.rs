@@ -28,6 +28,8 @@ pub struct StoredCopy {
     is_invalid: AtomicBool,
     state: Mutex<CopyState>,
     write_finished: Condvar,
+    /// The kernel serializes writes to one file, and its waiters spin. Waiters on this lock sleep.
+    write_lock: Mutex<()>,
     /// The end offset of the last marker. Its lock serializes log appends, and is acquired before `state`.
     log_end: Mutex<u64>,
 }
@@ -50,6 +52,7 @@ impl StoredCopy {
             is_invalid: AtomicBool::new(false),
             state: Mutex::new(state),
             write_finished: Condvar::new(),
+            write_lock: Mutex::new(()),
             log_end: Mutex::new(log_end),
         })
     }
@@ -106,7 +109,10 @@ impl StoredCopy {
             return Ok(());
         }
         state.writing_pieces.insert(piece_index);
-        let result = MutexGuard::unlocked(&mut state, || platform::write_at(&self.file, offset, data));
+        let result = MutexGuard::unlocked(&mut state, || {
+            let _guard = self.write_lock.lock();
+            platform::write_at(&self.file, offset, data)
+        });
         state.writing_pieces.remove(&piece_index);
         self.write_finished.notify_all();
         result.add_context("write", &self.path)?;
