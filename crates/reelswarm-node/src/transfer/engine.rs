@@ -1,10 +1,10 @@
-//! The task that drives the swarm state machine. It never blocks.
+//! The task that drives the swarm state machine.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use reelswarm_crypto::{DeviceId, FileId, Signature};
+use reelswarm_crypto::{DeviceId, FileId, Signature, TAG_BYTES};
 use reelswarm_proto::swarm::{PieceHeader, Role, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL};
 use reelswarm_store::StoredCopy;
 use tokio::sync::{mpsc, oneshot};
@@ -18,8 +18,6 @@ use super::{Phase, TransferProgress, Transfers, WORKER_COUNT};
 use crate::error::NodeError;
 use crate::transport::SwarmEvent;
 
-/// Pieces of all files that wait for a thread. Above it, the engine stops reading from the network.
-const MAX_QUEUED_PIECE_BYTES: usize = 96 << 20;
 /// Copies that are open only for serving. Each takes descriptors. Further requests are closed and retried.
 const MAX_SERVED_FILE_COUNT: usize = 48;
 /// A served copy is closed after this long without an upload, or after `MIN_IDLE_TIME` to make room.
@@ -81,7 +79,8 @@ impl OpenFile {
             self.worker_count += 1;
             let (session, peer, index) = (self.session.clone(), piece.peer, piece.index);
             spawn_blocking(move || {
-                session.report_event(SessionEvent::Received { peer, index, result: store_piece(&session, piece) });
+                let result = session.io_latency.measure(|| store_piece(&session, piece));
+                session.report_event(SessionEvent::Received { peer, index, result });
             });
         }
     }
@@ -144,14 +143,12 @@ impl Engine {
         let (start_time, mut ticks) = (Instant::now(), tokio::time::interval(TICK_INTERVAL));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let queued_pieces = self.files.values().flat_map(|file| &file.received_pieces);
-            let queued_bytes: usize = queued_pieces.map(|piece| piece.ciphertext.len()).sum();
             tokio::select! {
                 Some(event) = events.recv() => {
                     self.now = start_time.elapsed();
                     self.handle_event(event);
                 }
-                Some(event) = network.recv(), if queued_bytes < MAX_QUEUED_PIECE_BYTES => {
+                Some(event) = network.recv() => {
                     self.now = start_time.elapsed();
                     self.handle_network_event(event);
                 }
@@ -196,10 +193,19 @@ impl Engine {
 
     fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, signature: Signature, ciphertext: Vec<u8>) {
         if let Some(file) = self.files.get_mut(&header.swarm_id)
-            && self.swarm.handle_piece(peer, &header, self.now)
+            && ciphertext.len() <= file.session.copy.layout().piece_bytes() + TAG_BYTES
+            && self.swarm.handle_piece(peer, header, self.now)
         {
-            file.received_pieces.push_back(ReceivedPiece { peer, index: header.index, signature, ciphertext });
-            file.start_workers();
+            let (session, index) = (file.session.clone(), header.index);
+            let piece = ReceivedPiece { peer, index, signature, ciphertext };
+            if session.io_latency.is_quick(piece.ciphertext.len()) {
+                file.worker_count += 1;
+                let result = session.io_latency.measure(|| store_piece(&session, piece));
+                self.handle_session_event(&session, SessionEvent::Received { peer, index, result });
+            } else {
+                file.received_pieces.push_back(piece);
+                file.start_workers();
+            }
         }
     }
 

@@ -54,7 +54,10 @@ async fn read_frames(
 ) -> io::Result<()> {
     const EXPECTED_KINDS: [FrameKind; 4] =
         [FrameKind::Keepalive, FrameKind::Control, FrameKind::Swarm, FrameKind::PieceHeader];
-    let on_progress = || state.has_received_data.store(true, Ordering::Relaxed);
+    let on_progress = || {
+        state.has_received_data.store(true, Ordering::Relaxed);
+        state.needs_keepalive.store(true, Ordering::Relaxed);
+    };
     loop {
         let (kind, bytes) = read_frame(&mut reader, &EXPECTED_KINDS, on_progress).await?;
         shared.received_bytes.messages.fetch_add(bytes.len() as u64, Ordering::Relaxed);
@@ -88,7 +91,11 @@ async fn write_frames(
 ) -> io::Result<()> {
     // The stream keeps a load in progress while messages are written, so they never wait for the disk.
     let mut loaded_pieces = pin!(pieces.filter_map(|piece| async move {
-        let (content, piece) = tokio::task::spawn_blocking(move || (piece.load(), piece)).await.ok()?;
+        let (content, piece) = if piece.is_quick() {
+            (piece.load(), piece)
+        } else {
+            tokio::task::spawn_blocking(move || (piece.load(), piece)).await.ok()?
+        };
         let (header, payload) = content?;
         let is_same_site = state.is_same_site.load(Ordering::Relaxed);
         shared.rate_limiters.wait_for_budget(is_same_site, Direction::Send, payload.len()).await;
@@ -117,6 +124,7 @@ async fn write_frames(
             }
             else => return Ok(()),
         };
+        state.needs_keepalive.store(false, Ordering::Relaxed);
         writer.write_all_buf(&mut Buf::chain(buffer.as_slice(), payload.as_slice())).await?;
         writer.flush().await?;
         shared.sent_bytes.messages.fetch_add(buffer.len() as u64, Ordering::Relaxed);

@@ -24,7 +24,7 @@ use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent, spawn_on_event_loop};
 const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_QUEUE_LENGTH: usize = 8192;
 /// Larger pieces travel on lanes, so that no message waits behind them.
-const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
+pub const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
 /// Spreads disk reads and TLS over enough cores for 10 Gbit/s.
 const LAN_LANE_COUNT: usize = 3;
 /// One TCP flow collapses under delay plus loss.
@@ -54,6 +54,8 @@ pub struct LinkState {
     pub has_sent_data: AtomicBool,
     pub has_received_data: AtomicBool,
     pub has_received_keepalive: AtomicBool,
+    /// Whether data has arrived since the last write.
+    pub needs_keepalive: AtomicBool,
     pub is_same_site: AtomicBool,
     has_lanes: AtomicBool,
     lanes_required: Notify,
@@ -215,7 +217,7 @@ impl Link {
                 () = state.lanes_required.notified(), if self.can_dial_lanes => {
                     self.can_dial_lanes = false;
                     let lane_count = if self.update_site() { LAN_LANE_COUNT } else { WAN_LANE_COUNT };
-                    (0..lane_count).for_each(|_| self.start_dial(true));
+                    (0..lane_count.min(self.shared.lane_permits.available_permits())).for_each(|_| self.start_dial(true));
                 }
                 () = state.close_requested.notified() => return Err(CloseReason::Requested),
                 _ = checks.tick() => self.check_activity()?,
@@ -260,7 +262,10 @@ impl Link {
         } else if !is_same_link {
             return Err(if connection.is_inbound { CloseReason::Replaced(connection) } else { CloseReason::Requested });
         }
-        if self.connections.len() == MAX_CONNECTION_COUNT {
+        let lane_permit = connection.is_lane.then(|| self.shared.lane_permits.clone().try_acquire_owned());
+        if self.connections.len() == MAX_CONNECTION_COUNT
+            || (connection.is_inbound && matches!(lane_permit, Some(Err(_))))
+        {
             return Ok(());
         }
         let Connection { mut stream, is_lane, is_inbound, .. } = *connection;
@@ -275,6 +280,7 @@ impl Link {
         };
         let (shared, state, peer, nonce) = (self.shared.clone(), self.handle.state.clone(), self.peer, self.nonce);
         let task = async move {
+            let _lane_permit = lane_permit;
             if is_inbound {
                 write_handshake(&mut stream, HelloReply::Accepted(nonce)).await?;
             }
@@ -295,7 +301,7 @@ impl Link {
         let [has_sent, has_received, has_received_keepalive] =
             [&state.has_sent_data, &state.has_received_data, &state.has_received_keepalive]
                 .map(|flag| flag.swap(false, Ordering::Relaxed));
-        if has_received && !has_sent {
+        if !has_sent && state.needs_keepalive.load(Ordering::Relaxed) {
             self.handle.queue_message(FrameKind::Keepalive, Vec::new());
         }
         if has_received || has_received_keepalive {

@@ -27,14 +27,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, SigningKey};
+use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 pub(crate) use self::event_loop::spawn_on_event_loop;
 use self::frame::FrameKind;
 pub use self::frame::{MAX_CONTROL_MESSAGE_BYTES, MAX_GUEST_REQUEST_BYTES, MAX_GUEST_RESPONSE_BYTES};
 pub use self::handshake::request_as_guest;
 use self::link::LinkHandle;
+pub(crate) use self::link::MAX_PRIMARY_PIECE_BYTES;
 use self::rate_limit::RateLimiters;
 pub use self::rate_limit::RateLimits;
 
@@ -84,6 +86,11 @@ pub struct GuestRequest {
 /// A piece that is queued for a peer. It is loaded only when a connection is ready to write it, so
 /// queued pieces take no memory. It is dropped once it is written or its link has closed.
 pub trait OutgoingPiece: Send + Sync + 'static {
+    /// Whether [`Self::load`] may be called on the event loop.
+    fn is_quick(&self) -> bool {
+        false
+    }
+
     /// Returns the header and the payload, or `None` to send nothing. May block on the disk.
     fn load(&self) -> Option<(Vec<u8>, Vec<u8>)>;
 }
@@ -114,6 +121,8 @@ struct Shared {
     tls: tls::TlsIdentity,
     directory: Arc<dyn PeerDirectory>,
     links: Mutex<HashMap<DeviceId, LinkHandle>>,
+    /// Lanes are optional, so they may take only a quarter of the process's descriptors.
+    lane_permits: Arc<Semaphore>,
     rate_limiters: RateLimiters,
     sent_bytes: ByteCounters,
     received_bytes: ByteCounters,
@@ -138,10 +147,12 @@ impl Transport {
         let (control_events, control) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (swarm_events, swarm) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (guest_requests, guests) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let shared = Arc::new(Shared {
             tls: tls::TlsIdentity::new(signing_key),
             directory,
             links: Mutex::default(),
+            lane_permits: Arc::new(Semaphore::new(descriptor_limit.min(1 << 16) as usize / 4)),
             rate_limiters: RateLimiters::new(rate_limits),
             sent_bytes: ByteCounters::default(),
             received_bytes: ByteCounters::default(),

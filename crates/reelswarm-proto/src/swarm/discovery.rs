@@ -31,7 +31,7 @@ const MAX_SCARCE_HOLDER_COUNT: usize = 2;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const TARGET_HOLDER_COUNT: usize = 4;
 /// Until a holder answers, the number of dials doubles at this interval.
-const HOLDER_RACE_INTERVAL: Duration = Duration::from_millis(100);
+const HOLDER_RACE_INTERVAL: Duration = Duration::from_millis(90);
 const MAX_HOLDER_DIAL_COUNT: usize = 32;
 const HOLDER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -52,6 +52,7 @@ pub struct Discovery {
     announced_speed: u32,
     /// This fetcher's position, from 0 to 1, in the order in which a stalled site starts to import.
     stall_rank: f64,
+    last_stall_time: Duration,
     /// Holders that have not been dialed in this round, the most preferred last.
     undialed_holders: Vec<DeviceId>,
     holder_dial_count: usize,
@@ -72,6 +73,7 @@ impl Discovery {
             peak_speed: 0,
             announced_speed: 0,
             stall_rank: context.rng.random(),
+            last_stall_time: context.now,
             undialed_holders: Vec::new(),
             holder_dial_count: 0,
             next_holder_dial_time: context.now,
@@ -101,7 +103,8 @@ impl Discovery {
         let now = context.now;
         let neighbour_count = exchange.peers.iter().filter(|peer| peer.is_mesh()).count();
         let stall_timeout = STALL_TIMEOUT + get_announce_interval(self.fetcher_count).mul_f64(self.stall_rank);
-        if !exchange.download.is_mesh_stalled && now > exchange.download.last_progress_time + stall_timeout {
+        if now > exchange.download.last_progress_time.max(self.last_stall_time) + stall_timeout {
+            self.last_stall_time = now;
             exchange.download.is_mesh_stalled = true;
             exchange.request_offers();
         }

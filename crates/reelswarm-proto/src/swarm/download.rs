@@ -16,8 +16,12 @@ const CLAIM_TIMEOUT_FACTOR: u32 = 4;
 const MIN_CLAIM_TIMEOUT: Duration = Duration::from_millis(250);
 const INITIAL_CLAIM_LATENCY: Duration = Duration::from_millis(400);
 
+const MIN_BUFFERED_COUNT: usize = 2;
+
 pub struct Download {
     pub window: Window,
+    /// This file's share of the memory for pieces that are claimed or wait for the disk.
+    pub max_buffered_count: usize,
     /// The stripes that this device accepts from outside its mesh.
     pub import_stripes: Stripes,
     /// Imports pieces even if a mesh neighbour claims to have them.
@@ -40,6 +44,7 @@ impl Download {
     pub fn new(layout: PieceLayout, now: Duration) -> Self {
         Self {
             window: Window::new(layout.piece_bytes()),
+            max_buffered_count: MIN_BUFFERED_COUNT,
             import_stripes: Stripes::NONE,
             is_mesh_stalled: false,
             last_progress_time: now,
@@ -52,6 +57,10 @@ impl Download {
         }
     }
 
+    pub fn share_memory(&mut self, download_count: usize) {
+        self.max_buffered_count = (self.window.max_size / download_count.max(1)).max(MIN_BUFFERED_COUNT);
+    }
+
     pub fn record_stored_piece(&mut self, index: u32, now: Duration) {
         self.covered_pieces.insert(index);
         self.storing_pieces.remove(index);
@@ -62,12 +71,13 @@ impl Download {
 impl Exchange {
     /// Returns whether the piece is needed. If so, the driver verifies it and reports the result.
     pub fn handle_piece(&mut self, peer_id: DeviceId, header: &PieceHeader, now: Duration) -> bool {
-        let index = header.index;
+        let (index, mut is_claimed) = (header.index, false);
         if let Some(peer_index) = self.find_peer(peer_id).filter(|peer_index| self.peers[*peer_index].is_open) {
             self.record_peer_pieces(peer_index, &header.new_pieces, now);
             let peer = &mut self.peers[peer_index];
-            let claim = remove_piece(&mut peer.claims, index).or_else(|| remove_piece(&mut peer.late_claims, index));
-            if let Some(claim) = claim {
+            let claim = remove_piece(&mut peer.claims, index);
+            is_claimed = claim.is_some();
+            if let Some(claim) = claim.or_else(|| remove_piece(&mut peer.late_claims, index)) {
                 self.download.window.record_latency(peer.is_same_site, now - claim.time);
                 // One very late piece must not disable hedging.
                 let latency = (now - claim.time).min(self.download.get_claim_timeout(peer.is_mesh()));
@@ -85,8 +95,10 @@ impl Exchange {
             }
         }
         let is_needed = self.is_fetching()
+            && !self.ban_end_times.contains_key(&peer_id)
             && index < self.layout.piece_count()
             && !self.stored_pieces.contains(index)
+            && (is_claimed || (self.download.storing_pieces.len() as usize) < self.download.max_buffered_count)
             && self.download.storing_pieces.insert(index);
         if is_needed {
             self.download.covered_pieces.insert(index);
@@ -126,7 +138,8 @@ impl Exchange {
         let mut load = Load::default();
         self.peers.iter().for_each(|peer| load.add(peer.is_mesh(), peer.claims.len()));
         let window_size = self.download.window.get_size(tune!("DOWN", 1.0), context.now);
-        let max_claim_count = self.download.window.max_size.saturating_sub(self.download.storing_pieces.len() as usize);
+        let max_claim_count =
+            self.download.max_buffered_count.saturating_sub(self.download.storing_pieces.len() as usize);
         for peer_index in peer_indexes {
             while load.total() < max_claim_count
                 && self.peers[peer_index].late_claims.is_empty()

@@ -41,7 +41,7 @@ pub struct Exchange {
     pub peers: Vec<Peer>,
     pub upload: Upload,
     pub download: Download,
-    ban_end_times: BTreeMap<DeviceId, Duration>,
+    pub ban_end_times: BTreeMap<DeviceId, Duration>,
 }
 
 impl Exchange {
@@ -130,6 +130,10 @@ impl Exchange {
         let peer = &mut self.peers[peer_index];
         if peer.received_offers.len() + update.offers.len() > MAX_WINDOW_PIECES {
             return Err(ProtocolViolation);
+        }
+        // An offer can overtake the piece header that announces the piece it suggests.
+        for index in update.offers.iter().flatten().filter(|index| **index < self.layout.piece_count()) {
+            peer.pieces.insert(*index);
         }
         peer.received_offers.extend(update.offers);
         update.answers.into_iter().try_for_each(|answer| self.handle_answer(peer_index, answer, context))?;

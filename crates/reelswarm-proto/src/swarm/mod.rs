@@ -40,7 +40,7 @@ macro_rules! tune {
 }
 use tune;
 
-pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// Far above the files in transit at peak. It bounds the memory that announcements can occupy.
 const MAX_COORDINATED_FILE_COUNT: usize = 1024;
 /// Requests that wait for the driver to open a stored copy. Further ones are closed, and are retried.
@@ -295,7 +295,9 @@ impl<D: SwarmDirectory> Swarm<D> {
             coordinator.handle_tick(context);
             !coordinator.is_empty()
         });
+        let download_count = self.files.values().filter(|file| file.exchange.is_fetching()).count();
         for ActiveFile { exchange, discovery } in self.files.values_mut() {
+            exchange.download.share_memory(download_count);
             exchange.handle_tick(context);
             if let Some(discovery) = discovery.take_if(|_| !exchange.is_fetching()) {
                 discovery.handle_completion(exchange.swarm_id, context);
