@@ -37,3 +37,14 @@ The daemon filters and sorts. The page holds 400 results, creates elements for t
 in flight; keystrokes during it become one further request, so there is no debounce delay. Filtering in the browser was
 considered and not built: it needs the whole list again after each of 300 shares an hour, and a second implementation of
 case and Unicode folding.
+
+Measured with `tests/browser/measure_search.py`: one run of 72 keystrokes per row, on 2 cores under other load. The load
+differs, so the rows do not compare versions, and no idle machine was measured.
+
+| Build | Load average | Keystroke to frame, median | Maximum | Request alone, median |
+|---|---|---|---|---|
+| Debug, when a search still copied and sorted every match | 9 to 13 | 542 ms | 3,873 ms | 444 ms |
+| Release, during the rewrite of the daemon's listing | 9 to 11 | 160 ms | 308 ms | 129 ms |
+| Release, after it | 6 | 111 ms | 293 ms | 82 ms |
+
+The request dominates; the medians differ by about 30 ms in release builds. The list had 21 row elements.
