@@ -63,6 +63,8 @@ fn separately_compacted_replicas_converge() {
     for rng_seed in 100..116 {
         let mut group = generate_history(rng_seed, 160, 0.15);
         let expected = group.capture_state(&Log::load(group.group_id, group.history.clone()));
+        let compacted_entries: Vec<_> = group.fold_history().iter_entries().cloned().collect();
+        assert_eq!(group.capture_state(&Log::load(group.group_id, compacted_entries)), expected, "rng_seed={rng_seed}");
         // Each replica has every admission, so that it postpones no entry that the whole history would retain.
         let mut subsets = vec![Vec::new(); 3];
         for entry in &group.history {
