@@ -158,7 +158,7 @@ impl VerifiedEntry {
     }
 
     /// Reads the start of an `Offer` or `Share`, without decoding the manifest and the wraps.
-    pub(crate) fn view_file(&self) -> Option<FileView<'_>> {
+    pub fn view_file(&self) -> Option<FileView<'_>> {
         let payload_bytes = matches!(self.kind(), EntryKind::Offer | EntryKind::Share).then(|| self.payload_bytes())?;
         let (_tag, view): (u32, FileView) = postcard::from_bytes(payload_bytes).ok()?;
         Some(view)

@@ -49,6 +49,15 @@ impl fmt::Display for FileState {
     }
 }
 
+/// One result of a search, borrowed from the log.
+pub struct FileMatch<'a> {
+    pub file_id: &'a FileId,
+    pub state: FileState,
+    /// The `Share` or `Offer` that `view` reads.
+    pub entry: &'a VerifiedEntry,
+    pub view: FileView<'a>,
+}
+
 #[derive(Clone)]
 pub(crate) struct Retraction {
     pub entry: VerifiedEntry,
@@ -206,12 +215,13 @@ impl FileTable {
         &'a self,
         membership: &'a Membership,
         filter: impl Fn(&FileView) -> bool,
-    ) -> impl Iterator<Item = (FileView<'a>, FileState, &'a VerifiedEntry)> {
+    ) -> impl Iterator<Item = FileMatch<'a>> {
         (0..=u8::MAX).flat_map(|shard| self.list_described_files(shard)).filter_map(move |records| {
             let view_match = |entry: &'a VerifiedEntry| entry.view_file().filter(|view| filter(view));
             let first_match = records.iter().find_map(|(_, entry)| view_match(entry))?;
             let (state, entry) = self.derive_state(records[0].0, records, membership);
-            Some((if records.len() == 1 { first_match } else { view_match(entry?)? }, state, entry?))
+            let view = if records.len() == 1 { first_match } else { view_match(entry?)? };
+            Some(FileMatch { file_id: &records[0].0, state, entry: entry?, view })
         })
     }
 

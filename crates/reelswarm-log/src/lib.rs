@@ -31,7 +31,7 @@ pub use entry::{
     ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,
 };
 pub use error::{AuthorError, EntryError, ResolveError};
-pub use files::FileState;
+pub use files::{FileMatch, FileState};
 pub use fold::{InsertOutcome, Log, LogChange};
 pub use ids::{EntryId, FileRef, GroupId, MemberId};
 pub use keyring::Keyring;

@@ -8,7 +8,7 @@ use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 use crate::holdings::decode_slot_files;
 use crate::membership::Admission;
 use crate::payload::{DeviceInfo, FileDescription, FileView, Holding, Manifest, Role};
-use crate::{EntryId, EntryKind, FileRef, FileState, Log, MemberId, ResolveError, VerifiedEntry};
+use crate::{EntryId, EntryKind, FileMatch, FileRef, FileState, Log, MemberId, ResolveError, VerifiedEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Device<'a> {
@@ -190,15 +190,12 @@ impl Log {
     /// several times faster than filtering `iter_files`.
     pub fn search_files(&self, filter: impl Fn(&FileId, &str) -> bool) -> impl Iterator<Item = File> {
         let states = self.files.search_states(&self.membership, move |view| filter(&view.file_id, view.name));
-        states.filter_map(|(view, state, entry)| self.describe_file(view.file_id, state, entry))
+        states.filter_map(|FileMatch { file_id, state, entry, .. }| self.describe_file(*file_id, state, entry))
     }
 
     /// Like `search_files`, but copies no text and decodes no manifest.
-    pub fn search_file_views(
-        &self,
-        filter: impl Fn(&FileView) -> bool,
-    ) -> impl Iterator<Item = (FileView<'_>, FileState)> {
-        self.files.search_states(&self.membership, filter).map(|(view, state, _)| (view, state))
+    pub fn search_file_views(&self, filter: impl Fn(&FileView) -> bool) -> impl Iterator<Item = FileMatch<'_>> {
+        self.files.search_states(&self.membership, filter)
     }
 
     /// Returns the files of the sharing device `device_id` that have retained entries, in any state.

@@ -34,6 +34,11 @@ impl Client {
 
     /// Sends `request` on a new connection. Dropping the future disconnects, which cancels the request.
     pub async fn send_request<R: ApiRequest>(&self, request: R) -> Result<R::Reply, NodeError> {
+        decode_reply(&self.request_json(request).await?)
+    }
+
+    /// Like [`Self::send_request`], but does not decode a successful reply.
+    pub async fn request_json(&self, request: impl ApiRequest) -> Result<Bytes, NodeError> {
         let request = encode_request(&request).map_err(NodeError::other)?;
         let stream = connect_socket(&self.directory).await.map_err(|error| self.describe_connect_error(&error))?;
         let response = exchange_messages(stream, request).await.map_err(|error| {
@@ -42,7 +47,7 @@ impl Client {
         })?;
         self.is_isolated.set(response.headers().contains_key(ISOLATED_HEADER));
         if response.status().is_success() {
-            decode_reply(response.body())
+            Ok(response.into_body())
         } else {
             Err(decode_reply::<ErrorReply>(response.body())?.error)
         }

@@ -58,36 +58,38 @@ impl Control {
                 is_held: &|| get_copy().is_some_and(|copy| copy.is_complete && (copy.is_seeded || copy.is_pinned)),
             })
         });
-        let files: Vec<_> = files.filter(|(_, state)| is_included(*state)).collect();
-        let sort_keys = files
-            .iter()
-            .enumerate()
-            .map(|(index, (file, _))| (Reverse(get_priority(file)), file.name, &file.file_id, index));
-        let summaries = select_page(sort_keys.collect(), page).map(|(.., index)| {
-            let (file, state) = &files[index];
+        // A row is a third of the size of a view, and only the rows of the page are decoded again.
+        let rows: Vec<_> = files
+            .filter(|file| is_included(file.state))
+            .map(|file| ((Reverse(get_priority(&file.view)), file.view.name, file.file_id), (file.state, file.entry)))
+            .collect();
+        let match_count = rows.len();
+        let summaries = select_page(rows, page).map(|(state, entry)| {
+            let file = entry.view_file().expect("the search has decoded `entry`");
             FileSummary {
                 file_id: file.file_id,
                 name: file.name.to_owned(),
                 size_bytes: file.size_bytes,
-                sharer: get_sharer(file).to_owned(),
-                is_conflicted: *state == FileState::Conflicted,
+                sharer: get_sharer(&file).to_owned(),
+                is_conflicted: state == FileState::Conflicted,
                 is_directory: file.kind == ShareKind::Directory,
                 tags: file.tags.iter().map(|&tag| tag.to_owned()).collect(),
                 shared_at: file.shared_at_unix_seconds,
             }
         });
-        (summaries.collect(), files.len())
+        (summaries.collect(), match_count)
     }
 }
 
-/// Returns the elements that a sort would put at the indexes in `page`, without sorting those after it.
-fn select_page<T: Ord>(mut elements: Vec<T>, page: Range<usize>) -> impl Iterator<Item = T> {
-    if page.end < elements.len() {
-        elements.select_nth_unstable(page.end);
-        elements.truncate(page.end);
+/// Returns the values that a sort by key would put at the indexes in `page`, without sorting those after it.
+fn select_page<K: Ord, V>(mut rows: Vec<(K, V)>, page: Range<usize>) -> impl Iterator<Item = V> {
+    let compare_keys = |left: &(K, V), right: &(K, V)| left.0.cmp(&right.0);
+    if page.end < rows.len() {
+        rows.select_nth_unstable_by(page.end, compare_keys);
+        rows.truncate(page.end);
     }
-    elements.sort_unstable();
-    elements.into_iter().skip(page.start)
+    rows.sort_unstable_by(compare_keys);
+    rows.into_iter().skip(page.start).map(|(_, value)| value)
 }
 
 #[cfg(test)]
@@ -96,7 +98,7 @@ mod tests {
 
     #[test]
     fn page_equals_the_same_range_of_a_full_sort() {
-        let permutation: Vec<usize> = (0..101).map(|index| index * 37 % 101).collect();
+        let permutation: Vec<_> = (0..101).map(|index| index * 37 % 101).map(|key| (key, key)).collect();
         for page in [0..0, 0..1, 10..60, 50..100, 50..101, 90..200, 200..300] {
             let expected = page.start..page.end.min(101);
             assert!(select_page(permutation.clone(), page.clone()).eq(expected), "page={page:?}");

@@ -7,6 +7,7 @@ use super::CommandResult;
 use crate::arguments::ListArguments;
 use crate::output::table::{render_fields, render_table};
 use crate::output::text::{abbreviate_id, format_age, format_count, format_size, format_variant, get_unix_seconds};
+use crate::output::{Format, print_encoded_json};
 use crate::session::Session;
 
 pub async fn print_status(session: &Session) -> CommandResult {
@@ -46,6 +47,10 @@ pub async fn list_files(session: &Session, arguments: ListArguments) -> CommandR
         offset: arguments.offset,
         limit: arguments.limit,
     };
+    if session.format == Format::Json {
+        // Decoding and encoding 50,000 files again would take longer than the daemon's reply.
+        return print_encoded_json(&session.client.request_json(request).await?);
+    }
     let page = session.client.send_request(request).await?;
     session.format.print_result(&page, |page| {
         let table = render_files(&page.files, "No files.");

@@ -54,7 +54,12 @@ impl Format {
 }
 
 pub fn print_json(document: &impl Serialize) -> Result<(), Failure> {
-    print_line(text::escape_json(&serde_json::to_string(document).map_err(NodeError::other)?).into_owned())
+    print_encoded_json(&serde_json::to_vec(document).map_err(NodeError::other)?)
+}
+
+/// `json` must be compact.
+pub fn print_encoded_json(json: &[u8]) -> Result<(), Failure> {
+    print_line(text::escape_json(str::from_utf8(json).map_err(NodeError::other)?).into_owned())
 }
 
 /// Indents continuation lines, so that a name in `message` cannot imitate another diagnostic.

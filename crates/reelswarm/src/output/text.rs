@@ -23,7 +23,9 @@ pub fn escape_json(json: &str) -> Cow<'_, str> {
 }
 
 fn replace_unsafe_characters(text: &str, escape_character: fn(char) -> String) -> Cow<'_, str> {
-    if !text.contains(is_unsafe) {
+    // Without an early exit this loop is vectorized, which matters for the megabytes of a full listing.
+    let is_printable_ascii = text.bytes().fold(true, |is_printable, byte| is_printable & matches!(byte, b' '..=b'~'));
+    if is_printable_ascii || !text.contains(is_unsafe) {
         return text.into();
     }
     let mut escaped = String::with_capacity(text.len());
