@@ -5,6 +5,9 @@ use thiserror::Error;
 
 use crate::{FileState, GroupId, RemovalTarget};
 
+/// File IDs that the message of an ambiguous query names.
+const MAX_LISTED_CANDIDATES: usize = 5;
+
 /// Why bytes are not an entry. The verdict depends only on the bytes and the group ID, so it is permanent.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum EntryError {
@@ -26,7 +29,7 @@ pub enum EntryError {
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum AuthorError {
-    #[error("this device is not a current device of the group; ask an admin for a new invitation")]
+    #[error("this device was removed from the group or never admitted; ask an admin for a new invitation")]
     NotCurrent,
     #[error("this device is not an admin; run the command on an admin device")]
     NotAdmin,
@@ -69,6 +72,12 @@ impl AuthorError {
 pub enum ResolveError {
     #[error("no file has the name or ID prefix {0:?}; `reelswarm list` shows the files")]
     Unknown(String),
-    #[error("{query:?} matches {} files; use a file ID from `reelswarm list`", file_ids.len())]
+    #[error("{query:?} matches {} files; use one of their IDs: {}", file_ids.len(), format_candidates(file_ids))]
     Ambiguous { query: String, file_ids: Vec<FileId> },
+}
+
+fn format_candidates(file_ids: &[FileId]) -> String {
+    let listed_ids: Vec<_> = file_ids.iter().take(MAX_LISTED_CANDIDATES).map(FileId::to_string).collect();
+    let suffix = if listed_ids.len() < file_ids.len() { "; `reelswarm list` shows the others" } else { "" };
+    listed_ids.join(", ") + suffix
 }

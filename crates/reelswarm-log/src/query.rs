@@ -236,6 +236,13 @@ impl Log {
         self.files.iter_entries(file_id).filter(is_effective).cloned().collect()
     }
 
+    /// Whether a key wrap of `file_id` names an epoch whose entry, or that of an ancestor, has not arrived.
+    pub fn has_unresolved_epochs(&self, file_id: FileId) -> bool {
+        let entries = self.list_file_entries(file_id).into_iter();
+        let mut wraps = entries.filter_map(|entry| entry.decode_payload()?.into_file_wraps());
+        wraps.any(|(_, wraps)| wraps.epochs.iter().any(|(epoch_id, _)| !self.epochs.is_resolved(*epoch_id)))
+    }
+
     /// Whether `file_id` is live and this log has every entry that its recipients need to unwrap its key.
     pub fn has_dependencies(&self, file_id: FileId) -> bool {
         self.get_resolved_share(file_id).is_some()

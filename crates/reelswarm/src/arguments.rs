@@ -348,6 +348,9 @@ pub struct RemoveArguments {
     /// Remove only this device
     #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     pub device: Option<String>,
+    /// Remove the member even if its devices hold every copy of a file
+    #[arg(long)]
+    pub force: bool,
     /// Do not ask for confirmation
     #[arg(long, short)]
     pub yes: bool,

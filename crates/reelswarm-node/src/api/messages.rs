@@ -240,6 +240,9 @@ pub struct CreateInvitation {
 pub struct RemoveMember {
     pub member: Option<String>,
     pub device: Option<String>,
+    /// Removes a member even if its devices hold every copy of a file.
+    #[serde(default)]
+    pub is_forced: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

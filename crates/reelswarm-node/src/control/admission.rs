@@ -24,7 +24,8 @@ use crate::transport::{GuestRequest, PeerDirectory};
 
 /// Guest requests that are handled at once. Further ones wait in the transport.
 const MAX_CONCURRENT_GUEST_COUNT: usize = 16;
-/// Signatures that one guest can make this device check. A chain grows by one entry for each device that admits another.
+/// Entries that one guest request or removal proof can make this device verify.
+/// A chain grows by one entry for each device that admits another.
 const MAX_PRESENTED_ENTRY_COUNT: usize = 128;
 /// Peers to which this device presents its chain at once. A skipped peer gets it after the next refusal.
 const MAX_CONCURRENT_PRESENTATION_COUNT: usize = 16;
@@ -127,9 +128,13 @@ impl Control {
         Ok(EntryList::default())
     }
 
+    /// The replica verifies `entries` under its lock, so the excess over `MAX_PRESENTED_ENTRY_COUNT` is dropped. A removal
+    /// proof lists each removal after the entries that authorize it, so its prefix still proves the first ones.
     fn receive_entries(&self, entries: EntryList) {
         if entries.len() > 0 {
-            self.report_event(Event::EntriesReceived(entries.into_encodings()));
+            let mut encodings = entries.into_encodings();
+            encodings.truncate(MAX_PRESENTED_ENTRY_COUNT);
+            self.report_event(Event::EntriesReceived(encodings));
         }
     }
 

@@ -28,6 +28,7 @@ const MAX_RUNNING_VERIFICATION_COUNT: usize = 4;
 enum TaskKey {
     Fetch(FileId),
     Verification(FileId),
+    PresenceCheck(FileId),
 }
 
 pub(super) struct CopyTasks {
@@ -72,7 +73,18 @@ impl CopyTasks {
         });
     }
 
+    pub fn start_presence_check(&mut self, file_id: FileId) {
+        let store = self.control.store().clone();
+        self.start_task(TaskKey::PresenceCheck(file_id), async move {
+            Some(match run_blocking(move || store.get_copy_summary(file_id)).await {
+                Ok(Some(summary)) if summary.is_committed => Event::CopyPresent(file_id),
+                _ => Event::CopyDamaged(file_id),
+            })
+        });
+    }
+
     pub fn start_deletion(&mut self, file_id: FileId) {
+        self.cancel_task(TaskKey::PresenceCheck(file_id));
         self.cancel_task(TaskKey::Verification(file_id));
         self.control.0.pending_deletions.send_modify(|deletions| deletions.push_back(file_id));
     }

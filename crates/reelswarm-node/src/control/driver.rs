@@ -105,6 +105,7 @@ impl Driver {
             Action::FetchCopy(file_id) => self.copy_tasks.start_fetch(file_id),
             Action::CancelFetch(file_id) => self.copy_tasks.cancel_fetch(file_id),
             Action::VerifyCopy(file_id) => self.copy_tasks.start_verification(file_id),
+            Action::CheckCopyPresence(file_id) => self.copy_tasks.start_presence_check(file_id),
             Action::DeleteCopy(file_id) => self.copy_tasks.start_deletion(file_id),
             Action::NotifyChange { log_changes, .. } => {
                 self.control.0.changes.send_modify(|change_count| *change_count += 1);

@@ -70,8 +70,13 @@ impl Control {
         }
     }
 
-    pub fn unwrap_file_key(&self, file_id: FileId) -> Result<FileKey, NodeError> {
-        Ok(self.lock_replica().unwrap_file_key(file_id)?)
+    /// Returns `None` while the key may depend on a `Rekey` or an `Admit` that has not arrived.
+    pub fn unwrap_file_key(&self, file_id: FileId) -> Result<Option<FileKey>, NodeError> {
+        let replica = self.lock_replica();
+        match replica.unwrap_file_key(file_id) {
+            Err(_) if replica.log().has_unresolved_epochs(file_id) => Ok(None),
+            result => Ok(Some(result?)),
+        }
     }
 
     /// Returns the current devices that seed or pin the file. The sharing device stands in for them until it is known
@@ -155,6 +160,10 @@ impl Control {
             for copy in durability.copies.into_iter().filter(|copy| copy.is_pinned) {
                 *status.copies_by_site.entry(copy.site).or_default() += 1;
             }
+        }
+        for device_id in replica.list_unannounced_pinners(file_id) {
+            let site = replica.log().get_device_info(device_id).map(|info| info.site.clone()).unwrap_or_default();
+            *status.copies_by_site.entry(site).or_default() += 1;
         }
         Ok(status)
     }

@@ -1,11 +1,11 @@
 //! Queries and commands about members and their devices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use reelswarm_crypto::{DeviceId, SigningKey};
-use reelswarm_log::{Device, DeviceInfo, Member, RemovalTarget, Role};
-use reelswarm_proto::replica::Command;
+use reelswarm_log::{Device, DeviceInfo, FileState, Log, Member, RemovalTarget, Role};
+use reelswarm_proto::replica::{Command, MIN_COPY_COUNT};
 
 use super::selector::{CandidateKind, select_candidate};
 use super::{Control, DeviceSummary, MemberSummary};
@@ -49,7 +49,8 @@ impl Control {
     }
 
     /// Removes the member with the name or ID prefix `member`, or only its device with the ID prefix `device`.
-    pub async fn remove_member(&self, member: &str, device: Option<&str>) -> Result<(), NodeError> {
+    /// `is_forced` permits a removal that leaves a replicated file without a holder.
+    pub async fn remove_member(&self, member: &str, device: Option<&str>, is_forced: bool) -> Result<(), NodeError> {
         self.wait_until_synced().await;
         let mut members = self.lock_replica().log().list_members();
         let candidates = members.iter().map(|member| (member.member_id, Some(member.name.as_str())));
@@ -66,6 +67,9 @@ impl Control {
             let message = "a device cannot remove itself; run the command on another admin's device";
             return Err(NodeError::new(ErrorKind::NotPermitted, message));
         }
+        if !is_forced {
+            check_remaining_copies(self.lock_replica().log(), &device_ids)?;
+        }
         self.run_command(Command::Remove { target, root_key: self.load_root_key().await }).await?;
         tracing::info!(%target, "removed from the group");
         Ok(())
@@ -77,6 +81,26 @@ impl Control {
         let result = run_blocking(move || read_root_key(&path)).await;
         result.inspect_err(|error| tracing::warn!(%error, "ignoring the root key")).ok()?.map(Arc::new)
     }
+}
+
+/// Fails if `removed_ids` have every copy of a live file, and at least two of its pins.
+fn check_remaining_copies(log: &Log, removed_ids: &[DeviceId]) -> Result<(), NodeError> {
+    let holdings = removed_ids.iter().flat_map(|&device_id| log.list_holdings(device_id));
+    let mut file_ids: BTreeSet<_> = holdings.map(|(file_id, _)| file_id).collect();
+    file_ids.retain(|&file_id| {
+        log.list_pinners(file_id).len() >= usize::from(MIN_COPY_COUNT)
+            && log.list_holders(file_id).iter().all(|(device_id, _)| removed_ids.contains(device_id))
+    });
+    let mut files =
+        file_ids.into_iter().filter_map(|file_id| log.get_file(file_id)).filter(|file| file.state == FileState::Live);
+    let Some(first_file) = files.next() else { return Ok(()) };
+    Err(NodeError::other(format!(
+        "the removal would lose every copy of {:?} (affected files: {}); first run `reelswarm drain` on one of the \
+         member's devices or `reelswarm seed {}` on another member's device, or pass --force to accept the loss",
+        first_file.description.name,
+        1 + files.count(),
+        first_file.file_id
+    )))
 }
 
 fn summarize_device(device: Device) -> DeviceSummary {

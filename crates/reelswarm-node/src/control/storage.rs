@@ -89,13 +89,15 @@ impl Control {
         DrainStatus {
             is_draining: storage.is_draining,
             pinned_file_count: storage.pinned_copy_count,
+            voided_file_count: storage.voided_copy_count,
             pinned_bytes: storage.pinned_bytes,
         }
     }
 
-    /// Also returns if the drain is cancelled.
+    /// Also returns if the drain is cancelled, or if only pins of voided shares remain.
     pub async fn wait_until_drained(&self) -> DrainStatus {
-        let is_finished = |status: &DrainStatus| status.pinned_file_count == 0 || !status.is_draining;
+        let is_finished =
+            |status: &DrainStatus| status.pinned_file_count == status.voided_file_count || !status.is_draining;
         self.wait_until(|| Some(self.get_drain_status()).filter(is_finished)).await
     }
 

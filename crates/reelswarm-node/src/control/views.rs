@@ -126,6 +126,8 @@ pub struct RecoverableFile {
 pub struct DrainStatus {
     pub is_draining: bool,
     pub pinned_file_count: usize,
+    /// Those of `pinned_file_count` that cannot be handed over until an admin restores them.
+    pub voided_file_count: usize,
     pub pinned_bytes: u64,
 }
 

@@ -11,12 +11,27 @@ use tokio_util::sync::CancellationToken;
 use crate::audit::AuditAction;
 use crate::control::{Control, FileLookup};
 use crate::error::{ErrorKind, NodeError};
-use crate::transfer::{FetchOutcome, Transfers};
+use crate::transfer::{FetchOutcome, PreparedOutput, Transfers};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
 
 pub(crate) trait Fetcher: Send + Sync + 'static {
-    fn fetch_file(&self, file_id: FileId, path: PathBuf) -> impl Future<Output = FetchResult> + Send;
+    type Output: Send;
+
+    /// Downloads and decrypts the file. Dropping the future or its result leaves nothing at `path`.
+    fn prepare_output(
+        &self,
+        file_id: FileId,
+        path: PathBuf,
+    ) -> impl Future<Output = Result<Self::Output, NodeError>> + Send;
+
+    /// Cannot be cancelled: once the future is polled, only its result tells whether the output exists.
+    fn publish_output(
+        &self,
+        file_id: FileId,
+        path: &Path,
+        output: Self::Output,
+    ) -> impl Future<Output = FetchResult> + Send;
 
     /// Returns the size and digest that a fetch would produce, once the share's entry is known.
     fn wait_for_expected_content(&self, file_id: FileId) -> impl Future<Output = FetchResult> + Send;
@@ -32,11 +47,16 @@ pub(crate) struct SwarmFetcher {
 }
 
 impl Fetcher for SwarmFetcher {
-    async fn fetch_file(&self, file_id: FileId, path: PathBuf) -> FetchResult {
-        let detail = path.display().to_string();
-        let outcome = self.transfers.fetch_file(file_id, path).await?;
+    type Output = PreparedOutput;
+
+    async fn prepare_output(&self, file_id: FileId, path: PathBuf) -> Result<PreparedOutput, NodeError> {
+        self.transfers.prepare_output(file_id, path).await
+    }
+
+    async fn publish_output(&self, file_id: FileId, path: &Path, output: PreparedOutput) -> FetchResult {
+        let outcome = output.publish().await?;
         tracing::info!(%file_id, size_bytes = outcome.size_bytes, "fetched a file");
-        self.control.audit_log().record_action(AuditAction::Fetch, Some(file_id), detail);
+        self.control.audit_log().record_action(AuditAction::Fetch, Some(file_id), path.display().to_string());
         Ok(outcome)
     }
 
@@ -55,7 +75,7 @@ impl Fetcher for SwarmFetcher {
     }
 }
 
-/// Returns `None` until the share's entry arrives, and an error if this device cannot fetch the file.
+/// Returns `None` until the share's entry and its key epochs arrive, and an error if this device cannot fetch the file.
 pub(crate) fn get_expected_content(control: &Control, file_id: FileId) -> Result<Option<FetchOutcome>, NodeError> {
     let reject_file = |state| Err(NodeError::new(ErrorKind::UnknownFile, format!("file {file_id} is {state}")));
     let file = match control.get_file(file_id) {
@@ -65,27 +85,39 @@ pub(crate) fn get_expected_content(control: &Control, file_id: FileId) -> Result
         FileLookup::Offered(file) | FileLookup::Shared(file) => file,
     };
     let Some((_, sealed_digest)) = &file.manifest else { return Ok(None) };
-    let digest = control.unwrap_file_key(file_id)?.open_digest(sealed_digest).map_err(NodeError::other)?;
+    let Some(file_key) = control.unwrap_file_key(file_id)? else { return Ok(None) };
+    let digest = file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
     Ok(Some(FetchOutcome { size_bytes: file.size_bytes, digest }))
 }
 
 /// An earlier attempt may have published the output just before it was interrupted. If `is_retry` is set, an existing
-/// output with the expected content therefore completes the job.
+/// output with the expected content therefore completes the job. Returns `None` if `cancellation` ended the attempt, in
+/// which case it has published nothing.
 pub(super) async fn run_attempt(
     fetcher: Arc<impl Fetcher>,
     file_id: FileId,
     path: PathBuf,
     is_retry: bool,
-) -> FetchResult {
-    match fetcher.fetch_file(file_id, path.clone()).await {
+    cancellation: CancellationToken,
+) -> Option<FetchResult> {
+    // Also stops `verify_output` if this task is aborted.
+    let _guard = cancellation.clone().drop_guard();
+    let result = match cancellation.run_until_cancelled(fetcher.prepare_output(file_id, path.clone())).await? {
+        Ok(output) => fetcher.publish_output(file_id, &path, output).await,
+        Err(error) => Err(error),
+    };
+    match result {
         Err(error) if is_retry && error.kind == ErrorKind::OutputExists => {
-            let expected = fetcher.wait_for_expected_content(file_id).await?;
-            let cancellation = CancellationToken::new();
-            let _guard = cancellation.clone().drop_guard();
-            let verify = move || verify_output(&path, &expected, &cancellation).map(|()| expected);
-            tokio::task::spawn_blocking(verify).await.map_err(NodeError::other)?.ok_or(error)
+            let verification = async {
+                let expected = fetcher.wait_for_expected_content(file_id).await?;
+                let cancellation = cancellation.clone();
+                let verify = move || verify_output(&path, &expected, &cancellation).map(|()| expected);
+                tokio::task::spawn_blocking(verify).await.map_err(NodeError::other)?.ok_or(error)
+            };
+            // An interrupted verification is not a mismatch.
+            cancellation.run_until_cancelled(verification).await.filter(|_| !cancellation.is_cancelled())
         }
-        result => result,
+        result => Some(result),
     }
 }
 

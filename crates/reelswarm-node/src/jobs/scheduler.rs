@@ -11,6 +11,7 @@ use futures_util::FutureExt;
 use reelswarm_crypto::FileId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::fetcher::{FetchResult, Fetcher, run_attempt};
@@ -39,7 +40,8 @@ pub(super) enum Command {
 }
 
 struct Attempt {
-    task: AbortOnDropHandle<FetchResult>,
+    task: AbortOnDropHandle<Option<FetchResult>>,
+    cancellation: CancellationToken,
     completed_bytes: u64,
     last_progress_time: Instant,
 }
@@ -193,9 +195,12 @@ impl<F: Fetcher> Scheduler<F> {
         for &job_id in selected_ids.difference(&started_ids) {
             let job = &self.jobs[&job_id];
             let is_retry = !self.unattempted_jobs.remove(&job_id);
-            let attempt = run_attempt(self.fetcher.clone(), job.file_id, job.path.to_path_buf(), is_retry);
+            let cancellation = CancellationToken::new();
+            let attempt =
+                run_attempt(self.fetcher.clone(), job.file_id, job.path.to_path_buf(), is_retry, cancellation.clone());
             let task = AbortOnDropHandle::new(tokio::spawn(attempt));
-            self.attempts.insert(job_id, Attempt { task, completed_bytes: 0, last_progress_time: Instant::now() });
+            self.attempts
+                .insert(job_id, Attempt { task, cancellation, completed_bytes: 0, last_progress_time: Instant::now() });
         }
     }
 
@@ -234,11 +239,11 @@ impl<F: Fetcher> Scheduler<F> {
         selected_ids
     }
 
-    /// Returns after the attempt's future is dropped. An attempt that had already ended finishes its job.
+    /// Returns after the attempt has ended. One that had begun to publish its output finishes its job.
     async fn stop_attempt(&mut self, job_id: JobId) {
         let Some(attempt) = self.attempts.remove(&job_id) else { return };
-        attempt.task.abort();
-        if let Ok(result) = attempt.task.await {
+        attempt.cancellation.cancel();
+        if let Ok(Some(result)) = attempt.task.await {
             self.finish_job(job_id, result).await;
         }
     }
@@ -248,6 +253,8 @@ async fn wait_for_attempt(attempts: &mut BTreeMap<JobId, Attempt>) -> (JobId, Fe
     poll_fn(|context| {
         for (&job_id, attempt) in attempts.iter_mut() {
             if let Poll::Ready(result) = attempt.task.poll_unpin(context) {
+                let result =
+                    result.map(|result| result.expect("`stop_attempt` removes an attempt before cancelling it"));
                 return Poll::Ready((job_id, result.map_err(NodeError::other).flatten()));
             }
         }

@@ -1,6 +1,6 @@
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -19,16 +19,25 @@ const CONTENT: &[u8] = b"final cut";
 enum FetchMode {
     Stalled,
     Progressing,
+    /// The publication begins, and blocks until the mode is `Completing`.
+    Publishing,
     Completing,
 }
 
 struct MockFetcher(watch::Receiver<FetchMode>);
 
 impl Fetcher for MockFetcher {
-    async fn fetch_file(&self, file_id: FileId, path: PathBuf) -> FetchResult {
-        self.0.clone().wait_for(|mode| *mode == FetchMode::Completing).await.map_err(NodeError::other)?;
+    type Output = ();
+
+    async fn prepare_output(&self, _: FileId, _: PathBuf) -> Result<(), NodeError> {
+        let is_prepared = |mode: &FetchMode| matches!(mode, FetchMode::Publishing | FetchMode::Completing);
+        self.0.clone().wait_for(is_prepared).await.map(drop).map_err(NodeError::other)
+    }
+
+    async fn publish_output(&self, file_id: FileId, path: &Path, (): ()) -> FetchResult {
         let mut file = File::create_new(path).map_err(|_| NodeError::new(ErrorKind::OutputExists, "output exists"))?;
         file.write_all(CONTENT).unwrap();
+        self.0.clone().wait_for(|mode| *mode == FetchMode::Completing).await.map_err(NodeError::other)?;
         self.wait_for_expected_content(file_id).await
     }
 
@@ -156,4 +165,22 @@ async fn oldest_finished_jobs_are_pruned() {
     let fixture = fixture.restart_queue(FetchMode::Progressing).await;
     fixture.wait_for_states(&[&[Running][..], &[Cancelled; MAX_FINISHED_JOBS]].concat()).await;
     assert!(!jobs_directory.join("2.json").exists());
+}
+
+#[tokio::test]
+async fn job_that_is_stopped_during_publication_is_completed() {
+    for action in [JobAction::Pause, JobAction::Cancel] {
+        let fixture = Fixture::new(FetchMode::Publishing);
+        let job = fixture.create_job("output", 0).await.unwrap();
+        while !job.path.exists() {
+            tokio::task::yield_now().await;
+        }
+        let end_publication = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            fixture.mode.send_replace(FetchMode::Completing);
+        };
+        let (result, ()) = tokio::join!(fixture.queue.update_job(job.job_id, action), end_publication);
+        assert!(result.unwrap_err().message.contains("completed"));
+        fixture.wait_for_states(&[Completed]).await;
+    }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
 use reelswarm_store::{StoreError, StoredCopy};
+use tokio::task::{JoinError, spawn_blocking};
 
 use super::plaintext::PlaintextWriter;
 use super::session::{Session, SessionEvent};
@@ -18,12 +19,55 @@ const MAX_ATTEMPT_COUNT: usize = 4;
 /// Stored pieces are decrypted in jobs of this size, between which a fetch can be cancelled.
 const PIECES_PER_JOB: usize = 16;
 
+/// A fully written output that is not visible yet. Dropping it removes the staged data.
+pub struct PreparedOutput {
+    writer: Arc<PlaintextWriter>,
+    expected: FetchOutcome,
+}
+
+impl PreparedOutput {
+    fn new(
+        writer: Arc<PlaintextWriter>,
+        info: &FileInfo,
+        file_key: &FileKey,
+        sealed_digest: &SealedDigest,
+    ) -> Result<Self, NodeError> {
+        let digest = file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
+        Ok(Self { writer, expected: FetchOutcome { size_bytes: info.size_bytes, digest } })
+    }
+
+    /// Checks the digest and makes the output visible. Dropping the future does not stop the publication, so a caller
+    /// that reports the result must not run it under a timeout or a cancellation.
+    pub async fn publish(self) -> Result<FetchOutcome, NodeError> {
+        run_blocking(move || self.writer.publish(self.expected.digest).map(|()| self.expected)).await
+    }
+}
+
+/// A failure to decrypt or commit a stored copy.
+struct CopyError {
+    error: NodeError,
+    /// A piece was corrupt or missing, so downloading it again may succeed.
+    is_damage: bool,
+}
+
+impl From<StoreError> for CopyError {
+    fn from(error: StoreError) -> Self {
+        Self { is_damage: error.is_damage() || matches!(error, StoreError::MissingPiece { .. }), error: error.into() }
+    }
+}
+
+impl From<JoinError> for CopyError {
+    fn from(error: JoinError) -> Self {
+        Self { error: NodeError::other(error), is_damage: false }
+    }
+}
+
 impl Transfers {
     /// Waits for the entry and for seeders. Dropping the future removes the staged output and keeps the pieces.
-    pub async fn fetch_file(&self, file_id: FileId, output_path: PathBuf) -> Result<FetchOutcome, NodeError> {
+    pub async fn prepare_output(&self, file_id: FileId, output_path: PathBuf) -> Result<PreparedOutput, NodeError> {
         let download = async {
             let info = self.wait_for_file(file_id, Some).await;
-            let file_key = self.context.control.unwrap_file_key(file_id)?;
+            let file_key = self.wait_for_change(|| self.context.control.unwrap_file_key(file_id).transpose()).await?;
             let writer = self.create_writer(file_id, output_path, &info, &file_key).await?;
             let sealed_digest = tokio::select! {
                 result = self.complete_copy(file_id, &info, Some(&writer)) => result?,
@@ -32,7 +76,7 @@ impl Transfers {
             Ok((writer, info, file_key, sealed_digest))
         };
         let (writer, info, file_key, sealed_digest) = self.run_until_withdrawn(file_id, download).await?;
-        publish_output(writer, &info, &file_key, &sealed_digest).await
+        PreparedOutput::new(writer, &info, &file_key, &sealed_digest)
     }
 
     /// Completes or repairs the stored copy. On success, it is verified and synced.
@@ -58,10 +102,8 @@ impl Transfers {
             ));
         };
         let writer = self.create_writer(file_id, output_path, &info, &file_key).await?;
-        decrypt_stored_pieces(&copy, &writer).await?;
-        // The pieces of a directory that were decrypted before its listing were deferred.
-        decrypt_stored_pieces(&copy, &writer).await?;
-        publish_output(writer, &info, &file_key, sealed_digest).await
+        decrypt_remaining_pieces(&copy, &writer).await.map_err(|failure| failure.error)?;
+        PreparedOutput::new(writer, &info, &file_key, sealed_digest)?.publish().await
     }
 
     /// Cancels `job` if the file is retracted or conflicted, or this device is removed.
@@ -143,10 +185,12 @@ impl Transfers {
                     control.report_copy_complete(file_id, writer.is_some()).await;
                     return Ok(sealed_digest);
                 }
-                Err(error) if guard.session.copy.is_complete() || attempt_count == MAX_ATTEMPT_COUNT => {
-                    return Err(error);
+                Err(CopyError { is_damage, .. })
+                    if (is_damage || !guard.session.copy.is_complete()) && attempt_count < MAX_ATTEMPT_COUNT =>
+                {
+                    guard.session.report_event(SessionEvent::Damaged);
                 }
-                Err(_) => guard.session.report_event(SessionEvent::Damaged),
+                Err(failure) => return Err(failure.error),
             }
         }
     }
@@ -156,21 +200,18 @@ impl Transfers {
         &self,
         session: &Session,
         writer: Option<&Arc<PlaintextWriter>>,
-    ) -> Result<SealedDigest, NodeError> {
+    ) -> Result<SealedDigest, CopyError> {
         let finish_output = async {
             let Some(writer) = writer.cloned() else { return Ok(()) };
-            decrypt_stored_pieces(&session.copy, &writer).await?;
-            decrypt_stored_pieces(&session.copy, &writer).await?;
-            if !session.copy.is_complete() {
-                return Err(NodeError::other(format!("the stored copy of file {} is damaged", session.file_id)));
-            }
-            tokio::task::spawn_blocking(move || writer.sync_output()).await.map_err(NodeError::other)
+            decrypt_remaining_pieces(&session.copy, &writer).await?;
+            spawn_blocking(move || writer.sync_output()).await.map_err(CopyError::from)
         };
         let commit = async {
             let (manifest_root, sealed_digest): (Digest, _) =
                 self.wait_for_file(session.file_id, |info| info.manifest).await;
             let copy = session.copy.clone();
-            run_blocking(move || copy.commit(manifest_root).map(|()| sealed_digest)).await
+            spawn_blocking(move || copy.commit(manifest_root)).await??;
+            Ok(sealed_digest)
         };
         Ok(tokio::try_join!(finish_output, commit)?.1)
     }
@@ -185,7 +226,7 @@ async fn download_pieces(session: &Arc<Session>, writer: Option<&Arc<PlaintextWr
     session.writers.lock().push(Arc::downgrade(writer));
     let mut download = std::pin::pin!(download);
     loop {
-        if decrypt_stored_pieces(&session.copy, writer).await.is_err() {
+        if decrypt_pieces(&session.copy, writer, session.copy.list_present_pieces(), *WORKER_COUNT).await.is_err() {
             session.report_event(SessionEvent::Damaged);
         }
         tokio::select! {
@@ -195,32 +236,33 @@ async fn download_pieces(session: &Arc<Session>, writer: Option<&Arc<PlaintextWr
     }
 }
 
+/// Writes every piece that `writer` lacks. A directory's listing is accepted only in order, so the concurrent pass may
+/// defer any number of pieces. The sequential pass defers none.
+async fn decrypt_remaining_pieces(copy: &Arc<StoredCopy>, writer: &Arc<PlaintextWriter>) -> Result<(), CopyError> {
+    for worker_count in [*WORKER_COUNT, 1] {
+        decrypt_pieces(copy, writer, (0..copy.layout().piece_count()).collect(), worker_count).await?;
+    }
+    Ok(())
+}
+
 /// Continues past a damaged piece, so that one pass finds all of them, and returns the first error.
-async fn decrypt_stored_pieces(copy: &Arc<StoredCopy>, writer: &Arc<PlaintextWriter>) -> Result<(), NodeError> {
-    let mut indexes = copy.list_present_pieces();
+async fn decrypt_pieces(
+    copy: &Arc<StoredCopy>,
+    writer: &Arc<PlaintextWriter>,
+    mut indexes: Vec<u32>,
+    worker_count: usize,
+) -> Result<(), CopyError> {
     indexes.retain(|index| !writer.has_piece(*index));
     let chunks: Vec<Vec<u32>> = indexes.chunks(PIECES_PER_JOB).map(<[u32]>::to_vec).collect();
     let jobs = stream::iter(chunks).map(|indexes| {
         let (copy, writer) = (copy.clone(), writer.clone());
-        tokio::task::spawn_blocking(move || {
+        spawn_blocking(move || {
             let mut buffer = Vec::new();
             let decrypt_piece =
                 |index| copy.read_piece(index, &mut buffer).map(|_| writer.write_piece(index, &mut buffer));
             indexes.into_iter().map(decrypt_piece).fold(Ok(()), Result::and)
         })
     });
-    let results: Vec<Result<(), StoreError>> =
-        jobs.buffered(*WORKER_COUNT).try_collect().await.map_err(NodeError::other)?;
+    let results: Vec<Result<(), StoreError>> = jobs.buffered(worker_count).try_collect().await?;
     Ok(results.into_iter().collect::<Result<(), _>>()?)
-}
-
-async fn publish_output(
-    writer: Arc<PlaintextWriter>,
-    info: &FileInfo,
-    file_key: &FileKey,
-    sealed_digest: &SealedDigest,
-) -> Result<FetchOutcome, NodeError> {
-    let digest = file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
-    run_blocking(move || writer.publish(digest)).await?;
-    Ok(FetchOutcome { size_bytes: info.size_bytes, digest })
 }

@@ -26,6 +26,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use self::engine::{Engine, EngineEvent, EngineSender};
+pub use self::fetch::PreparedOutput;
 use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;

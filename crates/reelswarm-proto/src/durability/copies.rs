@@ -7,15 +7,12 @@ use reelswarm_crypto::{FileId, MAX_FILE_BYTES};
 use reelswarm_log::{EntryKind, FileState, Holding, Log, VerifiedEntry};
 
 use super::records::{CopyRecord, Pin, RecordKey, Retention};
+use super::verification::{Verification, compute_max_fetch_duration};
 use super::{Context, Durability, Output, PinId, Refusal};
 use crate::replica::{Action, ReplicaError};
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(10);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
-/// A verification supports receipts for this long, plus the file size divided by `REVERIFICATION_BYTES_PER_SECOND`.
-const MIN_VERIFICATION_VALIDITY: Duration = Duration::from_secs(5);
-/// Bounds the average rate at which requests can make this device reread one copy.
-const REVERIFICATION_BYTES_PER_SECOND: u64 = 10_000_000;
 /// `Grant` entries that are kept for the recovery of one retracted file. `Share` entries have the same bound again.
 const MAX_RETAINED_GRANTS: usize = 32;
 
@@ -30,10 +27,13 @@ pub(super) struct CopyState {
     pub is_unrecorded: bool,
     /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
     pub is_provisional: bool,
-    /// This process created the copy and has not completed it yet, so a fetch hashes every piece. Any other fetch
-    /// reuses stored pieces without reading them, and does not count as a verification.
-    is_first_fetch: bool,
-    verification_time: Option<Duration>,
+    /// Until when the running fetch counts as a verification: it created the copy and has not been interrupted, so it
+    /// hashes every piece. Any other fetch reuses stored pieces without reading them.
+    first_fetch_deadline: Option<Duration>,
+    verification: Option<Verification>,
+    pub is_checking_presence: bool,
+    /// A presence check supports only the decisions that are made when its result arrives.
+    presence_time: Option<Duration>,
     damage_time: Option<Duration>,
     fetch_retry_time: Duration,
 }
@@ -76,7 +76,8 @@ impl Durability {
         self.mark_file(file_id);
         let copy = self.copies.entry(file_id).or_insert_with(|| {
             self.used_bytes += size_bytes;
-            CopyState { is_first_fetch: true, ..CopyState::new(CopyRecord { size_bytes, ..CopyRecord::default() }) }
+            let first_fetch_deadline = Some(now + compute_max_fetch_duration(size_bytes));
+            CopyState { first_fetch_deadline, ..CopyState::new(CopyRecord { size_bytes, ..CopyRecord::default() }) }
         });
         copy.record.last_use_uptime = uptime;
         copy
@@ -133,15 +134,17 @@ impl Durability {
         };
         // A report about an unknown copy may have crossed its deletion, so it does not count as a verification.
         let copy = self.copies.get(&file_id);
-        let verification_time = copy.and_then(|copy| {
-            (copy.is_verifying || copy.is_first_fetch).then_some(context.now).or(copy.verification_time)
+        let verification = copy.and_then(|copy| {
+            let is_first_fetch = copy.first_fetch_deadline.is_some_and(|deadline| context.now <= deadline);
+            let renewal = Verification::new(copy.verification, size_bytes, context.now);
+            (copy.is_verifying || is_first_fetch).then_some(renewal).or(copy.verification)
         });
         let is_repaired_pin = copy.is_some_and(|copy| copy.is_pinned() && !copy.is_complete);
         if should_seed || copy.is_none() {
             self.register_copy(file_id, size_bytes, context.now);
         }
         self.fetches.remove(&file_id);
-        self.set_integrity(file_id, true, verification_time);
+        self.set_integrity(file_id, true, verification);
         if is_repaired_pin {
             // The fetch replaced only the pieces that were known to be damaged.
             self.ensure_verified(file_id, context.now);
@@ -159,12 +162,13 @@ impl Durability {
         self.set_integrity(file_id, false, None);
     }
 
-    pub(super) fn set_integrity(&mut self, file_id: FileId, is_complete: bool, verification_time: Option<Duration>) {
+    pub(super) fn set_integrity(&mut self, file_id: FileId, is_complete: bool, verification: Option<Verification>) {
         if let Some(copy) = self.copies.get_mut(&file_id) {
             self.has_visible_change |= copy.is_complete != is_complete;
             copy.is_complete = is_complete;
-            copy.verification_time = verification_time;
-            (copy.is_verifying, copy.is_first_fetch) = (false, false);
+            copy.verification = verification;
+            (copy.is_verifying, copy.is_checking_presence) = (false, false);
+            (copy.first_fetch_deadline, copy.presence_time) = (None, None);
             copy.is_provisional &= !is_complete;
             self.mark_file(file_id);
         }
@@ -184,16 +188,33 @@ impl Durability {
         stored_size.or_else(|| Some(log.get_file(file_id)?.description.size_bytes))
     }
 
-    /// Returns whether the copy was verified recently enough to count. If not, starts a verification.
+    /// Returns whether the copy was verified recently and is in the store now. If not, starts the missing check.
     pub(super) fn ensure_verified(&mut self, file_id: FileId, now: Duration) -> bool {
         let Some(copy) = self.copies.get_mut(&file_id).filter(|copy| copy.is_complete) else { return false };
-        let validity =
-            MIN_VERIFICATION_VALIDITY + Duration::from_secs(copy.record.size_bytes / REVERIFICATION_BYTES_PER_SECOND);
-        let is_verified = copy.verification_time.is_some_and(|time| now <= time + validity);
-        if !is_verified && !std::mem::replace(&mut copy.is_verifying, true) {
-            self.outputs.push(Output::Act(Action::VerifyCopy(file_id)));
+        let (is_running, action) = if !copy.verification.is_some_and(|verification| verification.is_valid(now)) {
+            (&mut copy.is_verifying, Action::VerifyCopy(file_id))
+        } else if copy.presence_time != Some(now) {
+            (&mut copy.is_checking_presence, Action::CheckCopyPresence(file_id))
+        } else {
+            return true;
+        };
+        if !std::mem::replace(is_running, true) {
+            self.outputs.push(Output::Act(action));
         }
-        is_verified
+        false
+    }
+
+    pub fn handle_copy_present(&mut self, file_id: FileId, now: Duration) {
+        if let Some(copy) = self.copies.get_mut(&file_id).filter(|copy| copy.is_checking_presence) {
+            (copy.is_checking_presence, copy.presence_time) = (false, Some(now));
+            self.mark_file(file_id);
+        }
+    }
+
+    pub(super) fn extend_verification(&mut self, file_id: FileId, now: Duration) {
+        if let Some(CopyState { verification: Some(verification), record, .. }) = self.copies.get_mut(&file_id) {
+            verification.extend_validity(record.size_bytes, now);
+        }
     }
 
     /// Moves an entry that a retraction compacted into the record of the pinned copy, in the same transaction.
@@ -268,6 +289,12 @@ impl Durability {
                 self.outputs.push(Output::Act(Action::FetchCopy(file_id)));
                 0
             });
+        }
+        if let Some(copy) = self.copies.get_mut(&file_id)
+            && copy.lease_count == 0
+            && !self.fetches.contains_key(&file_id)
+        {
+            copy.first_fetch_deadline = None;
         }
     }
 

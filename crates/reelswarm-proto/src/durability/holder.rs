@@ -178,6 +178,11 @@ impl Durability {
     pub(super) fn answer_requests(&mut self, file_id: FileId, state: FileState, context: Context) {
         for (peer, request) in self.requests.list_requests(file_id) {
             let status = self.derive_status(file_id, &request, context);
+            if status == HolderStatus::Verifying && self.copies[&file_id].is_checking_presence {
+                // The result of the check marks the file, so an interim reply would only add a message.
+                self.timers.schedule_timer(file_id, request.get_expiry_time());
+                continue;
+            }
             let claim = (context.refusal.is_none() && context.log.has_dependencies(file_id)).then(|| {
                 let pin = self
                     .copies

@@ -22,6 +22,7 @@ mod records;
 mod shares;
 mod status;
 mod timers;
+mod verification;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -120,6 +121,7 @@ pub(crate) struct Durability {
     free_bytes: u64,
     needs_quota_check: bool,
     shares: BTreeMap<FileId, ShareRecord>,
+    unannounced_pins: BTreeMap<FileId, shares::UnannouncedPins>,
     requests: RequestTable,
     absence: AbsenceMonitor,
 
@@ -178,6 +180,7 @@ impl Durability {
             free_bytes: stored.free_bytes,
             needs_quota_check: true,
             shares,
+            unannounced_pins: BTreeMap::new(),
             requests: RequestTable::default(),
             absence: AbsenceMonitor::new(device.unreachable_since, now),
             plans: BTreeMap::new(),
@@ -325,6 +328,7 @@ impl Durability {
         self.apply_file_state(file_id, state, context);
         self.accept_requests(file_id, state, context);
         self.advance_plan(file_id, state, context);
+        self.prune_unannounced_pins(file_id, context);
         self.update_fetch(file_id, state, context.now);
         self.answer_requests(file_id, state, context);
         self.delete_obsolete_copy(file_id, state);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::MemberId;
 
 use super::collection::Collection;
 use super::contact::Contact;
@@ -24,7 +25,7 @@ const REPROBE_INTERVAL_COUNT: u32 = 3;
 const MAX_CONTACTS: usize = 64;
 /// How long the reply to a probe qualifies its sender as a replica.
 const PROBE_VALIDITY: Duration = Duration::from_secs(5);
-/// How long the best reply waits for a candidate with a better site or role, and for one that is equal in both.
+/// How long the best reply waits for a candidate with a better location rank, and for one with an equal rank.
 const BETTER_CANDIDATE_DELAY: Duration = Duration::from_millis(500);
 const EQUAL_CANDIDATE_DELAY: Duration = Duration::from_millis(20);
 /// Stalled replicas that keep fetching beside their replacements. If the source is the bottleneck, the one with the
@@ -40,7 +41,7 @@ pub(super) struct Demand<'a> {
     pub operation: Operation,
     /// Receipts for the entry or the key are missing.
     pub needs_receipts: bool,
-    /// The devices that keep their pins. Other sites than theirs are preferred.
+    /// The devices that keep their pins. Other members and sites than theirs are preferred.
     pub holders: &'a [DeviceId],
 }
 
@@ -89,13 +90,12 @@ impl Collection {
     ) -> Option<Duration> {
         let now = context.now;
         self.cancel_stalled_replicas(outputs, now);
-        let is_active = |contact: &&Contact| contact.is_replica() && !contact.is_stalled(self.size_bytes, now);
-        let mut missing_count = demand.replica_count.saturating_sub(self.contacts.values().filter(is_active).count());
+        let mut missing_count = demand.replica_count.saturating_sub(self.iter_active_replicas(now).count());
         while missing_count > 0 {
-            let sites = self.list_covered_sites(demand, context);
-            let Some(device_id) = self.find_best_candidate(demand, &sites, context) else { break };
+            let coverage = self.compute_coverage(demand, context);
+            let Some(device_id) = self.find_best_candidate(demand, &coverage, context) else { break };
             let selection_time = *self.search.selection_start_time.get_or_insert(now)
-                + self.get_selection_delay(device_id, &sites, context);
+                + self.get_selection_delay(device_id, &coverage, context);
             if now < selection_time {
                 return Some(selection_time);
             }
@@ -126,13 +126,19 @@ impl Collection {
         }
     }
 
-    fn list_covered_sites<'a>(&self, demand: &Demand, context: Context<'a>) -> BTreeSet<&'a str> {
-        let is_active = |contact: &Contact| contact.is_replica() && !contact.is_stalled(self.size_bytes, context.now);
-        let replicas = self.contacts.iter().filter(|(_, contact)| is_active(contact)).map(|(device_id, _)| device_id);
-        demand.holders.iter().chain(replicas).map(|&device_id| context.get_site(device_id)).collect()
+    pub fn iter_active_replicas(&self, now: Duration) -> impl Iterator<Item = DeviceId> {
+        let is_active = move |contact: &Contact| contact.is_replica() && !contact.is_stalled(self.size_bytes, now);
+        self.contacts.iter().filter(move |(_, contact)| is_active(contact)).map(|(&device_id, _)| device_id)
     }
 
-    fn find_best_candidate(&self, demand: &Demand, sites: &BTreeSet<&str>, context: Context) -> Option<DeviceId> {
+    fn compute_coverage<'a>(&self, demand: &Demand, context: Context<'a>) -> Coverage<'a> {
+        let device_ids = demand.holders.iter().copied().chain(self.iter_active_replicas(context.now));
+        let (member_ids, site_names) =
+            device_ids.map(|device_id| (context.log.get_member_id(device_id), context.get_site(device_id))).collect();
+        Coverage { member_ids, site_names }
+    }
+
+    fn find_best_candidate(&self, demand: &Demand, coverage: &Coverage, context: Context) -> Option<DeviceId> {
         let score_candidate = |(&device_id, contact): (&DeviceId, &Contact)| {
             if contact.is_replica() || context.now > contact.last_reply_time + PROBE_VALIDITY {
                 return None;
@@ -150,20 +156,20 @@ impl Collection {
             let affinity = compute_affinity(self.file_id, device_id);
             let failure_score = Reverse(contact.selection_count);
             Some((
-                (failure_score, is_replicating, rank_location(device_id, sites, context), load_score, affinity),
+                (failure_score, is_replicating, rank_location(device_id, coverage, context), load_score, affinity),
                 device_id,
             ))
         };
         self.contacts.iter().filter_map(score_candidate).max().map(|(_, device_id)| device_id)
     }
 
-    fn get_selection_delay(&self, candidate_id: DeviceId, sites: &BTreeSet<&str>, context: Context) -> Duration {
+    fn get_selection_delay(&self, candidate_id: DeviceId, coverage: &Coverage, context: Context) -> Duration {
         let awaited = self.contacts.iter().filter(|(_, contact)| !contact.is_replica() && contact.is_awaiting_reply());
-        let best_awaited_rank = awaited.map(|(&device_id, _)| rank_location(device_id, sites, context)).max();
+        let best_awaited_rank = awaited.map(|(&device_id, _)| rank_location(device_id, coverage, context)).max();
         if best_awaited_rank.is_some() && self.contacts[&candidate_id].selection_count > 0 {
             return BETTER_CANDIDATE_DELAY;
         }
-        match best_awaited_rank.cmp(&Some(rank_location(candidate_id, sites, context))) {
+        match best_awaited_rank.cmp(&Some(rank_location(candidate_id, coverage, context))) {
             std::cmp::Ordering::Greater => BETTER_CANDIDATE_DELAY,
             std::cmp::Ordering::Equal => EQUAL_CANDIDATE_DELAY,
             std::cmp::Ordering::Less => Duration::ZERO,
@@ -184,7 +190,7 @@ impl Collection {
             }
             None => *device_id != context.device_id && !demand.holders.contains(device_id),
         };
-        let sites = self.list_covered_sites(demand, context);
+        let coverage = self.compute_coverage(demand, context);
         let own_member_id = context.log.get_member_id(context.device_id);
         let mut candidates: Vec<DeviceId> = context.log.iter_current_device_ids().filter(is_candidate).collect();
         candidates.sort_by_cached_key(|&device_id| {
@@ -196,7 +202,7 @@ impl Collection {
                         .map(|contact| contact.last_request_time)
                         .filter(|_| self.search.get_age(now) > Duration::ZERO),
                 ),
-                rank_location(device_id, &sites, context),
+                rank_location(device_id, &coverage, context),
                 context.log.get_holding(device_id, self.file_id).is_seeded,
                 context.log.get_member_id(device_id) != own_member_id,
                 compute_affinity(self.file_id, device_id),
@@ -223,8 +229,18 @@ impl Collection {
     }
 }
 
-/// Higher is better: a site outside `covered_sites`, then the storage role.
-fn rank_location(device_id: DeviceId, covered_sites: &BTreeSet<&str>, context: Context) -> (bool, bool) {
-    let info = context.log.get_device_info(device_id);
-    info.map_or((false, false), |info| (!covered_sites.contains(info.site.as_str()), info.is_storage))
+/// The members and sites that have or are fetching a pinned copy.
+struct Coverage<'a> {
+    member_ids: BTreeSet<Option<MemberId>>,
+    site_names: BTreeSet<&'a str>,
+}
+
+/// Higher is better: the pins span two members, so that no removal takes them all; then a new site; then the storage role.
+fn rank_location(device_id: DeviceId, coverage: &Coverage, context: Context) -> (bool, bool, bool) {
+    let (member_id, info) = (context.log.get_member_id(device_id), context.log.get_device_info(device_id));
+    (
+        coverage.member_ids.iter().any(|&other_id| other_id != member_id),
+        info.is_some_and(|info| !coverage.site_names.contains(info.site.as_str())),
+        info.is_some_and(|info| info.is_storage),
+    )
 }

@@ -33,16 +33,16 @@ impl Durability {
 
     pub fn get_storage_status(&self, log: &Log) -> StorageStatus {
         let pinned_copies = self.copies.iter().filter(|(_, copy)| copy.is_pinned() || copy.is_unrecorded);
-        // No device may fetch a file in these states, so its pin cannot be handed over.
-        let is_withdrawn = |file_id| {
-            matches!(log.get_file_state(file_id), FileState::Retracted | FileState::Voided | FileState::Conflicted)
-        };
+        let pinned_states = pinned_copies.clone().map(|(&file_id, _)| log.get_file_state(file_id));
+        // A voided share is not withdrawn: an admin can restore it, and this pin may be its last copy.
+        let is_withdrawn = |state: &FileState| matches!(state, FileState::Retracted | FileState::Conflicted);
         StorageStatus {
             quota_bytes: self.settings.quota_bytes,
             used_bytes: self.used_bytes,
-            pinned_bytes: pinned_copies.clone().map(|(_, copy)| copy.record.size_bytes).sum(),
+            pinned_bytes: pinned_copies.map(|(_, copy)| copy.record.size_bytes).sum(),
             copy_count: self.copies.len(),
-            pinned_copy_count: pinned_copies.filter(|(file_id, _)| !is_withdrawn(**file_id)).count(),
+            pinned_copy_count: pinned_states.clone().filter(|state| !is_withdrawn(state)).count(),
+            voided_copy_count: pinned_states.filter(|&state| state == FileState::Voided).count(),
             is_draining: self.is_draining,
         }
     }

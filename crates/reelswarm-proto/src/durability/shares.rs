@@ -3,18 +3,27 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use reelswarm_crypto::FileId;
+use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileState, Log};
 
 use super::collection::{Collection, Tally};
 use super::placement::Demand;
 use super::policy::list_other_pinners;
 use super::records::{RecordKey, ShareRecord};
+use super::verification::Verification;
 use super::{Context, Durability, HolderStatus, Operation, Refusal, ShareState, ShareStatus};
 use crate::sync::SyncState;
 
 /// Members besides the sharer that must have the entry on disk.
 const REQUIRED_ENTRY_MEMBERS: usize = 2;
+/// How long a receipt stands in for its holder's `Holdings` entry in a share's status: the convergence time of the log.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Receipts are sent directly, so they can save a share before gossip delivers the pins that they confirm.
+pub(super) struct UnannouncedPins {
+    device_ids: Vec<DeviceId>,
+    expiry_time: Duration,
+}
 
 /// What separates a share from `saved`.
 #[derive(Default, PartialEq, Eq)]
@@ -42,7 +51,7 @@ impl Durability {
     /// Seeds and pins the copy that sealing has committed.
     pub fn finish_share(&mut self, file_id: FileId, size_bytes: u64, now: Duration) {
         self.register_copy(file_id, size_bytes, now);
-        self.set_integrity(file_id, true, Some(now));
+        self.set_integrity(file_id, true, Some(Verification::new(None, size_bytes, now)));
         self.set_seeded(file_id, true);
         self.create_pin(file_id);
     }
@@ -93,12 +102,18 @@ impl Durability {
         let tally = collection.tally_receipts(context.log);
         let shortfall = self.compute_shortfall(collection, &tally, context);
         let has_own_copy = self.copies.get(&file_id).is_some_and(|copy| copy.get_complete_pin_id().is_some());
+        if collection.iter_active_replicas(context.now).next().is_some() {
+            // Serving a replica rereads and checks this copy's pieces.
+            self.extend_verification(file_id, context.now);
+        }
         if shortfall == Shortfall::default() && !is_offered && context.refusal != Some(Refusal::WriteFailure) {
             let fresh_tally = collection.tally_fresh_receipts(&mut self.rng, context);
             if (!has_own_copy || self.ensure_verified(file_id, context.now))
                 && self.compute_shortfall(collection, &fresh_tally, context) == Shortfall::default()
             {
                 self.set_share_record(file_id, ShareRecord::Saved);
+                let (device_ids, expiry_time) = (fresh_tally.pinning_devices, context.now + ANNOUNCEMENT_TIMEOUT);
+                self.unannounced_pins.insert(file_id, UnannouncedPins { device_ids, expiry_time });
                 return true;
             }
         }
@@ -112,6 +127,22 @@ impl Durability {
         };
         self.meet_demand(collection, &demand, context);
         false
+    }
+
+    pub(super) fn prune_unannounced_pins(&mut self, file_id: FileId, context: Context) {
+        let Some(pins) = self.unannounced_pins.get_mut(&file_id) else { return };
+        let log = context.log;
+        pins.device_ids
+            .retain(|&device_id| log.is_current(device_id) && !log.get_holding(device_id, file_id).is_pinned);
+        if pins.device_ids.is_empty() || context.now >= pins.expiry_time {
+            self.unannounced_pins.remove(&file_id);
+        } else {
+            self.timers.schedule_timer(file_id, pins.expiry_time);
+        }
+    }
+
+    pub fn list_unannounced_pinners(&self, file_id: FileId) -> Vec<DeviceId> {
+        self.unannounced_pins.get(&file_id).map(|pins| pins.device_ids.clone()).unwrap_or_default()
     }
 
     fn compute_shortfall(&self, collection: &Collection, tally: &Tally, context: Context) -> Shortfall {

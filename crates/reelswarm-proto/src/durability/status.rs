@@ -63,6 +63,8 @@ pub struct StorageStatus {
     pub copy_count: usize,
     /// Pins of files that are not retracted. A drain is complete when this is 0.
     pub pinned_copy_count: usize,
+    /// Those of `pinned_copy_count` that cannot be handed over until an admin restores their shares.
+    pub voided_copy_count: usize,
     pub is_draining: bool,
 }
 

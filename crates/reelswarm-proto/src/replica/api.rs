@@ -159,6 +159,8 @@ pub enum Event {
     },
     /// A piece of a complete copy is corrupt or missing. Also the negative answer to [`Action::VerifyCopy`].
     CopyDamaged(FileId),
+    /// The positive answer to [`Action::CheckCopyPresence`].
+    CopyPresent(FileId),
     /// Free space on the piece store's volume. Report it every few seconds and before [`Command::ReserveSpace`].
     FreeSpace {
         free_bytes: u64,
@@ -190,6 +192,8 @@ pub enum Action {
     DeleteCopy(FileId),
     /// Read and check every piece, then report [`Event::CopyCompleted`] or [`Event::CopyDamaged`].
     VerifyCopy(FileId),
+    /// Check that the store has the committed copy, then report [`Event::CopyPresent`] or [`Event::CopyDamaged`].
+    CheckCopyPresence(FileId),
     /// Query results may have changed: wake the callers that wait on them.
     NotifyChange {
         is_membership_changed: bool,

@@ -164,6 +164,7 @@ impl Replica {
                 self.durability.handle_fetch_failure(file_id, is_out_of_space, now)
             }
             Event::CopyDamaged(file_id) => self.durability.handle_copy_damaged(file_id, now),
+            Event::CopyPresent(file_id) => self.durability.handle_copy_present(file_id, now),
             Event::FreeSpace { free_bytes } => self.durability.set_free_bytes(free_bytes),
         }
         self.advance_state();

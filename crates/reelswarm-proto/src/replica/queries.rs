@@ -56,6 +56,11 @@ impl Replica {
         self.durability.get_share_status(file_id, self.core.get_context())
     }
 
+    /// Returns the devices whose receipts have just saved `file_id`, and whose pins have not reached the log yet.
+    pub fn list_unannounced_pinners(&self, file_id: FileId) -> Vec<DeviceId> {
+        self.durability.list_unannounced_pinners(file_id)
+    }
+
     pub fn list_pending_shares(&self) -> Vec<FileId> {
         self.durability.list_pending_shares(&self.core.log)
     }

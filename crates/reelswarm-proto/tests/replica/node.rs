@@ -97,6 +97,7 @@ pub struct Node {
     pub partition: usize,
     pub fetch_bytes_per_second: u64,
     pub started_fetch_count: usize,
+    pub successful_verification_count: usize,
     pub disconnected_peers: Vec<DeviceId>,
 }
 
@@ -112,6 +113,7 @@ impl Node {
             partition: 0,
             fetch_bytes_per_second: 100_000_000,
             started_fetch_count: 0,
+            successful_verification_count: 0,
             disconnected_peers: Vec::new(),
         }
     }
@@ -168,11 +170,20 @@ impl Node {
                 Action::CancelFetch(file_id) => _ = process.fetches.remove(&file_id),
                 Action::DeleteCopy(file_id) => _ = self.disk.copies.remove(&file_id),
                 Action::VerifyCopy(file_id) if self.disk.has_intact_copy(file_id) => {
+                    self.successful_verification_count += 1;
                     process.events.push(Event::CopyCompleted { file_id, should_seed: false });
                 }
                 Action::VerifyCopy(file_id) => {
                     self.disk.copies.remove(&file_id);
                     process.events.push(Event::CopyDamaged(file_id));
+                }
+                Action::CheckCopyPresence(file_id) => {
+                    let is_present = self.disk.copies.get(&file_id).is_some_and(|copy| copy.is_committed);
+                    process.events.push(if is_present {
+                        Event::CopyPresent(file_id)
+                    } else {
+                        Event::CopyDamaged(file_id)
+                    });
                 }
                 Action::NotifyChange { .. } => {}
             }

@@ -7,7 +7,9 @@ use reelswarm_proto::durability::DurabilityMessage;
 use reelswarm_proto::replica::{Command, ControlMessage, ErrorClass, ReplicaError, ShareState};
 
 use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT, describe_file};
-use crate::node::DiskMode;
+use crate::node::{DiskMode, StoredCopy};
+
+const LARGE_FILE_BYTES: u64 = 60_000_000_000;
 
 fn has_sent_receipt(cluster: &Cluster, index: usize) -> bool {
     cluster.sent_messages.iter().any(|(sender, message)| {
@@ -218,4 +220,75 @@ fn failed_seal_keeps_its_reason_and_frees_the_replica() {
     let status = cluster.get_share_status(0, file_id);
     assert_eq!((status.state, status.reason.as_deref()), (ShareState::Failed, Some("source changed")));
     assert!(cluster.nodes[1..].iter().all(|node| node.disk.copies.is_empty()));
+}
+
+#[test]
+fn replica_goes_to_another_member_before_another_site() {
+    let mut cluster = Cluster::new("aaa", 13);
+    let sibling = cluster.add_sibling(1, "b");
+    cluster.reconfigure_nodes([sibling], |node| node.info.is_storage = true);
+    for _ in 0..4 {
+        assert_ne!(cluster.save_file(1).1, sibling);
+    }
+}
+
+#[test]
+fn deleted_or_corrupt_large_copy_does_not_save_a_share() {
+    for (victim, is_deleted) in [(0, true), (1, true), (0, false), (1, false)] {
+        let mut cluster = Cluster::new("abc", 14);
+        cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = LARGE_FILE_BYTES);
+        cluster.stop_node(2);
+        let file_id = cluster.begin_share(0, LARGE_FILE_BYTES, 2);
+        cluster.finish_share(0, file_id);
+        cluster.advance_clock(TIMEOUT);
+        assert_eq!(cluster.list_pinners(file_id), [0, 1]);
+        if is_deleted {
+            cluster.nodes[victim].disk.copies.clear();
+        } else {
+            cluster.nodes[victim].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
+            cluster.advance_clock(Duration::from_mins(5));
+        }
+        cluster.start_node(2);
+        cluster.wait_until_saved(0, file_id);
+    }
+}
+
+#[test]
+fn long_replica_transfer_causes_no_reread() {
+    let mut cluster = Cluster::new("abc", 15);
+    let file_id = cluster.begin_share(0, LARGE_FILE_BYTES, 2);
+    cluster.finish_share(0, file_id);
+    cluster.advance_clock(Duration::from_secs(590));
+    cluster.assert_pending(0, file_id, "a replica has received");
+    cluster.wait_until_saved(0, file_id);
+    assert!(cluster.nodes.iter().all(|node| node.successful_verification_count == 0));
+}
+
+#[test]
+fn pieces_of_a_cancelled_fetch_are_verified_before_a_receipt() {
+    let mut cluster = Cluster::new("aab", 16);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.run_command(1, Command::ReserveSpace { file_id, size_bytes: FILE_BYTES }).unwrap();
+    let copy =
+        StoredCopy { size_bytes: FILE_BYTES, completed_bytes: FILE_BYTES / 2, is_committed: false, is_corrupt: true };
+    cluster.nodes[1].disk.copies.insert(file_id, copy);
+    cluster.get_process(1).replica.release_lease(file_id);
+    cluster.run_command(replica, Command::Unseed(file_id)).unwrap();
+    cluster.wait_until(|cluster| !cluster.list_pinners(file_id).contains(&replica));
+    assert_eq!(cluster.list_pinners(file_id), [0, 1]);
+}
+
+#[test]
+fn saved_share_accounts_for_each_pin_once() {
+    let mut cluster = Cluster::new("aaaabbbbcccc", 17);
+    for _ in 0..4 {
+        let file_id = cluster.begin_share(0, FILE_BYTES, 3);
+        cluster.finish_share(0, file_id);
+        cluster.wait_until_saved(0, file_id);
+        for _ in 0..10 {
+            let sharer = cluster.get_replica(0);
+            assert_eq!(sharer.log().list_pinners(file_id).len() + sharer.list_unannounced_pinners(file_id).len(), 3);
+            cluster.run_step();
+        }
+    }
 }

@@ -112,6 +112,11 @@ impl World {
             ProcessEvent::TransferTick => self.advance_transfers(machine_index),
             ProcessEvent::WriteEnded => self.end_write(machine_index),
             ProcessEvent::VerificationEnded(file_id) => self.end_verification(machine_index, file_id),
+            ProcessEvent::PresenceCheckEnded(file_id) => {
+                let is_present = self.machines[machine_index].disk.has_committed_copy(file_id);
+                let event = if is_present { Event::CopyPresent(file_id) } else { Event::CopyDamaged(file_id) };
+                self.report_event(machine_index, event);
+            }
             ProcessEvent::Replica(event) => self.report_event(machine_index, event),
             ProcessEvent::Packet { link_index, packet } => self.receive_packet(machine_index, link_index, packet),
             ProcessEvent::LinkClosed { link_index } => self.handle_closed_link(machine_index, link_index),
@@ -198,6 +203,10 @@ impl World {
                 self.check_pins(machine_index)?;
             }
             Action::VerifyCopy(file_id) => self.start_verification(machine_index, file_id),
+            Action::CheckCopyPresence(file_id) => {
+                let delay = self.draw_delay(1, 10);
+                self.schedule_process_event(machine_index, delay, ProcessEvent::PresenceCheckEnded(file_id));
+            }
             Action::NotifyChange { .. } => {
                 process.transfers.update_directory(&process.replica, self.oracle.files.keys().copied());
                 self.check_replica(machine_index)?;

@@ -109,7 +109,7 @@ mod tests {
 
     #[test]
     fn short_run_violates_no_invariant() {
-        let report = run_first_seeds(6);
+        let report = run_first_seeds(12);
         assert_eq!(report.violations, BTreeMap::new());
         for name in ["check.Saved", "check.Receipt", "check.PinReleased", "fault.Crash", "fault.Partition"] {
             assert!(report.event_counts.contains_key(name), "the run has no event {name}");
@@ -118,6 +118,6 @@ mod tests {
 
     #[test]
     fn seed_determines_the_run() {
-        assert_eq!(run_first_seeds(1), run_first_seeds(1));
+        assert_eq!(run_first_seeds(2), run_first_seeds(2));
     }
 }

@@ -21,13 +21,14 @@ use super::workload::OPERATION_WEIGHTS;
 
 /// The machine that has the root key. It is never removed or cloned, and always accepts connections.
 pub(super) const FOUNDER_INDEX: usize = 0;
-const FAULT_PHASE_DURATION: Duration = Duration::from_secs(60);
+const FAULT_PHASE_DURATION: Duration = Duration::from_secs(120);
 
 pub(super) enum ProcessEvent {
     Tick,
     TransferTick,
     WriteEnded,
     VerificationEnded(FileId),
+    PresenceCheckEnded(FileId),
     Replica(Event),
     Packet { link_index: usize, packet: Packet },
     LinkClosed { link_index: usize },

@@ -59,13 +59,13 @@ pub async fn create_invitation(session: &Session, arguments: InviteArguments) ->
 }
 
 pub async fn remove_member(session: &Session, arguments: RemoveArguments) -> CommandResult {
-    let RemoveArguments { member, device, yes } = arguments;
+    let RemoveArguments { member, device, force, yes } = arguments;
     let target = match &device {
         Some(device) => format!("device {device:?}"),
         None => format!("member {:?}", member.as_deref().unwrap_or_default()),
     };
     confirm_action(&format!("Permanently remove {target} from the group?"), yes)?;
-    session.print_reply(RemoveMember { member, device }, |_| format!("Removed {target}.")).await
+    session.print_reply(RemoveMember { member, device, is_forced: force }, |_| format!("Removed {target}.")).await
 }
 
 pub async fn list_voided_files(session: &Session) -> CommandResult {

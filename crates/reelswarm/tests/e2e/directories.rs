@@ -110,3 +110,22 @@ fn reference_tool_verifies_fetched_cards() {
         assert_ne!(run_tool("ascmhl-debug", "verify", directory).exit_code, Some(0));
     }
 }
+
+#[test]
+fn stored_directory_with_a_listing_of_many_pieces_is_fetched_and_recovered() {
+    let workspace = Workspace::new();
+    let [node] = workspace.start_group(["sharer"]);
+    workspace.create_directory("links");
+    // Long link targets give a listing of about 2 MB, or 120 pieces, from few entries.
+    for index in 0..2000 {
+        std::os::unix::fs::symlink("target/".repeat(140) + "file", workspace.get_path(format!("links/{index}")))
+            .unwrap();
+    }
+    let file_id = node.publish_file(&["links"]);
+    node.fetch_file(&file_id, "fetched").expect_json();
+    node.run_json(&["retract", &file_id]);
+    node.run_json(&["recover", &file_id, "--output", "recovered"]);
+    for output_directory in ["fetched", "recovered"] {
+        assert_eq!(workspace.list_directory(output_directory), workspace.list_directory("links"));
+    }
+}

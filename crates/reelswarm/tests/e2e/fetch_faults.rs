@@ -145,7 +145,11 @@ fn full_volume_fails_the_fetch_and_a_retry_succeeds() {
     let fetch = fetcher.start_fetch(&file_id, "volume/first");
     let filler_path = format!("{volume}/filler");
     fs::write(&filler_path, vec![1; 101 << 20]).unwrap_err();
-    fetcher.fetch_file(&file_id, "volume/second").expect_failure(7, "bytes needed");
+    let failure = fetcher.fetch_file(&file_id, "volume/second").expect_failure(7, "bytes needed");
+    let (prefix, _) = failure["error"]["message"].as_str().unwrap().split_once(" bytes needed").unwrap();
+    let needed_bytes: u64 = prefix.rsplit_once(' ').unwrap().1.parse().unwrap();
+    // The plaintext, plus the ciphertext and its metadata unless the first fetch has allocated them.
+    assert!((20_000_000..=40_500_000).contains(&needed_bytes), "{failure}");
     sharer.set_config("");
     // The first fetch fails unless it had preallocated all of its space.
     let output = fetch.wait_for_exit();

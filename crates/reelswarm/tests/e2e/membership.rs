@@ -46,7 +46,7 @@ fn admin_removes_one_device_and_then_its_member() {
     admin.run_json(&["remove", "bob"]);
     assert_eq!(collect_field(&admin.run_json(&["members"])["members"], "name"), ["admin"]);
     bob.wait_for_json(&["status"], |status| status["is_removed"] == true);
-    bob.run_command(&["share", "cut.mov"]).expect_failure(5, "not a current device");
+    bob.run_command(&["share", "cut.mov"]).expect_failure(5, "removed");
 }
 
 #[test]
@@ -65,6 +65,8 @@ fn admin_restores_a_share_that_a_removal_missed() {
 
     admin.wait_for_json(&["voided"], |reply| collect_field(&reply["files"], "name") == ["cut.mov"]);
     assert_eq!(admin.run_json(&["list"])["match_count"], 0);
+    holder.wait_for_json(&["list"], |reply| reply["match_count"] == 0);
+    assert_eq!(holder.run_command(&["drain"]).expect_failure(1, "1 voided share")["pinned_file_count"], 1);
     assert_eq!(admin.run_json(&["restore", "cut.mov"])["file_id"], file_id);
     admin.fetch_file("cut.mov", "output").expect_json();
     workspace.assert_equal_files("output", "cut.mov");
@@ -88,5 +90,22 @@ fn restored_root_key_lets_another_admin_remove_the_founder() {
     assert_eq!(workspace.get_path("root.key").metadata().unwrap().mode() & 0o777, 0o600);
     admin.run_json(&["root-key", "restore", "root.key"]);
     admin.run_json(&["remove", "founder"]);
+    assert_eq!(collect_field(&admin.run_json(&["members"])["members"], "name"), ["admin"]);
+}
+
+#[test]
+fn removal_of_every_holder_of_a_file_needs_force() {
+    let workspace = Workspace::new();
+    let [admin, bob] = workspace.start_group(["admin", "bob"]);
+    admin.run_json(&["drain"]);
+    let _laptop = workspace.add_node("laptop", &bob, &["--device"]);
+    workspace.write_source("cut.mov", 1000);
+    let file_id = bob.publish_file(&["cut.mov"]);
+    admin.wait_until_listed(&file_id);
+    admin.wait_for_json(&["status", &file_id], |status| status["copies_by_site"]["london"] == 2);
+
+    admin.run_command(&["remove", "bob"]).expect_failure(1, "every copy of \"cut.mov\"");
+    assert_eq!(collect_field(&admin.run_json(&["members"])["members"], "name"), ["admin", "bob"]);
+    admin.run_json(&["remove", "bob", "--force"]);
     assert_eq!(collect_field(&admin.run_json(&["members"])["members"], "name"), ["admin"]);
 }

@@ -50,7 +50,7 @@ fn file_is_selected_by_id_unique_prefix_or_unique_name() {
         assert_eq!(node.run_json(&["status", selector])["file_id"], file_id);
     }
     node.publish_file(&["cut.mov"]);
-    node.fetch_file("cut.mov", "output").expect_failure(6, "matches 2 files");
+    node.fetch_file("cut.mov", "output").expect_failure(6, &file_id[..12]);
     node.fetch_file("other.mov", "output").expect_failure(6, "other.mov");
 
     let unknown_id = format!("{}{}", "0".repeat(16), &file_id[16..]);

@@ -19,8 +19,9 @@ pub async fn fetch_file(services: &Services, request: FetchFile) -> Result<Fetch
         check_output_path(&request.path).await?;
     }
     let fetcher = SwarmFetcher { control: services.control.clone(), transfers: services.transfers.clone() };
-    let fetch = fetcher.fetch_file(file_id, request.path.to_path_buf());
-    let outcome = services.run_transfer(file_id, deadline, fetch).await?;
+    let preparation = fetcher.prepare_output(file_id, request.path.to_path_buf());
+    let output = services.run_transfer(file_id, deadline, preparation).await?;
+    let outcome = fetcher.publish_output(file_id, &request.path, output).await?;
     let mhl_path = if request.should_write_mhl { Some(write_manifest(&request.path).await?) } else { None };
     Ok(FetchedFile { file_id, path: request.path, size_bytes: outcome.size_bytes, digest: outcome.digest, mhl_path })
 }

@@ -25,7 +25,7 @@ pub async fn remove_member(services: &Services, request: RemoveMember) -> Result
         (None, Some(device_prefix)) => find_device_owner(services, device_prefix)?,
         (None, None) => return Err(NodeError::new(ErrorKind::Usage, "a removal needs `member` or `device`")),
     };
-    services.control.remove_member(&member, request.device.as_deref()).await.map(|()| EmptyReply {})
+    services.control.remove_member(&member, request.device.as_deref(), request.is_forced).await.map(|()| EmptyReply {})
 }
 
 /// Returns the ID of the only member with a device whose ID starts with `device_prefix`.

@@ -1,0 +1,63 @@
+//! How long one check of every piece of a copy supports receipts.
+
+use std::time::Duration;
+
+const MIN_VALIDITY: Duration = Duration::from_secs(5);
+/// Caps the validity for a large copy. Only [`Verification::new`] after a recent expiry and
+/// [`Verification::extend_validity`] exceed it.
+const VALIDITY_CAP: Duration = Duration::from_mins(5);
+/// Bounds the sustained rate at which requests can make this device reread one copy.
+const REVERIFICATION_BYTES_PER_SECOND: u64 = 10_000_000;
+
+#[derive(Clone, Copy)]
+pub(super) struct Verification {
+    end_time: Duration,
+    validity: Duration,
+}
+
+impl Verification {
+    /// Doubles the validity of a recent `previous` verification. With a fixed cap, two holders that each need longer
+    /// than the cap to reread their copies would never have valid verifications at the same time.
+    pub fn new(previous: Option<Self>, size_bytes: u64, now: Duration) -> Self {
+        let max_validity = compute_max_validity(size_bytes);
+        let recent = previous.filter(|previous| now <= previous.end_time + 2 * max_validity);
+        Self { end_time: now, validity: recent.map_or(VALIDITY_CAP, |recent| 2 * recent.validity).min(max_validity) }
+    }
+
+    pub fn is_valid(self, now: Duration) -> bool {
+        now <= self.end_time + self.validity
+    }
+
+    /// Restarts the cap at `now`, unless the verification has expired.
+    pub fn extend_validity(&mut self, size_bytes: u64, now: Duration) {
+        if self.is_valid(now) {
+            self.validity = self.validity.max(now - self.end_time + VALIDITY_CAP).min(compute_max_validity(size_bytes));
+        }
+    }
+}
+
+/// A first fetch that takes longer than this is not a verification, because its earliest pieces are too old.
+pub(super) fn compute_max_fetch_duration(size_bytes: u64) -> Duration {
+    compute_max_validity(size_bytes).max(VALIDITY_CAP)
+}
+
+fn compute_max_validity(size_bytes: u64) -> Duration {
+    MIN_VALIDITY + Duration::from_secs(size_bytes / REVERIFICATION_BYTES_PER_SECOND)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holders_that_reread_for_longer_than_the_cap_become_valid_together() {
+        let (size_bytes, read_duration) = (60_000_000_000, 3 * VALIDITY_CAP);
+        let mut verifications = [None; 2];
+        let read_count = (1..20).find(|&read_count| {
+            let (now, verification) = (read_duration * read_count, &mut verifications[read_count as usize % 2]);
+            *verification = Some(Verification::new(*verification, size_bytes, now));
+            verifications.iter().all(|verification| verification.is_some_and(|verification| verification.is_valid(now)))
+        });
+        assert_eq!(read_count, Some(6));
+    }
+}
