@@ -33,3 +33,9 @@ admin, who was offline, so it never reconciled. An emptied device needs some pee
 
 Seeders were at first to pin whenever a file lacked pins. Same-site fetchers finish before a replica behind the WAN does,
 so both copies would often have ended in one site. A seeder now pins only if no holder answers its ping.
+
+## Members before sites
+
+Placement first ranked a new site above another member. A sharer with a second device at another site then held both
+pins, and its removal left a saved file without a holder. A second member now ranks first, even if that puts both
+copies in one site. It stays a preference, because a sibling device is better than no replica, so `remove` also checks.

@@ -12,12 +12,19 @@ that word false. The rejected options were reasoned through, not built.
 | Receipts as soft state under one nonce, valid for 10 s | Chosen. It costs one more round trip after a long transfer, and restarts need no special case |
 
 A fresh receipt is still false if the file was deleted behind the daemon, so a holder rereads its copy first. Rereading
-60 GB for each receipt would spoil the time to `saved`, so a verification lasts 5 s plus 1 s per 10 MB. That leaves a
-window of 100 minutes for 60 GB, which only serving and scrubbing cover.
+60 GB for each receipt would spoil the time to `saved`, so a verification at first lasted 5 s plus 1 s per 10 MB. A review
+showed that even a deleted 60 GB copy then got receipts for 100 minutes. The options were reasoned, not timed:
+
+| Option | Result |
+|---|---|
+| Read the header and commit marker before each receipt | Chosen. It finds deletion and truncation, and no corruption |
+| A fixed cap of 5 minutes | Rejected alone. Two holders that each need longer than that to reread are never valid together, and the sharer rereads after every transfer of more than 5 minutes |
+| The cap, doubled by each repeated verification, and extended at the sharer while a replica fetches | Chosen. In a unit test, two holders that need 15 minutes a read are valid together after 6 reads. Under constant requests the window grows back to the old bound |
 
 The first version took every completed fetch for a verification. But a resumed or repairing fetch reuses stored pieces
 without reading them, so a copy that was corrupted while partial got a receipt. Now only a copy's first fetch, within one
-process, counts; any other is followed by a full read before a receipt.
+process, counts; any other is followed by a full read before a receipt. That flag at first survived a cancelled fetch, so
+pieces that were days old counted as verified. It now ends with the fetch, and at a deadline.
 
 ## Handover and surplus
 
