@@ -10,6 +10,7 @@ mod discovery;
 mod download;
 mod exchange;
 mod message;
+mod pause;
 mod peer;
 mod piece_set;
 mod pull;

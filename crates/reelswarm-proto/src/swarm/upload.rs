@@ -11,6 +11,7 @@ use reelswarm_crypto::{DeviceId, PieceLayout};
 
 use super::exchange::{Exchange, ProtocolViolation};
 use super::message::{Answer, PieceHeader};
+use super::pause::UploadPause;
 use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
 use super::piece_set::{PieceSet, Stripes, iterate_indexes};
 use super::window::{Load, Window};
@@ -20,23 +21,13 @@ use super::{Context, SwarmAction, tune};
 /// so frozen peers cannot hold the window.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A fetcher whose full window uploads at less than this fraction of its download rate has a slow uplink.
-const SLOW_UPLINK_RATIO: f64 = 0.4;
-const SLOW_UPLINK_DETECTION_TIME: Duration = Duration::from_secs(2);
-/// Each pause of a slow uplink lasts twice as long as the one before.
-const MIN_PAUSE_DURATION: Duration = Duration::from_secs(4);
-const MAX_PAUSE_DURATION: Duration = Duration::from_secs(64);
-
 pub struct Upload {
     pub window: Window,
     /// On a source, the stored pieces that no peer has or has been offered.
     pub unsent_pieces: PieceSet,
     /// Pieces that are not offered to other sites yet, with the time at which they will be.
     withheld_pieces: VecDeque<(u32, Duration)>,
-    /// The latest time at which the uplink kept up with the downlink.
-    last_balanced_time: Duration,
-    pause_end_time: Duration,
-    pause_duration: Duration,
+    pause: UploadPause,
 }
 
 impl Upload {
@@ -45,9 +36,7 @@ impl Upload {
             window: Window::new(layout.piece_bytes()),
             unsent_pieces: PieceSet::new(layout.piece_count()),
             withheld_pieces: VecDeque::new(),
-            last_balanced_time: Duration::ZERO,
-            pause_end_time: Duration::ZERO,
-            pause_duration: MIN_PAUSE_DURATION,
+            pause: UploadPause::default(),
         }
     }
 
@@ -111,23 +100,18 @@ impl Exchange {
         }
     }
 
-    /// Uploads on a slow uplink add little, and delay the claims that drive this device's download.
     /// An importer never pauses, since its site depends on it.
     pub fn pause_slow_uplink(&mut self, now: Duration) {
         let (load, window_size) = self.measure_upload_window(now);
-        let may_pause = self.is_fetching() && self.download.import_stripes == Stripes::NONE;
-        let upload = &mut self.upload;
-        let is_slow = window_size > 0
-            && load.total() >= window_size
-            && upload.window.get_rate(now) < tune!("SLOW", SLOW_UPLINK_RATIO) * self.download.window.get_rate(now);
-        if !may_pause {
-            upload.pause_end_time = now;
-        }
-        if !(may_pause && is_slow) {
-            upload.last_balanced_time = now;
-        } else if now > upload.last_balanced_time + SLOW_UPLINK_DETECTION_TIME.mul_f64(tune!("DET", 0.75)) {
-            upload.pause_end_time = now + upload.pause_duration;
-            upload.pause_duration = (2 * upload.pause_duration).min(MAX_PAUSE_DURATION);
+        if self.is_fetching() && self.download.import_stripes == Stripes::NONE {
+            self.upload.pause.update(
+                load.total() >= window_size,
+                &mut self.upload.window,
+                self.download.window.get_rate(now),
+                now,
+            );
+        } else {
+            self.upload.pause = UploadPause::default();
         }
     }
 
@@ -220,7 +204,7 @@ impl Exchange {
         }
         // A source's queue delays nobody, and any idle time of its uplink delays everybody.
         let gain = if self.is_source { tune!("SRC", 1.5) } else { 1.0 };
-        (load, if now < self.upload.pause_end_time { 0 } else { self.upload.window.get_size(gain, now) })
+        (load, if self.upload.pause.is_active(now) { 0 } else { self.upload.window.get_size(gain, now) })
     }
 
     /// Picks the first piece that has never been sent, and an importer of its stripe. The choice

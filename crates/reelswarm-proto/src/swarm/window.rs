@@ -53,7 +53,7 @@ impl Load {
 pub struct Window {
     pieces_per_second: f64,
     update_time: Duration,
-    peak_rate: f64,
+    pub peak_rate: f64,
     /// The lowest latency of any peer in another site, which is a round trip without queueing.
     remote_round_trip_time: Option<Duration>,
     /// Averaged over the pieces. Inside a site it is negligible.
@@ -94,7 +94,7 @@ impl Window {
     pub fn get_size(&self, gain: f64, now: Duration) -> usize {
         let rate = self.get_rate(now);
         let queued_count =
-            (tune!("A", 8.0) + rate * tune!("T", 0.05)).min(tune!("A0", 1.5) + self.peak_rate * tune!("T0", 0.5));
+            tune!("A", 8.0).max(self.peak_rate * tune!("T", 0.1)).min(tune!("A0", 2.0) + self.peak_rate * tune!("T0", 0.75));
         let size = gain * queued_count + tune!("RTT", 3.0) * rate * self.round_trip_time.0.as_secs_f64();
         (size as usize).min(self.max_size)
     }
