@@ -11,8 +11,9 @@ pub const MAX_PIECE_BYTES: usize = 4 << 20;
 /// Bounds a share to 524,288 pieces, or 56 MiB of tags, hashes and signatures.
 pub const MAX_FILE_BYTES: u64 = 2 << 40;
 
-/// With M pieces and 800 fetchers the best possible completion ratio is 1 + 9/M.
-const TARGET_PIECE_COUNT: u64 = 2048;
+/// A crowd's forwarding delay grows with the piece size, and its messages and CPU time with the piece count.
+/// Their sum is least near this multiple of the square root of the file size.
+const PIECE_SIZE_FACTOR: u64 = 4;
 /// Larger pieces add store-and-forward latency, so they are used only to stay within `PREFERRED_MAX_PIECE_COUNT`.
 const PREFERRED_MAX_PIECE_BYTES: u64 = 256 << 10;
 const PREFERRED_MAX_PIECE_COUNT: u64 = 131_072;
@@ -30,8 +31,7 @@ impl PieceLayout {
         if size_bytes > MAX_FILE_BYTES {
             return Err(CryptoError::FileTooLarge { size_bytes });
         }
-        let piece_bytes = size_bytes
-            .div_ceil(TARGET_PIECE_COUNT)
+        let piece_bytes = (PIECE_SIZE_FACTOR * size_bytes.isqrt())
             .clamp(MIN_PIECE_BYTES as u64, PREFERRED_MAX_PIECE_BYTES)
             .max(size_bytes.div_ceil(PREFERRED_MAX_PIECE_COUNT))
             .min(MAX_PIECE_BYTES as u64)

@@ -1,4 +1,4 @@
-//! The task that drives the swarm state machine.
+//! The task that drives the swarm state machine. It never blocks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -79,7 +79,7 @@ impl OpenFile {
             self.worker_count += 1;
             let (session, peer, index) = (self.session.clone(), piece.peer, piece.index);
             spawn_blocking(move || {
-                let result = session.io_latency.measure(|| store_piece(&session, piece));
+                let result = store_piece(&session, piece);
                 session.report_event(SessionEvent::Received { peer, index, result });
             });
         }
@@ -196,16 +196,8 @@ impl Engine {
             && ciphertext.len() <= file.session.copy.layout().piece_bytes() + TAG_BYTES
             && self.swarm.handle_piece(peer, header, self.now)
         {
-            let (session, index) = (file.session.clone(), header.index);
-            let piece = ReceivedPiece { peer, index, signature, ciphertext };
-            if session.io_latency.is_quick(piece.ciphertext.len()) {
-                file.worker_count += 1;
-                let result = session.io_latency.measure(|| store_piece(&session, piece));
-                self.handle_session_event(&session, SessionEvent::Received { peer, index, result });
-            } else {
-                file.received_pieces.push_back(piece);
-                file.start_workers();
-            }
+            file.received_pieces.push_back(ReceivedPiece { peer, index: header.index, signature, ciphertext });
+            file.start_workers();
         }
     }
 

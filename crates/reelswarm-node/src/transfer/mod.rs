@@ -7,7 +7,7 @@
 mod directory;
 mod engine;
 mod fetch;
-mod latency;
+
 mod piece_io;
 mod plaintext;
 mod seal;

@@ -38,10 +38,6 @@ pub struct ClaimedPiece {
 }
 
 impl OutgoingPiece for ClaimedPiece {
-    fn is_quick(&self) -> bool {
-        self.session.io_latency.is_quick(self.session.copy.layout().piece_bytes())
-    }
-
     fn load(&self) -> Option<(Vec<u8>, Vec<u8>)> {
         // A retraction closes the session, and must also stop the pieces that are already queued.
         if matches!(*self.session.result.borrow(), Some(Err(_))) {
@@ -49,11 +45,10 @@ impl OutgoingPiece for ClaimedPiece {
         }
         let (copy, index) = (&self.session.copy, self.header.index);
         let mut ciphertext = Vec::new();
-        let signed_hash =
-            self.session.io_latency.measure(|| copy.read_piece(index, &mut ciphertext)).inspect_err(|error| {
-                tracing::warn!(file_id = %self.session.file_id, index, %error, "cannot serve a piece");
-                self.session.report_event(SessionEvent::Damaged);
-            });
+        let signed_hash = copy.read_piece(index, &mut ciphertext).inspect_err(|error| {
+            tracing::warn!(file_id = %self.session.file_id, index, %error, "cannot serve a piece");
+            self.session.report_event(SessionEvent::Damaged);
+        });
         let header = postcard::to_stdvec(&(&self.header, signed_hash.ok()?.signature));
         Some((header.expect("a header is serializable"), ciphertext))
     }

@@ -9,7 +9,7 @@ use reelswarm_store::StoredCopy;
 use tokio::sync::{oneshot, watch};
 
 use super::engine::{EngineEvent, EngineSender};
-use super::latency::IoLatency;
+
 use super::plaintext::PlaintextWriter;
 use super::{Phase, Transfers};
 use crate::error::NodeError;
@@ -23,7 +23,7 @@ pub struct Session {
     pub writers: Mutex<Vec<Weak<PlaintextWriter>>>,
     /// `None` while pieces are missing.
     pub result: watch::Sender<Option<Result<(), NodeError>>>,
-    pub io_latency: IoLatency,
+
     engine: EngineSender,
 }
 
@@ -53,8 +53,8 @@ pub enum PieceVerdict {
 
 impl Session {
     pub fn new(file_id: FileId, copy: Arc<StoredCopy>, engine: EngineSender) -> Arc<Self> {
-        let (writers, result, io_latency) = Default::default();
-        Arc::new(Self { file_id, swarm_id: file_id.into(), copy, writers, result, io_latency, engine })
+        let (writers, result) = Default::default();
+        Arc::new(Self { file_id, swarm_id: file_id.into(), copy, writers, result, engine })
     }
 
     pub fn report_event(self: &Arc<Self>, event: SessionEvent) {

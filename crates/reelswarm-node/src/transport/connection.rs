@@ -91,11 +91,7 @@ async fn write_frames(
 ) -> io::Result<()> {
     // The stream keeps a load in progress while messages are written, so they never wait for the disk.
     let mut loaded_pieces = pin!(pieces.filter_map(|piece| async move {
-        let (content, piece) = if piece.is_quick() {
-            (piece.load(), piece)
-        } else {
-            tokio::task::spawn_blocking(move || (piece.load(), piece)).await.ok()?
-        };
+        let (content, piece) = tokio::task::spawn_blocking(move || (piece.load(), piece)).await.ok()?;
         let (header, payload) = content?;
         let is_same_site = state.is_same_site.load(Ordering::Relaxed);
         shared.rate_limiters.wait_for_budget(is_same_site, Direction::Send, payload.len()).await;

@@ -24,7 +24,7 @@ use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent, spawn_on_event_loop};
 const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_QUEUE_LENGTH: usize = 8192;
 /// Larger pieces travel on lanes, so that no message waits behind them.
-pub const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
+const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
 /// Spreads disk reads and TLS over enough cores for 10 Gbit/s.
 const LAN_LANE_COUNT: usize = 3;
 /// One TCP flow collapses under delay plus loss.

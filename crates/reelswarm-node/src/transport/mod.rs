@@ -36,7 +36,6 @@ use self::frame::FrameKind;
 pub use self::frame::{MAX_CONTROL_MESSAGE_BYTES, MAX_GUEST_REQUEST_BYTES, MAX_GUEST_RESPONSE_BYTES};
 pub use self::handshake::request_as_guest;
 use self::link::LinkHandle;
-pub(crate) use self::link::MAX_PRIMARY_PIECE_BYTES;
 use self::rate_limit::RateLimiters;
 pub use self::rate_limit::RateLimits;
 
@@ -86,11 +85,6 @@ pub struct GuestRequest {
 /// A piece that is queued for a peer. It is loaded only when a connection is ready to write it, so
 /// queued pieces take no memory. It is dropped once it is written or its link has closed.
 pub trait OutgoingPiece: Send + Sync + 'static {
-    /// Whether [`Self::load`] may be called on the event loop.
-    fn is_quick(&self) -> bool {
-        false
-    }
-
     /// Returns the header and the payload, or `None` to send nothing. May block on the disk.
     fn load(&self) -> Option<(Vec<u8>, Vec<u8>)>;
 }

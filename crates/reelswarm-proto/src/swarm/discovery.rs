@@ -8,13 +8,16 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
 
+use super::Context;
 use super::exchange::Exchange;
 use super::message::{Assignment, SwarmId, SwarmMessage};
 use super::peer::Peer;
 use super::piece_set::Stripes;
 use super::rendezvous::Rendezvous;
-use super::{Context, tune};
 
+/// Each fetcher dials this many neighbours and is dialed by as many on average.
+const INITIAL_NEIGHBOUR_COUNT: usize = 8;
+const MIN_NEIGHBOUR_COUNT: usize = 12;
 /// Above 8 neighbours plus 8 importers in each of 11 other sites.
 const MAX_ASSIGNED_PEER_COUNT: usize = 96;
 pub const IMPORTER_ANNOUNCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -142,10 +145,10 @@ impl Discovery {
         let speed = if now < self.start_time + SPEED_MEASUREMENT_TIME { 0 } else { self.peak_speed.max(1) };
 
         let missing_neighbour_count = match self.last_announce_time {
-            None => tune!("DIAL", 8.0) as usize,
-            Some(_) => (tune!("DEGREE", 12.0) as usize)
-                .min(self.fetcher_count.saturating_sub(1) as usize)
-                .saturating_sub(neighbour_count),
+            None => INITIAL_NEIGHBOUR_COUNT,
+            Some(_) => {
+                MIN_NEIGHBOUR_COUNT.min(self.fetcher_count.saturating_sub(1) as usize).saturating_sub(neighbour_count)
+            }
         };
         let is_urgent = self.assigned_stripes != Some(Stripes::NONE)
             || missing_neighbour_count > 0

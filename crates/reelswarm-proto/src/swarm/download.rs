@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, PieceLayout};
 
+use super::Context;
 use super::exchange::Exchange;
 use super::message::{Answer, PieceHeader};
 use super::peer::{PieceInFlight, remove_piece};
 use super::piece_set::{PieceSet, Stripes};
 use super::window::{Load, MAX_WINDOW_PIECES, SmoothedDuration, Window};
-use super::{Context, tune};
 
 /// A claim is late after this many times the usual latency, and after at least `MIN_CLAIM_TIMEOUT`.
 const CLAIM_TIMEOUT_FACTOR: u32 = 4;
@@ -137,7 +137,7 @@ impl Exchange {
         peer_indexes.sort_by_key(|index| self.peers[*index].claim_latency.0);
         let mut load = Load::default();
         self.peers.iter().for_each(|peer| load.add(peer.is_mesh(), peer.claims.len()));
-        let window_size = self.download.window.get_size(tune!("DOWN", 1.0), context.now);
+        let window_size = self.download.window.get_size(1.0, context.now);
         let max_claim_count =
             self.download.max_buffered_count.saturating_sub(self.download.storing_pieces.len() as usize);
         for peer_index in peer_indexes {

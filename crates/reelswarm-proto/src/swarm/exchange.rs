@@ -160,9 +160,6 @@ impl Exchange {
         self.update_accepted_stripes();
         self.answer_offers(context);
         self.make_offers(context);
-        if super::tune!("PULL", 0.0) > 0.0 {
-            self.pull_pieces(context);
-        }
         for peer in &mut self.peers {
             if peer.is_open && peer.pending_update != Update::default() {
                 let new_pieces = peer.take_announcement(&self.stored_order);
@@ -176,7 +173,7 @@ impl Exchange {
         let now = context.now;
         self.ban_end_times.retain(|_, end_time| now < *end_time);
         self.expire_claims(now);
-        self.announce_pieces(context);
+
         self.pause_slow_uplink(now);
         self.release_withheld_pieces(now);
         let piece_count = self.layout.piece_count();

@@ -13,7 +13,6 @@ mod message;
 mod pause;
 mod peer;
 mod piece_set;
-mod pull;
 mod rendezvous;
 mod selection;
 mod upload;
@@ -30,16 +29,6 @@ use self::discovery::Discovery;
 use self::exchange::Exchange;
 pub use self::message::{Answer, PieceHeader, SwarmId, SwarmMessage, Update};
 use self::rendezvous::Rendezvous;
-
-macro_rules! tune {
-    ($name:literal, $value:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("TUNE_", $name)).map_or($value, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-use tune;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// Far above the files in transit at peak. It bounds the memory that announcements can occupy.

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 use reelswarm_crypto::{DeviceId, PieceLayout};
 
@@ -15,11 +16,24 @@ use super::pause::UploadPause;
 use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
 use super::piece_set::{PieceSet, Stripes, iterate_indexes};
 use super::window::{Load, Window};
-use super::{Context, SwarmAction, tune};
+use super::{Context, SwarmAction};
 
 /// A peer with an older offer or upload does not count toward the window and gets no new offer,
 /// so frozen peers cannot hold the window.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The importer that got a piece first offers it to every other site. The others offer it only after
+/// this delay, by which time they know who still lacks it.
+const RELAY_DELAY: Duration = Duration::from_secs(3);
+/// After a decline, a peer gets no offer for this fraction of its latency.
+const DECLINE_BACKOFF: f64 = 0.7;
+/// A source's queue delays nobody, and any idle time of its uplink delays everybody.
+const SOURCE_WINDOW_GAIN: f64 = 1.5;
+/// These two weigh the candidates for an unsent piece.
+const SAME_SITE_WEIGHT: f64 = 0.25;
+const NEGLIGIBLE_LATENCY: Duration = Duration::from_millis(20);
+/// The chance that a slot moves to the neediest peer after a piece, so that a new peer gets slots.
+const ROTATION_PROBABILITY: f64 = 0.02;
 
 pub struct Upload {
     pub window: Window,
@@ -75,7 +89,7 @@ impl Exchange {
         }
         let is_first_copy = self.is_source || self.download.first_copies.contains(index);
         if !is_first_copy {
-            self.upload.withheld_pieces.push_back((index, now + Duration::from_secs_f64(tune!("QI", 3.0))));
+            self.upload.withheld_pieces.push_back((index, now + RELAY_DELAY));
         }
         let is_imported = self.download.imported_pieces.contains(index);
         for peer in &mut self.peers {
@@ -106,7 +120,7 @@ impl Exchange {
         if self.is_fetching() && self.download.import_stripes == Stripes::NONE {
             self.upload.pause.update(
                 load.total() >= window_size,
-                &mut self.upload.window,
+                self.upload.window.get_rate(now),
                 self.download.window.get_rate(now),
                 now,
             );
@@ -128,14 +142,6 @@ impl Exchange {
         answer: Answer,
         context: &mut Context<'_>,
     ) -> Result<(), ProtocolViolation> {
-        if let Answer::Claim(index) = answer
-            && tune!("PULL", 0.0) > 0.0
-            && self.is_mesh_upload(&self.peers[peer_index])
-            && self.stored_pieces.contains(index)
-        {
-            self.send_piece(peer_index, index, context);
-            return Ok(());
-        }
         let peer = &mut self.peers[peer_index];
         let offer = peer.sent_offers.pop_front().ok_or(ProtocolViolation)?;
         peer.answer_latency.add_sample(context.now - offer.time);
@@ -145,13 +151,13 @@ impl Exchange {
             Answer::Claim(index) if !self.stored_pieces.contains(index) => return Err(ProtocolViolation),
             Answer::Claim(index) => self.send_piece(peer_index, index, context),
             Answer::NothingNeeded => {
-                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(tune!("QM", 0.7));
+                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(DECLINE_BACKOFF);
                 peer.needs_relay = false;
                 peer.useful_pieces.clear();
                 self.stored_order[offer.announced_count..].iter().for_each(|index| add_useful_piece(peer, *index));
             }
             Answer::Busy => {
-                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(tune!("BUSY", 0.7));
+                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(DECLINE_BACKOFF);
             }
         }
         Ok(())
@@ -168,11 +174,8 @@ impl Exchange {
         let now = context.now;
         let (mut load, window_size) = self.measure_upload_window(now);
         while load.has_room(true, window_size) || load.has_room(false, window_size) {
-            let is_eligible = |peer: &Peer| {
-                load.has_room(self.is_mesh_upload(peer), window_size)
-                    && peer.can_take_offer(now)
-                    && !(tune!("PULL", 0.0) > 0.0 && self.is_mesh_upload(peer))
-            };
+            let is_eligible =
+                |peer: &Peer| load.has_room(self.is_mesh_upload(peer), window_size) && peer.can_take_offer(now);
             let eligible_indexes: Vec<usize> =
                 (0..self.peers.len()).filter(|index| is_eligible(&self.peers[*index])).collect();
             let (peer_index, suggested_index) = match self.select_unsent_piece(&eligible_indexes, context) {
@@ -202,8 +205,8 @@ impl Exchange {
         for peer in self.peers.iter().filter(|peer| !peer.has_late_upload(now)) {
             load.add(self.is_mesh_upload(peer), peer.count_upload_slots());
         }
-        // A source's queue delays nobody, and any idle time of its uplink delays everybody.
-        let gain = if self.is_source { tune!("SRC", 1.5) } else { 1.0 };
+
+        let gain = if self.is_source { SOURCE_WINDOW_GAIN } else { 1.0 };
         (load, if self.upload.pause.is_active(now) { 0 } else { self.upload.window.get_size(gain, now) })
     }
 
@@ -219,8 +222,8 @@ impl Exchange {
             self.upload.unsent_pieces.remove(index);
             let get_weight = |peer_index: &usize| {
                 let peer = &self.peers[*peer_index];
-                let site_weight = if peer.is_same_site { tune!("LOCAL", 0.25) } else { 1.0 };
-                let weight = site_weight / (peer.answer_latency.0.as_secs_f64() + tune!("FL", 0.02)).powi(2);
+                let site_weight = if peer.is_same_site { SAME_SITE_WEIGHT } else { 1.0 };
+                let weight = site_weight / (peer.answer_latency.0 + NEGLIGIBLE_LATENCY).as_secs_f64().powi(2);
                 if peer.useful_pieces.contains(index) && !self.is_mesh_upload(peer) { weight } else { 0.0 }
             };
             if let Ok(peer_index) = peer_indexes.choose_weighted(context.rng, get_weight) {
@@ -232,9 +235,7 @@ impl Exchange {
                         .enumerate()
                         .filter(|(other_index, peer)| other_index != peer_index && !peer.is_mesh());
                     others.for_each(|(_, peer)| _ = peer.useful_pieces.remove(index));
-                    self.upload
-                        .withheld_pieces
-                        .push_back((index, context.now + Duration::from_secs_f64(tune!("QI", 3.0))));
+                    self.upload.withheld_pieces.push_back((index, context.now + RELAY_DELAY));
                 }
                 return Some((*peer_index, index));
             }
@@ -256,11 +257,10 @@ impl Exchange {
         let peer = &mut self.peers[peer_index];
         peer.useful_pieces.remove(index);
         peer.needs_relay |= !self.download.first_copies.contains(index);
-        let is_offer = !(tune!("PULL", 0.0) > 0.0 && is_mesh)
-            && (is_mesh || !self.is_source && self.upload.unsent_pieces.len() == 0)
+        let is_offer = (is_mesh || !self.is_source && self.upload.unsent_pieces.len() == 0)
             && load.has_room(is_mesh, window_size)
-            && peer.count_unoffered_pieces() as f64 >= tune!("RENEW", 1.0)
-            && !rand::RngExt::random_bool(context.rng, tune!("ROTATE", 0.02));
+            && peer.count_unoffered_pieces() > 0
+            && !context.rng.random_bool(ROTATION_PROBABILITY);
         if is_offer {
             let announced_count = self.stored_order.len();
             peer.sent_offers.push_back(SentOffer { time: now, announced_count, suggested_index: None });

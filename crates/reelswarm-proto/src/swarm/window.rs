@@ -6,7 +6,14 @@
 
 use std::time::Duration;
 
-use super::tune;
+/// Keeps both an uplink and a downlink busy although their pieces have random partners.
+const BASE_WINDOW_SIZE: f64 = 9.0;
+/// A fast link's window holds at least this much of its traffic, and a slow link's at most this much.
+const MIN_QUEUE_SECONDS: f64 = 0.15;
+const MAX_QUEUE_SECONDS: f64 = 0.75;
+const INITIAL_WINDOW_SIZE: f64 = 1.5;
+/// Between sites, the window also holds this many bandwidth-delay products, so that it grows quickly.
+const ROUND_TRIP_GAIN: f64 = 3.0;
 
 /// Time constant of the rate estimate.
 const RATE_SMOOTHING_SECONDS: f64 = 1.0;
@@ -46,14 +53,15 @@ impl Load {
 
     /// Each class may always use half of the window, so neither can starve the other.
     pub fn has_room(self, is_mesh: bool, window_size: usize) -> bool {
-        self.total() < window_size || (self.0[usize::from(is_mesh)] as f64) < window_size as f64 * tune!("SHARE", 0.5)
+        self.total() < window_size || 2 * self.get_count(is_mesh) < window_size
     }
 }
 
 pub struct Window {
     pieces_per_second: f64,
     update_time: Duration,
-    pub peak_rate: f64,
+    /// Sizes the window, because one that follows the noise of the current rate keeps losing its slots.
+    peak_rate: f64,
     /// The lowest latency of any peer in another site, which is a round trip without queueing.
     remote_round_trip_time: Option<Duration>,
     /// Averaged over the pieces. Inside a site it is negligible.
@@ -93,9 +101,10 @@ impl Window {
 
     pub fn get_size(&self, gain: f64, now: Duration) -> usize {
         let rate = self.get_rate(now);
-        let queued_count =
-            tune!("A", 8.0).max(self.peak_rate * tune!("T", 0.1)).min(tune!("A0", 2.0) + self.peak_rate * tune!("T0", 0.75));
-        let size = gain * queued_count + tune!("RTT", 3.0) * rate * self.round_trip_time.0.as_secs_f64();
+        let queued_count = BASE_WINDOW_SIZE
+            .max(self.peak_rate * MIN_QUEUE_SECONDS)
+            .min(INITIAL_WINDOW_SIZE + self.peak_rate * MAX_QUEUE_SECONDS);
+        let size = gain * queued_count + ROUND_TRIP_GAIN * rate * self.round_trip_time.0.as_secs_f64();
         (size as usize).min(self.max_size)
     }
 }
