@@ -28,7 +28,7 @@ const RELAY_DELAY: Duration = Duration::from_secs(3);
 /// After a decline, a peer gets no offer for this fraction of its latency.
 const DECLINE_BACKOFF: f64 = 0.7;
 /// A source's queue delays nobody, and any idle time of its uplink delays everybody.
-const SOURCE_WINDOW_GAIN: f64 = 1.5;
+const SOURCE_WINDOW_GAIN: f64 = 1.2;
 /// These two weigh the candidates for an unsent piece.
 const SAME_SITE_WEIGHT: f64 = 0.25;
 const NEGLIGIBLE_LATENCY: Duration = Duration::from_millis(20);

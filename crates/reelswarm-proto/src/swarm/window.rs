@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 /// Keeps both an uplink and a downlink busy although their pieces have random partners.
-const BASE_WINDOW_SIZE: f64 = 9.0;
+/// More than this overflows the buffers of a slow link, and the retransmissions cost more than they gain.
+const BASE_WINDOW_BYTES: usize = 144 << 10;
+const MIN_BASE_WINDOW_SIZE: usize = 6;
 /// A fast link's window holds at least this much of its traffic, and a slow link's at most this much.
 const MIN_QUEUE_SECONDS: f64 = 0.15;
 const MAX_QUEUE_SECONDS: f64 = 0.75;
@@ -66,6 +68,7 @@ pub struct Window {
     remote_round_trip_time: Option<Duration>,
     /// Averaged over the pieces. Inside a site it is negligible.
     round_trip_time: SmoothedDuration,
+    base_size: usize,
     pub max_size: usize,
 }
 
@@ -77,6 +80,7 @@ impl Window {
             peak_rate: 0.0,
             remote_round_trip_time: None,
             round_trip_time: SmoothedDuration::default(),
+            base_size: (BASE_WINDOW_BYTES / piece_bytes).max(MIN_BASE_WINDOW_SIZE),
             max_size: (MAX_WINDOW_BYTES / piece_bytes).min(MAX_WINDOW_PIECES / 2),
         }
     }
@@ -101,7 +105,7 @@ impl Window {
 
     pub fn get_size(&self, gain: f64, now: Duration) -> usize {
         let rate = self.get_rate(now);
-        let queued_count = BASE_WINDOW_SIZE
+        let queued_count = (self.base_size as f64)
             .max(self.peak_rate * MIN_QUEUE_SECONDS)
             .min(INITIAL_WINDOW_SIZE + self.peak_rate * MAX_QUEUE_SECONDS);
         let size = gain * queued_count + ROUND_TRIP_GAIN * rate * self.round_trip_time.0.as_secs_f64();
