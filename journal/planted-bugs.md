@@ -38,3 +38,9 @@ Durability now matches each new retraction against its copies.
 
 The three seeds passed after the fix, but that proved nothing, because other commits had changed their traces. The test
 `retraction_frees_a_copy_whose_share_a_restored_database_never_saw` reproduces the case directly.
+
+## A check that was wrong
+
+Seeds 5775, 7592 and 9198 of the first 10,000 ended with a restarted founder whose peers never ran. The final check
+required its true holdings in the log, but I4 forbids it to publish before it reconciles. In that case the check now
+requires that its announcements have not changed since it started.

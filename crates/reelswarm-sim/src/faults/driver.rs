@@ -29,6 +29,8 @@ impl World {
         let (identity, stored) = (machine.device.identity.clone(), machine.load_stored_state(self.group_id));
         let replica = Replica::new(identity, machine.settings.clone(), stored, StdRng::from_rng(rng), now)
             .map_err(|error| format!("machine {machine_index} cannot start: {error}"))?;
+        let get_holding = |&file_id| (file_id, replica.log().get_holding(machine.device.device_id, file_id));
+        let initial_holdings = self.oracle.files.keys().map(get_holding).collect();
         machine.process = Some(Process {
             process_id,
             replica,
@@ -41,6 +43,7 @@ impl World {
             commands: BTreeMap::new(),
             deferred_events: None,
             has_been_ready: false,
+            initial_holdings,
         });
         let command = Command::SetDeviceInfo(machine.info.clone());
         self.trace_event(machine_index, format_args!("starts"));

@@ -119,6 +119,20 @@ impl World {
 
     fn check_live_file(&self, file_id: FileId, file: &FileRecord, machines: &[(usize, &Machine)]) -> CheckResult {
         let log = self.get_founder_log();
+        // A founder whose peers never ran cannot reconcile after a restart, so it must not change its announcements.
+        if let [(_, Machine { process: Some(process), device, .. })] = machines
+            && !process.has_been_ready
+        {
+            let (announced, expected) = (
+                log.get_holding(device.device_id, file_id),
+                process.initial_holdings.get(&file_id).copied().unwrap_or_default(),
+            );
+            require!(
+                announced == expected,
+                "I4: the founder announces {announced:?} for {file_id} before it reconciles"
+            );
+            return Ok(());
+        }
         for &(machine_index, machine) in machines {
             let copy =
                 machine.get_replica().get_local_copy(file_id).filter(|_| machine.disk.has_committed_copy(file_id));

@@ -69,6 +69,8 @@ pub(super) struct Process {
     /// `Some` while the process is paused.
     pub deferred_events: Option<Vec<ProcessEvent>>,
     pub has_been_ready: bool,
+    /// What the device's stored log announced when the process started.
+    pub initial_holdings: BTreeMap<FileId, reelswarm_log::Holding>,
 }
 
 impl Process {
