@@ -1,0 +1,96 @@
+# The crowd scheduler
+
+## Problem
+
+The last of 800 fetchers has to finish within 1.17 times the bandwidth bound. With symmetric links, a fetcher's downlink
+is no faster than the sharer's uplink, so any time for which it idles is lost for good. The ratio is therefore the sum
+of three things: message overhead, the lag of a piece behind the sharer, and idle time of the links.
+
+| Term | Floor at 32 MB, 3 Mbit/s, 16 KiB pieces | At 60 GB, 1 GbE, 512 KiB pieces |
+|---|---|---|
+| Tag, signature, TLS, one claim, acknowledgements | about 3% (3.5% simulated) | under 1% |
+| Forwarding, 9 / piece count | 0.5% | 0.01% |
+| Queueing that keeps the links busy, about 100 pieces of lag | 5% | about 0.3% |
+
+On 10 GbE the links are not the limit; see [cpu-per-piece.md](cpu-per-piece.md).
+
+## Designs that were only reasoned about
+
+- A chain or striped trees need almost no messages, but one slow or sleeping laptop delays everything below it.
+- A relay duty attached to each piece gives exactly one copy per site without agreement, but old files and late arrivals
+  need a pull path with agreement anyway. So there is only that path: a coordinator per site, found by hashing.
+
+## Changes, each with its own gain
+
+Simulated, one seed each. S is scale `small`. M is 192 fetchers in six sites, and M' is 320, with the file and links of
+`large`. Pairs are p50 / p99.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| One signature per piece, instead of signed batches of 16 | Time for the sharer to send one copy, one site | 1.054 | 1.025 |
+| Importers withhold second-hand pieces from other sites for 3 s | S | 1.19 / 1.32 | 1.17 / 1.24 |
+| Rarest first, instead of newest first | S | 1.17 / 1.24 | 1.13 / 1.20 |
+| The last two together | M | 1.18 / 1.20 | 1.11 / 1.12 |
+| Hold a source's offers when the window is full, instead of declining | One to one, 1 Gbit/s | 17.2 | 1.004 |
+| The same, with separate claim timeouts for the mesh and for imports | S with one slow site, p99 | 2.29 | 1.21 |
+| Suggest a piece again if its suggestion was not claimed | S, time to send one copy | 1.07 | 1.025 |
+| Separate download windows for the mesh and for imports | M, p99 | 1.16 | 1.12 |
+| Size windows from the peak rate, with a constant base | M' | 1.13 / 1.14 | 1.10 / 1.11 |
+| Let a window hold 0.75 s of traffic instead of 0.5 s | M' with 64 MB | 1.11 / 1.29 | 1.10 / 1.11 |
+| Pause the uploads of slow uplinks | M' with 20% laptops, across the two window changes | 1.24 / 1.92 | 1.19 / 1.49 |
+
+## Wrong guesses
+
+- **Batches of hashes looked cheap.** Consecutive pieces go to different importers, so nearly every piece from the sharer
+  carried its own batch.
+- **The newest piece is not the rarest.** A piece that enters a site late has a low index, and stayed with its importer
+  until the end. Oldest first among the rarest was also bad: 1.16 / 1.32 on S.
+- **A smooth window formula is not harmless.** `8 + 0.05 × rate` is 9.05 at 21 pieces a second, so the window flipped
+  between 8 and 9 and kept losing slots. Three sweeps were misread as an effect of the window's size.
+- **Judging each upload pause by the download's speed-up** (commit `d2b311b`) made laptops worse than no pause:
+  1.35 / 2.05. Probably their queues drain too slowly for the pause to show an effect in time.
+- **The simulator drops no packets.** It gave about 1.14 for 1,000 pieces of twice the duration, and real daemons gave
+  1.30 with 32 KiB pieces. The sharer's window of 13 pieces was twice its link's buffer, and it sent 1.3 copies.
+
+## Window size on real sockets
+
+48 fetchers, 3 Mbit/s, one run each.
+
+| Pieces | Fetcher's window | Sharer's window | p50 | p99 | Sharer's copies |
+|---|---|---|---|---|---|
+| 1,038 of 32 KiB | 9 | 13 | 1.265 | 1.271 | 1.28 |
+| | 9 | 7 | 1.142 | 1.177 | 1.07 |
+| | 7 | 7 | 1.130 | 1.182 | 1.05 |
+| | 6 | 9 | 1.142 | 1.160 | 1.09 |
+| | **6** | **7** | 1.148 | 1.159 | 1.06 |
+| | 5 | 7 | 1.153 | 1.166 | 1.05 |
+| | 4 | 6 | 1.166 | 1.182 | 1.05 |
+| 1,954 of 16 KiB | 9 | 13 | 1.114 | 1.125 | 1.05 |
+| | 9 | 9 | 1.113 | 1.120 | 1.05 |
+
+With 16 KiB pieces the simulator agrees with the testbed: 1.12 / 1.15 to 1.17 against 1.12 / 1.17 at `small`.
+
+## Sender offers against a pull mesh
+
+Commit `94a3499` has a pull mesh inside each site, with the same striped importers. Scale `small`, real sockets, one run
+of each pull variant and three of offers.
+
+| Design | p50 | p99 |
+|---|---|---|
+| Pull, 1 request per peer and 4 in all | 1.175 | 1.231 |
+| Pull, 1 and 6 | 1.162 | 1.199 |
+| Pull, 1 and 8 | 1.163 | 1.217 |
+| Pull, 2 and 4 | 1.238 | 1.305 |
+| Pull, 2 and 6 | 1.171 | 1.279 |
+| Pull, 2 and 8 | 1.156 | 1.193 |
+| **Offers** | 1.128 to 1.132 | 1.189 to 1.204 |
+
+Offers stay: the median is better, the tail is the same, and a sender controls its own load. The pull mesh was not run at
+`large`.
+
+## Open
+
+- **A site link much slower than the node links.** With 10 Gbit/s nodes and 1 Gbit/s site links the simulator gave
+  1.39 / 2.08, and 1.95 / 2.05 at `small` with 3 Mbit/s site links. Importers with stale information take the same pieces
+  from the sharer's site. Letting its importers suggest each piece once cut the first p99 from 7.5.
+- The simulator needs packet loss before it can tune windows.
