@@ -33,6 +33,36 @@ I expected the sort to save a third of the start. At this size its gain is withi
 showed that it decoded every slot a third time, and that about a third of a search was spent where it first reads each entry. The sort
 now takes its pairs from the fold, and a search touches the entries of a shard before it decodes them. Neither is in the table.
 
+## At full size
+
+One generated index on a 32-core VM beside other benchmarks, median and range of three trials. The two builds ran half an hour
+apart, not alternately, and differ by other work too. The later one, 7002056, also sorts rows of 48 bytes instead of whole views,
+and `--json list` prints the daemon's reply without decoding it. The code before all these changes was not run at full size.
+
+| Work | First run | 7002056 |
+|---|---|---|
+| Restart | 0.87 s (0.83 to 0.89) | 0.73 s (0.57 to 0.80) |
+| `list WORD` | 63 ms (57 to 94) | 42 ms (33 to 47) |
+| A page of 100 files | 106 ms (103 to 114) | 57 ms (45 to 73) |
+| Full `list` | 720 ms (628 to 761) | 288 ms (233 to 298) |
+| Peak RSS after starting empty | 126 MB | 141 MB |
+| File sizes after starting empty; with the tenfold history | 143 MB; 292 MB | 163 MB; 604 MB |
+
+The last two rows are a regression whose cause was not isolated. The audit record, which was merged at about that time, is the first suspect.
+
+Compaction does not make the cost independent of the history: with ten times the entries and removals, 91 MB is retained instead of 47 MB.
+
+| Retained MB | `Admit`, `Remove` | `Rekey` | `Share` | `Holdings` | `Retract` |
+|---|---|---|---|---|---|
+| 5 million entries, 100 replacements | 1.5 | 1.6 | 23.8 | 18.3 | 1.0 |
+| 50 million entries, 1,000 replacements | 7.0 | 16.6 | 33.6 | 25.8 | 7.7 |
+
+The next step is to keep old epochs and the entries of removed devices on disk only. An unfiltered page also rises to 243 ms there, probably
+because each share of a removed device is looked up in that removal's survivors; it was not profiled.
+
+In the `seed` and `unseed` storm on 1,000 daemons the median node sends 2.7 kB/s, but p99 is 7.9 kB/s against a target of 5. The run does not say which
+nodes those are. Candidates are the 45 nodes that ran the commands and dialed other sites, the holders of the files, and the nodes with most subscribers.
+
 ## Not changed
 
 | Finding | Why it stays |
