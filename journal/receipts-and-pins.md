@@ -52,6 +52,15 @@ No local state can tell the two apart. `Abandon` withdraws only an offer, and lo
 A wall-clock deadline ends early after a clock jump. Requiring both clocks to agree gives the same result as running
 time alone, so only running time is counted. A laptop that runs 8 hours a day keeps a retracted copy three times as long.
 
+## Three repairs that never started
+
+In fault seeds 1257 and 2158 the last holder was releasing its pin, so it did not repair, and every candidate declined
+the takeover. A releasing holder now repairs once a shortage has lasted 15 s and it has no successor. In seed 1986 the
+sharer of a pending share counted stale receipts forever. It now queries a holder again every 30 s while the log does
+not list its pin. In seed 5149 a sharer lost a piece before `FinishShare` completed, and its exchange kept
+`Role::Source`. The daemon's engine had the same defect as its model, and both now restart the exchange when sealing
+ends. Only the model's fix is exercised by that seed.
+
 ## Planted bugs
 
 Each bug was enabled alone, and the test beside it failed.

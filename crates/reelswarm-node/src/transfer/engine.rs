@@ -268,7 +268,13 @@ impl Engine {
                     self.close_lost_file(session.file_id);
                 }
             }
-            SessionEvent::Released(Phase::Sealing) => file.is_sealing = false,
+            SessionEvent::Released(Phase::Sealing) => {
+                file.is_sealing = false;
+                // A fetch that started during sealing has an exchange with `Role::Source`, which downloads nothing.
+                if file.get_phase() == Phase::Fetching && !session.copy.is_complete() {
+                    self.restart_exchange(swarm_id);
+                }
+            }
             SessionEvent::Released(_) => {
                 file.fetch_count -= 1;
                 if file.get_phase() == Phase::Serving && session.result.borrow().is_none() {

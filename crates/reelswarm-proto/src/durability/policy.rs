@@ -147,12 +147,17 @@ impl Durability {
         let is_lost = |device_id: &DeviceId| !pinners.contains(device_id) && Some(*device_id) != predecessor_id;
         plan.has_lost_pin |= self.absence.get_monitored_holders(file_id).iter().any(is_lost);
         self.monitor_holders(file_id, &pinners, context);
-        if should_release {
-            return Some(Purpose::Release);
-        }
         let other_holders = self.list_present_pinners(file_id, context);
         let required_count = get_required_copy_count(&context.log.get_file(file_id)?.description);
         let holder_count = other_holders.len() + 1;
+        if should_release {
+            // Every holder may be releasing, and every candidate may decline a takeover but accept a repair.
+            let condition = (is_complete && holder_count < required_count).then_some((Purpose::Repair, SEARCH_TIMEOUT));
+            let is_repair_due = self.debounce_condition(file_id, plan, condition, context.now).is_some();
+            let release = plan.collection.as_deref().filter(|collection| collection.purpose == Purpose::Release);
+            let has_successor = release.is_some_and(Collection::has_replicas);
+            return Some(if is_repair_due && !has_successor { Purpose::Repair } else { Purpose::Release });
+        }
         plan.was_fully_replicated |= holder_count >= required_count;
         // A damaged holder is no source for others. It repairs its own copy, and the intact holders do the rest.
         let condition = if is_complete && (holder_count < required_count || plan.has_lost_pin) {

@@ -98,7 +98,14 @@ impl Durability {
         if std::mem::replace(&mut collection.is_offer_round, is_offered) && !is_offered {
             collection.start_round(&mut self.rng, context.now);
         }
-        collection.query_holders(&list_other_pinners(file_id, context), context.now);
+        let pinners = list_other_pinners(file_id, context);
+        collection.query_holders(&pinners, context.now);
+        // A receipt for a pin that the log does not list may be stale, and would suppress the pin's replacement.
+        for (device_id, contact) in &mut collection.contacts {
+            contact.needs_request |= contact.get_pin_id().is_some()
+                && !pinners.contains(device_id)
+                && context.now >= contact.last_request_time + ANNOUNCEMENT_TIMEOUT;
+        }
         let tally = collection.tally_receipts(context.log);
         let shortfall = self.compute_shortfall(collection, &tally, context);
         let has_own_copy = self.copies.get(&file_id).is_some_and(|copy| copy.get_complete_pin_id().is_some());

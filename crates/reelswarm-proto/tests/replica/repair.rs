@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
-use reelswarm_proto::replica::{ControlMessage, Event};
+use reelswarm_proto::replica::{Command, ControlMessage, Event};
 
 use crate::cluster::{Cluster, TIMEOUT};
 
@@ -137,4 +137,33 @@ fn idle_files_cause_no_durability_messages() {
     cluster.sent_messages.clear();
     cluster.advance_clock(Duration::from_mins(3));
     assert!(cluster.sent_messages.iter().all(|(_, message)| matches!(message, ControlMessage::Sync(_))));
+}
+
+#[test]
+fn releasing_holder_repairs_when_every_candidate_declines_the_takeover() {
+    let mut cluster = Cluster::new("abc", 1);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.seed_file(3 - replica, file_id);
+    for index in [3 - replica, 0] {
+        cluster.run_command(index, Command::Unseed(file_id)).unwrap();
+    }
+    cluster.stop_node(replica);
+    cluster.remove_device(replica);
+    wait_for_pin_count(&mut cluster, file_id, 2);
+}
+
+#[test]
+fn stale_receipt_does_not_suppress_the_repair_of_a_pending_share() {
+    let mut cluster = Cluster::new("ab", 1);
+    cluster.add_sibling(1, "c");
+    cluster.wait_until_converged();
+    let file_id = cluster.share_file(0);
+    wait_for_pin_count(&mut cluster, file_id, 2);
+    cluster.advance_clock(TIMEOUT);
+    let replica = cluster.list_pinners(file_id)[1];
+    cluster.run_command(replica, Command::Unseed(file_id)).unwrap();
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 3 - replica]);
+    cluster.erase_disk(3 - replica);
+    cluster.advance_clock(TIMEOUT);
+    wait_for_pin_count(&mut cluster, file_id, 2);
 }

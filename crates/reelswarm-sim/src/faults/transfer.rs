@@ -137,6 +137,9 @@ impl World {
         }
         if !is_complete && !process.transfers.has_job(file_id) {
             self.close_file(machine_index, file_id);
+        } else if !is_complete && kind == JobKind::Seal && process.transfers.open_files.contains_key(&file_id) {
+            // As in the daemon, a fetch that started during sealing restarts the exchange with `Role::Fetcher`.
+            self.open_file(machine_index, file_id);
         }
     }
 
