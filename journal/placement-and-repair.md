@@ -39,3 +39,11 @@ so both copies would often have ended in one site. A seeder now pins only if no 
 Placement first ranked a new site above another member. A sharer with a second device at another site then held both
 pins, and its removal left a saved file without a holder. A second member now ranks first, even if that puts both
 copies in one site. It stays a preference, because a sibling device is better than no replica, so `remove` also checks.
+
+## Duplicate pin IDs kept shares pending
+
+In fault seeds 1053 and 8618 a holder handed its pin over after it had sent the sharer a receipt. The stale receipt added
+no copy, but excluded the only candidate from placement. The sharer now queries the holders of a duplicate pin ID again,
+with exponential backoff. In seed 8502 two devices kept one pin ID permanently. The log listed three pins, so nobody
+repaired, and the only candidate was the sharer, which now pins a copy itself in that case. Still open: if every device
+has a pin and two of them permanently share an ID, a share that needs all of them stays pending.

@@ -17,6 +17,9 @@ use super::{Context, DurabilityMessage, HolderStatus, Nonce, Output, PinId, Rece
 /// Receipts decide only while their nonce is at most this old. A holder that confirmed its copy long ago, while the
 /// share lacked something else, may have lost it since.
 const ROUND_VALIDITY: Duration = Duration::from_secs(10);
+/// The interval between queries for a duplicate pin ID. It doubles each time, because the holders reread their copies.
+const DUPLICATE_QUERY_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_DUPLICATE_BACKOFF_EXPONENT: u32 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -50,6 +53,9 @@ pub(super) struct Collection {
     pub search: Search,
     /// The present round began before the `Share` existed, so its requests may have expired without a receipt.
     pub is_offer_round: bool,
+    /// How often the holders of a duplicate pin ID were queried again.
+    pub duplicate_query_count: u32,
+    next_duplicate_query_time: Duration,
     nonce: Nonce,
     round_start_time: Duration,
 }
@@ -71,6 +77,8 @@ impl Collection {
             contacts: BTreeMap::new(),
             search: Search::default(),
             is_offer_round: false,
+            duplicate_query_count: 0,
+            next_duplicate_query_time: now,
             nonce: Nonce(rng.random()),
             round_start_time: now,
         }
@@ -121,6 +129,23 @@ impl Collection {
             let contact = self.contacts.entry(device_id).or_insert_with(|| Contact::new(now));
             contact.needs_request |= !std::mem::replace(&mut contact.is_holder, true);
         }
+    }
+
+    /// Queries again the holders whose pin ID equals `own_pin_id` or another holder's. After a handover one of these
+    /// receipts is stale, and excludes its issuer from placement. Returns whether a duplicate exists.
+    pub fn query_duplicate_pins(&mut self, own_pin_id: Option<PinId>, now: Duration) -> bool {
+        let mut pin_ids = BTreeSet::from_iter(own_pin_id);
+        let duplicate_ids: BTreeSet<_> =
+            self.contacts.values().filter_map(Contact::get_pin_id).filter(|&pin_id| !pin_ids.insert(pin_id)).collect();
+        if !duplicate_ids.is_empty() && now >= self.next_duplicate_query_time {
+            let exponent = self.duplicate_query_count.min(MAX_DUPLICATE_BACKOFF_EXPONENT);
+            self.next_duplicate_query_time = now + DUPLICATE_QUERY_INTERVAL * (1 << exponent);
+            self.duplicate_query_count += 1;
+            for contact in self.contacts.values_mut() {
+                contact.needs_request |= contact.get_pin_id().is_some_and(|pin_id| duplicate_ids.contains(&pin_id));
+            }
+        }
+        !duplicate_ids.is_empty()
     }
 
     pub fn count_awaited_holders(&self, now: Duration) -> usize {

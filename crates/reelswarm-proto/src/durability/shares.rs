@@ -18,6 +18,8 @@ use crate::sync::SyncState;
 const REQUIRED_ENTRY_MEMBERS: usize = 2;
 /// How long a receipt stands in for its holder's `Holdings` entry in a share's status: the convergence time of the log.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A duplicate pin ID that outlasts this many queries is not the result of a running handover.
+const PERSISTENT_DUPLICATE_QUERY_COUNT: u32 = 3;
 
 /// Receipts are sent directly, so they can save a share before gossip delivers the pins that they confirm.
 pub(super) struct UnannouncedPins {
@@ -133,7 +135,27 @@ impl Durability {
             holders: &holders,
         };
         self.meet_demand(collection, &demand, context);
+        if shortfall.copy_count > 0 && !is_offered {
+            self.resolve_duplicate_pins(collection, context);
+        }
         false
+    }
+
+    /// Two holders of one pin ID count once toward a save but twice in the log, so no holder repairs the shortfall.
+    /// If the duplicate persists and no other device is a replica, a sharer without a pin creates one.
+    fn resolve_duplicate_pins(&mut self, collection: &mut Collection, context: Context) {
+        let file_id = collection.file_id;
+        let own_pin_id = self.copies.get(&file_id).and_then(|copy| copy.record.pin).map(|pin| pin.pin_id);
+        if collection.query_duplicate_pins(own_pin_id, context.now)
+            && collection.duplicate_query_count > PERSISTENT_DUPLICATE_QUERY_COUNT
+            && own_pin_id.is_none()
+            && !collection.has_replicas()
+            && !self.is_draining
+            && context.refusal.is_none()
+            && self.allocate_copy(file_id, collection.size_bytes, self.get_replica_margin(), context.now).is_ok()
+        {
+            self.create_pin(file_id);
+        }
     }
 
     pub(super) fn prune_unannounced_pins(&mut self, file_id: FileId, context: Context) {
