@@ -59,3 +59,53 @@ impl Drop for ClaimedPiece {
         self.session.report_event(SessionEvent::Sent { peer: self.peer, index: self.header.index });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+    use reelswarm_crypto::{FileKey, MIN_PIECE_BYTES, PieceLayout, ShareNumber, SigningKey};
+    use reelswarm_store::PieceStore;
+
+    use super::*;
+
+    #[test]
+    fn piece_with_wrong_content_index_length_or_signer_is_not_stored() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let [sharer_key, peer_key] = [(); 2].map(|()| SigningKey::generate(&mut rng));
+        let share_number = ShareNumber { device: sharer_key.device_id(), run_id: 0, counter: 0 };
+        let file_id = FileKey::generate(&mut rng).compute_file_id(share_number);
+        // Both pieces have the same length, so only the signature distinguishes their indexes.
+        let layout = PieceLayout::new(2 * MIN_PIECE_BYTES as u64).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let store = PieceStore::open(directory.path().join("store")).unwrap();
+        let (engine, _events) = tokio::sync::mpsc::unbounded_channel();
+        let session = Session::new(file_id, store.create_copy(file_id, layout).unwrap(), engine);
+
+        let sign_piece = |key: &SigningKey, ciphertext: &[u8]| ReceivedPiece {
+            peer: peer_key.device_id(),
+            index: 0,
+            signature: SignedHash::sign(key, file_id, layout, 0, hash_piece(ciphertext)).signature,
+            ciphertext: ciphertext.to_vec(),
+        };
+        let ciphertext = vec![7; layout.ciphertext_len(0)];
+        let mut altered_piece = sign_piece(&sharer_key, &ciphertext);
+        altered_piece.ciphertext[100] ^= 1;
+        let cases = [
+            ("altered bytes", altered_piece),
+            ("wrong index", ReceivedPiece { index: 1, ..sign_piece(&sharer_key, &ciphertext) }),
+            ("signed but too short", sign_piece(&sharer_key, &ciphertext[1..])),
+            ("signed but too long", sign_piece(&sharer_key, &vec![7; ciphertext.len() + 1])),
+            ("other signer", sign_piece(&peer_key, &ciphertext)),
+        ];
+        for (case, piece) in cases {
+            assert_eq!(store_piece(&session, piece).unwrap(), PieceVerdict::Invalid, "{case}");
+            assert!(session.copy.list_present_pieces().is_empty(), "{case}");
+        }
+
+        assert_eq!(store_piece(&session, sign_piece(&sharer_key, &ciphertext)).unwrap(), PieceVerdict::Stored);
+        let mut stored_ciphertext = Vec::new();
+        session.copy.read_piece(0, &mut stored_ciphertext).unwrap();
+        assert_eq!(stored_ciphertext, ciphertext);
+    }
+}

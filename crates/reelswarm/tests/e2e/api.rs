@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::harness::{Node, Workspace, get_string};
 
 /// Returns the status code and the body of the reply.
-fn send_request(node: &Node, route: &str, body: &str) -> (u16, Value) {
+pub fn send_request(node: &Node, route: &str, body: &str) -> (u16, Value) {
     let mut stream = UnixStream::connect(node.data_directory.join("api.sock")).unwrap();
     let headers = "Host: localhost\r\nConnection: close\r\nContent-Type: application/json";
     let request = format!("{route} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());

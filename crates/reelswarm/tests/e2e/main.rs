@@ -10,6 +10,7 @@ mod fetch_faults;
 mod harness;
 mod jobs;
 mod membership;
+mod network_faults;
 mod promises;
 mod provisioning;
 mod queries;

@@ -1,0 +1,5 @@
+//! Deterministic tests of `Swarm` on an in-memory network. All times are simulated.
+
+mod faulty_peers;
+mod fuzz;
+mod network;
