@@ -1,4 +1,4 @@
-# Planted bugs in the fault simulator
+# Planted bugs
 
 **Problem.** The simulator's first 190 seeds all passed, which shows nothing unless its checks can fail.
 
@@ -17,7 +17,12 @@ variable enabled one at a time. Each ran `reelswarm-sim faults --seeds 20`. With
 | No repair | `policy.rs` never starts one | 11 | I12: too few pins after 300 s |
 
 The fold bug needs a restored or cloned disk that writes a version twice, so the six seeds of `cargo test` miss it.
-A skipped piece check cannot be planted here, because simulated pieces have no payload.
+
+## Skipped piece check
+
+Simulated pieces have no payload, so this bug was planted in the daemon: `store_piece` in `piece_io.rs` no longer verified
+the signed hash. The unit test `piece_with_wrong_content_index_length_or_signer_is_not_stored` failed at its first case,
+in which a piece with one flipped bit was `Stored` instead of `Invalid`. Without the bug it passes.
 
 ## Mistakes in the simulator
 

@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 use crate::api::send_request;
 use crate::harness::{Node, Workspace, get_string, reserve_port};
 
-const SEEDED_FILE_COUNT: usize = 2000;
+/// Exceeds the limit of 256 descriptors. 2,000 files take over a minute in a debug build.
+const SEEDED_FILE_COUNT: usize = 400;
 const CLIENT_COUNT: usize = 16;
 
 #[test]
