@@ -204,11 +204,13 @@ impl Engine {
     fn handle_event(&mut self, event: EngineEvent) {
         match event {
             EngineEvent::Acquire { file_id, copy, phase, reply } => {
+                // Each finished command leaves its copy open for serving, so a burst of them would use up the descriptors.
+                self.make_room_to_serve(Duration::ZERO);
                 // If the command was cancelled, the guard is dropped here and releases the session.
                 let _ = reply.send(SessionGuard { session: self.open_file(file_id, copy, phase), phase });
             }
             EngineEvent::Loaded(file_id, _) if self.files.contains_key(&file_id.into()) => {}
-            EngineEvent::Loaded(file_id, copy) => match copy.filter(|_| self.make_room_to_serve()) {
+            EngineEvent::Loaded(file_id, copy) => match copy.filter(|_| self.make_room_to_serve(MIN_IDLE_TIME)) {
                 Some(copy) => drop(self.open_file(file_id, copy, Phase::Serving)),
                 None => self.swarm.remove_file(file_id, self.now),
             },
@@ -344,11 +346,15 @@ impl Engine {
         self.close_file(file_id.into(), NodeError::other(format!("the stored copy of file {file_id} was lost")));
     }
 
-    fn make_room_to_serve(&mut self) -> bool {
+    fn make_room_to_serve(&mut self, min_idle_time: Duration) -> bool {
         let count_served_files =
             |engine: &Self| engine.files.values().filter(|file| file.get_phase() == Phase::Serving).count();
         if count_served_files(self) >= MAX_SERVED_FILE_COUNT {
-            self.close_served_files(MIN_IDLE_TIME);
+            let served_files = self.files.values().filter(|file| file.get_phase() == Phase::Serving);
+            let idlest_file = served_files.map(|file| (file.get_idle_time(self.now), file.session.swarm_id)).max();
+            if let Some((_, swarm_id)) = idlest_file.filter(|(idle_time, _)| *idle_time >= min_idle_time) {
+                self.close_file(swarm_id, NodeError::other("the copy was closed"));
+            }
         }
         count_served_files(self) < MAX_SERVED_FILE_COUNT
     }

@@ -27,7 +27,7 @@ const SITE_ANNOUNCES_PER_SECOND: u32 = 8;
 const SPEED_MEASUREMENT_TIME: Duration = Duration::from_secs(3);
 /// How long a fetcher waits for its first assignment. A file with few holders waits longer, since
 /// a crowd that dialed them would take their uplinks from the first pieces.
-const ASSIGNMENT_TIMEOUT: Duration = Duration::from_millis(150);
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_millis(90);
 const SCARCE_FILE_ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SCARCE_HOLDER_COUNT: usize = 2;
 /// A fetcher without progress for this long, plus a random part that grows with the site, imports everything.

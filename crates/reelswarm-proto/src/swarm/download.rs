@@ -136,21 +136,26 @@ impl Exchange {
         }
         peer_indexes.sort_by_key(|index| self.peers[*index].claim_latency.0);
         let mut load = Load::default();
-        self.peers.iter().for_each(|peer| load.add(peer.is_mesh(), peer.claims.len()));
+        // The first claim from each source is outside the window.
+        self.peers
+            .iter()
+            .for_each(|peer| load.add(peer.is_mesh(), peer.claims.len().saturating_sub(peer.is_source.into())));
         let window_size = self.download.window.get_size(1.0, context.now);
         let max_claim_count =
             self.download.max_buffered_count.saturating_sub(self.download.storing_pieces.len() as usize);
         for peer_index in peer_indexes {
             while load.total() < max_claim_count
                 && self.peers[peer_index].late_claims.is_empty()
-                && (self.peers[peer_index].is_mesh() || load.get_count(false) < window_size)
+                && (self.peers[peer_index].is_mesh()
+                    || self.peers[peer_index].is_idle_source()
+                    || load.get_count(false) < window_size)
                 && let Some(suggested_index) = self.peers[peer_index].received_offers.pop_front()
             {
                 let selected_index = self.select_piece(&self.peers[peer_index], suggested_index, context);
                 let peer = &mut self.peers[peer_index];
                 let answer = match selected_index {
                     None => Answer::NothingNeeded,
-                    Some(_) if load.get_count(peer.is_mesh()) >= window_size => Answer::Busy,
+                    Some(_) if peer.is_mesh() && load.get_count(true) >= window_size => Answer::Busy,
                     Some(index) => {
                         load.add(peer.is_mesh(), 1);
                         if suggested_index == Some(index) {

@@ -91,6 +91,11 @@ impl Peer {
         self.is_same_site && !self.is_source
     }
 
+    /// Such a peer gets a claim even if the window is full, so that one seeder cannot take the window from the others.
+    pub fn is_idle_source(&self) -> bool {
+        self.is_source && self.claims.is_empty()
+    }
+
     /// Returns the pieces of `stored_order` that the peer has not been told, and marks them as told.
     pub fn take_announcement(&mut self, stored_order: &[u32]) -> PieceRuns {
         let start = std::mem::replace(&mut self.announced_count, stored_order.len());

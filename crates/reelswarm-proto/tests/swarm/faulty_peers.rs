@@ -13,7 +13,7 @@ fn fetch_starts_within_600_ms_when_29_of_30_seeders_are_frozen() {
         let mut network = Network::new(live_seeder as u64, &[0; 31], seeder_count, 4 * UPLOAD_BYTES_PER_SECOND);
         (0..seeder_count).for_each(|index| network.nodes[index].is_frozen = index != live_seeder);
         network.start_fetch(fetcher);
-        // Two ticks without a coordinator, and three until the number of dials has doubled to all seeders.
+        // One tick without a coordinator, and three until the number of dials has doubled to all seeders.
         let start_delay = network.run_until(|network| network.count_stored_pieces(fetcher) > 0);
         assert!(start_delay < Duration::from_millis(600), "live_seeder={live_seeder} start_delay={start_delay:?}");
         let duration = network.run_until(|network| network.is_complete(fetcher));
@@ -21,17 +21,14 @@ fn fetch_starts_within_600_ms_when_29_of_30_seeders_are_frozen() {
     }
 }
 
-/// If the slow seeder gets the first claim, the first piece waits for the initial claim timeout of 1.6 s.
 #[test]
-fn one_slow_seeder_of_four_adds_at_most_ten_percent_after_the_first_piece() {
+fn one_slow_seeder_of_four_adds_at_most_ten_percent() {
     let (slow_seeder, fetcher) = (3, 4);
     for seed in 0..SEED_COUNT {
         let [baseline, duration] = [3, 4].map(|seeder_count| {
             let mut network = Network::new(seed, &[0; 5], seeder_count, 15 * UPLOAD_BYTES_PER_SECOND);
             network.nodes[slow_seeder].upload_bytes_per_second = 10_000;
             network.start_fetch(fetcher);
-            let start_delay = network.run_until(|network| network.count_stored_pieces(fetcher) > 0);
-            assert!(start_delay < Duration::from_millis(1800), "seed={seed} start_delay={start_delay:?}");
             let duration = network.run_until(|network| network.is_complete(fetcher));
             assert_eq!(network.nodes[slow_seeder].upload_times.is_empty(), seeder_count == 3, "seed={seed}");
             duration

@@ -77,6 +77,7 @@ fn restarted_daemon_serves_more_seeded_files_than_its_descriptor_limit() {
     names.iter().for_each(|name| workspace.write_source(name, 100));
     // A stopped fetcher stores no replica, so the seeder must serve every file after its restart.
     fetcher.stop_daemon();
+    restart_with_descriptor_limit(&mut seeder);
     let bodies: Vec<_> = names.iter().map(|name| json!({"path": workspace.get_path(name)})).collect();
     let shares = send_requests(&seeder, "POST /v1/share", &bodies);
     seeder.wait_for_json(&["status"], |status| status["file_count"] == SEEDED_FILE_COUNT);
