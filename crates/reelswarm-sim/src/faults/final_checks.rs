@@ -120,7 +120,7 @@ impl World {
     fn check_live_file(&self, file_id: FileId, file: &FileRecord, machines: &[(usize, &Machine)]) -> CheckResult {
         let log = self.get_founder_log();
         // A founder whose peers never ran cannot reconcile after a restart, so it must not change its announcements.
-        if let [(_, Machine { process: Some(process), device, .. })] = machines
+        if let [(_, Machine { process: Some(process), device, disk, .. })] = machines
             && !process.has_been_ready
         {
             let (announced, expected) = (
@@ -131,6 +131,8 @@ impl World {
                 announced == expected,
                 "I4: the founder announces {announced:?} for {file_id} before it reconciles"
             );
+            let is_stuck = disk.has_committed_copy(file_id) && process.transfers.has_job(file_id);
+            require!(!is_stuck, "P4: the founder still fetches {file_id}, which it holds");
             return Ok(());
         }
         for &(machine_index, machine) in machines {
