@@ -21,6 +21,10 @@ The piece size is now four times the square root of the file size, which gives 3
 of ratio at that size when CPU is plentiful (see [crowd-scheduler.md](crowd-scheduler.md)), and changes nothing for files
 of 2 GB and more.
 
+The 1.29 above was the first run on its host, and had much CPU steal. Later runs with 16 KiB pieces gave 1.16
+([baseline.md](baseline.md)), so larger pieces made the run valid but not faster. The next step is 16 KiB pieces with about
+15% less CPU: fewer packets per piece, and no allocation per event.
+
 ## Fast links
 
 Estimated CPU seconds per GB for one sharer and one fetcher, from single-core rates:
@@ -41,7 +45,8 @@ cannot reach its speed, let alone twice that. 1 GbE needs about half a core acro
 
 Concurrent writers of one file spun on its inode lock, which was about a third of the daemons' samples on 32 cores. They
 now wait on a lock in user space (commit `9a794c1`). Before that, 2 GB took 1.64 and 1.71 s at 9.0 and 9.6 s/GB on 32
-cores, and 6.5 s on two. [`docs/performance.md`](../docs/performance.md) has the figures after it.
+cores, and 6.5 s on two. [`docs/performance.md`](../docs/performance.md) has the figures after it,
+which show no gain: that profile came from a host whose first touch of a page was slow.
 [fetcher-storage.md](fetcher-storage.md) and [bulk-transport.md](bulk-transport.md) are the other two attempts.
 
 Next ideas: serve a fresh piece from memory without reading and hashing it again; reuse piece buffers; kernel TLS.

@@ -88,8 +88,17 @@ of each pull variant and three of offers.
 Offers stay: the median is better, the tail is the same, and a sender controls its own load. The pull mesh was not run at
 `large`.
 
+## One claim for every seeder
+
+A slow seeder that answered first took the whole initial window. Each source now has one claim outside the window. Three
+seeders then deliver in 4.55 s instead of 5.14 s, against a bound of 4.46 s. At `small`, three runs beside nine seeder
+benchmarks gave p99 1.28 to 1.32, and three without them 1.16 to 1.19.
+
 ## Open
 
+- **The tail of `uneven`** is 1.5 to 4.7 times its bound, and one trial in several with a slow seeder is 53% longer.
+  Neither has been traced.
+- **Frozen fetchers.** An expired upload slot can go to another frozen peer, since idle peers rank first.
 - **A site link much slower than the node links.** With 10 Gbit/s nodes and 1 Gbit/s site links the simulator gave
   1.39 / 2.08, and 1.95 / 2.05 at `small` with 3 Mbit/s site links. Importers with stale information take the same pieces
   from the sharer's site. Letting its importers suggest each piece once cut the first p99 from 7.5.
