@@ -59,3 +59,18 @@ copies too, so a popular file can hide the loss of a pinned one.
   crash. Daemons now run in their own sessions.
 - The first version restarted a device after its clone was gone, on the guess that it would otherwise never issue
   receipts again. The product promises to recover by itself, so the restart was removed.
+
+## Long runs
+
+36 daemons on 32 cores, seed 1.
+
+| Commit | Duration | Faults | Saved shares | Longest partition | Slowest convergence | Result |
+|---|---|---|---|---|---|---|
+| `e274db2` | 877 s | 621 | 1,527 | 186 s | 5.9 s | Stopped before its final verification, with no violation until then |
+| `7002056` | 1,950 s | 1,266 | 3,233 | 195 s | 5.3 s | Passed, with 408 power losses |
+| `d496aba` | 962 s | 636 | 1,577 | 188 s | 5.5 s | Passed |
+
+10,000 simulator seeds gave 10 violations at `7002056`: seven from product bugs that stalled a share, a repair or a fetch, and
+three from a wrong check. At `d496aba` they give one, seed 2371, which is the duplicate pin ID that is still open in
+[placement-and-repair.md](placement-and-repair.md). Replacing the duplicate pin is not a safe fix by itself: a paused
+releaser may still hold a takeover receipt for it.
