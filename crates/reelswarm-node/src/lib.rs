@@ -16,6 +16,7 @@ pub mod error;
 mod guest;
 mod identity;
 pub mod jobs;
+mod json_record;
 mod local_path;
 mod maintenance;
 mod record;

@@ -1,4 +1,4 @@
-//! Detects from metadata alone whether a file or directory is still being written.
+//! Detects from metadata alone whether a file or directory has changed.
 
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
@@ -7,7 +7,6 @@ use std::path::Path;
 use reelswarm_crypto::Digest;
 
 use crate::error::{IoContext, Result};
-use crate::platform;
 use crate::source::scan_tree;
 
 /// Finder writes this file when a user only looks at a directory.
@@ -47,10 +46,4 @@ pub fn compute_fingerprint(path: &Path) -> Result<Fingerprint> {
     }
     let [content, activity] = [content, activity].map(|hasher| Digest::from_bytes(hasher.finalize().into()));
     Ok(Fingerprint { content, activity, size_bytes: total_bytes, file_count: files.len() })
-}
-
-/// Whether a process has `path`, or a file below it, open for writing. The system reveals neither the processes of
-/// other users, unless the caller is root, nor those of other machines.
-pub fn is_open_for_writing(path: &Path) -> Result<bool> {
-    fs::canonicalize(path).and_then(|path| platform::has_writer(&path)).add_context("list the writers of", path)
 }

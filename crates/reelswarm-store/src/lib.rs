@@ -2,6 +2,7 @@
 
 mod database;
 mod error;
+mod export;
 mod fingerprint;
 mod listing;
 mod mhl;
@@ -14,9 +15,11 @@ mod test_support;
 
 pub use database::{DATABASE_FORMAT_VERSION, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
 pub use error::StoreError;
-pub use fingerprint::{Fingerprint, compute_fingerprint, is_open_for_writing};
+pub use export::{ExportState, inspect_export};
+pub use fingerprint::{Fingerprint, compute_fingerprint};
 pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};
 pub use mhl::write_mhl_manifest;
 pub use output::{StagedOutput, WriteOutcome};
 pub use pieces::{CopySummary, PieceStore, StoredCopy, estimate_copy_bytes};
+pub use platform::{limit_unsent_bytes, sync_directory};
 pub use source::Source;

@@ -270,7 +270,7 @@ pub struct FetchArguments {
     #[arg(long, value_name = "N", default_value_t = 0, requires = "no_wait", allow_negative_numbers = true)]
     pub priority: i32,
     /// Also write an ASC MHL manifest, and check the files against an existing one
-    #[arg(long, conflicts_with = "no_wait")]
+    #[arg(long)]
     pub mhl: bool,
 }
 

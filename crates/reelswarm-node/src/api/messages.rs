@@ -163,6 +163,9 @@ pub struct CreateJob {
     pub path: LocalPath,
     #[serde(default)]
     pub priority: i32,
+    /// Adds an ASC MHL generation after the output is published.
+    #[serde(default)]
+    pub should_write_mhl: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

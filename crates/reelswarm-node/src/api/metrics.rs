@@ -10,6 +10,7 @@ use axum::routing::get;
 use tokio::net::TcpListener;
 
 use super::Services;
+use super::tcp_server::serve_router;
 use crate::blocking::run_blocking;
 use crate::control::NodeState;
 use crate::error::NodeError;
@@ -30,7 +31,7 @@ pub(super) async fn serve_metrics(address: Option<SocketAddr>, services: Arc<Ser
             Err(_) => Err(StatusCode::SERVICE_UNAVAILABLE),
         }
     };
-    axum::serve(listener, Router::new().route("/metrics", get(handler))).await.map_err(describe_error)
+    match serve_router(listener, Router::new().route("/metrics", get(handler))).await {}
 }
 
 pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeError> {
@@ -52,6 +53,11 @@ pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeEr
         ("pending_shares", "Shares of this device that are not saved yet.", pending_count),
         ("links", "Links to other devices, open or being dialed.", traffic.link_count),
         ("warnings", "Conditions that need an operator.", status.warnings.len()),
+        (
+            "failing_jobs",
+            "Jobs that have failed or wait for a retry.",
+            jobs.iter().filter(|job| job.is_failing()).count(),
+        ),
         ("failing_rules", "Subscriptions and watches with an error.", services.automation.list_errors().len()),
     ];
     let sizes = [

@@ -10,6 +10,7 @@ mod metrics;
 mod routes;
 mod search;
 mod socket;
+mod tcp_server;
 mod web;
 
 use std::sync::Arc;

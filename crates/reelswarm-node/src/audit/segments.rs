@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use super::AuditRecord;
 use crate::data_directory::{create_private_directory, describe_io_error, sync_parent_directory};
 use crate::error::NodeError;
+use crate::json_record::{decode_json_records, encode_json_record};
 
 /// A segment of this size gets no further records. One segment is one page of the export.
 const SEGMENT_BYTES: u64 = 4 << 20;
@@ -36,12 +37,7 @@ impl Segments {
             Some(number) => number,
             None => self.list_numbers()?.pop().unwrap_or(0),
         };
-        let mut content = Vec::new();
-        for record in records {
-            // The line break comes first, so that a torn write cannot corrupt the next record.
-            content.push(b'\n');
-            serde_json::to_writer(&mut content, record)?;
-        }
+        let content: Vec<u8> = records.iter().map(encode_json_record).collect::<Vec<_>>().concat();
         let mut file = File::options().create(true).append(true).open(self.get_path(number))?;
         let previous_bytes = file.metadata()?.len();
         file.write_all(&content)?;
@@ -65,7 +61,7 @@ impl Segments {
         let mut numbers = numbers.into_iter().filter(|number| *number >= cursor);
         let Some(path) = numbers.next().map(|number| self.get_path(number)) else { return Ok((Vec::new(), None)) };
         let content = fs::read(&path).map_err(describe_io_error("read", &path))?;
-        Ok((content.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice).collect(), numbers.next()))
+        Ok((decode_json_records(&content, &path)?, numbers.next()))
     }
 
     fn list_numbers(&self) -> io::Result<Vec<u64>> {

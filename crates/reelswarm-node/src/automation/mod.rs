@@ -55,8 +55,8 @@ impl Automation {
         jobs: JobQueue,
     ) -> Result<Self, NodeError> {
         let environment = Arc::new(Environment { control, transfers, jobs: jobs.into() });
-        let subscriptions = RuleTable::start(directory, &config.subscriptions, environment.clone());
-        let watches = RuleTable::start(directory, &config.watches, environment);
+        let subscriptions = RuleTable::start(directory, &config.subscriptions, environment.clone())?;
+        let watches = RuleTable::start(directory, &config.watches, environment)?;
         check_directories(&subscriptions.list_rules(), &watches.list_rules())?;
         Ok(Self { subscriptions, watches })
     }

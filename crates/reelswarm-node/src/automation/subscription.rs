@@ -1,6 +1,6 @@
 //! Turns each matching offer or share into one job of the queue.
 //!
-//! The state file lists the IDs of the handled files, one per line. A handled file never gets a second job, whatever
+//! Each record of the state file lists IDs of handled files. A handled file never gets a second job, whatever
 //! becomes of its job or its output.
 
 use std::collections::{BTreeSet, HashSet};
@@ -9,23 +9,29 @@ use std::fs::File as StateFile;
 use std::io::Write;
 use std::path::Path;
 
+use parking_lot::MutexGuard;
 use reelswarm_crypto::FileId;
 use reelswarm_log::{File, FileState, Log};
 use serde::Serialize;
 
 use super::output_name::list_output_names;
-use super::table::{Rule, RuleContext, write_file};
+use super::table::{Rule, RuleContext, write_record};
 use super::{Environment, Subscription};
 use crate::api::fold_text;
 use crate::blocking::run_blocking;
 use crate::control::{Control, IndexEvent};
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::{JobQueue, JobState};
+use crate::jobs::{JobQueue, JobRequest, JobState};
+use crate::json_record::encode_json_record;
 use crate::local_path::LocalPath;
+
+/// A scan decodes this many files per acquisition of the replica lock, so that it does not delay gossip or transfers.
+const SCAN_BATCH_LENGTH: usize = 256;
 
 impl Rule for Subscription {
     const PLURAL_NAME: &'static str = "subscriptions";
+    type State = BTreeSet<FileId>;
 
     fn directory(&self) -> &Path {
         &self.directory
@@ -35,13 +41,13 @@ impl Rule for Subscription {
         (&self.tag, &self.sharer, &self.pattern)
     }
 
-    async fn build_initial_state(&self, environment: &Environment) -> Result<Vec<u8>, NodeError> {
+    async fn build_initial_state(&self, environment: &Environment) -> Result<Self::State, NodeError> {
         if self.include_existing {
-            return Ok(Vec::new());
+            return Ok(BTreeSet::new());
         }
         // Against the empty index of a new device, the whole library would count as new.
         environment.control.wait_until_ready().await;
-        Ok(encode_file_ids(&self.scan_index(&environment.control, FileState::is_listed).await?))
+        self.scan_index(&environment.control, FileState::is_listed).await
     }
 
     async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
@@ -92,9 +98,19 @@ impl Subscription {
     ) -> Result<BTreeSet<FileId>, NodeError> {
         let (rule, control) = (self.clone(), control.clone());
         run_blocking(move || {
-            let replica = control.lock_replica();
-            let files = replica.log().iter_files(is_included).filter(|file| rule.is_match(file, replica.log()));
-            Ok::<_, NodeError>(files.map(|file| file.file_id).collect())
+            let device_ids: Vec<_> = control.lock_replica().log().iter_member_names().map(|(id, _)| id).collect();
+            let mut matching_ids = BTreeSet::new();
+            for device_id in device_ids {
+                let file_ids = control.lock_replica().log().list_device_files(device_id);
+                for batch in file_ids.chunks(SCAN_BATCH_LENGTH) {
+                    let replica = control.lock_replica();
+                    let files = batch.iter().filter_map(|file_id| replica.log().get_file(*file_id));
+                    let files = files.filter(|file| is_included(file.state) && rule.is_match(file, replica.log()));
+                    matching_ids.extend(files.map(|file| file.file_id));
+                    MutexGuard::unlock_fair(replica);
+                }
+            }
+            Ok::<_, NodeError>(matching_ids)
         })
         .await
     }
@@ -161,12 +177,18 @@ impl Subscriber<'_> {
         claimed_names: &mut HashSet<String>,
     ) -> Result<(), NodeError> {
         let names = list_output_names(&file.description.name, file.file_id);
-        for name in &names {
+        let resolve_name = |name| LocalPath::resolve(self.rule.directory.join(name)).map_err(NodeError::other);
+        for (index, name) in names.iter().enumerate() {
             if !claimed_names.insert(fold_text(name)) {
                 continue;
             }
-            let path = LocalPath::resolve(self.rule.directory.join(name)).map_err(NodeError::other)?;
-            match queue.create_job(file.file_id, path, self.rule.priority).await {
+            let request = JobRequest {
+                priority: self.rule.priority,
+                should_retry: true,
+                alternative_path: names.get(index + 1).map(resolve_name).transpose()?,
+                ..JobRequest::new(file.file_id, resolve_name(name)?)
+            };
+            match queue.create_job(request).await {
                 Err(error) if error.kind == ErrorKind::OutputExists => {}
                 result => return result.map(drop),
             }
@@ -176,18 +198,13 @@ impl Subscriber<'_> {
     }
 }
 
-/// Each ID follows a line break, so that a torn append cannot corrupt the next one.
-fn encode_file_ids<'a>(file_ids: impl IntoIterator<Item = &'a FileId>) -> Vec<u8> {
-    file_ids.into_iter().flat_map(|file_id| format!("\n{file_id}").into_bytes()).collect()
-}
-
 async fn append_handled_id(path: &Path, file_id: FileId) -> Result<(), NodeError> {
     let path = path.to_owned();
     run_blocking(move || {
         StateFile::options()
             .append(true)
             .open(&path)
-            .and_then(|mut file| file.write_all(&encode_file_ids([&file_id])).and_then(|()| file.sync_data()))
+            .and_then(|mut file| file.write_all(&encode_json_record(&[file_id])).and_then(|()| file.sync_data()))
             .map_err(describe_io_error("write", &path))
     })
     .await
@@ -195,16 +212,16 @@ async fn append_handled_id(path: &Path, file_id: FileId) -> Result<(), NodeError
 
 /// Omits permanently retracted files, and rewrites the state file once they are the majority of it.
 async fn load_handled_ids(context: &RuleContext) -> Result<BTreeSet<FileId>, NodeError> {
-    let (content, control) = (context.read_state().await?, context.environment.control.clone());
+    let (records, control) = (context.read_state::<Vec<FileId>>().await?, context.environment.control.clone());
     let (stored_count, file_ids) = run_blocking(move || {
-        let mut file_ids: BTreeSet<FileId> = String::from_utf8_lossy(&content).lines().flat_map(str::parse).collect();
+        let mut file_ids: BTreeSet<FileId> = records.into_iter().flatten().collect();
         let stored_count = file_ids.len();
         file_ids.retain(|file_id| !control.lock_replica().log().is_permanently_retracted(*file_id));
         Ok::<_, NodeError>((stored_count, file_ids))
     })
     .await?;
     if stored_count > 2 * file_ids.len() {
-        write_file(context.state_path.clone(), encode_file_ids(&file_ids)).await?;
+        write_record(context.state_path.clone(), &file_ids).await?;
     }
     Ok(file_ids)
 }

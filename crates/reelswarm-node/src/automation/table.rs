@@ -22,6 +22,7 @@ use crate::data_directory::{
 };
 use crate::error::{ErrorKind, NodeError};
 use crate::jobs::check_directory;
+use crate::json_record::{decode_json_records, encode_json_record, load_json_record};
 
 /// Rules of one kind beyond which a command adds none. Each subscription scans the index once per start.
 const MAX_RULE_COUNT: usize = 64;
@@ -33,14 +34,19 @@ pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send +
     /// Names both the subdirectory of the data directory and the command that lists the rules.
     const PLURAL_NAME: &'static str;
 
+    /// A record of the state file.
+    type State: Serialize + Send + Sync;
+
     fn directory(&self) -> &Path;
 
     /// Returns the fields that determine the ID. A change of any other field keeps the state.
     fn get_identity(&self) -> impl Serialize;
 
-    /// Returns the first content of the state file.
-    fn build_initial_state(&self, environment: &Environment)
-    -> impl Future<Output = Result<Vec<u8>, NodeError>> + Send;
+    /// Returns the first record of the state file.
+    fn build_initial_state(
+        &self,
+        environment: &Environment,
+    ) -> impl Future<Output = Result<Self::State, NodeError>> + Send;
 
     /// The state file exists, and the index is not `syncing`.
     fn run_until_failure(&self, context: &RuleContext) -> impl Future<Output = Result<Infallible, NodeError>> + Send;
@@ -60,12 +66,22 @@ impl RuleContext {
         }
     }
 
-    pub async fn read_state(&self) -> Result<Vec<u8>, NodeError> {
-        tokio::fs::read(&self.state_path).await.map_err(describe_io_error("read", &self.state_path))
+    /// Returns at least one record.
+    pub async fn read_state<T: DeserializeOwned + Send + 'static>(&self) -> Result<Vec<T>, NodeError> {
+        let path = self.state_path.clone();
+        run_blocking(move || {
+            let records = decode_json_records(&fs::read(&path).map_err(describe_io_error("read", &path))?, &path)?;
+            if records.is_empty() {
+                return Err(NodeError::other(format!("{path:?} is corrupt; delete it to reset the rule")));
+            }
+            Ok(records)
+        })
+        .await
     }
 }
 
-pub(super) async fn write_file(path: PathBuf, content: Vec<u8>) -> Result<(), NodeError> {
+pub(super) async fn write_record(path: PathBuf, value: &impl Serialize) -> Result<(), NodeError> {
+    let content = encode_json_record(value);
     run_blocking(move || {
         create_private_directory(path.parent().expect("the path is inside the data directory"))
             .and_then(|()| replace_private_file(&path, &content))
@@ -91,16 +107,18 @@ pub(crate) struct RuleTable<R> {
 }
 
 impl<R: Rule> RuleTable<R> {
-    /// Skips a damaged record, so that it cannot keep the daemon from starting.
-    pub(super) fn start(data_directory: &DataDirectory, configured_rules: &[R], environment: Arc<Environment>) -> Self {
+    pub(super) fn start(
+        data_directory: &DataDirectory,
+        configured_rules: &[R],
+        environment: Arc<Environment>,
+    ) -> Result<Self, NodeError> {
         let directory = data_directory.path().join(R::PLURAL_NAME);
         let table = Self { directory, environment, rules: Arc::default(), update_lock: Arc::default() };
         configured_rules.iter().for_each(|rule| table.start_rule(rule.clone(), true));
         for path in fs::read_dir(&table.directory).into_iter().flatten().flatten().map(|entry| entry.path()) {
             if path.extension().is_some_and(|extension| extension == "json") {
-                match fs::read(&path).and_then(|content| Ok(serde_json::from_slice(&content)?)) {
-                    Ok(rule) => table.start_rule(rule, false),
-                    Err(error) => tracing::warn!(?path, %error, "skipping an unreadable rule"),
+                if let Some(rule) = load_json_record(&path)? {
+                    table.start_rule(rule, false);
                 }
             } else if path.extension().is_some_and(|extension| extension == "state")
                 && !path.with_extension("json").exists()
@@ -110,7 +128,7 @@ impl<R: Rule> RuleTable<R> {
                 let _ = fs::remove_file(path);
             }
         }
-        table
+        Ok(table)
     }
 
     pub fn list_rules(&self) -> Vec<R> {
@@ -151,8 +169,8 @@ impl<R: Rule> RuleTable<R> {
             return Err(NodeError::other(format!("the limit is {MAX_RULE_COUNT} {}; remove one", R::PLURAL_NAME)));
         }
         check_directory(rule.directory()).await?;
-        write_file(self.get_path(&rule_id, "state"), rule.build_initial_state(&self.environment).await?).await?;
-        write_file(self.get_path(&rule_id, "json"), serde_json::to_vec(&rule).map_err(NodeError::other)?).await?;
+        write_record(self.get_path(&rule_id, "state"), &rule.build_initial_state(&self.environment).await?).await?;
+        write_record(self.get_path(&rule_id, "json"), &rule).await?;
         self.start_rule(rule, false);
         self.get_status(&rule_id)
     }
@@ -228,7 +246,7 @@ async fn supervise_rule(rule: impl Rule, context: Arc<RuleContext>) {
 async fn run_rule(rule: &impl Rule, context: &RuleContext) -> Result<Infallible, NodeError> {
     let path = &context.state_path;
     if !tokio::fs::try_exists(path).await.map_err(describe_io_error("inspect", path))? {
-        write_file(path.clone(), rule.build_initial_state(&context.environment).await?).await?;
+        write_record(path.clone(), &rule.build_initial_state(&context.environment).await?).await?;
     }
     check_directory(rule.directory()).await?;
     context.environment.control.wait_until_synced().await;

@@ -1,4 +1,4 @@
-//! Shares each item of a directory once it has stopped changing and no process has it open for writing.
+//! Shares each item of a directory once it has stopped changing and is finished.
 //!
 //! It polls, because network volumes deliver no reliable change events. The interval grows with the number of files.
 
@@ -10,11 +10,11 @@ use std::{fs, io};
 
 use reelswarm_crypto::{Digest, FileId};
 use reelswarm_log::FileState;
-use reelswarm_store::{Fingerprint, compute_fingerprint, is_open_for_writing};
+use reelswarm_store::{ExportState, Fingerprint, compute_fingerprint, inspect_export};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::table::{Rule, RuleContext, write_file};
+use super::table::{Rule, RuleContext, write_record};
 use super::{Environment, Label, Watch};
 use crate::blocking::run_blocking;
 use crate::control::{Control, ShareState};
@@ -27,6 +27,11 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const RESCAN_DELAY_PER_FILE: Duration = Duration::from_millis(5);
 /// The same for listings of the watched directory, which cost less per name.
 const LISTING_DELAY_PER_ITEM: Duration = Duration::from_millis(1);
+/// A renderer has no file open between two frames, so a directory must also be unchanged for this multiple of the
+/// longest interval at which it has gained files.
+const FRAME_INTERVAL_FACTOR: u32 = 3;
+/// A file that is added later than this is a separate change, and not the next frame.
+const MAX_FRAME_INTERVAL: Duration = Duration::from_secs(600);
 /// Each failed share doubles the wait before the next attempt, up to this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 7;
 /// Versions that have left the directory are remembered up to this count, so that a remounted volume is not shared again.
@@ -35,7 +40,7 @@ const MAX_ABSENT_VERSION_COUNT: usize = 10_000;
 const TEMPORARY_SUFFIXES: [&str; 6] = [".tmp", ".part", ".partial", ".crdownload", ".download", "~"];
 
 #[derive(Default, Serialize, Deserialize)]
-struct WatchState {
+pub(crate) struct WatchState {
     /// The content fingerprints that must not be shared again.
     handled_versions: BTreeSet<Digest>,
     /// The share whose outcome is not recorded yet.
@@ -44,13 +49,36 @@ struct WatchState {
 
 struct Observation {
     fingerprint: Result<Fingerprint, NodeError>,
-    unchanged_since: Instant,
+    change_time: Instant,
+    frame_interval: Duration,
+    /// The time of the latest change or attempt.
+    wait_start_time: Instant,
     failure_count: u32,
     error: Option<NodeError>,
 }
 
+impl Observation {
+    fn new(fingerprint: Result<Fingerprint, NodeError>, previous: Option<&Self>, now: Instant) -> Self {
+        let count_files = |result: &Result<Fingerprint, _>| result.as_ref().map_or(0, |value| value.file_count);
+        let frame_interval = previous.map_or(Duration::ZERO, |previous| match now - previous.change_time {
+            interval if interval > MAX_FRAME_INTERVAL => Duration::ZERO,
+            interval if count_files(&fingerprint) > count_files(&previous.fingerprint) => {
+                interval.max(previous.frame_interval)
+            }
+            _ => previous.frame_interval,
+        });
+        Self { fingerprint, change_time: now, frame_interval, wait_start_time: now, failure_count: 0, error: None }
+    }
+
+    fn is_due(&self, quiet_period: Duration, now: Instant) -> bool {
+        now - self.change_time >= self.frame_interval * FRAME_INTERVAL_FACTOR
+            && now - self.wait_start_time >= quiet_period * (1 << self.failure_count.min(MAX_BACKOFF_EXPONENT))
+    }
+}
+
 impl Rule for Watch {
     const PLURAL_NAME: &'static str = "watches";
+    type State = WatchState;
 
     fn directory(&self) -> &Path {
         &self.directory
@@ -60,20 +88,18 @@ impl Rule for Watch {
         &self.pattern
     }
 
-    async fn build_initial_state(&self, _: &Environment) -> Result<Vec<u8>, NodeError> {
+    async fn build_initial_state(&self, _: &Environment) -> Result<WatchState, NodeError> {
         let mut state = WatchState::default();
         if !self.include_existing {
             for path in self.list_items().await? {
                 state.handled_versions.extend(inspect_item(&path).await.map(|fingerprint| fingerprint.content));
             }
         }
-        serde_json::to_vec(&state).map_err(NodeError::other)
+        Ok(state)
     }
 
     async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
-        let state = serde_json::from_slice(&context.read_state().await?).map_err(|error| {
-            NodeError::other(format!("{:?} is corrupt ({error}); delete it to reset the watch", context.state_path))
-        })?;
+        let state = context.read_state().await?.swap_remove(0);
         let mut watcher = Watcher { rule: self, context, state, observations: BTreeMap::new() };
         watcher.record_outcome().await?;
         let mut rescan_time = Instant::now();
@@ -155,10 +181,9 @@ impl Watcher<'_> {
         let fingerprint = inspect_item(path).await;
         let mut observation = match previous {
             Some(previous) if previous.fingerprint == fingerprint => previous,
-            _ => Observation { fingerprint, unchanged_since: Instant::now(), failure_count: 0, error: None },
+            previous => Observation::new(fingerprint, previous.as_ref(), Instant::now()),
         };
-        let delay = self.rule.quiet_period * (1 << observation.failure_count.min(MAX_BACKOFF_EXPONENT));
-        if self.is_handled(&observation) || observation.unchanged_since.elapsed() < delay {
+        if self.is_handled(&observation) || !observation.is_due(self.rule.quiet_period, Instant::now()) {
             return Ok(observation);
         }
         observation.error = match self.start_share(path, observation.fingerprint.clone()).await {
@@ -166,19 +191,25 @@ impl Watcher<'_> {
             Err(error) => Some(error),
         };
         observation.failure_count += u32::from(observation.error.is_some());
-        observation.unchanged_since = Instant::now();
+        observation.wait_start_time = Instant::now();
         Ok(observation)
     }
 
     /// Does nothing if the item is empty or has a writer.
     async fn start_share(&mut self, path: &Path, fingerprint: Result<Fingerprint, NodeError>) -> Result<(), NodeError> {
         let (fingerprint, item_path) = (fingerprint?, path.to_owned());
-        // A writer may write and close during the search for writers, so the fingerprint is compared after it.
-        if fingerprint.size_bytes == 0
-            || run_blocking(move || is_open_for_writing(&item_path)).await?
-            || inspect_item(path).await? != fingerprint
-        {
+        if fingerprint.size_bytes == 0 {
             return Ok(());
+        }
+        match run_blocking(move || inspect_export(&item_path)).await? {
+            // A writer may write and close during the search for writers, so the fingerprint is compared after it.
+            ExportState::Finished if inspect_item(path).await? == fingerprint => {}
+            ExportState::Finished | ExportState::OpenForWriting => return Ok(()),
+            ExportState::IncompleteMovie(movie_path) => {
+                return Err(NodeError::other(format!(
+                    "the movie {movie_path:?} is incomplete; let its export finish, or use `reelswarm share` to share it as it is"
+                )));
+            }
         }
         let tags = self.rule.tags.iter().map(Label::to_string).collect();
         let copy_count = reelswarm_proto::replica::MIN_COPY_COUNT;
@@ -202,7 +233,7 @@ impl Watcher<'_> {
     }
 
     async fn save_state(&self) -> Result<(), NodeError> {
-        write_file(self.context.state_path.clone(), serde_json::to_vec(&self.state).map_err(NodeError::other)?).await
+        write_record(self.context.state_path.clone(), &self.state).await
     }
 }
 
@@ -216,5 +247,31 @@ fn poll_sealing(control: &Control, file_id: FileId) -> Option<Result<(), NodeErr
             Some(Err(NodeError::other(reason.as_deref().unwrap_or("sealing was interrupted"))))
         }
         _ => Some(Ok(())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `changes` are pairs of a time in seconds and a file count. Returns the seconds until the item is shared.
+    fn compute_share_time(changes: &[(u64, usize)]) -> u64 {
+        let start_time = Instant::now();
+        let get_time = |seconds| start_time + Duration::from_secs(seconds);
+        let observation = changes.iter().fold(None, |previous, &(seconds, file_count)| {
+            let digest = Digest::from_bytes([0; _]);
+            let fingerprint = Fingerprint { content: digest, activity: digest, size_bytes: seconds, file_count };
+            Some(Observation::new(Ok(fingerprint), previous.as_ref(), get_time(seconds)))
+        });
+        let observation = observation.unwrap();
+        (0..10_000).find(|&seconds| observation.is_due(Duration::from_secs(30), get_time(seconds))).unwrap()
+    }
+
+    #[test]
+    fn wait_follows_the_longest_frame_interval() {
+        assert_eq!(compute_share_time(&[(0, 1), (5, 100), (10, 200)]), 40);
+        assert_eq!(compute_share_time(&[(0, 0), (100, 1), (120, 2)]), 420);
+        assert_eq!(compute_share_time(&[(0, 1), (100, 1)]), 130);
+        assert_eq!(compute_share_time(&[(0, 1), (100, 2), (5000, 3)]), 5030);
     }
 }

@@ -25,8 +25,7 @@ use crate::error::{ErrorKind, NodeError};
 const TEMPLATE: &str = include_str!("template.toml");
 
 /// How suitable the device is for pinned copies.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum StorageRole {
     #[default]
     Workstation,
@@ -47,7 +46,7 @@ pub struct Config {
     pub store_directory: Option<PathBuf>,
     #[serde(default, rename = "quota", deserialize_with = "quantity::deserialize_size_limit")]
     pub quota_bytes: Option<u64>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_storage_role")]
     pub storage_role: StorageRole,
     #[serde(default, rename = "lan_rate_limit", deserialize_with = "quantity::deserialize_rate_limit")]
     pub lan_bytes_per_second: Option<u64>,
@@ -98,9 +97,8 @@ impl Config {
     pub fn load(directory: &DataDirectory) -> Result<Self, NodeError> {
         let path = directory.config_path();
         let text = fs::read_to_string(&path).map_err(describe_io_error("read", &path))?;
-        let config: Self = toml::from_str(&text).map_err(|error| {
-            NodeError::new(ErrorKind::Other, format!("{}: {}", path.display(), error.to_string().trim_end()))
-        })?;
+        let config: Self = toml::from_str(&text)
+            .map_err(|error| NodeError::other(format!("{}: {}", path.display(), describe_error(&text, &error))))?;
         check_distinct_rules(&config.subscriptions)?;
         check_distinct_rules(&config.watches)?;
         check_directories(&config.subscriptions, &config.watches).map(|()| config)
@@ -148,6 +146,20 @@ impl Config {
     }
 }
 
+/// Adds the cause of a syntax error that is invisible or hard to see in pasted text.
+fn describe_error(text: &str, error: &toml::de::Error) -> String {
+    let description = error.to_string().trim_end().to_owned();
+    let is_typographic = |character: &char| "“”„‘’\u{a0}\u{202f}\u{200b}".contains(*character);
+    // The description quotes the line.
+    match description.chars().find(is_typographic) {
+        Some(character) if text.parse::<toml::Table>().is_err() => format!(
+            "{description}\nthe line contains U+{:04X}; type it again with plain quotes and spaces",
+            u32::from(character)
+        ),
+        _ => description,
+    }
+}
+
 /// Deserializes a string through `parse`, inside the deserializer, so that an error carries the value's line.
 fn deserialize_text<'de, D: Deserializer<'de>, T>(
     deserializer: D,
@@ -169,6 +181,14 @@ fn deserialize_site<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String
         }
         // Names that look equal must not form two sites.
         Ok(quantity::normalize_whitespace(site))
+    })
+}
+
+fn deserialize_storage_role<'de, D: Deserializer<'de>>(deserializer: D) -> Result<StorageRole, D::Error> {
+    deserialize_text(deserializer, |role| match role.to_ascii_lowercase().as_str() {
+        "workstation" => Ok(StorageRole::Workstation),
+        "storage" => Ok(StorageRole::Storage),
+        _ => Err(format!("storage_role is {role:?}, expected \"workstation\" or \"storage\"")),
     })
 }
 

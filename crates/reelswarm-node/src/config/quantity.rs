@@ -12,9 +12,21 @@ const UNLIMITED: &str = "unlimited";
 /// A lower rate is almost certainly a wrong unit, and could not move the smallest piece before its request times out.
 const MIN_BYTES_PER_SECOND: u64 = 1000;
 
+/// Words in units, and their symbols. A word precedes any word that it starts with.
+const UNIT_WORDS: [(&str, &str); 8] = [
+    ("kilo", "k"),
+    ("mega", "M"),
+    ("giga", "G"),
+    ("tera", "T"),
+    ("peta", "P"),
+    ("bytes", "B"),
+    ("byte", "B"),
+    (" per ", "/"),
+];
+
 /// Parses a size such as `500GB` or `1.5 TiB` into bytes.
 pub fn parse_size(text: &str) -> Result<u64, String> {
-    parse_byte_count(text).ok_or_else(|| {
+    parse_byte_count(&normalize_quantity(text)?).ok_or_else(|| {
         format!(
             "{text:?} is not a size: expected a number without commas and a unit, such as \"500 GB\" or \"1.5 TiB\""
         )
@@ -23,7 +35,7 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 
 /// Parses a rate such as `200 Mbit/s`, `1 Gbps` or `25 MB/s` into bytes per second.
 pub fn parse_rate(text: &str) -> Result<u64, String> {
-    match parse_bytes_per_second(text) {
+    match parse_bytes_per_second(&normalize_quantity(text)?) {
         Some(rate) if rate >= MIN_BYTES_PER_SECOND => Ok(rate),
         Some(_) => Err(format!("rate {text:?} is below the minimum of 1 kB/s; write \"{UNLIMITED}\" for no limit")),
         None => Err(format!(
@@ -51,16 +63,35 @@ pub(super) fn normalize_whitespace(text: &str) -> String {
     text.split_whitespace().collect::<Vec<_>>().join(" ")
 }
 
+/// Abbreviates the unit, and refuses a number such as `1.500`, which is 1500 in many countries.
+fn normalize_quantity(text: &str) -> Result<String, String> {
+    let mut quantity = normalize_whitespace(text).replace(" /", "/").replace("/ ", "/");
+    if let Some((integer, remainder)) = quantity.split_once('.')
+        && matches!(integer.parse::<u16>(), Ok(1..=999))
+        && remainder.find(|character: char| !character.is_ascii_digit()) == Some(3)
+    {
+        let (fraction, unit) = remainder.split_at(3);
+        return Err(format!(
+            "{text:?} is ambiguous: write \"{integer}{remainder}\" or \"{integer}.{fraction}0{unit}\""
+        ));
+    }
+    for (word, symbol) in UNIT_WORDS {
+        if let Some(index) = quantity.to_ascii_lowercase().find(word) {
+            quantity.replace_range(index..index + word.len(), symbol);
+        }
+    }
+    Ok(quantity)
+}
+
 /// Requires a unit: `quota = 500` more likely means gigabytes than bytes.
 fn parse_byte_count(text: &str) -> Option<u64> {
-    let text = normalize_whitespace(text);
     let byte_count = text.parse::<ByteSize>().ok()?.as_u64();
     // The parser saturates on overflow.
     (text.ends_with(char::is_alphabetic) && byte_count != u64::MAX).then_some(byte_count)
 }
 
 fn parse_bytes_per_second(text: &str) -> Option<u64> {
-    let (amount, period) = split_suffix(text.trim(), &["/s", "/sec", "/second", "ps"])?;
+    let (amount, period) = split_suffix(text, &["/s", "/sec", "/second", "ps"])?;
     if let Some((scaled_number, _)) = split_suffix(amount, &["bit", "bits"]) {
         return Some(parse_byte_count(&format!("{scaled_number}B"))? / 8);
     }

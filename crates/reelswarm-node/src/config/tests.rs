@@ -6,7 +6,7 @@ use super::*;
 
 fn parse_config(extra_lines: &str) -> Result<Config, String> {
     let text = format!("site = \"london\"\nlisten = \"127.0.0.1:7400\"\n{extra_lines}");
-    toml::from_str(&text).map_err(|error| error.to_string())
+    toml::from_str(&text).map_err(|error| describe_error(&text, &error))
 }
 
 fn uncomment_template() -> String {
@@ -19,17 +19,33 @@ fn uncomment_template() -> String {
 
 #[test]
 fn sizes_are_decimal_or_binary_and_need_a_unit() {
-    for (text, expected) in [("500GB", 500_000_000_000), ("1.5 TiB", 3 << 39), ("2\u{a0}tb", 2_000_000_000_000)] {
+    for (text, expected) in [
+        ("500GB", 500_000_000_000),
+        ("1.5 TiB", 3 << 39),
+        ("0.125 Gigabytes", 125_000_000),
+        ("1.5000 kB", 1500),
+        ("2\u{a0}tb", 2_000_000_000_000),
+    ] {
         assert_eq!(parse_size(text), Ok(expected), "{text}");
     }
-    for text in ["500", "1,500 GB", "-1 GB", "GB", "", "5 Gbit", "99999 EB"] {
+    for text in ["500", "1,500 GB", "1.500 GB", "-1 GB", "GB", "", "5 Gbit", "99999 EB"] {
         assert!(parse_size(text).is_err(), "{text}");
     }
 }
 
 #[test]
 fn rates_distinguish_bits_from_bytes() {
-    for text in ["200 Mbit/s", "200Mbps", "200 mbps", "200 Mb/s", "0.2 Gbits/sec", "25 MB/s", "25MBps"] {
+    for text in [
+        "200 Mbit/s",
+        "200Mbps",
+        "200 mbps",
+        "200 Mb/s",
+        "0.2 Gbits/sec",
+        "25 MB/s",
+        "25MBps",
+        "25 mbyte / s",
+        "200 megabits per second",
+    ] {
         assert_eq!(parse_rate(text), Ok(25_000_000), "{text}");
     }
     for text in ["25 mb/s", "25 MBPS", "200", "200 M/s", "25 MB", "0 MB/s"] {
@@ -66,6 +82,18 @@ fn errors_name_the_line() {
         let error = parse_config(line).unwrap_err();
         assert!(error.contains("line 3") && error.contains(line), "{error}");
     }
+}
+
+#[test]
+fn errors_name_typographic_characters() {
+    for (line, expected) in [("quota = “1 TB”", "U+201C"), ("quota\u{a0}= \"1 TB\"", "U+00A0")] {
+        assert!(parse_config(line).unwrap_err().contains(expected), "{line}");
+    }
+}
+
+#[test]
+fn storage_role_ignores_case() {
+    assert_eq!(parse_config("storage_role = \"Storage\"").unwrap().storage_role, StorageRole::Storage);
 }
 
 #[test]

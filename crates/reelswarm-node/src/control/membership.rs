@@ -48,20 +48,26 @@ impl Control {
         replica.log().list_members().into_iter().map(summarize_member).collect()
     }
 
-    /// Removes the member with the name or ID prefix `member`, or only its device with the ID prefix `device`.
+    /// Removes the member with the name or ID prefix `member`, or only the device with the ID prefix `device`.
     /// `is_forced` permits a removal that leaves a replicated file without a holder.
-    pub async fn remove_member(&self, member: &str, device: Option<&str>, is_forced: bool) -> Result<(), NodeError> {
+    pub async fn remove_member(
+        &self,
+        member: Option<&str>,
+        device: Option<&str>,
+        is_forced: bool,
+    ) -> Result<(), NodeError> {
         self.wait_until_synced().await;
         let mut members = self.lock_replica().log().list_members();
         let candidates = members.iter().map(|member| (member.member_id, Some(member.name.as_str())));
-        let member_id = select_candidate(candidates, member, &MEMBERS)?;
-        members.retain(|member| member.member_id == member_id);
-        let mut device_ids = members.remove(0).devices;
-        let mut target = RemovalTarget::Member(member_id);
+        let member_id = member.map(|selector| select_candidate(candidates, selector, &MEMBERS)).transpose()?;
+        members.retain(|member| member_id.is_none_or(|member_id| member.member_id == member_id));
+        let mut device_ids: Vec<_> = members.into_iter().flat_map(|member| member.devices).collect();
+        let mut target = member_id.map(RemovalTarget::Member);
         if let Some(selector) = device {
             let device_id = select_candidate(device_ids.iter().map(|&id| (id, None)), selector, &DEVICES)?;
-            (target, device_ids) = (RemovalTarget::Device(device_id), vec![device_id]);
+            (target, device_ids) = (Some(RemovalTarget::Device(device_id)), vec![device_id]);
         }
+        let target = target.ok_or_else(|| NodeError::new(ErrorKind::Usage, "a removal needs `member` or `device`"))?;
         // A removed device has no links, so it could not publish its own removal.
         if device_ids.contains(&self.device_id()) {
             let message = "a device cannot remove itself; run the command on another admin's device";

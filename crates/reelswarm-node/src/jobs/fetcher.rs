@@ -1,16 +1,18 @@
 //! What a job needs from the rest of the daemon, and one attempt at a job.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use reelswarm_crypto::FileId;
-use reelswarm_store::Source;
+use reelswarm_store::{Source, sync_directory, write_mhl_manifest};
 use tokio_util::sync::CancellationToken;
 
+use super::Job;
 use crate::audit::AuditAction;
+use crate::blocking::run_blocking;
 use crate::control::{Control, FileLookup};
 use crate::error::{ErrorKind, NodeError};
+use crate::local_path::LocalPath;
 use crate::transfer::{FetchOutcome, PreparedOutput, Transfers};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
@@ -36,7 +38,8 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
     /// Returns the size and digest that a fetch would produce, once the share's entry is known.
     fn wait_for_expected_content(&self, file_id: FileId) -> impl Future<Output = FetchResult> + Send;
 
-    fn get_completed_bytes(&self, file_id: FileId) -> u64;
+    /// Returns `None` once the fetch needs nothing more from other devices.
+    fn get_completed_bytes(&self, file_id: FileId) -> Option<u64>;
 }
 
 pub(super) type FetchResult = Result<FetchOutcome, NodeError>;
@@ -61,17 +64,14 @@ impl Fetcher for SwarmFetcher {
     }
 
     async fn wait_for_expected_content(&self, file_id: FileId) -> FetchResult {
-        let mut changes = self.control.subscribe_changes();
-        loop {
-            if let Some(content) = get_expected_content(&self.control, file_id)? {
-                return Ok(content);
-            }
-            changes.changed().await.map_err(NodeError::other)?;
-        }
+        self.control.wait_until(|| get_expected_content(&self.control, file_id).transpose()).await
     }
 
-    fn get_completed_bytes(&self, file_id: FileId) -> u64 {
-        self.transfers.get_progress(file_id).map_or(0, |progress| progress.completed_bytes)
+    fn get_completed_bytes(&self, file_id: FileId) -> Option<u64> {
+        let Some(progress) = self.transfers.get_progress(file_id) else { return Some(0) };
+        let is_downloaded = progress.completed_bytes == progress.size_bytes
+            && matches!(self.control.get_file(file_id), FileLookup::Shared(_));
+        (!is_downloaded).then_some(progress.completed_bytes)
     }
 }
 
@@ -90,10 +90,42 @@ pub(crate) fn get_expected_content(control: &Control, file_id: FileId) -> Result
     Ok(Some(FetchOutcome { size_bytes: file.size_bytes, digest }))
 }
 
+/// The step that an attempt has completed. A job records the first before it starts the second, because a manifest
+/// changes a directory, whose digest could then not be verified after a crash.
+pub(super) enum CompletedStep {
+    Output(FetchOutcome),
+    Manifest(LocalPath),
+}
+
+pub(super) type AttemptResult = Result<CompletedStep, NodeError>;
+
+/// Runs the next step of `job`. Only the output step can be cancelled, and then returns `None`.
+pub(super) async fn run_attempt(
+    fetcher: Arc<impl Fetcher>,
+    job: Job,
+    is_retry: bool,
+    cancellation: CancellationToken,
+) -> Option<AttemptResult> {
+    if job.is_manifest_pending() {
+        return Some(write_manifest(&job.path).await.map(CompletedStep::Manifest));
+    }
+    let result = fetch_output(fetcher, job.file_id, job.path.to_path_buf(), is_retry, cancellation).await?;
+    Some(result.map(CompletedStep::Output))
+}
+
+/// Adds an ASC MHL generation for the published `output_path`, and returns the path of its manifest.
+pub(crate) async fn write_manifest(output_path: &LocalPath) -> Result<LocalPath, NodeError> {
+    let path = output_path.clone();
+    let manifest_path = run_blocking(move || write_mhl_manifest(&path)).await.map_err(|error| {
+        NodeError::new(error.kind, format!("{:?} was fetched and verified, but: {error}", &**output_path))
+    })?;
+    LocalPath::resolve(manifest_path).map_err(NodeError::other)
+}
+
 /// An earlier attempt may have published the output just before it was interrupted. If `is_retry` is set, an existing
 /// output with the expected content therefore completes the job. Returns `None` if `cancellation` ended the attempt, in
 /// which case it has published nothing.
-pub(super) async fn run_attempt(
+async fn fetch_output(
     fetcher: Arc<impl Fetcher>,
     file_id: FileId,
     path: PathBuf,
@@ -137,5 +169,5 @@ fn verify_output(path: &Path, expected: &FetchOutcome, cancellation: &Cancellati
     if hasher.finalize().as_bytes() != expected.digest.as_bytes() {
         return None;
     }
-    File::open(path.parent()?).and_then(|directory| directory.sync_all()).ok()
+    sync_directory(path.parent()?).ok()
 }

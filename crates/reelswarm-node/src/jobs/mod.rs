@@ -5,6 +5,7 @@
 
 mod fetcher;
 mod scheduler;
+mod selection;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,7 @@ use reelswarm_crypto::{Digest, FileId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-pub(crate) use self::fetcher::{Fetcher, SwarmFetcher, get_expected_content};
+pub(crate) use self::fetcher::{Fetcher, SwarmFetcher, get_expected_content, write_manifest};
 use self::scheduler::{Command, Scheduler};
 use self::storage::JobStorage;
 use crate::data_directory::DataDirectory;
@@ -70,11 +71,62 @@ pub struct Job {
     pub state: JobState,
     /// Higher values run first.
     pub priority: i32,
-    /// Present once the job is completed, like `digest`.
+    /// Present once the output is published, like `digest`.
     pub size_bytes: Option<u64>,
     pub digest: Option<Digest>,
-    /// Why the job failed.
+    /// Why the job failed, or why it waits for a retry.
     pub reason: Option<String>,
+    pub should_write_mhl: bool,
+    pub mhl_path: Option<LocalPath>,
+    /// After a failure that may be temporary, the job stays queued. Set for the jobs of subscriptions.
+    pub should_retry: bool,
+    /// Replaces `path` if another file appears there.
+    pub alternative_path: Option<LocalPath>,
+}
+
+impl Job {
+    pub(crate) fn is_failing(&self) -> bool {
+        self.reason.is_some() && matches!(self.state, JobState::Queued | JobState::Failed)
+    }
+
+    /// The output is published and the manifest is not written yet.
+    fn is_manifest_pending(&self) -> bool {
+        self.should_write_mhl && self.digest.is_some() && self.state == JobState::Queued
+    }
+}
+
+/// The fields of a [`Job`] that its creator chooses.
+pub(crate) struct JobRequest {
+    pub file_id: FileId,
+    pub path: LocalPath,
+    pub priority: i32,
+    pub should_write_mhl: bool,
+    pub should_retry: bool,
+    pub alternative_path: Option<LocalPath>,
+}
+
+impl JobRequest {
+    pub fn new(file_id: FileId, path: LocalPath) -> Self {
+        Self { file_id, path, priority: 0, should_write_mhl: false, should_retry: false, alternative_path: None }
+    }
+
+    fn into_job(self, job_id: JobId) -> Job {
+        let Self { file_id, path, priority, should_write_mhl, should_retry, alternative_path } = self;
+        Job {
+            job_id,
+            file_id,
+            path,
+            state: JobState::Queued,
+            priority,
+            size_bytes: None,
+            digest: None,
+            reason: None,
+            should_write_mhl,
+            mhl_path: None,
+            should_retry,
+            alternative_path,
+        }
+    }
 }
 
 /// A handle on the [`Scheduler`]. A command takes effect even if the caller's future is dropped after sending it.
@@ -90,9 +142,9 @@ impl JobQueue {
         Ok((Self { commands }, Scheduler::new(JobStorage::new(directory), fetcher, receiver)?))
     }
 
-    pub(crate) async fn create_job(&self, file_id: FileId, path: LocalPath, priority: i32) -> Result<Job, NodeError> {
-        check_output_path(&path).await?;
-        self.send_command(|reply| Command::Create { file_id, path, priority, reply }).await?
+    pub(crate) async fn create_job(&self, request: JobRequest) -> Result<Job, NodeError> {
+        check_output_path(&request.path).await?;
+        self.send_command(|reply| Command::Create { request, reply }).await?
     }
 
     pub(crate) async fn update_job(&self, job_id: JobId, action: JobAction) -> Result<Job, NodeError> {

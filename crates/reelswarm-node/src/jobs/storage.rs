@@ -1,11 +1,13 @@
 //! One JSON file per job, so that the cost of a change does not depend on the length of the queue.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::{fs, io};
 
 use super::{Job, JobId};
+use crate::blocking::run_blocking;
 use crate::data_directory::{DataDirectory, create_private_directory, describe_io_error, replace_private_file};
 use crate::error::NodeError;
+use crate::json_record::{encode_json_record, load_json_record};
 
 pub(super) struct JobStorage {
     directory: PathBuf,
@@ -16,7 +18,6 @@ impl JobStorage {
         Self { directory: data_directory.path().join("jobs") }
     }
 
-    /// Skips a damaged record, so that it cannot keep the daemon from starting.
     pub(super) fn load_jobs(&self) -> Result<Vec<Job>, NodeError> {
         let list_paths = || -> io::Result<Vec<PathBuf>> {
             create_private_directory(&self.directory)?;
@@ -24,17 +25,13 @@ impl JobStorage {
         };
         let mut paths = list_paths().map_err(describe_io_error("read", &self.directory))?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
-        let jobs = paths.iter().filter_map(|path| {
-            read_job(path).inspect_err(|error| tracing::warn!(?path, %error, "skipping an unreadable job")).ok()
-        });
-        Ok(jobs.collect())
+        paths.iter().filter_map(|path| load_json_record(path).transpose()).collect()
     }
 
     pub(super) async fn write_job(&self, job: &Job) -> Result<(), NodeError> {
         let path = self.get_job_path(job.job_id);
-        let content = serde_json::to_vec(job).map_err(NodeError::other)?;
-        let write = move || replace_private_file(&path, &content).map_err(describe_io_error("write", &path));
-        tokio::task::spawn_blocking(write).await.map_err(NodeError::other)?
+        let content = encode_json_record(job);
+        run_blocking(move || replace_private_file(&path, &content).map_err(describe_io_error("write", &path))).await
     }
 
     pub(super) async fn delete_job(&self, job_id: JobId) {
@@ -46,8 +43,4 @@ impl JobStorage {
     fn get_job_path(&self, job_id: JobId) -> PathBuf {
         self.directory.join(format!("{job_id}.json"))
     }
-}
-
-fn read_job(path: &Path) -> io::Result<Job> {
-    Ok(serde_json::from_slice(&fs::read(path)?)?)
 }

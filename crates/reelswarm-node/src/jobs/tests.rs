@@ -9,8 +9,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::JobState::{Cancelled, Completed, Failed, Paused, Queued, Running};
 use super::fetcher::FetchResult;
-use super::scheduler::{MAX_ACTIVE_JOBS, MAX_FINISHED_JOBS};
+use super::scheduler::MAX_FINISHED_JOBS;
+use super::selection::MAX_ACTIVE_JOBS;
 use super::*;
+use crate::json_record::encode_json_record;
 use crate::transfer::FetchOutcome;
 
 const CONTENT: &[u8] = b"final cut";
@@ -45,8 +47,8 @@ impl Fetcher for MockFetcher {
         Ok(FetchOutcome { size_bytes: CONTENT.len() as u64, digest: Digest::from_bytes(blake3::hash(CONTENT).into()) })
     }
 
-    fn get_completed_bytes(&self, _: FileId) -> u64 {
-        if *self.0.borrow() == FetchMode::Stalled { 0 } else { rand::random() }
+    fn get_completed_bytes(&self, _: FileId) -> Option<u64> {
+        Some(if *self.0.borrow() == FetchMode::Stalled { 0 } else { rand::random() })
     }
 }
 
@@ -76,7 +78,7 @@ impl Fixture {
 
     async fn create_job(&self, name: &str, priority: i32) -> Result<Job, NodeError> {
         let path = LocalPath::resolve(self.directory.path().join(name)).unwrap();
-        self.queue.create_job(FileId::from_bytes([1; _]), path, priority).await
+        self.queue.create_job(JobRequest { priority, ..JobRequest::new(FileId::from_bytes([1; _]), path) }).await
     }
 
     async fn wait_for_states(&self, expected: &[JobState]) {
@@ -159,7 +161,7 @@ async fn oldest_finished_jobs_are_pruned() {
     let template = fixture.create_job("output", 0).await.unwrap();
     let jobs_directory = fixture.directory.path().join("jobs");
     for job_id in (2..MAX_FINISHED_JOBS as u64 + 3).map(JobId) {
-        let record = serde_json::to_vec(&Job { job_id, state: Cancelled, ..template.clone() }).unwrap();
+        let record = encode_json_record(&Job { job_id, state: Cancelled, ..template.clone() });
         fs::write(jobs_directory.join(format!("{job_id}.json")), record).unwrap();
     }
     let fixture = fixture.restart_queue(FetchMode::Progressing).await;

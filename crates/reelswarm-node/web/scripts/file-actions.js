@@ -17,7 +17,7 @@ export function openShareDialog() {
   const picker = createPathPicker({ label: "File or directory", shouldListFiles: true });
   const nameInput = createInput({ placeholder: "Same as on disk" });
   const tagsInput = createInput({ placeholder: "dailies, ep104" });
-  const copyCountInput = createInput({ type: "number", min: 2, max: 255, value: 2, required: true });
+  const copyCountInput = createInput({ type: "number", min: 2, max: 16, value: 2, required: true });
   const fields = [
     createField("Name", nameInput),
     createField("Tags", tagsInput),
@@ -44,10 +44,11 @@ export function openFetchDialog(file) {
   // Another member chose the name. It must not leave the directory or create a hidden file such as a shell profile.
   const value = replaceControlCharacters(file.name).replace(/^\.|\//g, "_");
   const nameInput = createInput({ value, required: true, pattern: "[^\\/]+", title: "A name without a slash" });
+  const manifestInput = createInput({ type: "checkbox" });
 
   async function createJob() {
     const path = joinPath(picker.input.value, nameInput.value);
-    await postJson("jobs", { file: file.file_id, path });
+    await postJson("jobs", { file: file.file_id, path, should_write_mhl: manifestInput.checked });
     showNotification(`Fetching to ${path}. Transfers shows the progress.`);
     refreshState();
   }
@@ -55,7 +56,8 @@ export function openFetchDialog(file) {
   const hint = createHint(
     `${formatSize(file.size_bytes)}. It appears once it is verified, and never overwrites a file.`,
   );
-  const content = [hint, picker.element, createField("Save as", nameInput)];
+  const manifestField = createElement("label.inline", {}, manifestInput, "Also write an ASC MHL manifest");
+  const content = [hint, picker.element, createField("Save as", nameInput), manifestField];
   openDialog({ title: `Fetch “${file.name}”`, content, submitLabel: "Fetch", onSubmit: createJob });
 }
 

@@ -9,7 +9,7 @@ use crate::durability::{MAX_COPY_COUNT, MIN_COPY_COUNT};
 pub enum ReplicaError {
     #[error(transparent)]
     Author(#[from] AuthorError),
-    #[error("copy count is {0}, expected {MIN_COPY_COUNT} to {MAX_COPY_COUNT}")]
+    #[error("copy count is {0}, but the minimum is {MIN_COPY_COUNT} and the maximum {MAX_COPY_COUNT}")]
     InvalidCopyCount(u8),
     #[error("file size is {size_bytes} bytes, expected at most {MAX_FILE_BYTES}")]
     FileTooLarge { size_bytes: u64 },

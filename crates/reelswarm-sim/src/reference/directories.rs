@@ -10,7 +10,7 @@ use reelswarm_node::DataDirectory;
 use reelswarm_node::setup::{NetworkOptions, import_device};
 use serde::Serialize;
 
-use super::{ReferenceConfig, ReferenceIndex, generate_reference_index};
+use super::{ADMIN_INDEX, ReferenceConfig, ReferenceIndex, generate_reference_index};
 
 /// No generated device is in this site, so the two daemons find each other without trying the absent devices.
 const DAEMON_SITE: &str = "daemons";
@@ -19,7 +19,7 @@ const DAEMON_SITE: &str = "daemons";
 pub struct DirectoryOptions {
     /// Must not exist.
     output_directory: PathBuf,
-    /// The address of the device in `current`.
+    /// The address of the devices in `current` and `admin`.
     #[arg(long)]
     server_listen: SocketAddr,
     /// The address of the device in `week-old` and `empty`.
@@ -51,7 +51,8 @@ pub fn write_directories(options: DirectoryOptions) -> Result<DirectoryReport> {
         is_storage: false,
     };
     config.daemon_infos = addresses.map(describe_daemon).into();
-    let ReferenceIndex { log, daemon_devices, week_old_entries, .. } = generate_reference_index(&config, |_| {});
+    let ReferenceIndex { log, devices, daemon_devices, week_old_entries, .. } =
+        generate_reference_index(&config, |_| {});
 
     // As after `join`, the empty directory knows only its own admission and one contact.
     let credentials = daemon_devices.iter().map(|device| device.signing_key.device_id()).flat_map(|device_id| {
@@ -59,9 +60,14 @@ pub fn write_directories(options: DirectoryOptions) -> Result<DirectoryReport> {
     });
     let empty_log = Log::load(log.group_id(), credentials);
     let week_old_log = Log::load(log.group_id(), week_old_entries);
-    for (name, index, log) in [("current", 0, &log), ("week-old", 1, &week_old_log), ("empty", 1, &empty_log)] {
-        let network = NetworkOptions { site: DAEMON_SITE.to_owned(), listen: addresses[index], advertise: None };
-        let (directory, device) = (DataDirectory::new(output_directory.join(name)), daemon_devices[index].clone());
+    for (name, device, listen, log) in [
+        ("current", &daemon_devices[0], server_listen, &log),
+        ("admin", &devices[ADMIN_INDEX], server_listen, &log),
+        ("week-old", &daemon_devices[1], client_listen, &week_old_log),
+        ("empty", &daemon_devices[1], client_listen, &empty_log),
+    ] {
+        let network = NetworkOptions { site: DAEMON_SITE.to_owned(), listen, advertise: None };
+        let (directory, device) = (DataDirectory::new(output_directory.join(name)), device.clone());
         import_device(&directory, device.signing_key, device.agreement_key, log, &network)?;
     }
 

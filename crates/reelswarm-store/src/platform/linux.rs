@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
+pub(super) use libc::TCP_NOTSENT_LOWAT;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use rustix::io::Errno;
 
@@ -13,6 +14,11 @@ const BTRFS_MAGIC: u32 = 0x9123_683e;
 const EXT4_MAGIC: u32 = 0xef53;
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 const XFS_MAGIC: u32 = 0x5846_5342;
+const CIFS_MAGIC: u32 = 0xff53_4d42;
+const NFS_MAGIC: u32 = 0x6969;
+const SMB2_MAGIC: u32 = 0xfe53_4d42;
+/// From <asm-generic/fcntl.h>. The `libc` crate lacks it.
+const F_SETSIG: libc::c_int = 10;
 
 pub(super) fn sync_file(file: &File) -> io::Result<()> {
     file.sync_all()
@@ -44,13 +50,32 @@ pub(crate) fn link_unnamed_file(file: &File, destination: &Path) -> io::Result<(
 }
 
 /// `path` is canonical. The mode of a link in `/proc/PID/fd` is the access mode of its descriptor.
-pub(crate) fn has_writer(path: &Path) -> io::Result<bool> {
+pub(crate) fn has_visible_writer(path: &Path) -> io::Result<bool> {
     let processes = fs::read_dir("/proc")?.flatten();
     let descriptor_lists = processes.filter_map(|process| fs::read_dir(process.path().join("fd")).ok());
     Ok(descriptor_lists.flat_map(|list| list.map_while(Result::ok)).any(|descriptor| {
         fs::read_link(descriptor.path()).is_ok_and(|target| target.starts_with(path))
             && descriptor.metadata().is_ok_and(|metadata| !metadata.permissions().readonly())
     }))
+}
+
+/// The kernel refuses a read lease while anything can write to `file`: also a process of another user, such as a file
+/// server, or a memory mapping. Returns false if leases are unavailable, as for a file that another user owns.
+#[allow(unsafe_code)]
+pub(crate) fn has_lease_conflict(file: &File) -> io::Result<bool> {
+    // These clients also refuse a lease whenever their server has not delegated the file.
+    if matches!(get_file_system_type(file)?, CIFS_MAGIC | NFS_MAGIC | SMB2_MAGIC) {
+        return Ok(false);
+    }
+    // SAFETY: each command below takes an integer and accesses no memory of this process.
+    let call_fcntl =
+        |command, value: libc::c_int| super::check_status(unsafe { libc::fcntl(file.as_raw_fd(), command, value) });
+    // A writer that arrives during the lease causes a signal. SIGIO, the default, terminates; SIGURG is ignored.
+    call_fcntl(F_SETSIG, libc::SIGURG)?;
+    match call_fcntl(libc::F_SETLEASE, libc::F_RDLCK) {
+        Ok(()) => call_fcntl(libc::F_SETLEASE, libc::F_UNLCK).map(|()| false),
+        Err(error) => Ok(error.kind() == io::ErrorKind::WouldBlock),
+    }
 }
 
 fn get_descriptor_path(file: &File) -> PathBuf {

@@ -6,6 +6,9 @@ use std::path::Path;
 
 use rustix::io::Errno;
 
+/// From <netinet/tcp.h>. The `libc` crate lacks it.
+pub(super) const TCP_NOTSENT_LOWAT: libc::c_int = 0x201;
+
 /// `fsync` leaves data in the drive's cache; `F_FULLFSYNC` flushes it. SMB mounts may support only `fsync`.
 /// An I/O error is never retried, because the retry could succeed without the data.
 pub(super) fn sync_file(file: &File) -> io::Result<()> {
@@ -34,8 +37,13 @@ pub(crate) fn link_unnamed_file(_file: &File, _destination: &Path) -> io::Result
 
 /// `lsof -F a` prints the line `aw` or `au` for a descriptor with write access. Its exit status is also 1 if it finds
 /// no descriptor, so only the output counts.
-pub(crate) fn has_writer(path: &Path) -> io::Result<bool> {
+pub(crate) fn has_visible_writer(path: &Path) -> io::Result<bool> {
     let selector = if path.is_dir() { "+D" } else { "--" };
     let output = std::process::Command::new("/usr/sbin/lsof").args(["-w", "-F", "a", selector]).arg(path).output()?;
     Ok(output.stdout.split(|byte| *byte == b'\n').any(|line| matches!(line, b"aw" | b"au")))
+}
+
+/// macOS grants leases only to processes with a private entitlement.
+pub(crate) fn has_lease_conflict(_file: &File) -> io::Result<bool> {
+    Ok(false)
 }

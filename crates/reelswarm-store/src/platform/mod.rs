@@ -1,4 +1,4 @@
-//! Every file system call whose behaviour differs between Linux and macOS, or between file systems.
+//! Every system call whose behaviour differs between Linux and macOS, or between file systems.
 
 #[cfg(test)]
 pub(crate) mod fault_injection;
@@ -8,6 +8,7 @@ mod system;
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -15,8 +16,7 @@ use rustix::fs::{CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
 use crate::error::{IoContext, Result, StoreError};
-pub(crate) use system::has_writer;
-pub(crate) use system::link_unnamed_file;
+pub(crate) use system::{has_lease_conflict, has_visible_writer, link_unnamed_file};
 
 /// In unit tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
 macro_rules! fail_if_injected {
@@ -58,7 +58,7 @@ pub(crate) fn flush_file(file: &File) -> io::Result<()> {
 }
 
 /// Makes the entries of `directory` durable. Network file systems that reject this update entries synchronously.
-pub(crate) fn sync_directory(directory: &Path) -> Result<()> {
+pub fn sync_directory(directory: &Path) -> Result<()> {
     let handle = File::open(directory).add_context("open directory", directory)?;
     allow_unsupported(sync_file(&handle)).map(drop).add_context("sync directory", directory)
 }
@@ -112,4 +112,16 @@ pub(crate) fn check_free_space(path: &Path, needed_bytes: u64) -> Result<()> {
         return Err(StoreError::InsufficientSpace { path: path.to_owned(), needed_bytes, available_bytes });
     }
     Ok(())
+}
+
+/// Sets `TCP_NOTSENT_LOWAT`, which `socket2` and `rustix` do not offer on macOS.
+#[allow(unsafe_code)]
+pub fn limit_unsent_bytes(socket: impl AsFd, max_bytes: u32) -> io::Result<()> {
+    let (descriptor, value) = (socket.as_fd().as_raw_fd(), (&raw const max_bytes).cast());
+    // SAFETY: `value` points to 4 bytes, which the call only reads.
+    check_status(unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, system::TCP_NOTSENT_LOWAT, value, 4) })
+}
+
+fn check_status(status: libc::c_int) -> io::Result<()> {
+    if status == -1 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }

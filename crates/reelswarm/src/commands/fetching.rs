@@ -14,7 +14,8 @@ use crate::session::Session;
 pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> CommandResult {
     let FetchArguments { selector, output: path, timeout, no_wait, priority, mhl } = arguments;
     if no_wait {
-        return session.print_reply(CreateJob { file: selector.file, path, priority }, render_job).await;
+        let request = CreateJob { file: selector.file, path, priority, should_write_mhl: mhl };
+        return session.print_reply(request, render_job).await;
     }
     let request = FetchFile { file: selector.file.clone(), path, should_write_mhl: mhl, timeout_seconds: timeout };
     let file = session.send_with_progress(request, async || session.sample_transfer(&selector.file).await).await?;

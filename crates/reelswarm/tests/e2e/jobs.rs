@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{Node, SlowTransfer, Workspace, collect_field};
+use crate::harness::{Node, SlowTransfer, Workspace, collect_field, get_string};
 
 #[track_caller]
 fn wait_for_job_states(node: &Node, expected: &[&str]) {
@@ -54,4 +54,23 @@ fn crash_between_publication_and_completion_is_not_a_failure() {
     node.start_daemon();
     wait_for_job_states(&node, &["completed", "completed", "failed"]);
     assert_eq!(workspace.read_file("replaced"), [7; 50_000]);
+}
+
+#[test]
+fn job_writes_its_manifest_even_after_a_crash_that_follows_the_publication() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["alice"]);
+    workspace.create_directory("card");
+    workspace.write_source("card/cut.mov", 50_000);
+    node.run_json(&["fetch", &node.publish_file(&["card"]), "--no-wait", "--mhl", "--output", "output"]);
+    let read_manifest = |node: &Node| {
+        wait_for_job_states(node, &["completed"]);
+        fs::read_to_string(get_string(&node.run_json(&["jobs"])["jobs"][0], "mhl_path")).unwrap()
+    };
+    assert!(read_manifest(&node).contains("cut.mov"));
+    node.kill_daemon();
+    let path = node.data_directory.join("jobs/1.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"completed\"", "\"queued\"")).unwrap();
+    node.start_daemon();
+    assert!(read_manifest(&node).contains("verified"));
 }

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::harness::{SlowTransfer, Workspace, collect_field, get_string, reserve_port};
+use crate::harness::{SlowTransfer, Workspace, collect_field, exceed_connection_limit, get_string, reserve_port};
 
 #[test]
 fn delivery_counts_fetching_and_complete_devices_by_site() {
@@ -56,6 +56,7 @@ fn metrics_port_serves_counters_and_no_other_route() {
     ben.set_config(&format!("metrics_listen = \"{address}\""));
     workspace.write_source("cut.mov", 100_000);
     ben.fetch_file(&ana.start_share(&["cut.mov"]), "output").expect_json();
+    let _idle_streams = exceed_connection_limit(address);
     let send_request = |path| {
         let mut stream = TcpStream::connect(address).unwrap();
         stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();

@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::harness::{Node, Workspace, collect_field, get_string};
+use crate::harness::{Node, SlowTransfer, Workspace, collect_field, get_string};
 
 /// Returns a sharer and a subscriber. The sources `first` and `second` and the directory `incoming` exist.
 fn start_pair(workspace: &Workspace) -> [Node; 2] {
@@ -129,6 +129,28 @@ fn configured_subscription_waits_for_its_directory_and_for_the_key() {
     ana.run_json(&["reshare", &file_id]);
     wait_for_completed_jobs(&ben, 1);
     workspace.assert_equal_files("volume/cut.mov", "cut.mov");
+}
+
+#[test]
+fn job_is_retried_until_its_directory_returns_and_avoids_a_file_that_appeared() {
+    let workspace = Workspace::new();
+    let mut transfer = SlowTransfer::new(&workspace);
+    transfer.fetcher.run_json(&["subscribe", "outputs", "--include-existing"]);
+    transfer.fetcher.wait_for_transfer(&transfer.file_id, |progress| progress["completed_bytes"] != 0);
+    transfer.fetcher.wait_for_json(&["jobs"], |reply| reply["jobs"][0]["state"] == "running");
+    transfer.fetcher.stop_daemon();
+    fs::remove_dir_all(workspace.get_path("outputs")).unwrap();
+    transfer.remove_rate_limit();
+    transfer.fetcher.start_daemon();
+    let reply = transfer.fetcher.wait_for_json(&["jobs"], |reply| reply["jobs"][0]["reason"].is_string());
+    assert_eq!(reply["jobs"][0]["state"], "queued");
+
+    workspace.create_directory("volume");
+    fs::write(workspace.get_path("volume/cut.mov"), "local").unwrap();
+    fs::rename(workspace.get_path("volume"), workspace.get_path("outputs")).unwrap();
+    wait_for_completed_jobs(&transfer.fetcher, 1);
+    workspace.assert_equal_files(&format!("outputs/cut ({}).mov", &transfer.file_id[..12]), "cut.mov");
+    assert_eq!(workspace.read_file("outputs/cut.mov"), b"local");
 }
 
 #[test]

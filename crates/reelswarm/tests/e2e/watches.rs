@@ -1,6 +1,6 @@
 //! `watch`, and watches in `config.toml`.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 
 use crate::harness::{Node, Workspace, collect_field, get_string, wait_until};
@@ -35,6 +35,21 @@ fn export_is_shared_only_after_its_writer_closes_it() {
     assert_eq!(workspace.read_file("incoming/frames/1.dpx"), b"header and frames");
     ana.run_json(&["unwatch", &get_string(&rule, "rule_id")]);
     assert_eq!(ana.run_text(&["watches"]), "No watches.\n");
+}
+
+#[test]
+fn movie_without_a_visible_writer_is_shared_only_once_it_has_its_index() {
+    let workspace = Workspace::new();
+    let [node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    node.run_json(&["watch", "exports", "--quiet-period", "1"]);
+    let (path, media) = (workspace.get_path("exports/cut.mov"), "\0\0\0\x0cftypqt  \0\0\0\x0emdatframes");
+    fs::write(&path, media).unwrap();
+    node.wait_for_json(&["watches"], |reply| reply["rules"][0]["error"].to_string().contains("is incomplete"));
+    wait_for_names(&node, &[]);
+    fs::write(&path, format!("{media}\0\0\0\x08moov")).unwrap();
+    wait_for_names(&node, &["cut.mov"]);
+    node.wait_for_json(&["watches"], |reply| reply["rules"][0]["error"].is_null());
 }
 
 #[test]

@@ -5,11 +5,13 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
-use std::time::Duration;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::harness::{Node, Workspace, collect_field, get_string, list_files_recursively, wait_until};
+use crate::harness::{
+    Node, SlowTransfer, Workspace, collect_field, exceed_connection_limit, get_string, list_files_recursively,
+    wait_until,
+};
 
 struct WebClient {
     address: SocketAddr,
@@ -124,18 +126,17 @@ fn token_is_valid_until_the_daemon_stops() {
 }
 
 #[test]
-fn connection_above_the_limit_waits_until_another_closes() {
+fn idle_connections_are_closed_at_the_limit_and_a_pending_request_is_kept() {
     let workspace = Workspace::new();
-    let [node] = workspace.start_group(["alice"]);
-    let client = WebClient::new(&node);
-    let idle_streams: Vec<_> = (0..64).map(|_| TcpStream::connect(client.address).unwrap()).collect();
-    let stream = client.start_request("GET /", &[&client.host_header], "");
-    stream.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
-    assert!(stream.peek(&mut [0]).is_err());
-    assert_eq!(node.run_json(&["status"])["member"], "alice");
-    drop(idle_streams);
-    stream.set_read_timeout(None).unwrap();
-    assert_eq!(read_reply(stream).status_code, 200);
+    let mut transfer = SlowTransfer::new(&workspace);
+    let client = WebClient::new(&transfer.fetcher);
+    let body = json!({ "file": transfer.file_id, "path": workspace.get_path("outputs/cut.mov") }).to_string();
+    let pending_fetch = client.start_request("POST /v1/fetch", &[&client.host_header, &client.token_header], &body);
+    transfer.fetcher.wait_for_transfer(&transfer.file_id, |_| true);
+    let _idle_streams = exceed_connection_limit(client.address);
+    assert_eq!(client.get_json("/v1/status")["member"], "fetcher");
+    transfer.remove_rate_limit();
+    assert_eq!(read_reply(pending_fetch).status_code, 200);
 }
 
 #[test]

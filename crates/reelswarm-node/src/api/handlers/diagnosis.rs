@@ -15,7 +15,6 @@ use crate::blocking::run_blocking;
 use crate::config::Config;
 use crate::control::{Control, NodeState, NodeStatus};
 use crate::error::NodeError;
-use crate::jobs::JobState;
 
 /// Devices of one site that are dialed, and sites that are probed at once.
 const PROBED_DEVICE_COUNT: usize = 8;
@@ -42,9 +41,9 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
     checks.extend(check_space(control, &status).await);
     checks
         .extend(services.automation.list_errors().into_iter().map(|error| Check::new("rules", Severity::Error, error)));
-    let failed_count = services.jobs.list_jobs().await?.iter().filter(|job| job.state == JobState::Failed).count();
+    let failed_count = services.jobs.list_jobs().await?.iter().filter(|job| job.is_failing()).count();
     if failed_count > 0 {
-        let message = format!("failed jobs: {failed_count}; `reelswarm jobs` shows the reasons");
+        let message = format!("failing jobs: {failed_count}; `reelswarm jobs` shows the reasons");
         checks.push(Check::new("jobs", Severity::Warning, message));
     }
     Ok(Diagnosis { checks })

@@ -1,15 +1,13 @@
 //! Foreground fetches and the job queue.
 
 use reelswarm_crypto::FileId;
-use reelswarm_store::write_mhl_manifest;
 
 use super::Deadline;
 use crate::api::Services;
-use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, LocalPath, UpdateJob};
-use crate::blocking::run_blocking;
+use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, UpdateJob};
 use crate::control::FileLookup;
 use crate::error::NodeError;
-use crate::jobs::{Fetcher, Job, SwarmFetcher, check_output_path, get_expected_content};
+use crate::jobs::{Fetcher, Job, JobRequest, SwarmFetcher, check_output_path, get_expected_content, write_manifest};
 
 pub async fn fetch_file(services: &Services, request: FetchFile) -> Result<FetchedFile, NodeError> {
     let deadline = Deadline::new(request.timeout_seconds);
@@ -26,19 +24,12 @@ pub async fn fetch_file(services: &Services, request: FetchFile) -> Result<Fetch
     Ok(FetchedFile { file_id, path: request.path, size_bytes: outcome.size_bytes, digest: outcome.digest, mhl_path })
 }
 
-async fn write_manifest(output_path: &LocalPath) -> Result<LocalPath, NodeError> {
-    let path = output_path.clone();
-    let manifest_path = run_blocking(move || write_mhl_manifest(&path)).await.map_err(|error| {
-        NodeError::new(error.kind, format!("{:?} is an exact copy of the share, but: {error}", &**output_path))
-    })?;
-    LocalPath::resolve(manifest_path).map_err(NodeError::other)
-}
-
 pub async fn create_job(services: &Services, request: CreateJob) -> Result<Job, NodeError> {
     let file_id = resolve_fetch_target(services, &request.file, Deadline::new(None)).await?;
     // A retraction or a missing key is reported to the caller instead of as a failed job.
     get_expected_content(&services.control, file_id)?;
-    services.jobs.create_job(file_id, request.path, request.priority).await
+    let CreateJob { path, priority, should_write_mhl, .. } = request;
+    services.jobs.create_job(JobRequest { priority, should_write_mhl, ..JobRequest::new(file_id, path) }).await
 }
 
 pub async fn list_jobs(services: &Services, _: ListJobs) -> Result<JobList, NodeError> {

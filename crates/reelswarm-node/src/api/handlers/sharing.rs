@@ -1,21 +1,16 @@
 //! The sharer's operations on a file.
 
+use reelswarm_proto::replica::MIN_COPY_COUNT;
+
 use super::Deadline;
 use crate::api::Services;
 use crate::api::messages::{FileReference, GetShareStatus, ReshareFile, RetractFile, ShareFile};
 use crate::control::ShareStatus;
-use crate::error::{ErrorKind, NodeError};
+use crate::error::NodeError;
 use crate::transfer::ShareOptions;
-
-/// A saved share survives the loss of one machine.
-const MIN_COPY_COUNT: u8 = 2;
 
 pub async fn share_file(services: &Services, request: ShareFile) -> Result<ShareStatus, NodeError> {
     let copy_count = request.copy_count.unwrap_or(MIN_COPY_COUNT);
-    if copy_count < MIN_COPY_COUNT {
-        let message = format!("a copy count of {copy_count} is below the minimum of {MIN_COPY_COUNT}");
-        return Err(NodeError::new(ErrorKind::Usage, message));
-    }
     services.wait_until_synced(Deadline::new(request.timeout_seconds)).await?;
     let options = ShareOptions { path: request.path.to_path_buf(), name: request.name, tags: request.tags, copy_count };
     services.control.get_share_status(services.transfers.start_share(options).await?)

@@ -4,7 +4,6 @@
 
 mod assets;
 mod guard;
-mod listener;
 
 use std::fs::OpenOptions;
 use std::io::{self, Write};
@@ -19,6 +18,7 @@ use tokio::sync::{OnceCell, mpsc};
 
 use self::guard::Guard;
 use super::messages::{LocalPath, WebPageAddress};
+use super::tcp_server::serve_router;
 use crate::blocking::run_blocking;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
@@ -76,9 +76,7 @@ impl WebServer {
             .layer(from_fn_with_state(guard.clone(), guard::require_token))
             .merge(assets::build_asset_router())
             .layer(from_fn_with_state(guard, guard::enforce_same_origin));
-        listener::serve_router(listener, router)
-            .await
-            .map_err(|error| NodeError::from_io("cannot serve the web page", error))
+        match serve_router(listener, router).await {}
     }
 }
 

@@ -117,13 +117,14 @@ function openSubscriptionDialog() {
 
 function openWatchDialog() {
   const tagsInput = createInput({ placeholder: "dailies, ep104" });
+  const quietPeriodInput = createInput({ placeholder: "30s" });
   openRuleDialog({
     kind: WATCHES,
     title: "Watch a directory",
     directoryLabel: "Export directory",
     submitLabel: "Watch",
-    fields: createField("Tags", tagsInput),
-    getParameters: () => ({ tags: parseTags(tagsInput.value) }),
+    fields: [createField("Tags", tagsInput), createField("Quiet period", quietPeriodInput)],
+    getParameters: () => ({ tags: parseTags(tagsInput.value), quiet_period: readOptionalText(quietPeriodInput) }),
   });
 }
 

@@ -5,6 +5,7 @@ mod node;
 mod replication;
 
 use std::fs;
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -127,6 +128,16 @@ pub fn list_files_recursively(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let paths = paths.flat_map(|path| if path.is_dir() { list_files_recursively(&path) } else { vec![path] });
     paths.filter(|path| path.is_file()).collect()
+}
+
+/// Opens 100 idle connections to a daemon's HTTP port, and asserts that it closes all but the latest 64.
+pub fn exceed_connection_limit(address: SocketAddr) -> Vec<TcpStream> {
+    let streams: Vec<_> = (0..100).map(|_| TcpStream::connect(address).unwrap()).collect();
+    for stream in &streams[..100 - 64] {
+        stream.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+        assert_eq!(stream.peek(&mut [0]).unwrap(), 0);
+    }
+    streams
 }
 
 /// Flips one bit in the middle of the largest file of the piece store.

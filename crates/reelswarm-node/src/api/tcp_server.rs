@@ -1,0 +1,60 @@
+//! Serves HTTP on the ports of the web page and the metrics, which unauthenticated clients can reach.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+/// A browser opens 6 connections per host. At the limit, a new connection replaces the one that has been idle longest,
+/// or is closed if every connection waits for a reply.
+const MAX_CONNECTION_COUNT: usize = 64;
+
+struct Connection {
+    task: AbortOnDropHandle<()>,
+    /// `None` from the end of a request's headers until its reply.
+    idle_since: Arc<Mutex<Option<Instant>>>,
+}
+
+pub(super) async fn serve_router(mut listener: TcpListener, router: Router) -> Infallible {
+    let mut connections = Vec::<Connection>::new();
+    loop {
+        let (stream, _) = Listener::accept(&mut listener).await;
+        connections.retain(|connection| !connection.task.is_finished());
+        if connections.len() == MAX_CONNECTION_COUNT {
+            let idle_times = connections.iter().map(|connection| *connection.idle_since.lock());
+            let Some((_, index)) = idle_times.zip(0..).filter_map(|(time, index)| Some((time?, index))).min() else {
+                continue;
+            };
+            let task = connections.swap_remove(index).task;
+            task.abort();
+            // The descriptor is closed before the next one is accepted.
+            let _ = task.await;
+        }
+        connections.push(spawn_connection(stream, router.clone()));
+    }
+}
+
+fn spawn_connection(stream: TcpStream, router: Router) -> Connection {
+    let idle_since = Arc::new(Mutex::new(Some(Instant::now())));
+    let (router, shared_idle_since) = (TowerToHyperService::new(router), idle_since.clone());
+    let service = service_fn(move |request| {
+        let (response, idle_since) = (router.call(request), shared_idle_since.clone());
+        async move {
+            *idle_since.lock() = None;
+            let response = response.await;
+            *idle_since.lock() = Some(Instant::now());
+            response
+        }
+    });
+    let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+    Connection { task: AbortOnDropHandle::new(tokio::spawn(async { drop(connection.await) })), idle_since }
+}
