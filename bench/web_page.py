@@ -65,7 +65,7 @@ class TimedPage:
 
     def measure_administration(self, name: str, directory: Path) -> None:
         self._page.keyboard.press("4")
-        self.time_text("members", "#main > :not([hidden])", "this device")
+        self.time_text("members", ".scrolling-view:not([hidden])", "this device")
         self._click_button("Invite member…")
         self._submit_dialog(name)
         self.time_text("invite", "#invitation-token", "reelswarm-invite")
