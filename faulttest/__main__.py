@@ -3,6 +3,7 @@
 import argparse
 import os
 import resource
+import shutil
 import signal
 import sys
 import time
@@ -36,6 +37,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("network namespaces and loop devices require root")
     if not (arguments.binary.is_file() and os.access(arguments.binary, os.X_OK)):
         parser.error(f"{arguments.binary} is not an executable file")
+    if not shutil.which("b3sum"):
+        parser.error("b3sum is not on PATH; install the package b3sum")
     if arguments.node_count < MIN_NODE_COUNT:
         parser.error(f"--node-count is {arguments.node_count}, expected at least {MIN_NODE_COUNT}")
     if (arguments.output_dir / HISTORY_FILE_NAME).exists():

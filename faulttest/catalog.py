@@ -14,11 +14,14 @@ ZIPF_EXPONENT = 1.1
 class SharedFile:
     name: str
     size_bytes: int
+    # The sharing device.
     sharer: str
     source_path: Path
-    # A permanent file is never retracted, so it has to survive every later fault.
+    # Clients never retract a permanent file, so it has to survive every later fault.
     is_permanent: bool
     copy_count: int
+    is_directory: bool
+    tag: str = ""
     file_id: str = ""
     # `pending`, `saved` or `failed` as last reported, or `untracked` once the driver has stopped waiting for it.
     state: str = "pending"

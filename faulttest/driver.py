@@ -8,12 +8,18 @@ import time
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 
-from bench.concurrency import map_concurrently
+from bench.concurrency import MAX_ACTION_COUNT, map_concurrently
+from faulttest import storage_probes
+from faulttest.crowd import CrowdRunner
 from faulttest.faults import get_backup_path, inject_fault
+from faulttest.feature_workload import FeatureClient
 from faulttest.group import Group
+from faulttest.jobs import JobObserver, create_job_observers
+from faulttest.node import Node
 from faulttest.partitions import apply_partition, list_blocked_pairs
 from faulttest.recovery import Recovery
-from faulttest.schedule import Fault, Round, plan_rounds
+from faulttest.schedule import OPERATIONS, Fault, Round, plan_rounds
+from faulttest.watches import Exporter
 from faulttest.workload import CLIENTS_PER_NODE, Workload
 
 # An old disk is a backup from this many rounds before the round that restores it.
@@ -39,7 +45,7 @@ class Driver:
                 self._create_backup(plan.destructive_fault)
             plan = upcoming_plans.popleft()
             self._run_round(plan)
-            fault_count += 1 + sum(fault.name != "late_join" for fault in plan.node_faults)
+            fault_count += 1 + sum(fault.name not in OPERATIONS for fault in plan.node_faults)
             print(
                 f"{self._history.get_time():.0f} s: round {plan.index} ({plan.partition.name}, "
                 f"{plan.destructive_fault.name} on node {plan.destructive_fault.nodes[0]}), {fault_count} faults",
@@ -47,6 +53,7 @@ class Driver:
             )
         self._recovery.wait_for_repair(self._group.list_current_nodes())
         self._recovery.verify_files(is_exhaustive=True)
+        storage_probes.wait_for_expiry(self._group)
         self._recovery.measure_convergence("repair")
 
     def _create_backup(self, fault: Fault) -> None:
@@ -55,17 +62,36 @@ class Driver:
             node.copy_data_directory(get_backup_path(node, fault))
 
     def _run_round(self, plan: Round) -> None:
-        earlier_files = self._group.catalog.list_live_files("saved")
-        self._run_load_and_faults(plan)
+        group, outputs = self._group, self._workload.outputs
+        earlier_files = group.catalog.list_live_files("saved")
+        jobs = create_job_observers(group, plan, self._seed)
+        crowd = CrowdRunner(group, self._workload, plan.crowd)
+        exporter = Exporter(group, self._workload, group.machines[plan.exporter])
+        self._run_load_and_faults(plan, jobs, crowd, exporter)
+        exporter.wait_for_shares()
+        self._recovery.measure_convergence("export")
         self._recovery.restore_group()
+        map_concurrently(lambda node: jobs[node].finish_jobs(), group.list_current_nodes(), len(jobs))
+        crowd.repeat_fetches()
         self._recovery.verify_files(is_exhaustive=False)
         for fault in plan.node_faults:
-            if fault.name == "late_join":
-                self._recovery.probe_late_joiner(self._group.machines[fault.nodes[0]], earlier_files)
+            node = group.machines[fault.nodes[0]]
+            match fault.name:
+                case "late_join":
+                    self._recovery.probe_late_joiner(node, earlier_files)
+                case "drain":
+                    storage_probes.finish_drain(group, node)
+                case "lower_quota":
+                    storage_probes.restore_quota(group, node)
+        storage_probes.probe_recovery(group, self._recovery, outputs, crowd.file)
+        self._recovery.probe_used_token()
         self._recovery.retire_removed_node()
-        map_concurrently(self._workload.outputs.inspect_directory, self._group.machines)
+        map_concurrently(outputs.inspect_directory, group.machines)
+        map_concurrently(JobObserver.inspect_directories, jobs.values())
 
-    def _run_load_and_faults(self, plan: Round) -> None:
+    def _run_load_and_faults(
+        self, plan: Round, jobs: dict[Node, JobObserver], crowd: CrowdRunner, exporter: Exporter
+    ) -> None:
         stop_event = threading.Event()
 
         def run_fault(fault: Fault) -> None:
@@ -77,11 +103,20 @@ class Driver:
             rng = random.Random(f"{self._seed}/{plan.index}/{client_index}")
             self._workload.run_client(self._nodes_by_activity[rank], rank + 1, rng, stop_event)
 
+        def run_feature_client(node: Node) -> None:
+            rng = random.Random(f"{self._seed}/{plan.index}/features/{node.index}")
+            client = FeatureClient(self._group, self._workload, node, jobs[node], rng)
+            client.run_client(self._nodes_by_activity.index(node) + 1, stop_event)
+
         client_count = CLIENTS_PER_NODE * len(self._group.machines)
-        with ThreadPoolExecutor(client_count + len(plan.node_faults)) as pool:
+        with ThreadPoolExecutor(MAX_ACTION_COUNT) as pool:
             try:
                 load_start = self._history.get_time()
                 clients = [pool.submit(run_client, index) for index in range(client_count)]
+                clients += [pool.submit(run_feature_client, node) for node in jobs]
+                export_rng = random.Random(f"{self._seed}/{plan.index}/exports")
+                clients.append(pool.submit(exporter.write_exports, export_rng, stop_event))
+                crowd_fetches = pool.submit(crowd.run_crowd, pool)
                 injections = [pool.submit(run_fault, fault) for fault in plan.node_faults]
                 time.sleep(plan.partition.offset_s)
                 with apply_partition(self._group.network, plan.partition):
@@ -89,6 +124,7 @@ class Driver:
                     time.sleep(plan.partition.duration_s)
                     for injection in injections:
                         injection.result()
+                    clients += crowd_fetches.result()
             finally:
                 stop_event.set()
             self._record_partition(plan.partition, partition_start)

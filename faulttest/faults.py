@@ -14,7 +14,8 @@ from faulttest.audit import audit_copies, audit_entries
 from faulttest.group import Group
 from faulttest.history import Phase
 from faulttest.node import Node, copy_directory
-from faulttest.schedule import DESTRUCTIVE_FAULTS, Fault
+from faulttest.schedule import DESTRUCTIVE_FAULTS, OPERATIONS, Fault
+from faulttest.settings import LOWERED_QUOTA_BYTES
 
 # A missing fsync affects recent writes, so a power loss is followed by an audit of this many of the newest files.
 POWER_LOSS_AUDIT_FILE_COUNT = 20
@@ -31,14 +32,14 @@ def inject_fault(group: Group, fault: Fault) -> None:
         for node in nodes:
             locks.enter_context(node.fault_lock)
         node = nodes[0]
-        member, start = node.member, group.history.get_time()
+        device, start = node.device, group.history.get_time()
         if is_destructive:
             group.damaged_node = node
         INJECTORS[fault.name](group, node, fault)
         node_index = node.index if len(nodes) == 1 else None
-        kind = "join" if fault.name == "late_join" else "fault"
+        kind = "operation" if fault.name in OPERATIONS else "fault"
         group.history.record_event(
-            kind, node_index, start, name=fault.name, member=member, is_destructive=is_destructive
+            kind, node_index, start, name=fault.name, device=device, is_destructive=is_destructive
         )
 
 
@@ -114,7 +115,8 @@ def run_clone(group: Group, node: Node, fault: Fault) -> None:
     clone = group.clone_host
     node.copy_data_directory(clone.data_directory)
     clone.update_config({"listen": clone.listen_address})
-    clone.member = node.member
+    stores.delete_rules_and_jobs(clone)
+    clone.device = node.device
     clone.start_daemon()
     time.sleep(fault.duration_s)
     clone.retire_device()
@@ -122,10 +124,26 @@ def run_clone(group: Group, node: Node, fault: Fault) -> None:
 
 def remove_member(group: Group, node: Node, fault: Fault) -> None:
     """The daemon and its clients keep running. If the admin is down, the removal is repeated after the heal."""
-    group.removed_node, group.removed_member = node, node.member
+    group.removed_node, group.removed_device = node, node.device
     if fault.name == "destroy_machine":
         node.retire_device()
-    group.admin.run_command("remove", group.removed_member, kill_after_s=fault.duration_s)
+    group.request_removal(node, group.select_admin(node, fault.seed), Phase.LOAD, fault.duration_s)
+
+
+def join_group(group: Group, node: Node, fault: Fault) -> None:
+    """One joiner in three is a further device of an admin."""
+    admit_node = group.admit_member if fault.seed % 3 else group.admit_sibling
+    admit_node(node, group.select_admin(node, fault.seed), Phase.LOAD)
+
+
+def start_drain(group: Group, node: Node, fault: Fault) -> None:
+    node.run_command("drain", "--no-wait", kill_after_s=fault.duration_s)
+
+
+def restart_with_quota(node: Node, quota_bytes: int) -> None:
+    node.terminate_daemon()
+    node.update_config({"quota": f"{quota_bytes} B"})
+    node.start_daemon()
 
 
 def _cut_power(group: Group, nodes: list[Node], duration_s: float) -> None:
@@ -167,5 +185,7 @@ INJECTORS: dict[str, Callable[[Group, Node, Fault], None]] = {
     "cloned_disk": run_clone,
     "remove_member": remove_member,
     "destroy_machine": remove_member,
-    "late_join": lambda group, node, _: group.admit_member(node, Phase.LOAD),
+    "late_join": join_group,
+    "drain": start_drain,
+    "lower_quota": lambda _, node, __: restart_with_quota(node, LOWERED_QUOTA_BYTES),
 }

@@ -11,8 +11,9 @@ from pathlib import Path
 from bench.concurrency import map_concurrently
 from bench.network import Link, Network, Site
 from faulttest.catalog import Catalog
-from faulttest.history import HistoryWriter, Phase
+from faulttest.history import HistoryWriter, Phase, get_member_name
 from faulttest.node import Node, VolumeCluster
+from faulttest.settings import PERMANENT_NODE_COUNT, has_admin_role, list_sibling_pairs
 
 # Slow enough that the larger transfers last seconds, so that faults interrupt them.
 NODE_LINK = Link(50, 50)
@@ -28,40 +29,66 @@ class Group:
         self.catalog = Catalog()
         # The machine whose data the current round has destroyed, until the group has repaired the loss.
         self.damaged_node: Node | None = None
-        # The machine whose member is being removed. Its daemon may still be running.
+        # The machine whose device is being removed. Its daemon may still be running.
         self.removed_node: Node | None = None
-        self.removed_member = ""
+        self.removed_device = ""
+        self.last_used_token = ""
         self._serial_numbers = itertools.count()
 
     def allocate_number(self) -> int:
         return next(self._serial_numbers)
 
     def list_current_nodes(self) -> list[Node]:
-        return [node for node in self.machines[:-1] if node.member and node is not self.removed_node]
+        return [node for node in self.machines[:-1] if node.device and node is not self.removed_node]
 
-    def find_node(self, member: str) -> Node | None:
-        return next((node for node in self.list_current_nodes() if node.member == member), None)
+    def find_node(self, device: str) -> Node | None:
+        return next((node for node in self.list_current_nodes() if node.device == device), None)
 
-    def admit_member(self, node: Node, phase: Phase) -> None:
-        """Joins `node` as a new member. `node.member` stays empty on failure."""
+    def select_admin(self, node: Node, seed: int) -> Node:
+        """Returns an admin that may admit or remove the member of `node`. For another admin that needs the root key."""
+        return self.admin if has_admin_role(node.index) else self.machines[seed % PERMANENT_NODE_COUNT]
+
+    def admit_member(self, node: Node, admin: Node, phase: Phase) -> None:
+        """Joins `node` as a new member. `node.device` stays empty on failure."""
         member = f"member{node.index}-{self.allocate_number()}"
-        invitation = self.admin.run_command("invite", member, phase=phase)
+        self._admit_device(node, admin, member, phase, member, *(["--admin"] if has_admin_role(node.index) else []))
+
+    def admit_sibling(self, node: Node, first_node: Node, phase: Phase) -> None:
+        """Joins `node` as a further device of the member of `first_node`."""
+        self._admit_device(node, first_node, f"{first_node.member}/{self.allocate_number()}", phase, "--device")
+
+    def admit_vacant_nodes(self, sibling_pairs: dict[int, int]) -> None:
+        """A key of `sibling_pairs` joins the member of its value. Every other node becomes a new member."""
+        vacant_nodes = [node for node in self.machines[:-1] if not node.device and node is not self.removed_node]
+        first_nodes = [node for node in vacant_nodes if node.index not in sibling_pairs]
+        map_concurrently(lambda node: self.admit_member(node, self.admin, Phase.VERIFY), first_nodes, 8)
+        for index, first_index in sibling_pairs.items():
+            self.machines[first_index].wait_until_ready()
+            self.admit_sibling(self.machines[index], self.machines[first_index], Phase.VERIFY)
+        if failed_indexes := [node.index for node in vacant_nodes if not node.device]:
+            raise RuntimeError(f"nodes {failed_indexes} could not join although no fault is active")
+
+    def request_removal(self, node: Node, admin: Node, phase: Phase, kill_after_s: float) -> None:
+        """Removes the device of `node`, which is `removed_node`, or its member if that has no other device."""
+        member = get_member_name(self.removed_device)
+        has_sibling = any(other.member == member for other in self.list_current_nodes())
+        arguments = ["remove", member, *(["--device", node.device_id] if has_sibling else [])]
+        admin.run_command(*arguments, phase=phase, kill_after_s=kill_after_s, device=self.removed_device)
+
+    def _admit_device(self, node: Node, inviter: Node, device: str, phase: Phase, *invite_arguments: str) -> None:
+        invitation = inviter.run_command("invite", *invite_arguments, phase=phase)
         if invitation.is_success:
             node.delete_data_directory()
-            node.create_device(member, phase, "join", invitation.reply["token"])
-
-    def admit_vacant_nodes(self) -> None:
-        vacant_nodes = [node for node in self.machines[:-1] if not node.member and node is not self.removed_node]
-        map_concurrently(lambda node: self.admit_member(node, Phase.VERIFY), vacant_nodes, 8)
-        if failed_indexes := [node.index for node in vacant_nodes if not node.member]:
-            raise RuntimeError(f"nodes {failed_indexes} could not join although no fault is active")
+            node.create_device(device, phase, "join", invitation.reply["token"])
+            if node.device:
+                self.last_used_token = invitation.reply["token"]
 
 
 @contextmanager
 def create_group(
     binary: Path, node_count: int, work_directory: Path, output_directory: Path, history: HistoryWriter
 ) -> Iterator[Group]:
-    """Starts `node_count` members, and prepares one more machine for clones. Saves the daemons' logs on exit."""
+    """Starts `node_count` devices, and prepares one more machine for clones. Saves the daemons' logs on exit."""
     site_count = min(6, node_count // 2)
     sites = [Site(SITE_LINK, [NODE_LINK] * len(range(site, node_count + 1, site_count))) for site in range(site_count)]
     with ExitStack() as cleanup:
@@ -77,10 +104,10 @@ def create_group(
 
         group = Group(network, machines, history)
         group.admin.create_device("admin", Phase.VERIFY, "init", "--group", "faulttest", "--name", "admin")
-        if not group.admin.member:
+        if not group.admin.device:
             raise RuntimeError(f"{binary} init failed; the history has its error message")
-        cluster.wait_until_ready(group.admin.host)
-        group.admit_vacant_nodes()
+        group.admin.wait_until_ready()
+        group.admit_vacant_nodes(list_sibling_pairs(node_count))
         yield group
 
 

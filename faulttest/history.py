@@ -11,6 +11,7 @@ import threading
 import time
 from dataclasses import dataclass, field
 from enum import IntEnum, StrEnum
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,7 @@ class ExitCode(IntEnum):
     OUTPUT_EXISTS = 4
     NOT_PERMITTED = 5
     UNKNOWN_FILE = 6
+    NO_SPACE = 7
     DAEMON_NOT_RUNNING = 8
 
 
@@ -35,7 +37,7 @@ class Phase(StrEnum):
 
     LOAD = "load"  # May fail or time out, but must not give a wrong answer.
     SWEEP = "sweep"  # One query sent to every current node at the same time.
-    RESOLVE = "resolve"  # Polls a pending share after the faults have ended.
+    RESOLVE = "resolve"  # No fault is active, but the right reply depends on the file and the device.
     VERIFY = "verify"  # No fault is active, so the call must succeed.
 
 
@@ -46,19 +48,25 @@ class Call:
     start: float
     end: float
     node: int
-    member: str
+    # The member's name for its first device, and `MEMBER/NUMBER` for a further one. Empty before `init` or `join`.
+    device: str
     phase: str
     arguments: list[str]
     exit_code: int | None
     reply: dict[str, Any]
     reply_hash: str
     stderr: str = ""
-    # What only the driver knows: the source of a share, or the number of a sweep.
+    # What only the driver knows: a share's source, a sweep's number, a job's path or the affected device.
     context: dict[str, Any] = field(default_factory=dict)
 
     @property
+    def member(self) -> str:
+        return get_member_name(self.device)
+
+    @property
     def command(self) -> str:
-        return self.arguments[0]
+        """`fetch --no-wait` is called `queue`, because its success says nothing about the output."""
+        return "queue" if self.arguments[0] == "fetch" and "--no-wait" in self.arguments else self.arguments[0]
 
     @property
     def operand(self) -> str:
@@ -89,6 +97,21 @@ class Event:
 
 def hash_bytes(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()[:32]
+
+
+def get_member_name(device: str) -> str:
+    return device.partition("/")[0]
+
+
+def is_subscribed(subscription: Call, name: str, tag: str, sharer: str) -> bool:
+    """Returns whether a new share of the device `sharer` passes the one filter of a `subscribe` call."""
+    option, value = subscription.arguments[2:]
+    matches = {
+        "--tag": tag == value,
+        "--pattern": fnmatchcase(name, value),
+        "--sharer": get_member_name(sharer) == value,
+    }
+    return sharer != subscription.device and matches[option]
 
 
 def are_replies_identical(sweep: list[Call]) -> bool:

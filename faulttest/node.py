@@ -13,23 +13,13 @@ from typing import Any
 
 from bench.cluster import PORT, Cluster
 from bench.network import Host
-from faulttest.history import Call, HistoryWriter, Phase, hash_bytes
+from faulttest.history import Call, HistoryWriter, Phase, get_member_name, hash_bytes
+from faulttest.settings import select_settings
 from faulttest.volume import Volume, write_durably
 
 # Longer than every --timeout that the driver passes.
 CLIENT_TIMEOUT_S = 90.0
 MAX_STDERR_CHARACTERS = 600
-# The defaults are days. These values make repair, scrubbing and expiry happen many times in one run.
-COMMON_SETTINGS = {"repair_delay": "60s", "grace_period": "20s", "scrub_interval": "10s"}
-
-
-def select_settings(node_index: int) -> dict[str, str]:
-    """Nodes 0 and 1 verify every file and have no quota. A third of the nodes are under constant quota pressure."""
-    if node_index < 2:
-        return COMMON_SETTINGS
-    if node_index % 6 == 3:
-        return COMMON_SETTINGS | {"storage_role": "storage"}
-    return COMMON_SETTINGS | {"quota": "8 MB" if node_index % 3 == 2 else "128 MB"}
 
 
 class VolumeCluster(Cluster):
@@ -50,17 +40,21 @@ class Node:
         self.volume = Volume(self.directory)
         self.data_directory = cluster.get_data_directory(host)
         self.listen_address = f"{host.address}:{PORT}"
-        # Empty while the machine has no identity. A member name is never reused.
-        self.member = ""
+        # Empty while the machine has no identity. A name, as defined for `Call.device`, is never reused.
+        self.device = self.device_id = ""
         # Held for the duration of a fault, so that faults on one machine never overlap.
         self.fault_lock = threading.Lock()
         self._cluster, self._history = cluster, history
+
+    @property
+    def member(self) -> str:
+        return get_member_name(self.device)
 
     def run_command(
         self, *arguments: object, phase: Phase = Phase.LOAD, kill_after_s: float = CLIENT_TIMEOUT_S, **context: Any
     ) -> Call:
         """Runs the command line on this machine and records the call."""
-        member, start = self.member, self._history.get_time()
+        device, start = self.device, self._history.get_time()
         command = self._cluster.build_command(self.host, *arguments)
         try:
             result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=kill_after_s)
@@ -75,7 +69,7 @@ class Node:
             start=start,
             end=self._history.get_time(),
             node=self.index,
-            member=member,
+            device=device,
             phase=phase,
             arguments=[str(argument) for argument in arguments],
             exit_code=exit_code,
@@ -87,13 +81,13 @@ class Node:
         self._history.record_call(call)
         return call
 
-    def create_device(self, member: str, phase: Phase, *arguments: str) -> None:
+    def create_device(self, device: str, phase: Phase, *arguments: str) -> None:
         """Runs `init` or `join`, given in `arguments`. On success, configures and starts the daemon."""
         options = ["--site", f"site{self.host.site_index}", "--listen", self.listen_address]
-        if self.run_command(*arguments, *options, phase=phase).is_success:
+        if (call := self.run_command(*arguments, *options, phase=phase, device=device)).is_success:
             self.update_config(select_settings(self.index))
             self.start_daemon()
-            self.member = member
+            self.device_id, self.device = call.reply["device_id"], device
 
     def update_config(self, settings: dict[str, str]) -> None:
         path = self.data_directory / "config.toml"
@@ -104,6 +98,9 @@ class Node:
 
     def start_daemon(self) -> None:
         self._cluster.start_daemon(self.host)
+
+    def wait_until_ready(self) -> None:
+        self._cluster.wait_until_ready(self.host)
 
     def signal_daemon(self, signal_number: signal.Signals) -> None:
         """Records a daemon that has exited by itself, and signals its replacement."""
@@ -117,6 +114,14 @@ class Node:
     def kill_daemon(self) -> None:
         self.signal_daemon(signal.SIGKILL)
         self.wait_for_exit()
+
+    def terminate_daemon(self) -> None:
+        """Sends SIGTERM. A daemon that has answered a request has to exit with status 0."""
+        self.restart_if_exited()
+        process, is_started = self._cluster.processes[self.index], self.run_command("status").is_success
+        self._cluster.stop_daemon(self.host, signal.SIGTERM)
+        if is_started and process.returncode:
+            self._history.record_event("crash", self.index, message=f"exit status {process.returncode} after SIGTERM")
 
     def restart_if_exited(self) -> None:
         if (exit_status := self._cluster.processes[self.index].poll()) is not None:
@@ -140,7 +145,7 @@ class Node:
     def retire_device(self) -> None:
         """Leaves the machine without a daemon, an identity or data."""
         self.kill_daemon()
-        self.member = ""
+        self.device = ""
         self.delete_data_directory()
 
 

@@ -6,29 +6,31 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
+from faulttest.content import delete_path, measure_size_bytes, read_plaintext
 from faulttest.group import Group
-from faulttest.history import ABSENT, Phase, hash_bytes
+from faulttest.history import ABSENT, Call, Phase, hash_bytes
 from faulttest.node import CLIENT_TIMEOUT_S, Node
 from faulttest.volume import sync_path, write_durably
 
 POLL_INTERVAL_S = 0.02
 # Outputs stay on the volume until the end of the round, exposed to later faults, up to this size per node.
-MAX_RETAINED_BYTES = 48 << 20
+MAX_RETAINED_BYTES = 96 << 20
 
 
 @dataclass(frozen=True)
 class ExistingOutput:
     """A user's own file at the output path. With `delay_s` 0 it is created before the fetch starts."""
 
-    is_symlink: bool
+    kind: Literal["file", "symlink", "directory"]
     delay_s: float
 
 
 def describe_content(node: Node, path: Path) -> str:
     with node.volume.lock:
         try:
-            return f"symlink:{os.readlink(path)}" if path.is_symlink() else hash_bytes(path.read_bytes())
+            return f"symlink:{os.readlink(path)}" if path.is_symlink() else hash_bytes(read_plaintext(path))
         except FileNotFoundError:
             return ABSENT
 
@@ -49,30 +51,38 @@ class OutputObserver:
         phase: Phase = Phase.LOAD,
         existing: ExistingOutput | None = None,
         kill_after_s: float = CLIENT_TIMEOUT_S,
-    ) -> None:
+    ) -> list[Call]:
         """Fetches all of `file_ids` concurrently to one new path."""
+        commands = [["fetch", file_id, "--timeout", str(timeout_s)] for file_id in file_ids]
+        return self._observe_commands(node, commands, phase, existing, kill_after_s)
+
+    def recover_file(self, node: Node, file_id: str, phase: Phase = Phase.LOAD) -> None:
+        self._observe_commands(node, [["recover", file_id]], phase, None, CLIENT_TIMEOUT_S)
+
+    def _observe_commands(
+        self, node: Node, commands: list[list[str]], phase: Phase, existing: ExistingOutput | None, kill_after_s: float
+    ) -> list[Call]:
         history = self._group.history
         path = self._get_output_directory(node) / f"output-{self._group.allocate_number()}"
         start, existing_content, first_content = history.get_time(), ABSENT, ABSENT
         if existing and not existing.delay_s:
             existing_content = self._create_existing_output(node, path, existing)
-        options = ["--output", path, "--timeout", timeout_s]
-        with ThreadPoolExecutor(len(file_ids)) as pool:
+        with ThreadPoolExecutor(len(commands)) as pool:
             fetches = [
-                pool.submit(node.run_command, "fetch", file_id, *options, phase=phase, kill_after_s=kill_after_s)
-                for file_id in file_ids
+                pool.submit(node.run_command, *command, "--output", path, phase=phase, kill_after_s=kill_after_s)
+                for command in commands
             ]
             if existing and existing.delay_s:
                 time.sleep(existing.delay_s)
                 existing_content = self._create_existing_output(node, path, existing)
             while first_content == ABSENT and wait(fetches, POLL_INTERVAL_S).not_done:
                 first_content = describe_content(node, path)
-            for fetch in fetches:
-                fetch.result()
+            calls = [fetch.result() for fetch in fetches]
         with node.volume.lock:
             contents = {"existing": existing_content, "first": first_content, "final": describe_content(node, path)}
             is_retained = self._retain_or_delete(node, path)
         history.record_event("output", node.index, start, path=str(path), is_retained=is_retained, **contents)
+        return calls
 
     def inspect_directory(self, node: Node) -> None:
         """Records and deletes every file in the output directory of `node`. No fetch may be running."""
@@ -80,7 +90,7 @@ class OutputObserver:
         contents = {str(path): describe_content(node, path) for path in paths}
         self._group.history.record_event("output_directory", node.index, contents=contents)
         for path in paths:
-            path.unlink()
+            delete_path(path)
         sync_path(self._get_output_directory(node))
         self._retained_bytes[node.index] = 0
 
@@ -88,9 +98,9 @@ class OutputObserver:
         return node.volume.path / "outputs"
 
     def _retain_or_delete(self, node: Node, path: Path) -> bool:
-        size_bytes = path.stat().st_size if path.exists() else 0
+        size_bytes = measure_size_bytes(path)
         if self._retained_bytes[node.index] + size_bytes > MAX_RETAINED_BYTES:
-            path.unlink()
+            delete_path(path)
             return False
         self._retained_bytes[node.index] += size_bytes
         return True
@@ -100,17 +110,25 @@ class OutputObserver:
         staging_path = node.volume.path / f"staged-{path.name}"
         with node.volume.lock:
             try:
-                if existing.is_symlink:
-                    staging_path.symlink_to(f"{path.name}-target")
+                if existing.kind == "directory":
+                    # An empty directory is described by its mtime, which a replacement must not be able to supply.
+                    staging_path.mkdir()
+                    content, mtime_ns = describe_content(node, staging_path), staging_path.stat().st_mtime_ns
+                    path.mkdir()
+                    os.utime(path, ns=(0, mtime_ns))
+                    sync_path(path)
                 else:
-                    write_durably(staging_path, f"user data at {path}".encode())
-                content = describe_content(node, staging_path)
-                os.link(staging_path, path, follow_symlinks=False)
+                    if existing.kind == "symlink":
+                        staging_path.symlink_to(f"{path.name}-target")
+                    else:
+                        write_durably(staging_path, f"user data at {path}".encode())
+                    content = describe_content(node, staging_path)
+                    os.link(staging_path, path, follow_symlinks=False)
             except OSError as error:
                 if error.errno not in (errno.EEXIST, errno.ENOSPC):
                     raise
                 return ABSENT
             finally:
-                staging_path.unlink(missing_ok=True)
+                delete_path(staging_path)
             sync_path(path.parent)
             return content

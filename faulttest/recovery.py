@@ -10,10 +10,11 @@ from collections.abc import Callable
 from bench.concurrency import map_concurrently
 from faulttest.audit import has_required_copies, scan_copies
 from faulttest.catalog import SharedFile
+from faulttest.content import delete_path
 from faulttest.group import Group
 from faulttest.history import Call, ExitCode, Phase, are_replies_identical
-from faulttest.node import Node
-from faulttest.schedule import PERMANENT_NODE_COUNT
+from faulttest.node import CLIENT_TIMEOUT_S, Node
+from faulttest.settings import PERMANENT_NODE_COUNT
 from faulttest.stores import hash_copy
 from faulttest.workload import Workload
 
@@ -52,14 +53,14 @@ class Recovery:
             queries.append(["seeders", file_id])
             self._sweep_until_identical(nodes, queries[-1], deadline)
         self._sweep_nodes(nodes, ["status"])
-        members = [node.member for node in nodes]
-        self._history.record_event("convergence", None, start, trigger=trigger, members=members, queries=queries)
+        devices = [node.device for node in nodes]
+        self._history.record_event("convergence", None, start, trigger=trigger, devices=devices, queries=queries)
 
     def restore_group(self) -> None:
         """Does an admin's work after the faults, then waits for the daemons to restore full redundancy."""
-        self._group.admit_vacant_nodes()
+        self._group.admit_vacant_nodes({})
         if self._group.removed_node:
-            self._complete_removal()
+            self._complete_removal(self._group.removed_node)
         self._reconcile_catalog()
         self._resolve_pending_shares()
         self.wait_for_repair([node for node in self._group.list_current_nodes() if node is self._group.damaged_node])
@@ -121,10 +122,16 @@ class Recovery:
                 self._workload.outputs.fetch_files(joiner, [file.file_id], VERIFY_TIMEOUT_S)
                 return
 
+    def probe_used_token(self) -> None:
+        """The spare machine tries to join with a token that has admitted another device."""
+        node = self._group.clone_host
+        node.run_command("join", self._group.last_used_token, "--site", "site0", "--listen", node.listen_address)
+        node.delete_data_directory()
+
     def retire_removed_node(self) -> None:
         """A removed device that is still running tries to fetch a new file, and is then erased."""
         node = self._group.removed_node
-        if node and node.member:
+        if node and node.device:
             options = ("--timeout", VERIFY_TIMEOUT_S)
             file = self._workload.share_file(self._admin, 1000, self._rng, *options, phase=Phase.VERIFY)
             self._workload.outputs.fetch_files(node, [file.file_id], 2)
@@ -150,10 +157,10 @@ class Recovery:
         poll_until(is_identical, deadline, 0.25)
         return calls[0]
 
-    def _complete_removal(self) -> None:
+    def _complete_removal(self, node: Node) -> None:
         members = self._admin.run_command("members", phase=Phase.VERIFY).reply.get("members", [])
-        if any(member["name"] == self._group.removed_member for member in members):
-            self._admin.run_command("remove", self._group.removed_member, phase=Phase.VERIFY)
+        if any(device["device_id"] == node.device_id for member in members for device in member["devices"]):
+            self._group.request_removal(node, self._admin, Phase.VERIFY, CLIENT_TIMEOUT_S)
         self.measure_convergence("removal")
         for file_id in self._admin.run_command("voided", phase=Phase.VERIFY).list_file_ids():
             self._admin.run_command("restore", file_id, phase=Phase.VERIFY)
@@ -186,6 +193,6 @@ class Recovery:
 
         poll_until(is_resolved, time.monotonic() + REPAIR_TIMEOUT_S, 1)
         for file in self._catalog.list_files():
-            file.source_path.unlink(missing_ok=True)
+            delete_path(file.source_path)
             if file.state == "pending":
                 file.state = "untracked"

@@ -5,9 +5,12 @@ nothing which was synced are unrestricted, and may hit every machine at once.
 """
 
 import itertools
+import math
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass
+
+from faulttest.settings import LARGE_QUOTA_BYTES, PERMANENT_NODE_COUNT, SMALL_QUOTA_BYTES, get_quota_bytes
 
 ROUND_DURATION_S = 25.0
 # Every eighth round has a partition that outlasts `repair_delay` and every connection timeout.
@@ -16,13 +19,19 @@ LONG_ROUND_DURATION_S = 200.0
 LONG_PAUSE_S = 75.0
 FAULTS_PER_NODE_SECOND = 1 / 45
 MIN_FAULTS_PER_SECOND = 0.3
-# Nodes below this index are never removed, so they can unwrap every file key. Node 0 is the admin.
-PERMANENT_NODE_COUNT = 2
+# At the link rate, a crowd's file takes 3 to 5 s.
+CROWD_SIZE_RANGE = (18_000_000, 30_000_000)
+PEAK_TIMEOUT_S = 4.0
+MAX_PEAK_FAULT_DURATION_S = 3.0
+MAX_COPY_COUNT = 3
 
 TRANSIENT_FAULTS = ["kill", "pause", "power_loss", "offline", "full_disk", "full_disk_power_loss"]
 TRANSIENT_FAULT_WEIGHTS = [3, 3, 4, 2, 2, 1]
 REMOVAL_FAULTS = ["remove_member", "destroy_machine"]
 DESTRUCTIVE_FAULTS = ["corrupt_store", "delete_store", "old_disk", "empty_disk", "cloned_disk", *REMOVAL_FAULTS]
+PEAK_FAULTS = ["kill", "pause", "power_loss", "offline", "full_disk"]
+# Scheduled like faults, but not counted as such.
+OPERATIONS = ["late_join", "drain"]
 PARTITIONS = ["split", "one_way", "site", "bridge", "outbound_only"]
 
 
@@ -42,6 +51,19 @@ class Fault:
 
 
 @dataclass(frozen=True)
+class Crowd:
+    offset_s: float
+    sharer: int
+    file_name: str
+    size_bytes: int
+    is_directory: bool
+    subscribers: list[int]
+    # They start together when the crowd reaches its peak, which is at their `offset_s` at the latest.
+    peak_faults: list[Fault]
+    seed: int
+
+
+@dataclass(frozen=True)
 class Round:
     index: int
     duration_s: float
@@ -49,6 +71,9 @@ class Round:
     destructive_fault: Fault
     # Includes `destructive_fault`. No two overlap on one node.
     node_faults: list[Fault]
+    crowd: Crowd
+    # The node with a watched directory.
+    exporter: int
 
 
 def plan_rounds(seed: int, node_count: int) -> Iterator[Round]:
@@ -98,4 +123,56 @@ def _plan_round(
     offset_s = rng.uniform(5, 15)
     order = tuple(rng.sample(range(node_count + 1), node_count + 1))  # The last index is the host of clones.
     partition = Fault(partition_name, offset_s, round_duration_s - offset_s, order, rng.getrandbits(32))
-    return Round(index, round_duration_s, partition, destructive_fault, faults)
+
+    # The rest has its own generator, so that it does not affect the draws of later rounds.
+    rng = random.Random(f"{partition.seed}/features")
+    # Each of these nodes has space for any file, and keeps its data and membership in this round.
+    intact_nodes = [node for node in nodes if node != target and get_quota_bytes(node) != SMALL_QUOTA_BYTES]
+    for name in rng.sample(["drain", "lower_quota"], 2):
+        candidates = [node for node in intact_nodes if get_quota_bytes(node) == LARGE_QUOTA_BYTES]
+        if candidates and len(intact_nodes) > MAX_COPY_COUNT:
+            intact_nodes.remove(node := rng.choice(candidates))
+            add_fault(name, 1, node)
+    crowd = _plan_crowd(rng, index, round_duration_s, nodes, intact_nodes, faults)
+    exporter = rng.choice([node for node in intact_nodes if not get_quota_bytes(node)])
+    return Round(index, round_duration_s, partition, destructive_fault, faults, crowd, exporter)
+
+
+def _plan_crowd(
+    rng: random.Random, index: int, round_duration_s: float, nodes: list[int], sharers: list[int], faults: list[Fault]
+) -> Crowd:
+    """A quarter of the fetchers fail at the peak, and in two crowds of three so does the sharer."""
+    window_s = PEAK_TIMEOUT_S + MAX_PEAK_FAULT_DURATION_S
+    # The first fault is the destructive one. Its target may have no daemon at the peak.
+    nodes = [node for node in nodes if node not in faults[0].nodes]
+    victim_count = math.ceil(len(nodes) / 4)
+    # The file exceeds the small quota, so those nodes refuse it at once.
+    candidates = [node for node in rng.sample(nodes, len(nodes)) if get_quota_bytes(node) != SMALL_QUOTA_BYTES]
+
+    def list_idle_nodes(offset_s: float) -> list[int]:
+        windows = {node: Fault("", offset_s, window_s, (node,), 0) for node in candidates}
+        return [node for node, window in windows.items() if not any(map(window.overlaps, faults))]
+
+    offsets_s = [rng.uniform(1, round_duration_s - window_s) for _ in range(20)]
+    offset_s = max(offsets_s, key=lambda offset_s: min(len(list_idle_nodes(offset_s)), victim_count + 1))
+    idle_nodes = list_idle_nodes(offset_s)
+    sharer = next((node for node in idle_nodes if node in sharers), sharers[0])
+    victims = [node for node in idle_nodes if node != sharer][:victim_count]
+    if sharer in idle_nodes and rng.random() < 2 / 3:
+        victims.append(sharer)
+
+    def draw_fault(node: int) -> Fault:
+        duration_s = rng.uniform(0.1, MAX_PEAK_FAULT_DURATION_S)
+        return Fault(rng.choice(PEAK_FAULTS), offset_s + PEAK_TIMEOUT_S, duration_s, (node,), rng.getrandbits(32))
+
+    is_directory = rng.random() < 1 / 3
+    return Crowd(
+        offset_s=offset_s,
+        sharer=sharer,
+        file_name=f"cut-{index}.{'card' if is_directory else 'mxf'}",
+        size_bytes=rng.randint(*CROWD_SIZE_RANGE),
+        is_directory=is_directory,
+        subscribers=rng.sample(nodes, len(nodes) // 2),
+        peak_faults=[draw_fault(node) for node in victims],
+        seed=rng.getrandbits(32),
+    )

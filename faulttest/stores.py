@@ -1,11 +1,13 @@
 """Reads and damages a data directory behind its daemon. Only this module knows the formats on disk."""
 
+import math
 import os
 import random
 import shutil
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from faulttest.content import delete_path
 from faulttest.history import hash_bytes
 from faulttest.node import Node
 from faulttest.volume import sync_path
@@ -36,6 +38,19 @@ def hash_copy(node: Node, file_id: str, size_bytes: int) -> str | None:
     if not log[-COMMIT_FRAME_BYTES:].startswith(COMMIT_FRAME_PREFIX) or LOG_DAMAGE in log:
         return None
     return hash_bytes(content[:HEADER_BYTES] + content[data_offset : data_offset + size_bytes])
+
+
+def measure_copies(node: Node) -> dict[str, int]:
+    """Returns the bytes of ciphertext by file ID, for copies that all existed at one instant."""
+    with node.volume.lock, ExitStack() as open_files:
+        descriptors, sizes = {}, {}
+        for path in (node.data_directory / STORE_DIRECTORY_NAME).glob("*.copy"):
+            with suppress(FileNotFoundError):
+                file = open_files.enter_context(open(path, "rb", buffering=0))
+                size_bytes = int.from_bytes(file.read(HEADER_BYTES)[HEADER_SIZE_FIELD], "little")
+                descriptors[path.stem] = file.fileno()
+                sizes[path.stem] = min(size_bytes, 512 * os.fstat(file.fileno()).st_blocks)
+        return {file_id: sizes[file_id] for file_id, descriptor in descriptors.items() if os.fstat(descriptor).st_nlink}
 
 
 def read_entry_database(node: Node) -> bytes:
@@ -74,9 +89,15 @@ def delete_state(node: Node) -> None:
                 path.unlink()
 
 
+def delete_rules_and_jobs(node: Node) -> None:
+    """For a clone. All machines share one mount namespace, so these would write to the original's volume."""
+    for name in ("jobs", "subscriptions", "watches"):
+        delete_path(node.data_directory / name)
+
+
 def _compute_offsets(size_bytes: int) -> tuple[int, int]:
-    """Returns the offsets of the piece data and of the log. Files of up to 32 MiB have 16 KiB pieces."""
-    data_offset = 16 << 10
+    """Returns the offsets of the piece data and of the log. The first is the piece size."""
+    data_offset = max(16 << 10, 1 << (4 * math.isqrt(size_bytes) - 1).bit_length())
     return data_offset, ((data_offset + size_bytes) // LOG_ALIGNMENT_BYTES + 1) * LOG_ALIGNMENT_BYTES
 
 

@@ -4,15 +4,16 @@ import math
 import random
 import threading
 from collections.abc import Callable
+from typing import Any
 
 from bench.concurrency import map_concurrently
-from faulttest.audit import audit_copies
+from faulttest.audit import audit_copies, list_holders
 from faulttest.catalog import SharedFile
+from faulttest.content import compute_digest, delete_path, read_plaintext, write_tree
 from faulttest.group import Group
-from faulttest.history import Call, Phase, hash_bytes
+from faulttest.history import Call, Phase, get_member_name, hash_bytes
 from faulttest.node import Node
 from faulttest.outputs import ExistingOutput, OutputObserver
-from faulttest.stores import hash_copy
 
 CLIENTS_PER_NODE = 2
 REQUEST_TIMEOUT_S = 8
@@ -36,6 +37,16 @@ def draw_file_size(rng: random.Random) -> int:
     return round(math.exp(rng.uniform(math.log(min_bytes), math.log(max_bytes))))
 
 
+def draw_request_delay_s(activity_rank: int, rng: random.Random) -> float:
+    return rng.expovariate(1 / (BASE_REQUEST_INTERVAL_S * math.sqrt(activity_rank)))
+
+
+def describe_source(file: SharedFile) -> dict[str, Any]:
+    plaintext = read_plaintext(file.source_path)
+    hashes = {"content": hash_bytes(plaintext), "digest": compute_digest(plaintext)}
+    return hashes | {name: getattr(file, name) for name in ("name", "size_bytes", "copy_count", "is_directory", "tag")}
+
+
 class Workload:
     def __init__(self, group: Group) -> None:
         self.outputs = OutputObserver(group)
@@ -43,8 +54,8 @@ class Workload:
 
     def run_client(self, node: Node, activity_rank: int, rng: random.Random, stop_event: threading.Event) -> None:
         """Sends requests until `stop_event` is set, whether or not the daemon is running."""
-        while not stop_event.wait(rng.expovariate(1 / (BASE_REQUEST_INTERVAL_S * math.sqrt(activity_rank)))):
-            if not node.member:
+        while not stop_event.wait(draw_request_delay_s(activity_rank, rng)):
+            if not node.device:
                 continue
             if file := self._catalog.select_popular_file(rng):
                 weights = self._get_operation_weights()
@@ -55,22 +66,35 @@ class Workload:
     def share_file(
         self, node: Node, size_bytes: int, rng: random.Random, *options: object, phase: Phase = Phase.LOAD
     ) -> SharedFile:
-        name, content = f"clip-{self._group.allocate_number()}.mov", rng.randbytes(size_bytes)
+        file = self.create_source(node, size_bytes, rng)
+        self.share_source(node, file, *options, phase=phase)
+        return file
+
+    def create_source(
+        self, node: Node, size_bytes: int, rng: random.Random, name: str = "", is_directory: bool = False
+    ) -> SharedFile:
+        path = node.directory / (name or f"clip-{self._group.allocate_number()}.{'card' if is_directory else 'mov'}")
+        if is_directory:
+            write_tree(path, size_bytes, rng)
+            size_bytes = len(read_plaintext(path))
+        else:
+            path.write_bytes(rng.randbytes(size_bytes))
         is_permanent = rng.random() < PERMANENT_SHARE_PROBABILITY
         copy_count = 3 if rng.random() < 0.1 else 2
-        options = (*options, "--copies", copy_count)
-        file = SharedFile(name, size_bytes, node.member, node.directory / name, is_permanent, copy_count)
-        file.source_path.write_bytes(content)
+        return SharedFile(path.name, size_bytes, node.device, path, is_permanent, copy_count, is_directory)
+
+    def share_source(self, node: Node, file: SharedFile, *options: object, phase: Phase = Phase.LOAD) -> Call:
+        options = (*options, "--copies", file.copy_count, *(["--tag", file.tag] if file.tag else []))
         self._catalog.add_file(file)
-        source = {"name": name, "size_bytes": size_bytes, "content": hash_bytes(content), "copy_count": copy_count}
-        self.update_file(file, node.run_command("share", file.source_path, *options, phase=phase, source=source))
-        return file
+        call = node.run_command("share", file.source_path, *options, phase=phase, source=describe_source(file))
+        self.update_file(file, call)
+        return call
 
     def update_file(self, file: SharedFile, call: Call) -> None:
         """Like an editor, deletes the source as soon as `call` reports the share as saved."""
         self._catalog.update_file(file, call)
         if call.reply.get("state") == "saved":
-            file.source_path.unlink(missing_ok=True)
+            delete_path(file.source_path)
             audit_copies(self._group, [file], "saved")
 
     def _get_operation_weights(self) -> dict[Operation, float]:
@@ -95,8 +119,8 @@ class Workload:
         }
 
     def _list_retractable_files(self) -> list[SharedFile]:
-        members = {node.member for node in self._group.machines}
-        return [file for file in self._catalog.list_live_files() if not file.is_permanent and file.sharer in members]
+        devices = {node.device for node in self._group.machines}
+        return [file for file in self._catalog.list_live_files() if not file.is_permanent and file.sharer in devices]
 
     def _share_random_file(self, node: Node, rng: random.Random) -> None:
         options = ["--no-wait"] if rng.random() < 0.3 else ["--timeout", str(REQUEST_TIMEOUT_S)]
@@ -108,7 +132,7 @@ class Workload:
             node.run_command("retract", file.file_id)
 
     def _retract_foreign_file(self, node: Node, file: SharedFile, _: random.Random) -> None:
-        if file.sharer != node.member:
+        if get_member_name(file.sharer) != node.member:
             node.run_command("retract", file.file_id)
 
     def _reshare_own_file(self, node: Node, _: SharedFile, rng: random.Random) -> None:
@@ -124,7 +148,7 @@ class Workload:
         self.outputs.fetch_files(node, [file.file_id, other_file.file_id], REQUEST_TIMEOUT_S)
 
     def _fetch_to_existing_output(self, node: Node, file: SharedFile, rng: random.Random) -> None:
-        existing = ExistingOutput(is_symlink=rng.random() < 0.3, delay_s=rng.choice([0, rng.expovariate(20)]))
+        existing = ExistingOutput("symlink" if rng.random() < 0.3 else "file", rng.choice([0, rng.expovariate(20)]))
         self.outputs.fetch_files(node, [file.file_id], REQUEST_TIMEOUT_S, existing=existing)
 
     def _cancel_fetch(self, node: Node, file: SharedFile, rng: random.Random) -> None:
@@ -138,11 +162,11 @@ class Workload:
             holder.run_command("unseed", file.file_id, kill_after_s=REQUEST_TIMEOUT_S)
             holder.run_command("gc", kill_after_s=REQUEST_TIMEOUT_S)
 
-        holders = [node for node in self._group.list_current_nodes() if hash_copy(node, file.file_id, file.size_bytes)]
+        holders = list_holders(self._group, file)
         map_concurrently(release_copy, holders, len(holders))
         audit_copies(self._group, [file], "unseed")
 
 
 def _select_own_file(node: Node, files: list[SharedFile], rng: random.Random) -> SharedFile | None:
-    own_files = [file for file in files if file.sharer == node.member]
+    own_files = [file for file in files if file.sharer == node.device]
     return rng.choice(own_files) if own_files else None

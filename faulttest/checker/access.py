@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from faulttest.checker.model import Model, Violation
-from faulttest.history import Call, Event, ExitCode
+from faulttest.history import Call, Event, ExitCode, get_member_name
 
 
 def check_foreign_retractions(model: Model) -> Iterator[Violation]:
@@ -17,19 +17,30 @@ def check_foreign_retractions(model: Model) -> Iterator[Violation]:
 def check_seeders(model: Model) -> Iterator[Violation]:
     """An agreed seeder has itself shared, fetched or seeded the file, and has not unseeded it since."""
     requests = defaultdict(list)
-    for call in model.calls["fetch"] + model.calls["seed"] + model.calls["unseed"]:
-        requests[call.member, call.operand].append(call)
+    for call in model.decryptions + model.calls["seed"] + model.calls["unseed"]:
+        if call.command != "recover":
+            requests[call.device, call.operand].append(call)
+    devices = {call.reply["device_id"]: device for device, call in model.joins.items()}
     for convergence in model.convergences:
         for query, (call, *_) in convergence.identical_sweeps.items():
-            if query[0] == "seeders":
-                for member in (seeder["member"] for seeder in call.reply.get("seeders", [])):
-                    if not _may_seed(model, member, call.operand, requests[member, call.operand], convergence.event):
-                        yield Violation(call, f"{member} is listed as a seeder of {call.operand} against its requests")
+            for seeder in call.reply.get("seeders", []) if query[0] == "seeders" else []:
+                device = devices.get(seeder["device_id"], "")
+                if get_member_name(device) != seeder["member"]:
+                    yield Violation(call, f"seeder {seeder} of {call.operand} is no device of that member")
+                elif not _may_seed(model, device, call.operand, requests[device, call.operand], convergence.event):
+                    yield Violation(call, f"{device} is listed as a seeder of {call.operand} against its requests")
+
+
+def check_tokens(model: Model) -> Iterator[Violation]:
+    first_joins: dict[str, Call] = {}
+    for call in model.calls["join"]:
+        if call.is_success and (first := first_joins.setdefault(call.operand, call)) is not call:
+            yield Violation(call, f"the token that admitted node {first.node} admitted a second device")
 
 
 def check_late_joiners(model: Model) -> Iterator[Violation]:
     reshares = _index_reshares(model)
-    for call in model.calls["fetch"]:
+    for call in model.decryptions:
         if call.is_success and (share := model.shares.get(call.operand)):
             invitation_time = model.get_request_time("invite", call.member)
             # The daemon may execute a request after its client was killed.
@@ -42,12 +53,12 @@ def check_late_joiners(model: Model) -> Iterator[Violation]:
 
 
 def check_removed_members(model: Model) -> Iterator[Violation]:
-    # The driver repeats `remove` until the member is gone, so the last request for a member took effect.
-    removal_times = {call.operand: model.get_propagation_time(call.end) for call in model.calls["remove"]}
-    for call in model.calls["fetch"] + model.calls["seed"]:
+    # The driver repeats `remove` until the device is gone, so the last request for a device took effect.
+    removal_times = {call.context["device"]: model.get_propagation_time(call.end) for call in model.calls["remove"]}
+    for call in model.decryptions + model.calls["seed"]:
         share = model.shares.get(call.operand)
-        if call.is_success and share and removal_times.get(call.member, math.inf) < share.call.start:
-            yield Violation(call, f"{call.member} received {call.operand}, which was shared after its removal")
+        if call.is_success and share and removal_times.get(call.device, math.inf) < share.call.start:
+            yield Violation(call, f"{call.device} received {call.operand}, which was shared after its removal")
 
 
 def check_refusals(model: Model) -> Iterator[Violation]:
@@ -57,18 +68,17 @@ def check_refusals(model: Model) -> Iterator[Violation]:
         share = model.shares.get(call.operand)
         if call.exit_code not in (ExitCode.UNKNOWN_FILE, ExitCode.NOT_PERMITTED) or not share:
             continue
-        if not share.must_exist_during(call) or model.get_request_time("remove", call.member) < call.end:
+        if not share.must_exist_during(call) or model.get_removal_time(call.device) < call.end:
             continue
         if call.exit_code == ExitCode.UNKNOWN_FILE:
             # A share that its sharer's removal missed is void until the admin restores it.
-            removal_time = model.get_request_time("remove", share.call.member)
+            removal_time = model.get_removal_time(share.call.device)
             restoration_time = model.get_propagation_time(model.get_request_time("restore", call.operand))
             may_be_missed = removal_time < min(call.end, model.get_propagation_time(share.saved_time))
             is_wrong = not ((may_be_missed or restoration_time < math.inf) and call.start < restoration_time)
         else:
-            admission_time = model.get_admission_time(call.member)
-            # A sharer with an old or empty disk may not know every member.
-            is_wrong = (admission_time < share.call.start and not model.may_be_lost(share.call)) or any(
+            admission_time = model.get_admission_time(call.device)
+            is_wrong = model.must_have_key(call.device, share) or any(
                 reshare.is_success
                 and admission_time < reshare.start
                 and model.get_propagation_time(reshare.end) < call.start
@@ -79,19 +89,19 @@ def check_refusals(model: Model) -> Iterator[Violation]:
             yield Violation(call, f"fetch of saved file {call.operand} exited {call.exit_code}: {call.stderr}")
 
 
-def _may_seed(model: Model, member: str, file_id: str, requests: list[Call], interval: Event) -> bool:
-    """`requests` are the `fetch`, `seed` and `unseed` calls of `member` for `file_id`."""
+def _may_seed(model: Model, device: str, file_id: str, requests: list[Call], interval: Event) -> bool:
+    """`requests` are the `fetch`, `seed` and `unseed` calls of `device` for `file_id`."""
     seed_times = [
         math.inf if call.exit_code is None else call.end
         for call in requests
         if call.command != "unseed" and call.start < interval.end
     ]
-    if model.shares[file_id].call.member == member:
+    if model.shares[file_id].call.device == device:
         seed_times.append(model.shares[file_id].saved_time)
     if not seed_times:
         return False
     # A restored or cloned disk brings back the state from before an `unseed`.
-    faults = [fault for fault in model.destructive_faults if fault.details["member"] == member]
+    faults = [fault for fault in model.destructive_faults if fault.details["device"] == device]
     latest_time = max(seed_times + [fault.end for fault in faults if fault.start < interval.end])
     unseeds = [call for call in requests if call.command == "unseed" and call.is_success]
     return not any(latest_time < call.start and call.end < interval.start for call in unseeds)

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from faulttest.checker.model import Model, Violation
-from faulttest.history import Phase
+from faulttest.history import Phase, get_member_name
 
 REQUIRED_OTHER_MEMBER_COUNT = 2
 
@@ -26,7 +26,7 @@ def check_copy_counts(model: Model) -> Iterator[Violation]:
         for file_id, hashes in audit.details["copies"].items():
             expected_count = model.shares[file_id].copy_count - bool(fault)
             count = _count_equal_copies(value for node, value in hashes.items() if not fault or int(node) != fault.node)
-            if count < expected_count and model.shares[file_id].must_exist_during(audit):
+            if count < expected_count and model.shares[file_id].must_be_stored_during(audit):
                 yield Violation(
                     audit,
                     f"saved file {file_id} has {count} intact copies after {audit.details['trigger']}, "
@@ -37,7 +37,7 @@ def check_copy_counts(model: Model) -> Iterator[Violation]:
 def check_entry_counts(model: Model) -> Iterator[Violation]:
     for audit in model.events["entry_audit"]:
         fault = model.find_unrepaired_fault(audit)
-        damaged_members = {fault.details["member"]} if fault else set()
+        damaged_members = {get_member_name(fault.details["device"])} if fault else set()
         for file_id, members in audit.details["members"].items():
             share = model.shares[file_id]
             other_members = (set(members) | damaged_members) - {share.call.member}

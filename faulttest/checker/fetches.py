@@ -1,23 +1,27 @@
 """P4: a fetch publishes the right bytes or nothing, and never overwrites."""
 
+import os
 from collections import defaultdict
 from collections.abc import Iterator
 
 from faulttest.checker.model import Model, Violation
-from faulttest.history import ABSENT, Call, Event, ExitCode
+from faulttest.history import ABSENT, Call, Event, ExitCode, Phase
 
 # With these exit codes the client did not receive the result, so the daemon may have published the output.
 INDETERMINATE_EXIT_CODES = (None, ExitCode.DAEMON_NOT_RUNNING)
+# A partition can keep a crowd from starting, so a short run may interrupt none.
+MAX_UNINTERRUPTED_CROWD_COUNT = 3
+# On ext4, only the fetch of a directory has named staging.
+STAGING_DIRECTORY_PREFIX = ".reelswarm-staging-"
 
 
 def check_fetched_bytes(model: Model) -> Iterator[Violation]:
-    digests: dict[str, str] = {}
     for output, calls in _list_outputs(model):
         for call in calls:
             if call.is_success:
                 share = model.shares[call.operand]
                 actual = (output.details["final"], call.reply["size_bytes"], call.reply["digest"])
-                expected = (share.content, share.size_bytes, digests.setdefault(share.content, call.reply["digest"]))
+                expected = (share.content, share.size_bytes, share.digest)
                 if actual != expected:
                     yield Violation(call, f"{call.operand} has (content, size, digest) {actual}, expected {expected}")
 
@@ -61,13 +65,43 @@ def check_output_directories(model: Model) -> Iterator[Violation]:
                 if actual != expected and not is_published_late and not (actual == ABSENT and may_be_absent):
                     yield Violation(output, f"{path} is {actual} at {inspection.end:.1f} s, expected {expected}")
         for path in contents:
-            yield Violation(inspection, f"{path} was left behind and is the output of no fetch")
+            if not may_leave_staging(model, inspection, path):
+                yield Violation(inspection, f"{path} was left behind and is the output of no fetch")
         previous_times[inspection.node] = inspection.end
+
+
+def check_crowds(model: Model) -> Iterator[Violation]:
+    """Faults have hit a crowd in mid-transfer, and each fetcher that repeats its fetch afterwards gets the file."""
+    if len(crowds := model.events["crowd"]) > MAX_UNINTERRUPTED_CROWD_COUNT and not any(
+        map(count_interrupted_fetchers, crowds)
+    ):
+        yield Violation(crowds[0], "no fault hit a fetcher of a crowd in mid-transfer")
+    for call in model.calls["fetch"]:
+        is_over_quota = call.exit_code == ExitCode.NO_SPACE and "quota" in call.stderr
+        is_failed_retry = call.phase == Phase.RESOLVE and not call.is_success and not is_over_quota
+        if is_failed_retry and model.must_have_key(call.device, model.shares[call.operand]):
+            yield Violation(call, f"fetch of {call.operand} exited {call.exit_code} without faults: {call.stderr}")
+
+
+def count_interrupted_fetchers(crowd: Event) -> int:
+    return sum(0 < fraction < 1 for fraction in crowd.details["fractions"].values())
+
+
+def may_leave_staging(model: Model, inspection: Event, path: str) -> bool:
+    """A daemon finds its staging directories through its store, so it cannot remove them once that is destroyed."""
+    load_start = max((load.start for load in model.events["load"] if load.start < inspection.start), default=0)
+    is_store_lost = any(
+        fault.node == inspection.node and load_start <= fault.start < inspection.start
+        for fault in model.destructive_faults
+        if fault.details["name"] not in ("corrupt_store", "cloned_disk")
+    )
+    is_discarded_clone = inspection.node == model.events["start"][0].details["node_count"]
+    return (is_store_lost or is_discarded_clone) and os.path.basename(path).startswith(STAGING_DIRECTORY_PREFIX)
 
 
 def _list_outputs(model: Model) -> list[tuple[Event, list[Call]]]:
     calls_by_path = defaultdict(list)
-    for call in model.calls["fetch"]:
+    for call in model.calls["fetch"] + model.calls["recover"]:
         calls_by_path[call.get_option("--output")].append(call)
     return [(output, calls_by_path[output.details["path"]]) for output in model.events["output"]]
 

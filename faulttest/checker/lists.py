@@ -82,7 +82,7 @@ def check_stale_lists(model: Model) -> Iterator[Violation]:
 
 
 def check_retractions(model: Model) -> Iterator[Violation]:
-    """An acknowledged retraction survives crashes and reaches every member."""
+    """An acknowledged retraction survives crashes, reaches every member and ends all fetching."""
     retractions = [call for call in model.calls["retract"] if call.is_success and not model.may_be_lost(call)]
     for convergence in model.convergences:
         if agreed_list := convergence.get_agreed_list():
@@ -90,3 +90,8 @@ def check_retractions(model: Model) -> Iterator[Violation]:
             for call in retractions:
                 if call.end < convergence.event.start and call.operand in file_ids:
                     yield Violation(call, f"{call.operand} was retracted but is listed at {agreed_list.end:.1f} s")
+    propagation_times = {call.operand: model.get_propagation_time(call.end) for call in reversed(retractions)}
+    for call in model.calls["fetch"] + model.calls["seed"]:
+        is_late = propagation_times.get(call.operand, math.inf) < call.start < model.get_removal_time(call.device)
+        if call.is_success and is_late and "isolated" not in call.stderr:
+            yield Violation(call, f"{call.operand} was fetched after every member knew of its retraction")

@@ -1,11 +1,17 @@
 """Facts that several checks derive from a history. A time of `math.inf` means that the event never happened."""
 
 import math
+import os
 from collections import defaultdict
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-from faulttest.history import Call, Event, Phase, are_replies_identical
+from faulttest.history import Call, Event, Phase, are_replies_identical, get_member_name, is_subscribed
+from faulttest.settings import GRACE_PERIOD_S
+
+# A subscription adds this many digits of the file ID to a name that is taken.
+ID_PREFIX_LENGTH = 12
 
 
 class Violation(NamedTuple):
@@ -19,14 +25,43 @@ class Share:
     name: str
     size_bytes: int
     content: str
+    digest: str
     copy_count: int
+    is_directory: bool
+    tag: str
     # When a client was first told that the share is saved.
     saved_time: float = math.inf
-    # When the sharer first sent `retract`. Whatever the reply, the file may be gone from then on.
+    # When a device of the sharer first sent `retract`. Whatever the reply, the file may be gone from then on.
     retraction_time: float = math.inf
 
     def must_exist_during(self, record: Call | Event) -> bool:
         return self.saved_time <= record.start and record.end < self.retraction_time
+
+    def must_be_stored_during(self, record: Call | Event) -> bool:
+        """A saved file's pinned copies outlast its retraction by the grace period."""
+        is_saved = self.saved_time <= min(record.start, self.retraction_time)
+        return is_saved and record.end < self.retraction_time + GRACE_PERIOD_S
+
+
+@dataclass
+class BackgroundFetch:
+    """A file that a `subscribe` or `queue` call asks for."""
+
+    request: Call
+    file_id: str
+    share: Share
+    # Where the output may be.
+    paths: list[str]
+    # Where it was seen. A path that a client deleted and that existed again occurs twice.
+    output_paths: list[str]
+    # The device's `jobs` calls after the round's faults.
+    listings: list[Call]
+    inspection: Event
+
+    def convert_to_call(self) -> Call:
+        """Returns the equivalent `fetch`, which lasts until the end of the round."""
+        arguments, exit_code = ["fetch", self.file_id], 0 if self.output_paths else 1
+        return replace(self.request, end=self.inspection.end, arguments=arguments, exit_code=exit_code)
 
 
 @dataclass
@@ -59,6 +94,12 @@ class Model:
         self.convergences = self._index_convergences()
         self.destructive_faults = [fault for fault in self.events["fault"] if fault.details["is_destructive"]]
         self._converged_events = [item.event for item in self.convergences if item.compute_duration_s() < math.inf]
+        joins = self.calls["init"] + self.calls["join"]
+        self.joins = {call.context["device"]: call for call in joins if call.is_success and "device" in call.context}
+        self.background_fetches = list(self._list_background_fetches())
+        # Every request that may have written plaintext.
+        self.decryptions = self.calls["fetch"] + self.calls["recover"]
+        self.decryptions += [fetch.convert_to_call() for fetch in self.background_fetches]
 
     def find_unrepaired_fault(self, record: Call | Event) -> Event | None:
         """Returns a destructive fault that began before the end of `record` and was not repaired before its start."""
@@ -71,23 +112,51 @@ class Model:
         start = max((time for time in repair_times if time <= call.start), default=0)
         end = self.get_propagation_time(call.end)
         return any(
-            fault.details["member"] == call.member and start <= fault.start <= end for fault in self.destructive_faults
+            fault.details["device"] == call.device and start <= fault.start <= end for fault in self.destructive_faults
         )
 
     def get_propagation_time(self, time: float) -> float:
         """Returns when every member provably had the entries that existed at `time`."""
         return next((event.end for event in self._converged_events if event.start >= time), math.inf)
 
-    def get_admission_time(self, member: str) -> float:
-        """Returns when every member provably knew `member`."""
-        return next((event.end for event in self._converged_events if member in event.details["members"]), math.inf)
+    def get_admission_time(self, device: str) -> float:
+        """Returns when every member provably knew `device`."""
+        return next((event.end for event in self._converged_events if device in event.details["devices"]), math.inf)
+
+    def get_removal_time(self, device: str) -> float:
+        """Returns when an admin first asked to remove `device` or its member."""
+        return next((call.start for call in self.calls["remove"] if call.context["device"] == device), math.inf)
+
+    def must_have_key(self, device: str, share: Share) -> bool:
+        """Disregards `reshare`. A further device inherits the keys of its member's first one, which admitted it."""
+        if device in self.joins and self.get_propagation_time(share.saved_time) < self.joins[device].start:
+            device = get_member_name(device)
+        # A sharer with an old or empty disk may not know every member.
+        return self.get_admission_time(device) < share.call.start and not self.may_be_lost(share.call)
 
     def get_request_time(self, command: str, operand: str) -> float:
         return next((call.start for call in self.calls[command] if call.operand == operand), math.inf)
 
     def _index_shares(self) -> dict[str, Share]:
         """Maps file IDs to shares. Names are unique, which identifies a share whose command was interrupted."""
-        all_shares = [Share(call, **call.context["source"]) for call in self.calls["share"]]
+        # An export to a watched directory is like a `share` without a reply.
+        exports = [
+            Call(
+                event.start,
+                event.end,
+                event.node or 0,
+                event.details["device"],
+                Phase.LOAD,
+                ["share"],
+                None,
+                {},
+                "",
+                "",
+                event.details,
+            )
+            for event in self.events["export"]
+        ]
+        all_shares = [Share(call, **call.context["source"]) for call in self.calls["share"] + exports]
         shares = {share.call.reply["file_id"]: share for share in all_shares if "file_id" in share.call.reply}
         unidentified = {share.name: share for share in all_shares if "file_id" not in share.call.reply}
         for call in self.distinct_lists:
@@ -102,6 +171,35 @@ class Model:
                 share.retraction_time = min(share.retraction_time, call.start)
         return shares
 
+    def _list_background_fetches(self) -> Iterator[BackgroundFetch]:
+        inspections = {event.details["root"]: event for event in self.events["job_directory"]}
+        deleted_paths = {event.details["path"] for event in self.events["job_output"]}
+        listings_by_node = defaultdict(list)
+        for call in self.calls["jobs"]:
+            if call.phase == Phase.RESOLVE:
+                listings_by_node[call.node].append(call)
+        for request in self.calls["subscribe"] + self.calls["queue"]:
+            is_queued = request.command == "queue"
+            directory = os.path.dirname(request.get_option("--output")) if is_queued else request.operand
+            if not (inspection := inspections.get(os.path.dirname(directory))):
+                continue
+            listings = [call for call in listings_by_node[request.node] if request.end < call.start < inspection.end]
+            final_paths = inspection.details["contents"].keys() - inspection.details["existing"].keys()
+            for file_id, paths in self._list_requested_paths(request, inspection.end):
+                output_paths = [*deleted_paths.intersection(paths), *final_paths.intersection(paths)]
+                yield BackgroundFetch(request, file_id, self.shares[file_id], paths, output_paths, listings, inspection)
+
+    def _list_requested_paths(self, request: Call, end: float) -> Iterator[tuple[str, list[str]]]:
+        if request.command == "queue":
+            yield request.operand, [request.get_option("--output")]
+            return
+        for file_id, share in self.shares.items():
+            if request.end < share.call.start < end and is_subscribed(
+                request, share.name, share.tag, share.call.device
+            ):
+                stem, extension = os.path.splitext(f"{request.operand}/{share.name}")
+                yield file_id, [stem + extension, f"{stem} ({file_id[:ID_PREFIX_LENGTH]}){extension}"]
+
     def _index_convergences(self) -> list[Convergence]:
         sweeps: dict[int, list[Call]] = defaultdict(list)
         for call in self.all_calls:
@@ -109,9 +207,9 @@ class Model:
                 sweeps[call.context["sweep"]].append(call)
         convergences = [Convergence(event, {}) for event in self.events["convergence"]]
         for sweep in filter(are_replies_identical, sweeps.values()):
-            members = {call.member for call in sweep}
+            devices = {call.device for call in sweep}
             for convergence in convergences:
                 event = convergence.event
-                if event.start <= sweep[0].start <= event.end and members == set(event.details["members"]):
+                if event.start <= sweep[0].start <= event.end and devices == set(event.details["devices"]):
                     convergence.identical_sweeps.setdefault(tuple(sweep[0].arguments), sweep)
         return convergences

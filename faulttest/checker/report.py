@@ -8,7 +8,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from faulttest.checker import access, durability, fetches, lists, processes
+from faulttest.checker import access, durability, fetches, jobs, lists, processes, storage
 from faulttest.checker.model import Model, Violation
 from faulttest.history import ABSENT, HISTORY_FILE_NAME, read_history
 
@@ -23,6 +23,7 @@ CHECKS = [
     lists.check_retractions,
     access.check_foreign_retractions,
     access.check_seeders,
+    access.check_tokens,
     access.check_late_joiners,
     access.check_removed_members,
     access.check_refusals,
@@ -35,6 +36,15 @@ CHECKS = [
     fetches.check_overwrites,
     fetches.check_partial_outputs,
     fetches.check_output_directories,
+    fetches.check_crowds,
+    jobs.check_job_outputs,
+    jobs.check_subscriptions,
+    jobs.check_queued_jobs,
+    jobs.check_watches,
+    storage.check_quotas,
+    storage.check_drains,
+    storage.check_recoveries,
+    storage.check_expiry,
     processes.check_availability,
     processes.check_crashes,
     processes.check_reply_formats,
@@ -80,11 +90,19 @@ def summarize_run(model: Model) -> dict[str, Any]:
         "call_count": len(model.all_calls),
         "exit_codes": {
             command: Counter(sorted(str(call.exit_code) for call in model.calls[command]))
-            for command in ("share", "fetch")
+            for command in ("share", "fetch", "queue", "recover", "drain", "join", "remove")
         },
         "saved_share_count": sum(share.saved_time < math.inf for share in model.shares.values()),
         "fetched_bytes": sum(call.reply["size_bytes"] for call in model.calls["fetch"] if call.is_success),
         "existing_output_count": sum(output.details["existing"] != ABSENT for output in model.events["output"]),
+        "fetched_directory_count": sum(
+            call.is_success and model.shares[call.operand].is_directory for call in model.decryptions
+        ),
+        "job_output_counts": Counter(fetch.request.command for fetch in model.background_fetches if fetch.output_paths),
+        "export_count": len(model.events["export"]),
+        "quota_audit_count": len(model.events["quota_audit"]),
+        "crowd_count": len(model.events["crowd"]),
+        "interrupted_crowd_fetcher_count": sum(map(fetches.count_interrupted_fetchers, model.events["crowd"])),
         "partition_s": _summarize_durations(
             [fault.end - fault.start for fault in faults if "blocked" in fault.details]
         ),

@@ -1,13 +1,17 @@
 """Builds synthetic histories, in which each record takes one second unless stated otherwise."""
 
 import json
+import unittest
 from typing import Any
 
-from faulttest.history import ABSENT, Call, Event, Phase, hash_bytes
+from faulttest.checker.model import Model
+from faulttest.checker.report import find_violations
+from faulttest.history import ABSENT, Call, Event, Phase, get_member_name, hash_bytes
 
-MEMBERS = ["ann", "bob", "cy", "dee"]
+DEVICES = ["ann", "bob", "cy", "dee", "ann/2"]
 FILE_ID = "f1"
 SIZE_BYTES = 5
+TAG = "cuts"
 
 
 def get_content(file_id: str) -> str:
@@ -15,7 +19,7 @@ def get_content(file_id: str) -> str:
 
 
 def build_list(*file_ids: str, **overrides: Any) -> dict[str, Any]:
-    fields = {"size_bytes": SIZE_BYTES, "sharer": MEMBERS[0], "is_conflicted": False} | overrides
+    fields = {"size_bytes": SIZE_BYTES, "sharer": DEVICES[0], "is_conflicted": False} | overrides
     return {"files": [{"file_id": file_id, "name": f"{file_id}.mov"} | fields for file_id in file_ids]}
 
 
@@ -34,6 +38,8 @@ class HistoryBuilder:
         self._copy_count = copy_count
         self.add_event("start", seed=1, node_count=3)
         self.add_event("finish")
+        for node in self.current_nodes:
+            self.join_group(node)
         self.agree_on_list()
         self.share_file(FILE_ID)
         self.verified_path = self.fetch_file(1, phase=Phase.VERIFY)
@@ -53,14 +59,18 @@ class HistoryBuilder:
         **context: Any,
     ) -> None:
         self.time += 1
-        request = (self.time - 0.5, self.time, node, MEMBERS[node], phase, command.split())
+        request = (self.time - 0.5, self.time, node, DEVICES[node], phase, command.split())
         reply_hash = hash_bytes(json.dumps(reply).encode())
         self.calls.append(Call(*request, exit_code, reply or {}, reply_hash, stderr, context))
+
+    def join_group(self, node: int) -> None:
+        self.add_call(node, f"join token{node}", {"device_id": f"id{node}"}, device=DEVICES[node])
 
     def share_file(self, file_id: str, state: str = "saved", exit_code: int = 0, reason: str | None = None) -> None:
         source = {"name": f"{file_id}.mov", "size_bytes": SIZE_BYTES, "content": get_content(file_id)}
         reply = {"file_id": file_id, "state": state, "reason": reason}
-        self.add_call(0, f"share {file_id}.mov", reply, exit_code, source=source | {"copy_count": self._copy_count})
+        details = {"copy_count": self._copy_count, "digest": "digest", "is_directory": False, "tag": TAG}
+        self.add_call(0, f"share {file_id}.mov", reply, exit_code, source=source | details)
 
     def fetch_file(
         self,
@@ -69,13 +79,14 @@ class HistoryBuilder:
         exit_codes: tuple[int | None, ...] = (0,),
         phase: Phase = Phase.LOAD,
         digest: str = "digest",
+        command: str = "fetch",
         **contents: str,
     ) -> str:
         """Adds one fetch per exit code, all to the returned path."""
         path = f"/output-{self.time}"
         for exit_code in exit_codes:
             reply = {"size_bytes": SIZE_BYTES, "digest": digest}
-            self.add_call(node, f"fetch {file_id} --output {path}", reply, exit_code, phase)
+            self.add_call(node, f"{command} {file_id} --output {path}", reply, exit_code, phase)
         defaults = {"existing": ABSENT, "first": ABSENT, "final": get_content(file_id) if 0 in exit_codes else ABSENT}
         self.add_event("output", node, None, path=path, is_retained=True, **defaults | contents)
         return path
@@ -88,17 +99,18 @@ class HistoryBuilder:
             sweep = len(self.calls)
             for node, reply in zip(self.current_nodes, replies, strict=False):
                 self.add_call(node, query, reply, phase=Phase.SWEEP, sweep=sweep)
-        members, queries = [MEMBERS[node] for node in self.current_nodes], [query.split() for query, _ in sweeps]
-        self.add_event("convergence", None, start, trigger="repair", members=members, queries=queries)
+        devices, queries = [DEVICES[node] for node in self.current_nodes], [query.split() for query, _ in sweeps]
+        self.add_event("convergence", None, start, trigger="repair", devices=devices, queries=queries)
 
     def agree_on_list(self, *file_ids: str) -> None:
-        self.add_convergence(("list", [build_list(*file_ids)] * len(MEMBERS)))
+        self.add_convergence(("list", [build_list(*file_ids)] * len(DEVICES)))
 
     def agree_on_seeder(self, node: int) -> None:
-        self.add_convergence((f"seeders {FILE_ID}", [{"seeders": [{"member": MEMBERS[node]}]}] * len(MEMBERS)))
+        seeder = {"member": get_member_name(DEVICES[node]), "device_id": f"id{node}"}
+        self.add_convergence((f"seeders {FILE_ID}", [{"seeders": [seeder]}] * len(DEVICES)))
 
     def destroy_disk(self, node: int) -> None:
-        self.add_event("fault", node, name="empty_disk", member=MEMBERS[node], is_destructive=True)
+        self.add_event("fault", node, name="empty_disk", device=DEVICES[node], is_destructive=True)
 
     def audit_copies(self, hashes_by_node: dict[str, str]) -> None:
         self.add_event("copy_audit", trigger="saved", copies={FILE_ID: hashes_by_node})
@@ -106,3 +118,12 @@ class HistoryBuilder:
     def add_repair(self, **overrides: Any) -> None:
         details = {"copies": {FILE_ID: {"0": "a", "1": "a"}}, "at_risk": [], "false_holdings": {}}
         self.add_event("repair", None, None, **details | overrides)
+
+
+class CheckerTestCase(unittest.TestCase):
+    def setUp(self) -> None:
+        self.history = HistoryBuilder()
+
+    def assert_failed_checks(self, *expected: str) -> None:
+        violations = find_violations(Model(self.history.calls, self.history.events))
+        self.assertEqual(set(violations), set(expected), violations)

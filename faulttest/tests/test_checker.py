@@ -3,25 +3,14 @@
 import io
 import json
 import tempfile
-import unittest
 from contextlib import closing, redirect_stderr, redirect_stdout
 from pathlib import Path
 
-from faulttest.checker.model import Model
-from faulttest.checker.report import CHECKS, find_violations, report_history
+from faulttest.checker.report import CHECKS, report_history
 from faulttest.history import ABSENT, HISTORY_FILE_NAME, HistoryWriter, Phase
-from faulttest.tests.builder import FILE_ID, HistoryBuilder, build_list, build_status, get_content
+from faulttest.tests.builder import FILE_ID, CheckerTestCase, HistoryBuilder, build_list, build_status, get_content
 
 CONTENT = get_content(FILE_ID)
-
-
-class CheckerTestCase(unittest.TestCase):
-    def setUp(self) -> None:
-        self.history = HistoryBuilder()
-
-    def assert_failed_checks(self, *expected: str) -> None:
-        violations = find_violations(Model(self.history.calls, self.history.events))
-        self.assertEqual(set(violations), set(expected), violations)
 
 
 class ListTests(CheckerTestCase):
@@ -81,6 +70,19 @@ class ListTests(CheckerTestCase):
         self.history.agree_on_list(FILE_ID)
         self.assert_failed_checks("retractions")
 
+    def test_retracted_file_is_served(self) -> None:
+        self.history.add_call(0, f"retract {FILE_ID}")
+        self.history.fetch_file(2)
+        self.history.agree_on_list()
+        self.assert_failed_checks()
+        self.history.fetch_file(2)
+        self.assert_failed_checks("retractions")
+
+    def test_retraction_of_a_sibling_device_is_ignored(self) -> None:
+        self.history.add_call(4, f"retract {FILE_ID}")
+        self.history.agree_on_list(FILE_ID)
+        self.assert_failed_checks("retractions")
+
     def test_retraction_may_be_lost_with_its_disk(self) -> None:
         self.history.add_call(0, f"retract {FILE_ID}")
         self.history.destroy_disk(0)
@@ -106,6 +108,27 @@ class AccessTests(CheckerTestCase):
         self.history.agree_on_seeder(2)
         self.assert_failed_checks("seeders")
 
+    def test_seeder_is_a_sibling_of_the_requesting_device(self) -> None:
+        self.history.join_group(4)
+        self.history.agree_on_seeder(0)
+        self.assert_failed_checks()
+        self.history.agree_on_seeder(4)
+        self.assert_failed_checks("seeders")
+
+    def test_token_is_used_twice(self) -> None:
+        self.history.add_call(3, "join token2", exit_code=5)
+        self.assert_failed_checks()
+        self.history.add_call(3, "join token2")
+        self.assert_failed_checks("tokens")
+
+    def test_new_device_lacks_an_earlier_key_of_its_member(self) -> None:
+        self.history.agree_on_list(FILE_ID)
+        self.history.join_group(4)
+        self.history.fetch_file(4)
+        self.assert_failed_checks()
+        self.history.fetch_file(4, exit_codes=(5,))
+        self.assert_failed_checks("refusals")
+
     def test_seeder_after_unseed(self) -> None:
         self.history.add_call(1, f"unseed {FILE_ID}")
         self.history.agree_on_seeder(1)
@@ -129,7 +152,7 @@ class AccessTests(CheckerTestCase):
         self.assert_failed_checks("refusals")
 
     def test_removed_member_decrypts_later_file(self) -> None:
-        self.history.add_call(0, "remove cy")
+        self.history.add_call(0, "remove cy", device="cy")
         self.history.current_nodes.remove(2)
         self.history.agree_on_list(FILE_ID)
         self.history.share_file("f2")
@@ -145,7 +168,7 @@ class AccessTests(CheckerTestCase):
             self.assert_failed_checks(*expected)
 
     def test_voided_share_is_unknown_until_restored(self) -> None:
-        self.history.add_call(1, "remove ann")
+        self.history.add_call(1, "remove ann", device="ann")
         self.history.fetch_file(2, exit_codes=(6,))
         self.history.add_call(1, f"restore {FILE_ID}")
         self.history.agree_on_list(FILE_ID)
@@ -189,6 +212,14 @@ class DurabilityTests(CheckerTestCase):
         self.history.audit_copies({"1": "a"})
         self.assert_failed_checks("copy_counts")
 
+    def test_copy_is_deleted_during_the_grace_period(self) -> None:
+        for delay_s, expected in ((18, ["copy_counts"]), (19, [])):
+            self.history = HistoryBuilder()
+            self.history.add_call(0, f"retract {FILE_ID}")
+            self.history.time += delay_s
+            self.history.audit_copies({"0": "a"})
+            self.assert_failed_checks(*expected)
+
     def test_entry_at_one_other_member(self) -> None:
         self.history.add_event("entry_audit", members={FILE_ID: ["bob", "cy"]})
         self.assert_failed_checks()
@@ -214,6 +245,38 @@ class DurabilityTests(CheckerTestCase):
         self.assert_failed_checks("pending_shares")
         self.history.add_call(0, "status f2", reply | {"state": "saved"}, phase=Phase.RESOLVE)
         self.assert_failed_checks()
+
+
+class StorageTests(CheckerTestCase):
+    def test_store_exceeds_its_quota(self) -> None:
+        self.history.add_event("quota_audit", 2, stored_bytes=100, quota_bytes=100)
+        self.assert_failed_checks()
+        self.history.add_event("quota_audit", 2, stored_bytes=101, quota_bytes=100)
+        self.assert_failed_checks("quotas")
+
+    def test_drain_is_forgotten(self) -> None:
+        for option, expected in (("--cancel", []), ("--no-wait", ["drains"])):
+            self.history.add_call(1, f"drain {option}")
+            self.history.add_call(1, "status", {"is_draining": False}, phase=Phase.VERIFY)
+            self.assert_failed_checks(*expected)
+
+    def test_holder_cannot_recover_a_retracted_file(self) -> None:
+        for exit_code, expected in ((0, []), (5, ["recoveries"]), (6, ["recoveries"])):
+            self.history = HistoryBuilder()
+            self.history.add_call(0, f"retract {FILE_ID}")
+            self.history.fetch_file(0, command="recover", phase=Phase.RESOLVE)
+            self.history.fetch_file(1, command="recover", exit_codes=(exit_code,), phase=Phase.RESOLVE)
+            self.assert_failed_checks(*expected)
+
+    def test_recovery_writes_wrong_bytes(self) -> None:
+        self.history.fetch_file(0, command="recover", final="other")
+        self.assert_failed_checks("fetched_bytes", "partial_outputs")
+
+    def test_retracted_copy_is_never_deleted(self) -> None:
+        self.history.add_event("expiry", copies={})
+        self.assert_failed_checks()
+        self.history.add_event("expiry", copies={"1": [FILE_ID]})
+        self.assert_failed_checks("expiry")
 
 
 class FetchTests(CheckerTestCase):
@@ -260,6 +323,26 @@ class FetchTests(CheckerTestCase):
             self.history.add_event("output_directory", 1, contents=contents)
             self.assert_failed_checks("output_directories")
 
+    def test_staging_directory_remains_only_if_the_store_was_lost(self) -> None:
+        for damaged_node, expected in ((2, []), (1, ["output_directories"])):
+            self.history = HistoryBuilder()
+            self.history.destroy_disk(damaged_node)
+            self.history.add_event("output_directory", 2, contents={"/.reelswarm-staging-1": "prefix"})
+            self.assert_failed_checks(*expected)
+
+    def test_no_fault_hits_a_crowd_in_mid_transfer(self) -> None:
+        for _ in range(4):
+            self.history.add_event("crowd", 0, fractions={"1": 0.0, "2": 1.0})
+        self.assert_failed_checks("crowds")
+        self.history.add_event("crowd", 0, fractions={"1": 0.3})
+        self.assert_failed_checks()
+
+    def test_fetcher_of_a_crowd_fails_without_faults(self) -> None:
+        self.history.fetch_file(2, phase=Phase.RESOLVE)
+        self.assert_failed_checks()
+        self.history.fetch_file(2, exit_codes=(3,), phase=Phase.RESOLVE)
+        self.assert_failed_checks("crowds")
+
 
 class ProcessTests(CheckerTestCase):
     def test_saved_file_cannot_be_fetched(self) -> None:
@@ -299,7 +382,8 @@ class ReportTests(CheckerTestCase):
         self.assertEqual(json.loads(stdout.getvalue())["violations"], {"foreign_retractions": 1})
 
     def test_every_check_is_documented_and_expected_by_a_test(self) -> None:
-        tests, promises = Path(__file__).read_text(), (Path(__file__).parents[1] / "PROMISES.md").read_text()
+        tests = "".join(path.read_text() for path in Path(__file__).parent.glob("test_*checker.py"))
+        promises = (Path(__file__).parents[1] / "PROMISES.md").read_text()
         for name in (check.__name__.removeprefix("check_") for check in CHECKS):
             self.assertTrue(f'"{name}"' in tests, f"no test expects {name} to fail")
             self.assertTrue(f"`{name}`" in promises, f"PROMISES.md does not mention {name}")

@@ -1,0 +1,73 @@
+"""Creates and reads the files and directory trees that clients share and fetch."""
+
+import os
+import random
+import shutil
+import stat
+import struct
+import subprocess
+from pathlib import Path
+
+# Two normalizations of one name, invalid UTF-8, a control character and the longest name.
+UNUSUAL_NAMES = ["caf\u00e9.xml", "cafe\u0301.xml", os.fsdecode(b"\xff.bin"), "line\nbreak", "n" * 255]
+MAX_FRAME_COUNT = 40
+
+
+def write_tree(root: Path, size_bytes: int, rng: random.Random) -> None:
+    """Splits `size_bytes` among frames, and adds a file with an unusual name, an empty directory and a link."""
+    (root / "frames").mkdir(parents=True)
+    (root / "empty").mkdir()
+    offsets = sorted(rng.randint(0, size_bytes) for _ in range(rng.randrange(MAX_FRAME_COUNT)))
+    for index, (start, end) in enumerate(zip([0, *offsets], [*offsets, size_bytes], strict=True)):
+        (root / "frames" / f"{index:04}.exr").write_bytes(rng.randbytes(end - start))
+    (root / rng.choice(UNUSUAL_NAMES)).touch(rng.choice([0o644, 0o755]))
+    (root / "first").symlink_to("frames/0000.exr")
+    for path in [*sorted(root.rglob("*")), root]:
+        os.utime(path, ns=(0, rng.randrange(10**18, 2 * 10**18)), follow_symlinks=False)
+
+
+def read_plaintext(path: Path) -> bytes:
+    """Returns the bytes of a file, or the packed stream of a directory as docs/formats/pieces.md specifies it."""
+    if not stat.S_ISDIR(path.stat().st_mode):
+        return path.read_bytes()
+    paths = {b"": path} | {os.fsencode(child.relative_to(path)): child for child in path.rglob("*")}
+    listing, contents = b"", []
+    for name, child in sorted(paths.items()):
+        status = child.lstat()
+        seconds, nanoseconds = divmod(status.st_mtime_ns, 10**9)
+        # The zigzag encoding of a signed integer doubles a positive value.
+        listing += _encode_bytes(name) + _encode_varint(2 * seconds) + _encode_varint(nanoseconds)
+        if stat.S_ISDIR(status.st_mode):
+            listing += b"\0"
+        elif stat.S_ISLNK(status.st_mode):
+            listing += b"\2" + _encode_bytes(os.fsencode(os.readlink(child)))
+        else:
+            listing += b"\1" + _encode_varint(status.st_size) + bytes([bool(status.st_mode & stat.S_IXUSR)])
+            contents.append(child.read_bytes())
+    return b"".join([b"RSWMPACK", struct.pack("<III", 1, 20 + len(listing), len(paths)), listing, *contents])
+
+
+def compute_digest(plaintext: bytes) -> str:
+    """Returns the BLAKE3 hash, computed by the reference program."""
+    command = ["b3sum", "--no-names", "--num-threads", "1"]
+    return subprocess.run(command, input=plaintext, capture_output=True, check=True).stdout.decode().strip()
+
+
+def measure_size_bytes(path: Path) -> int:
+    return sum(child.stat().st_size for child in [path, *path.rglob("*")] if child.is_file())
+
+
+def delete_path(path: Path) -> None:
+    """Deletes a file, link or tree. Another thread may do the same concurrently."""
+    if path.is_dir() and not path.is_symlink():
+        shutil.rmtree(path, ignore_errors=True)
+    else:
+        path.unlink(missing_ok=True)
+
+
+def _encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _encode_varint(value >> 7)
+
+
+def _encode_bytes(value: bytes) -> bytes:
+    return _encode_varint(len(value)) + value

@@ -1,0 +1,133 @@
+"""Fetches that run without a client: subscriptions and queued jobs. Each round has its own rules and directories."""
+
+import random
+import time
+from pathlib import Path
+from typing import Any
+
+from bench.concurrency import map_concurrently
+from faulttest.catalog import SharedFile
+from faulttest.content import delete_path
+from faulttest.group import Group
+from faulttest.history import Call, Phase, is_subscribed
+from faulttest.node import Node
+from faulttest.outputs import describe_content
+from faulttest.recovery import REPAIR_TIMEOUT_S, poll_until
+from faulttest.schedule import Round
+from faulttest.volume import sync_path, write_durably
+
+CROWD_TAG = "crowd"
+TAGS = ["dailies", "cuts", "proxies", "sound"]
+
+Job = dict[str, Any]
+
+
+class JobObserver:
+    """The rules and jobs of one machine in one round."""
+
+    def __init__(self, group: Group, node: Node, plan: Round) -> None:
+        self._group, self._history, self._node, self._plan = group, group.history, node, plan
+        self._root = node.volume.path / f"round-{plan.index}"
+        self._first_file_index = len(group.catalog.list_files())
+        # A device with an old or empty disk may not know every member, and so may omit a subscriber's key.
+        self._damaged_device = group.machines[plan.destructive_fault.nodes[0]].device
+        self._subscriptions: list[Call] = []
+        self._existing_contents: dict[str, str] = {}
+        self._deleted_paths: set[str] = set()
+        self._create_directory(self._root)
+        self._create_directory(self._root / "queued")
+
+    def add_subscriptions(self, rng: random.Random) -> None:
+        """No fault may be active."""
+        sharer = rng.choice(self._group.list_current_nodes()).member
+        filters = [("--tag", rng.choice(TAGS)), ("--pattern", f"*{rng.randrange(10)}.mov"), ("--sharer", sharer)]
+        self._add_subscription("incoming", *rng.choice(filters))
+        if self._node.index in self._plan.crowd.subscribers:
+            directory = self._add_subscription("crowd", "--tag", CROWD_TAG)
+            if rng.random() < 0.25:
+                path = directory / self._plan.crowd.file_name
+                write_durably(path, f"user data at {path}".encode())
+                self._existing_contents[str(path)] = describe_content(self._node, path)
+
+    def queue_fetch(self, file: SharedFile, rng: random.Random) -> None:
+        path = self._root / "queued" / f"output-{self._group.allocate_number()}"
+        call = self._node.run_command(
+            "fetch", file.file_id, "--output", path, "--no-wait", "--priority", rng.choice([0, 0, 1])
+        )
+        if call.is_success and (action := rng.choice([None, "pause", "cancel"])):
+            self._node.run_command("jobs", action, call.reply["job_id"], path=str(path))
+
+    def delete_completed_output(self, rng: random.Random) -> None:
+        """Records and deletes the output of a job that is reported as completed."""
+        paths = {job["path"] for job in self._list_jobs(Phase.LOAD) if job["state"] == "completed"}
+        if candidates := sorted(paths - self._deleted_paths):
+            path = Path(rng.choice(candidates))
+            with self._node.volume.lock:
+                content = describe_content(self._node, path)
+                delete_path(path)
+                sync_path(path.parent)
+            self._deleted_paths.add(str(path))
+            self._history.record_event("job_output", self._node.index, path=str(path), content=content)
+
+    def finish_jobs(self) -> None:
+        """After the faults: resumes each paused or failed job once, waits for the saved files, and cancels the rest."""
+        saved_ids = {file.file_id for file in self._group.catalog.list_live_files("saved")}
+        resumed_ids: set[int] = set()
+
+        def is_finished() -> bool:
+            jobs = [job for job in self._list_jobs(Phase.RESOLVE) if job["file_id"] in saved_ids]
+            stopped_ids = {job["job_id"] for job in jobs if job["state"] in ("paused", "failed")} - resumed_ids
+            for job_id in sorted(stopped_ids):
+                self._node.run_command("jobs", "resume", job_id)
+            resumed_ids.update(stopped_ids)
+            is_busy = stopped_ids or any(job["state"] in ("queued", "running") for job in jobs)
+            return not is_busy and self._has_all_subscribed_files(jobs)
+
+        poll_until(is_finished, time.monotonic() + REPAIR_TIMEOUT_S, 0.5)
+        for rule in self._node.run_command("subscriptions", phase=Phase.VERIFY).reply.get("rules", []):
+            self._node.run_command("unsubscribe", rule["rule_id"], phase=Phase.VERIFY)
+        for job in self._list_jobs(Phase.VERIFY):
+            if job["state"] not in ("completed", "cancelled"):
+                self._node.run_command("jobs", "cancel", job["job_id"], path=job["path"])
+
+    def inspect_directories(self) -> None:
+        """Records and deletes every output. No job may be running."""
+        contents = {str(path): describe_content(self._node, path) for path in self._root.glob("*/*")}
+        details = {"root": str(self._root), "contents": contents, "existing": self._existing_contents}
+        self._history.record_event("job_directory", self._node.index, None, **details)
+        delete_path(self._root)
+        sync_path(self._root.parent)
+
+    def _create_directory(self, path: Path) -> None:
+        path.mkdir()
+        sync_path(path.parent)
+
+    def _add_subscription(self, directory_name: str, *options: str) -> Path:
+        self._create_directory(directory := self._root / directory_name)
+        self._subscriptions.append(self._node.run_command("subscribe", directory, *options, phase=Phase.VERIFY))
+        return directory
+
+    def _list_jobs(self, phase: Phase) -> list[Job]:
+        jobs = self._node.run_command("jobs", phase=phase).reply.get("jobs", [])
+        return [job for job in jobs if Path(job["path"]).is_relative_to(self._root)]
+
+    def _has_all_subscribed_files(self, jobs: list[Job]) -> bool:
+        """A file counts once it has a job or an output, since the queue forgets the oldest completed jobs."""
+        queued = {(str(Path(job["path"]).parent), job["file_id"]) for job in jobs}
+        paths = {str(path) for path in self._root.glob("*/*")} | self._deleted_paths
+        return all(
+            (rule.operand, file.file_id) in queued or f"{rule.operand}/{file.name}" in paths
+            for file in self._group.catalog.list_files()[self._first_file_index :]
+            if file.is_live and file.state == "saved" and file.sharer != self._damaged_device
+            for rule in self._subscriptions
+            if rule.device != self._damaged_device and is_subscribed(rule, file.name, file.tag, file.sharer)
+        )
+
+
+def create_job_observers(group: Group, plan: Round, seed: int) -> dict[Node, JobObserver]:
+    observers = {node: JobObserver(group, node, plan) for node in group.machines[:-1]}
+    map_concurrently(
+        lambda node: observers[node].add_subscriptions(random.Random(f"{seed}/{plan.index}/rules/{node.index}")),
+        group.list_current_nodes(),
+    )
+    return observers
