@@ -85,11 +85,13 @@ def test_share_fetch_and_retract_by_keyboard(group: Group, page: Page, tmp_path:
     press_keys(page, "Enter")
     expect(page.get_by_role("alert")).to_contain_text("exists")
     replace_text(page, str(tmp_path))
+    page.get_by_label("ASC MHL").press("Space")
     submit_dialog(page)
     expect(page.get_by_role("listbox", name="Files")).to_be_focused()
     press_keys(page, "2")
     expect(page.get_by_role("region", name="Finished")).to_contain_text("Completed")
     assert (tmp_path / "cut.mov").read_bytes() == source_path.read_bytes()
+    assert "cut.mov" in next((tmp_path / "ascmhl").glob("*.mhl")).read_text()
 
     open_page(page, alice)
     expect(page.get_by_role("region", name="Delivery")).to_contain_text("mumbaion 1 of 1 device")
@@ -214,9 +216,12 @@ def test_watched_export_arrives_through_a_subscription(group: Group, page: Page,
         click_button(page, button_name)
         replace_text(page, str(tmp_path / directory_name))
         page.get_by_role("dialog").get_by_label("Tag").fill("dailies")
+        if node is alice:
+            page.get_by_label("Quiet period").fill("2 s")
         submit_dialog(page)
         expect(page.get_by_role("group", name="dailies")).to_contain_text(directory_name)
 
+    assert alice.run_json("watches")["rules"][0]["rule"]["quiet_period"] == "2s"
     (tmp_path / "exports" / "day_12.mov").write_bytes(b"frames")
     output_path = tmp_path / "inbox" / "day_12.mov"
     wait_until(output_path.exists)

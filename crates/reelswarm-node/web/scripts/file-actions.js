@@ -6,7 +6,7 @@ import { createElement, replaceControlCharacters } from "./dom.js";
 import { formatBaseName, formatSize } from "./format.js";
 import { showNotification } from "./notifications.js";
 import { createPathPicker, joinPath } from "./path-picker.js";
-import { invalidateIndex, refreshState, trackShare, untrackShare } from "./state.js";
+import { followTransfer, invalidateIndex, trackShare, untrackShare } from "./state.js";
 import { createField, createHint, createInput } from "./widgets.js";
 
 export function parseTags(text) {
@@ -32,7 +32,7 @@ export function openShareDialog() {
     const displayName = name ?? formatBaseName(path);
     showNotification(`Sharing “${displayName}”. Keep the original until it is saved.`);
     trackShare(file_id, displayName);
-    invalidateIndex();
+    followTransfer();
   }
 
   const content = [picker.element, createElement("div.field-row", {}, fields)];
@@ -50,7 +50,7 @@ export function openFetchDialog(file) {
     const path = joinPath(picker.input.value, nameInput.value);
     await postJson("jobs", { file: file.file_id, path, should_write_mhl: manifestInput.checked });
     showNotification(`Fetching to ${path}. Transfers shows the progress.`);
-    refreshState();
+    followTransfer();
   }
 
   const hint = createHint(

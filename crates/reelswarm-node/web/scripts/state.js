@@ -4,6 +4,10 @@ import { coalesceCalls, getJson } from "./api.js";
 import { showError, showNotification } from "./notifications.js";
 
 const POLL_INTERVAL_MS = 1000;
+/** Extra polls after a command, so that a short transfer does not appear to take a whole interval. */
+const FOLLOW_UP_DELAYS_MS = [0, 50, 100, 200, 400];
+/** The daemon updates its byte counts periodically, so a shorter interval would give a wrong rate. */
+const MIN_SAMPLE_INTERVAL_MS = 750;
 export const HISTORY_DURATION_MS = 60_000;
 /** In a large group the index digest changes at every poll, and each query of the index is a scan. */
 const MIN_INDEX_REFRESH_INTERVAL_MS = 5000;
@@ -51,6 +55,11 @@ export function startPolling(listener) {
   refreshState();
 }
 
+/** Call it after a command that starts a transfer. */
+export function followTransfer() {
+  for (const delayMs of FOLLOW_UP_DELAYS_MS) setTimeout(refreshState, delayMs);
+}
+
 /** Makes the views show a change that this tab made, without the delay of `MIN_INDEX_REFRESH_INTERVAL_MS`. */
 export function invalidateIndex() {
   lastIndexRefresh = { timeMs: -Infinity };
@@ -78,11 +87,12 @@ function recordStatus(status, timeMs) {
 }
 
 function recordTransfers(transfers, timeMs) {
-  const elapsedSeconds = Math.max(timeMs - (state.samples.at(-1)?.timeMs ?? 0), 1) / 1000;
+  const elapsedMs = timeMs - (state.samples.at(-1)?.timeMs ?? -Infinity);
+  if (elapsedMs < MIN_SAMPLE_INTERVAL_MS) return;
   const previousTransfers = new Map(state.transfers.map((transfer) => [transfer.file_id, transfer]));
   state.transfers = transfers.map((transfer) => {
     const previous = previousTransfers.get(transfer.file_id) ?? transfer;
-    const computeRate = (field) => Math.max(transfer[field] - previous[field], 0) / elapsedSeconds;
+    const computeRate = (field) => Math.max(transfer[field] - previous[field], 0) / (elapsedMs / 1000);
     return { ...transfer, downloadRate: computeRate("downloaded_bytes"), uploadRate: computeRate("uploaded_bytes") };
   });
   const sumRates = (field) => state.transfers.reduce((sum, transfer) => sum + transfer[field], 0);
