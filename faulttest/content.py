@@ -50,7 +50,11 @@ def read_plaintext(path: Path) -> bytes:
 def compute_digest(plaintext: bytes) -> str:
     """Returns the BLAKE3 hash, computed by the reference program."""
     command = ["b3sum", "--no-names", "--num-threads", "1"]
-    return subprocess.run(command, input=plaintext, capture_output=True, check=True).stdout.decode().strip()
+    # `subprocess` writes a pipe in blocks of 4 KiB, each of which waits for the interpreter lock.
+    with open(os.memfd_create("plaintext"), "w+b", buffering=0) as file:
+        file.write(plaintext)
+        file.seek(0)
+        return subprocess.run(command, stdin=file, capture_output=True, check=True).stdout.decode().strip()
 
 
 def measure_size_bytes(path: Path) -> int:

@@ -86,8 +86,8 @@ class Driver:
         storage_probes.probe_recovery(group, self._recovery, outputs, crowd.file)
         self._recovery.probe_used_token()
         self._recovery.retire_removed_node()
-        map_concurrently(outputs.inspect_directory, group.machines)
-        map_concurrently(JobObserver.inspect_directories, jobs.values())
+        map_concurrently(outputs.inspect_directory, group.machines, 2)
+        map_concurrently(JobObserver.inspect_directories, jobs.values(), 2)
 
     def _run_load_and_faults(
         self, plan: Round, jobs: dict[Node, JobObserver], crowd: CrowdRunner, exporter: Exporter

@@ -73,7 +73,8 @@ class Group:
         member = get_member_name(self.removed_device)
         has_sibling = any(other.member == member for other in self.list_current_nodes())
         arguments = ["remove", member, *(["--device", node.device_id] if has_sibling else [])]
-        admin.run_command(*arguments, phase=phase, kill_after_s=kill_after_s, device=self.removed_device)
+        # Without --force, a pending share whose only copy is on the device would prevent the fault.
+        admin.run_command(*arguments, "--force", phase=phase, kill_after_s=kill_after_s, device=self.removed_device)
 
     def _admit_device(self, node: Node, inviter: Node, device: str, phase: Phase, *invite_arguments: str) -> None:
         invitation = inviter.run_command("invite", *invite_arguments, phase=phase)

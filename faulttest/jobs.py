@@ -76,11 +76,11 @@ class JobObserver:
 
         def is_finished() -> bool:
             jobs = [job for job in self._list_jobs(Phase.RESOLVE) if job["file_id"] in saved_ids]
-            stopped_ids = {job["job_id"] for job in jobs if job["state"] in ("paused", "failed")} - resumed_ids
+            stopped_ids = {job["job_id"] for job in jobs if job["state"] == "paused" or job["reason"]} - resumed_ids
             for job_id in sorted(stopped_ids):
                 self._node.run_command("jobs", "resume", job_id)
             resumed_ids.update(stopped_ids)
-            is_busy = stopped_ids or any(job["state"] in ("queued", "running") for job in jobs)
+            is_busy = stopped_ids or any(map(_is_active, jobs))
             return not is_busy and self._has_all_subscribed_files(jobs)
 
         poll_until(is_finished, time.monotonic() + REPAIR_TIMEOUT_S, 0.5)
@@ -122,6 +122,11 @@ class JobObserver:
             for rule in self._subscriptions
             if rule.device != self._damaged_device and is_subscribed(rule, file.name, file.tag, file.sharer)
         )
+
+
+def _is_active(job: Job) -> bool:
+    """A queued job with a reason has failed, and waits for its next attempt."""
+    return bool(job["state"] == "running" or (job["state"] == "queued" and not job["reason"]))
 
 
 def create_job_observers(group: Group, plan: Round, seed: int) -> dict[Node, JobObserver]:

@@ -11,6 +11,7 @@ from faulttest.history import ABSENT, Call, Event, ExitCode, Phase
 INDETERMINATE_EXIT_CODES = (None, ExitCode.DAEMON_NOT_RUNNING)
 # A partition can keep a crowd from starting, so a short run may interrupt none.
 MAX_UNINTERRUPTED_CROWD_COUNT = 3
+QUOTA_MESSAGE = "exceeds the quota"
 # On ext4, only the fetch of a directory has named staging.
 STAGING_DIRECTORY_PREFIX = ".reelswarm-staging-"
 
@@ -77,7 +78,7 @@ def check_crowds(model: Model) -> Iterator[Violation]:
     ):
         yield Violation(crowds[0], "no fault hit a fetcher of a crowd in mid-transfer")
     for call in model.calls["fetch"]:
-        is_over_quota = call.exit_code == ExitCode.NO_SPACE and "quota" in call.stderr
+        is_over_quota = call.exit_code == ExitCode.NO_SPACE and QUOTA_MESSAGE in call.stderr
         is_failed_retry = call.phase == Phase.RESOLVE and not call.is_success and not is_over_quota
         if is_failed_retry and model.must_have_key(call.device, model.shares[call.operand]):
             yield Violation(call, f"fetch of {call.operand} exited {call.exit_code} without faults: {call.stderr}")

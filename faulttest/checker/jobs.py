@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterator
 from typing import Any
 
-from faulttest.checker.fetches import may_leave_staging
+from faulttest.checker.fetches import QUOTA_MESSAGE, may_leave_staging
 from faulttest.checker.model import BackgroundFetch, Model, Violation
 from faulttest.history import ABSENT, Call
 
@@ -31,7 +31,7 @@ def check_job_outputs(model: Model) -> Iterator[Violation]:
 
 
 def check_subscriptions(model: Model) -> Iterator[Violation]:
-    """Every matching saved share arrives. Only a lack of space fails its job."""
+    """Every matching saved share arrives. Its job is retried after a lack of space."""
     for fetch in model.background_fetches:
         if fetch.request.command == "subscribe":
             yield from _check_completion(model, fetch)
@@ -72,9 +72,10 @@ def _check_completion(model: Model, fetch: BackgroundFetch) -> Iterator[Violatio
     if not share.must_exist_during(fetch.listings[-1]):
         return
     first_job, last_job = _find_job(fetch, fetch.listings[0]), _find_job(fetch, fetch.listings[-1])
-    if first_job.get("state") == "failed" and not NO_SPACE_REASON.search(first_job["reason"]):
+    may_fail = request.command == "queue" and NO_SPACE_REASON.search(first_job.get("reason") or "")
+    if first_job.get("state") == "failed" and not may_fail:
         yield Violation(request, f"the job for saved file {fetch.file_id} failed: {first_job['reason']}")
-    elif not fetch.output_paths and "quota" not in (last_job.get("reason") or ""):
+    elif not fetch.output_paths and QUOTA_MESSAGE not in (last_job.get("reason") or ""):
         yield Violation(request, f"saved file {fetch.file_id} never arrived at {fetch.paths[0]}; its job: {last_job}")
 
 

@@ -67,16 +67,16 @@ class SubscriptionTests(JobTestCase):
             self.finish_round(contents)
             self.assert_failed_checks(*expected)
 
-    def test_job_fails_for_another_reason_than_space(self) -> None:
-        for reason, expected in (("no space left", []), ("connection reset", ["subscriptions"])):
+    def test_job_is_not_retried(self) -> None:
+        for state, expected in (("queued", []), ("failed", ["subscriptions"])):
             self.start_round()
-            self.finish_round({PATH: CONTENT}, {"state": "failed", "reason": reason}, {"state": "completed"})
+            self.finish_round({PATH: CONTENT}, {"state": state, "reason": "no space left"}, {"state": "completed"})
             self.assert_failed_checks(*expected)
 
     def test_job_fails_again_without_faults(self) -> None:
         for reason, expected in (("exceeds the quota", []), ("no space left", ["subscriptions"])):
             self.start_round()
-            self.finish_round({}, {"state": "failed", "reason": reason})
+            self.finish_round({}, {"state": "queued", "reason": reason})
             self.assert_failed_checks(*expected)
 
     def test_rule_may_be_lost_with_its_disk(self) -> None:
@@ -99,6 +99,12 @@ class QueueTests(JobTestCase):
         self.start_round()
         self.finish_round({})
         self.assert_failed_checks("queued_jobs")
+
+    def test_job_fails_for_another_reason_than_space(self) -> None:
+        for reason, expected in (("no space left", []), ("connection reset", ["queued_jobs"])):
+            self.start_round()
+            self.finish_round({PATH: CONTENT}, {"state": "failed", "reason": reason}, {"state": "completed"})
+            self.assert_failed_checks(*expected)
 
     def test_cancelled_job_writes_its_output(self) -> None:
         for contents, expected in (({}, []), ({PATH: CONTENT}, ["queued_jobs"])):
