@@ -55,6 +55,11 @@ define_digest_newtype! {
     MemberId
 }
 
+define_digest_newtype! {
+    /// The hash of an invitation token.
+    TokenId
+}
+
 impl GroupId {
     pub fn genesis_id(self) -> EntryId {
         EntryId(self.0)

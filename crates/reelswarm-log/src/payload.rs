@@ -8,7 +8,7 @@ use reelswarm_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryError, EntryId, FileRef, GroupId, MemberId, ShareRanges};
+use crate::{EntryError, EntryId, FileRef, GroupId, MemberId, ShareRanges, TokenId};
 
 const JOIN_REQUEST_CONTEXT: &str = "reelswarm v1 join request";
 
@@ -146,6 +146,8 @@ pub struct Admit {
     pub inherited_epochs: Vec<(EntryId, DirectWrap)>,
     /// Likewise for the file keys that the inviter received through no epoch.
     pub inherited_files: Vec<(FileId, DirectWrap)>,
+    /// The token that the joiner redeemed, for an inviter whose disk has forgotten that. The fold ignores it.
+    pub token_id: Option<TokenId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 
 use crate::holdings::decode_slot_files;
 use crate::membership::Admission;
-use crate::payload::{DeviceInfo, FileDescription, FileView, Holding, Manifest, Role};
-use crate::{EntryId, EntryKind, FileMatch, FileRef, FileState, Log, MemberId, ResolveError, VerifiedEntry};
+use crate::payload::{DeviceInfo, FileDescription, FileView, Holding, Manifest, Payload, Role};
+use crate::{EntryId, EntryKind, FileMatch, FileRef, FileState, Log, MemberId, ResolveError, TokenId, VerifiedEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Device<'a> {
@@ -137,6 +137,14 @@ impl Log {
         let mut entry_ids = BTreeSet::new();
         entries.retain(|entry| entry_ids.insert(entry.id()));
         entries
+    }
+
+    /// Returns the device, current or removed, that was admitted with `token_id`. Reads every admission.
+    pub fn find_token_redeemer(&self, token_id: TokenId) -> Option<DeviceId> {
+        self.membership.iter_devices().find_map(|(admission, _)| match admission.entry.decode_payload()? {
+            Payload::Admit(admit) if admit.token_id == Some(token_id) => Some(admission.device_id),
+            _ => None,
+        })
     }
 
     fn iter_current_admissions(&self) -> impl Iterator<Item = &Admission> {

@@ -62,6 +62,10 @@ impl DataDirectory {
         self.0.join("contacts")
     }
 
+    pub(crate) fn store_volume_path(&self) -> PathBuf {
+        self.0.join("store-volume")
+    }
+
     pub(crate) fn database_path(&self) -> PathBuf {
         self.0.join("entries.redb")
     }

@@ -21,6 +21,7 @@ mod local_path;
 mod maintenance;
 mod record;
 pub mod setup;
+mod store_volume;
 pub mod transfer;
 pub mod transport;
 

@@ -11,7 +11,7 @@ use crate::entry::GENESIS_GROUP_ID;
 use crate::keyring::compute_commitment;
 use crate::limits::{MAX_INHERITED_EPOCHS, MAX_INHERITED_FILES, MAX_SURVIVORS};
 use crate::payload::{Admit, Epoch, Genesis, Invitation, JoinRequest, Payload, RemovalTarget, Remove, Role, Wraps};
-use crate::{AuthorError, EntryId, EntryKind, FileState, GroupId, Keyring, Log, VerifiedEntry, sign_entry};
+use crate::{AuthorError, EntryId, EntryKind, FileState, GroupId, Keyring, Log, TokenId, VerifiedEntry, sign_entry};
 
 /// Returns the ID and the first entries of a new group, whose only device is an admin.
 pub fn create_group(
@@ -42,6 +42,16 @@ impl<'a> Author<'a> {
     ///
     /// A new device that holds the root key may admit itself, by naming itself as the inviter.
     pub fn admit_device(&self, request: JoinRequest, rng: &mut impl CryptoRng) -> AuthorResult {
+        self.admit_device_with_token(request, None, rng)
+    }
+
+    /// As [`Self::admit_device`], and records `token_id` for [`Log::find_token_redeemer`].
+    pub fn admit_device_with_token(
+        &self,
+        request: JoinRequest,
+        token_id: Option<TokenId>,
+        rng: &mut impl CryptoRng,
+    ) -> AuthorResult {
         request.validate(self.log.group_id())?;
         if request.inviter != self.device_id() {
             return Err(AuthorError::WrongInviter);
@@ -60,7 +70,7 @@ impl<'a> Author<'a> {
             if is_self_admission { Wraps::default() } else { self.wrap_for_group(&key, context, &mut entries, rng)? };
         wraps.devices.push((request.device_id, wrap_to_device(request.agreement_key, context, &key, rng)));
         let epoch = Epoch { commitment, wraps };
-        let mut admit = Admit { request, epoch, inherited_epochs: Vec::new(), inherited_files: Vec::new() };
+        let mut admit = Admit { request, epoch, inherited_epochs: Vec::new(), inherited_files: Vec::new(), token_id };
         if matches!(admit.request.invitation, Invitation::Device { .. }) {
             self.add_inherited_keys(&mut admit, rng);
         }

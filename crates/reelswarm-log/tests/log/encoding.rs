@@ -162,7 +162,8 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
     );
     let wraps = Wraps { epochs: vec![], devices: vec![(device_id, DirectWrap::from_bytes([4; 80]))] };
     let epoch = Epoch { commitment: Digest::from_bytes([5; 32]), wraps };
-    let admit = Admit { request, epoch: epoch.clone(), inherited_epochs: vec![], inherited_files: vec![] };
+    let token_id = Some(reelswarm_log::TokenId::from_bytes([10; 32]));
+    let admit = Admit { request, epoch: epoch.clone(), inherited_epochs: vec![], inherited_files: vec![], token_id };
     let admit = sign_entry(&root_key, group_id, &Payload::Admit(admit)).unwrap();
 
     let number = ShareNumber { device: device_id, run_id: 300, counter: 1 };

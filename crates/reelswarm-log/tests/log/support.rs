@@ -128,7 +128,7 @@ impl Group {
     pub fn admit_unchecked(&mut self, author: usize, request: JoinRequest) -> VerifiedEntry {
         let wraps = Wraps { epochs: Vec::new(), devices: vec![(request.device_id, DirectWrap::from_bytes([7; 80]))] };
         let epoch = Epoch { commitment: Digest::from_bytes(self.rng.random()), wraps };
-        let admit = Admit { request, epoch, inherited_epochs: Vec::new(), inherited_files: Vec::new() };
+        let admit = Admit { request, epoch, inherited_epochs: Vec::new(), inherited_files: Vec::new(), token_id: None };
         self.publish_unchecked(author, Payload::Admit(admit))
     }
 

@@ -20,6 +20,7 @@ pub use self::quantity::{parse_duration, parse_rate, parse_size};
 use crate::automation::{Subscription, Watch, check_directories, check_distinct_rules};
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
+use crate::store_volume::check_store_volume;
 
 /// Follows the keys that `init` and `join` set. Every line is a comment, so the defaults stay in the code.
 const TEMPLATE: &str = include_str!("template.toml");
@@ -136,7 +137,7 @@ impl Config {
                 path.display()
             )));
         }
-        Ok(())
+        check_store_volume(directory, &path)
     }
 
     /// Returns what this device publishes about itself.

@@ -1,4 +1,4 @@
-//! Both sides of the guest protocol in a running daemon: serving joiners, and convincing a peer that refuses this device.
+//! Both sides of the guest protocol in a running daemon: serving joiners, and answering a peer that refuses this device.
 //!
 //! Invariant: a guest can add only its own admission chain and `DeviceInfo` to the log, and only if no removal that
 //! this device knows covers them. Without a valid token, it learns nothing but its own removal.
@@ -26,13 +26,13 @@ use crate::transport::{GuestRequest, PeerDirectory};
 const MAX_CONCURRENT_GUEST_COUNT: usize = 16;
 /// Entries that one guest request or removal proof can make this device verify.
 /// A chain grows by one entry for each device that admits another.
-const MAX_PRESENTED_ENTRY_COUNT: usize = 128;
+pub(super) const MAX_PRESENTED_ENTRY_COUNT: usize = 128;
 /// Peers to which this device presents its chain at once. A skipped peer gets it after the next refusal.
 const MAX_CONCURRENT_PRESENTATION_COUNT: usize = 16;
 const MIN_PRESENTATION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The contacts of a joiner. Each costs the inviter's uplink about 800 bytes. The joiner prefers those in its own site,
-/// so the devices that the inviter knows to be running serve its first synchronization only if these are dark.
+/// so the devices that the inviter knows to be running serve its first synchronization only if these do not answer.
 const JOIN_SITE_CONTACT_COUNT: usize = 3;
 const JOIN_REACHABLE_CONTACT_COUNT: usize = 2;
 const JOIN_STORAGE_CONTACT_COUNT: usize = 1;
@@ -74,10 +74,9 @@ impl Control {
 
     async fn admit_joiner(&self, secret: &TokenSecret, request: JoinRequest) -> Result<(), NodeError> {
         // The token is bound to the joiner on disk first, so that no crash lets it admit a second device.
-        self.redeem_invitation(secret, &request).await?;
-        self.wait_until_synced().await;
+        let token_id = Some(self.redeem_invitation(secret, &request).await?);
         let device_id = request.device_id;
-        self.run_command(Command::Admit { request, root_key: self.load_root_key().await }).await?;
+        self.run_command(Command::Admit { request, token_id, root_key: self.load_root_key().await }).await?;
         tracing::info!(%device_id, "admitted a device");
         Ok(())
     }
@@ -130,7 +129,7 @@ impl Control {
 
     /// The replica verifies `entries` under its lock, so the excess over `MAX_PRESENTED_ENTRY_COUNT` is dropped. A removal
     /// proof lists each removal after the entries that authorize it, so its prefix still proves the first ones.
-    fn receive_entries(&self, entries: EntryList) {
+    pub(super) fn receive_entries(&self, entries: EntryList) {
         if entries.len() > 0 {
             let mut encodings = entries.into_encodings();
             encodings.truncate(MAX_PRESENTED_ENTRY_COUNT);

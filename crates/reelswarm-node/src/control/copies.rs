@@ -17,7 +17,6 @@ use tokio::time::sleep;
 use super::Control;
 use crate::blocking::run_blocking;
 use crate::error::ErrorKind;
-use crate::maintenance::{CopyCondition, verify_copy};
 use crate::transfer::Transfers;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,29 +62,25 @@ impl CopyTasks {
     }
 
     pub fn start_verification(&mut self, file_id: FileId) {
-        let (store, permits) = (self.control.store().clone(), self.verification_permits.clone());
+        let (control, permits) = (self.control.clone(), self.verification_permits.clone());
         self.start_task(TaskKey::Verification(file_id), async move {
             let _permit = permits.acquire().await;
-            Some(match verify_copy(&store, file_id, None).await {
-                Ok(CopyCondition::Intact) => Event::CopyCompleted { file_id, should_seed: false },
-                Ok(CopyCondition::Damaged) | Err(_) => Event::CopyDamaged(file_id),
-            })
+            Some(control.check_copy_content(file_id).await)
         });
     }
 
     pub fn start_presence_check(&mut self, file_id: FileId) {
-        let store = self.control.store().clone();
-        self.start_task(TaskKey::PresenceCheck(file_id), async move {
-            Some(match run_blocking(move || store.get_copy_summary(file_id)).await {
-                Ok(Some(summary)) if summary.is_committed => Event::CopyPresent(file_id),
-                _ => Event::CopyDamaged(file_id),
-            })
-        });
+        let control = self.control.clone();
+        self.start_task(
+            TaskKey::PresenceCheck(file_id),
+            async move { Some(control.check_copy_presence(file_id).await) },
+        );
     }
 
     pub fn start_deletion(&mut self, file_id: FileId) {
         self.cancel_task(TaskKey::PresenceCheck(file_id));
         self.cancel_task(TaskKey::Verification(file_id));
+        self.control.0.verified_change_times.lock().remove(&file_id);
         self.control.0.pending_deletions.send_modify(|deletions| deletions.push_back(file_id));
     }
 

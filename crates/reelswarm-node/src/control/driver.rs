@@ -87,7 +87,7 @@ impl Driver {
         let deadline = replica.get_next_deadline();
         drop(replica);
         actions.into_iter().for_each(|action| self.execute_action(action));
-        self.control.0.start_time + deadline
+        self.control.0.clock.lock().convert_deadline(deadline)
     }
 
     fn execute_action(&mut self, action: Action) {

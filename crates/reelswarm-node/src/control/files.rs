@@ -211,6 +211,7 @@ impl Control {
         manifest_root: Digest,
         sealed_digest: SealedDigest,
     ) -> Result<(), NodeError> {
+        self.record_first_commit(file_id).await;
         self.run_command(Command::FinishShare { file_id, manifest_root, sealed_digest }).await.map(drop)
     }
 

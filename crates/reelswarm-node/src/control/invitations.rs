@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::{JoinRequest, Role};
+use reelswarm_log::{JoinRequest, Role, TokenId};
 use reelswarm_store::{DatabaseBatch, LocalRecord};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ struct InvitationRecord {
     expires_at: u64,
     /// The only device that may still present the token, to repeat a join whose reply it lost.
     redeemed_by: Option<DeviceId>,
+    #[serde(skip)]
+    is_from_this_run: bool,
 }
 
 impl Record for InvitationRecord {
@@ -58,33 +60,40 @@ impl InvitationTable {
             self.0.remove(&oldest_key);
             batch.local_records.push((oldest_key, None));
         }
-        let record = InvitationRecord { expires_at, redeemed_by: None };
+        let record = InvitationRecord { expires_at, redeemed_by: None, is_from_this_run: true };
         self.0.insert(key.clone(), record);
         batch.local_records.push((key, Some(record.encode())));
         Ok(batch)
     }
 
-    fn redeem_token(&mut self, key: TokenKey, joiner: DeviceId, now: u64) -> Result<DatabaseBatch, NodeError> {
-        let reason = match self.0.get_mut(&key) {
+    fn check_token(&mut self, key: &TokenKey, joiner: DeviceId, now: u64) -> Result<&mut InvitationRecord, NodeError> {
+        Err(refuse_token(match self.0.get_mut(key) {
             None => "is unknown to the inviting device",
             Some(record) if record.redeemed_by.is_some_and(|device_id| device_id != joiner) => "was already used",
             Some(record) if now > record.expires_at => "has expired",
-            Some(record) => {
-                record.redeemed_by = Some(joiner);
-                return Ok(DatabaseBatch {
-                    local_records: vec![(key, Some(record.encode()))],
-                    ..DatabaseBatch::default()
-                });
-            }
-        };
-        Err(NodeError::new(ErrorKind::NotPermitted, format!("the token {reason}; ask for a new invitation")))
+            Some(record) => return Ok(record),
+        }))
+    }
+
+    fn redeem_token(&mut self, key: TokenKey, joiner: DeviceId, now: u64) -> Result<DatabaseBatch, NodeError> {
+        let record = self.check_token(&key, joiner, now)?;
+        record.redeemed_by = Some(joiner);
+        Ok(DatabaseBatch { local_records: vec![(key, Some(record.encode()))], ..DatabaseBatch::default() })
     }
 }
 
+fn refuse_token(reason: &str) -> NodeError {
+    NodeError::new(ErrorKind::NotPermitted, format!("the token {reason}; ask for a new invitation"))
+}
+
 /// Covers `invitation`, so that a joiner who edits the name or the role in its token presents an unknown token.
-fn compute_token_key(secret: &TokenSecret, invitation: &reelswarm_log::Invitation) -> TokenKey {
+fn compute_token_id(secret: &TokenSecret, invitation: &reelswarm_log::Invitation) -> TokenId {
     let material = postcard::to_stdvec(&(secret, invitation)).expect("postcard encodes every invitation");
-    [KEY_PREFIX, &blake3::derive_key("reelswarm v1 token key", &material)].concat()
+    TokenId::from_bytes(blake3::derive_key("reelswarm v1 token key", &material))
+}
+
+fn build_token_key(token_id: TokenId) -> TokenKey {
+    [KEY_PREFIX, token_id.as_bytes()].concat()
 }
 
 impl Control {
@@ -118,7 +127,8 @@ impl Control {
 
         let (secret, now) = (rand::random(), get_unix_seconds());
         let expires_at = now + lifetime.as_secs();
-        let batch = self.0.invitations.lock().add_token(compute_token_key(&secret, &invitation), expires_at, now)?;
+        let key = build_token_key(compute_token_id(&secret, &invitation));
+        let batch = self.0.invitations.lock().add_token(key, expires_at, now)?;
         self.commit_batch(batch).await?;
         self.audit_log().record_action(AuditAction::Invite, None, audit_detail);
         let inviter_addresses = self.0.device_info.addresses.clone();
@@ -128,13 +138,37 @@ impl Control {
     }
 
     /// A device that is already admitted needs no token, so it can repeat its join after the token has expired.
-    pub(super) async fn redeem_invitation(&self, secret: &TokenSecret, request: &JoinRequest) -> Result<(), NodeError> {
+    pub(super) async fn redeem_invitation(
+        &self,
+        secret: &TokenSecret,
+        request: &JoinRequest,
+    ) -> Result<TokenId, NodeError> {
+        let token_id = compute_token_id(secret, &request.invitation);
         if self.lock_replica().log().is_current(request.device_id) {
-            return Ok(());
+            return Ok(token_id);
         }
-        let key = compute_token_key(secret, &request.invitation);
-        let batch = self.0.invitations.lock().redeem_token(key, request.device_id, get_unix_seconds())?;
-        self.commit_batch(batch).await
+        let (key, joiner, now) = (build_token_key(token_id), request.device_id, get_unix_seconds());
+        // An invalid token neither waits nor causes a scan of the log.
+        let is_from_this_run = self.0.invitations.lock().check_token(&key, joiner, now)?.is_from_this_run;
+        self.wait_until_synced().await;
+        if !is_from_this_run {
+            self.check_logged_redeemer(token_id, joiner)?;
+        }
+        let batch = self.0.invitations.lock().redeem_token(key, joiner, now)?;
+        self.commit_batch(batch).await.map(|()| token_id)
+    }
+
+    /// A record that was loaded from disk may come from a backup that precedes the token's use.
+    fn check_logged_redeemer(&self, token_id: TokenId, joiner: DeviceId) -> Result<(), NodeError> {
+        let replica = self.lock_replica();
+        match replica.log().find_token_redeemer(token_id) {
+            Some(device_id) if device_id != joiner => Err(refuse_token("was already used")),
+            None if !replica.has_reconciled() => Err(NodeError::other(
+                "the inviting device has reached no other device since it started, so it cannot check that the token \
+                 is unused; start another device of the group and try again, or ask for a new invitation",
+            )),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -172,7 +206,7 @@ mod tests {
     #[test]
     fn token_key_covers_name_and_role() {
         let compute_key = |name: &str, role| {
-            compute_token_key(&[7; 16], &reelswarm_log::Invitation::Member { name: name.into(), role })
+            compute_token_id(&[7; 16], &reelswarm_log::Invitation::Member { name: name.into(), role })
         };
         assert_ne!(compute_key("ben", Role::Regular), compute_key("ben", Role::Admin));
         assert_ne!(compute_key("ben", Role::Regular), compute_key("ana", Role::Regular));

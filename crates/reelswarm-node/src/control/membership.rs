@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use reelswarm_crypto::{DeviceId, SigningKey};
 use reelswarm_log::{Device, DeviceInfo, FileState, Log, Member, RemovalTarget, Role};
-use reelswarm_proto::replica::{Command, MIN_COPY_COUNT};
+use reelswarm_proto::replica::Command;
 
 use super::selector::{CandidateKind, select_candidate};
 use super::{Control, DeviceSummary, MemberSummary};
@@ -49,7 +49,7 @@ impl Control {
     }
 
     /// Removes the member with the name or ID prefix `member`, or only the device with the ID prefix `device`.
-    /// `is_forced` permits a removal that leaves a replicated file without a holder.
+    /// `is_forced` permits a removal that leaves a live file without a holder.
     pub async fn remove_member(
         &self,
         member: Option<&str>,
@@ -89,14 +89,11 @@ impl Control {
     }
 }
 
-/// Fails if `removed_ids` have every copy of a live file, and at least two of its pins.
+/// Fails if `removed_ids` have every copy of a live file. Only the sharer knows whether that file was saved.
 fn check_remaining_copies(log: &Log, removed_ids: &[DeviceId]) -> Result<(), NodeError> {
     let holdings = removed_ids.iter().flat_map(|&device_id| log.list_holdings(device_id));
     let mut file_ids: BTreeSet<_> = holdings.map(|(file_id, _)| file_id).collect();
-    file_ids.retain(|&file_id| {
-        log.list_pinners(file_id).len() >= usize::from(MIN_COPY_COUNT)
-            && log.list_holders(file_id).iter().all(|(device_id, _)| removed_ids.contains(device_id))
-    });
+    file_ids.retain(|&file_id| log.list_holders(file_id).iter().all(|(device_id, _)| removed_ids.contains(device_id)));
     let mut files =
         file_ids.into_iter().filter_map(|file_id| log.get_file(file_id)).filter(|file| file.state == FileState::Live);
     let Some(first_file) = files.next() else { return Ok(()) };

@@ -4,16 +4,20 @@
 //! query it or hand it an input. Only the driver executes the resulting actions, so they take effect in order.
 
 mod admission;
+mod clock;
 mod copies;
 mod driver;
 mod events;
 mod files;
+mod integrity;
 mod invitations;
 mod listing;
 mod membership;
 mod selector;
 mod startup;
 mod storage;
+#[cfg(test)]
+mod tests;
 mod views;
 
 use std::collections::{HashMap, VecDeque};
@@ -28,8 +32,8 @@ use reelswarm_proto::replica::{Command, CommandId, CommandOutput, Event, Replica
 use reelswarm_proto::sync::{Presence, SyncState};
 use reelswarm_store::{DatabaseBatch, EntryDatabase, PieceStore};
 use tokio::sync::{Notify, broadcast, oneshot, watch};
-use tokio::time::Instant;
 
+use self::clock::ReplicaClock;
 pub(crate) use self::driver::run_driver;
 pub(crate) use self::events::IndexEvent;
 pub use self::files::{FileInfo, FileLookup, ShareDescription};
@@ -60,8 +64,7 @@ struct Shared {
     signing_key: Arc<SigningKey>,
     database: EntryDatabase,
     store: Arc<PieceStore>,
-    /// The origin of the replica's clock.
-    start_time: Instant,
+    clock: Mutex<ReplicaClock>,
     replica: Mutex<Replica>,
     /// Wakes the driver after an input from another task.
     has_actions: Notify,
@@ -73,6 +76,8 @@ struct Shared {
     pending_commands: Mutex<HashMap<CommandId, CommandReply>>,
     /// Copies that the replica has dropped and the store still has. The number of copies bounds it.
     pending_deletions: watch::Sender<VecDeque<FileId>>,
+    /// The ctime of each copy when this process last hashed all of its pieces.
+    verified_change_times: Mutex<HashMap<FileId, (i64, i64)>>,
     invitations: Mutex<InvitationTable>,
     /// Why the piece store was unusable at its last check.
     store_error: Mutex<Option<String>>,
@@ -98,6 +103,8 @@ impl Control {
 
     /// Returns [`NodeState::Ready`] or [`NodeState::Isolated`].
     pub async fn wait_until_synced(&self) -> NodeState {
+        // A request can precede the first tick after a system sleep.
+        self.update_replica(|replica, now| replica.handle_tick(now));
         self.wait_until(|| Some(get_node_state(&self.lock_replica())).filter(|state| *state != NodeState::Syncing))
             .await
     }
@@ -154,7 +161,7 @@ impl Control {
     fn update_replica(&self, update: impl FnOnce(&mut Replica, Duration)) {
         // The clock is read under the lock, so that the replica never sees it go back.
         let mut replica = self.lock_replica();
-        update(&mut replica, self.0.start_time.elapsed());
+        update(&mut replica, self.0.clock.lock().read_time());
         drop(replica);
         self.0.has_actions.notify_one();
     }

@@ -9,7 +9,6 @@ use reelswarm_log::{EntryId, GroupId, InsertOutcome, Log, VerifiedEntry};
 use reelswarm_proto::replica::{Command, Identity, Replica, Settings, StoredCopyInfo, StoredState};
 use reelswarm_store::{CopySummary, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord, PieceStore};
 use tokio::sync::{Notify, broadcast, watch};
-use tokio::time::Instant;
 
 use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
@@ -21,6 +20,7 @@ use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
 use crate::identity::DeviceIdentity;
 use crate::maintenance::ScrubProgress;
+use crate::store_volume::record_store_volume;
 
 struct LoadedDatabase {
     database: EntryDatabase,
@@ -65,7 +65,7 @@ impl Control {
             signing_key,
             database,
             store: Arc::new(store),
-            start_time: Instant::now(),
+            clock: Mutex::default(),
             replica: Mutex::new(replica),
             has_actions: Notify::new(),
             changes: watch::Sender::default(),
@@ -74,6 +74,7 @@ impl Control {
             next_command_id: 0.into(),
             pending_commands: Mutex::default(),
             pending_deletions: watch::Sender::default(),
+            verified_change_times: Mutex::default(),
             invitations: Mutex::new(invitations),
             store_error: Mutex::default(),
         }));
@@ -95,7 +96,10 @@ fn build_settings(config: &Config) -> Settings {
 
 fn open_store(directory: &DataDirectory, config: &Config) -> Result<PieceStore, NodeError> {
     config.check_store_directory(directory)?;
-    Ok(PieceStore::open(config.resolve_store_path(directory))?)
+    let store_path = config.resolve_store_path(directory);
+    let store = PieceStore::open(&store_path)?;
+    record_store_volume(directory, &store_path)?;
+    Ok(store)
 }
 
 /// Replaces a corrupt database with an empty one, which reconciliation refills. The corrupt file is kept.

@@ -44,6 +44,7 @@ impl Control {
 
     /// The copy must match the share's manifest root and be synced.
     pub async fn report_copy_complete(&self, file_id: FileId, should_seed: bool) {
+        self.record_first_commit(file_id).await;
         self.report_event(Event::CopyCompleted { file_id, should_seed });
     }
 

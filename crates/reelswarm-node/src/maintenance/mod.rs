@@ -1,12 +1,12 @@
-//! Periodic work that compares the replica's beliefs with the disk.
+//! Periodic work that compares the replica's state with the disk.
 
 mod scrub;
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub(crate) use self::scrub::{CopyCondition, ScrubProgress, verify_copy};
 use crate::blocking::run_blocking;
@@ -21,7 +21,7 @@ const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_PRESENCE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// Selecting contacts takes time proportional to the group's size, so this much time per device separates two updates.
 const CONTACT_UPDATE_INTERVAL_PER_DEVICE: Duration = Duration::from_millis(100);
-/// Contacts of each kind: in this site, with the storage role, and anywhere. If 90% of the devices are dark, one of 32
+/// Contacts of each kind: in this site, with the storage role, and anywhere. If 90% of the devices are off, one of 32
 /// answers with probability 97%; otherwise this device waits until another one dials it.
 const STORED_CONTACT_COUNT: usize = 16;
 
@@ -33,7 +33,7 @@ pub(crate) fn start_maintenance(
     scrub_progress: ScrubProgress,
 ) {
     tokio::spawn(run_free_space_reports(control.clone()));
-    tokio::spawn(run_presence_checks(control.clone(), config.scrub_interval.min(MAX_PRESENCE_CHECK_INTERVAL)));
+    tokio::spawn(run_presence_checks(control.clone(), config.clone()));
     tokio::spawn(scrub::run_background_scrub(control.clone(), config.clone(), scrub_progress));
     tokio::spawn(run_contact_updates(control.clone(), directory.clone()));
 }
@@ -46,29 +46,36 @@ async fn run_free_space_reports(control: Control) {
     }
 }
 
-async fn run_presence_checks(control: Control, interval: Duration) {
+/// Finds deleted, truncated and inaccessible copies without reading their pieces.
+///
+/// A device whose store is disconnected still answers pings, so only its own withdrawal makes the others repair.
+async fn run_presence_checks(control: Control, config: Config) {
+    let max_outage_duration = config.repair_delay.min(config.storage_repair_delay);
+    let mut outage_start_times = HashMap::new();
     loop {
-        sleep(interval).await;
-        if let Err(error) = report_missing_copies(&control).await {
-            tracing::warn!(%error, "cannot list the piece store");
+        sleep(config.scrub_interval.min(MAX_PRESENCE_CHECK_INTERVAL)).await;
+        let previous_start_times = std::mem::take(&mut outage_start_times);
+        for (file_id, is_inaccessible) in list_absent_copies(&control).await {
+            let start_time = previous_start_times.get(&file_id).copied().unwrap_or_else(Instant::now);
+            if is_inaccessible && start_time.elapsed() < max_outage_duration {
+                outage_start_times.insert(file_id, start_time);
+            } else {
+                report_unexpected_damage(&control, file_id);
+            }
         }
     }
 }
 
-/// Finds deleted and truncated copies without reading their pieces.
-async fn report_missing_copies(control: &Control) -> Result<(), NodeError> {
-    let mut missing_ids: HashSet<FileId> = list_complete_copies(control).into_iter().collect();
-    if missing_ids.is_empty() {
-        return Ok(());
-    }
-    let store = control.store().clone();
-    for copy in run_blocking(move || store.list_copies()).await?.iter().filter(|copy| copy.is_committed) {
-        missing_ids.remove(&copy.file_id);
-    }
-    for file_id in missing_ids {
-        report_unexpected_damage(control, file_id);
-    }
-    Ok(())
+/// Returns the complete copies that the store does not report as committed, and whether an error is the cause.
+async fn list_absent_copies(control: &Control) -> Vec<(FileId, bool)> {
+    let (file_ids, store) = (list_complete_copies(control), control.store().clone());
+    let inspect_copy = move |file_id| match store.get_copy_summary(file_id) {
+        Ok(Some(summary)) if summary.is_committed => None,
+        result => Some((file_id, result.is_err())),
+    };
+    run_blocking(move || Ok::<_, NodeError>(file_ids.into_iter().filter_map(inspect_copy).collect()))
+        .await
+        .unwrap_or_default()
 }
 
 /// Sorted by file ID.

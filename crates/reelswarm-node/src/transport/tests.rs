@@ -8,6 +8,9 @@ use super::frame::read_frame;
 use super::handshake::{Hello, dial_peer};
 use super::*;
 
+/// Only ends a test that would otherwise hang.
+const TEST_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
+
 #[derive(Default)]
 struct StaticDirectory(Mutex<BTreeMap<DeviceId, String>>);
 
@@ -141,26 +144,31 @@ async fn large_pieces_reach_a_device_that_only_dials_out() {
 #[tokio::test]
 async fn peer_that_never_reads_or_sends_an_oversized_frame_is_disconnected() {
     for should_send_frame in [false, true] {
-        let (mut first, second) = start_pair().await;
-        let identity = tls::TlsIdentity::new(&second.key);
-        let addresses = [first.address.clone()];
-        let (mut stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8])).await.unwrap();
-        // A message that is sent after the overflow opens a new link, whose dial must fail.
-        first.directory.0.lock().insert(second.id, String::new());
-        assert!(matches!(first.events.control.recv().await, Some(LinkEvent::Connected(_))));
-        if should_send_frame {
-            stream.write_all(&[FrameKind::Control as u8, 0xff, 0xff, 0xff]).await.unwrap();
-        } else {
-            (0..32).for_each(|_| first.transport.send_control(second.id, vec![0; MAX_CONTROL_MESSAGE_BYTES]));
-        }
-        first.wait_for_disconnect().await;
-        while !first.transport.list_peers().is_empty() {
-            first.wait_for_disconnect().await;
-        }
-        // Returns, with or without an error, only once `first` has closed the socket.
-        drop(tokio::io::copy(&mut stream, &mut tokio::io::sink()).await);
-        assert!(first.transport.list_peers().is_empty());
+        let result = tokio::time::timeout(TEST_TIMEOUT, check_peer_disconnection(should_send_frame)).await;
+        assert!(result.is_ok(), "the peer is still connected, should_send_frame={should_send_frame}");
     }
+}
+
+async fn check_peer_disconnection(should_send_frame: bool) {
+    let (mut first, second) = start_pair().await;
+    let identity = tls::TlsIdentity::new(&second.key);
+    let addresses = [first.address.clone()];
+    let (mut stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8])).await.unwrap();
+    // A message that is sent after the overflow opens a new link, whose dial must fail.
+    first.directory.0.lock().insert(second.id, String::new());
+    assert!(matches!(first.events.control.recv().await, Some(LinkEvent::Connected(_))));
+    if should_send_frame {
+        stream.write_all(&[FrameKind::Control as u8, 0xff, 0xff, 0xff]).await.unwrap();
+    } else {
+        (0..32).for_each(|_| first.transport.send_control(second.id, vec![0; MAX_CONTROL_MESSAGE_BYTES]));
+    }
+    first.wait_for_disconnect().await;
+    while !first.transport.list_peers().is_empty() {
+        first.wait_for_disconnect().await;
+    }
+    // Returns, with or without an error, only once `first` has closed the socket.
+    drop(tokio::io::copy(&mut stream, &mut tokio::io::sink()).await);
+    assert!(first.transport.list_peers().is_empty());
 }
 
 #[tokio::test]

@@ -17,9 +17,6 @@ use super::{Context, DurabilityMessage, HolderStatus, Nonce, Output, PinId, Rece
 /// Receipts decide only while their nonce is at most this old. A holder that confirmed its copy long ago, while the
 /// share lacked something else, may have lost it since.
 const ROUND_VALIDITY: Duration = Duration::from_secs(10);
-/// The interval between queries for a duplicate pin ID. It doubles each time, because the holders reread their copies.
-const DUPLICATE_QUERY_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_DUPLICATE_BACKOFF_EXPONENT: u32 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -34,14 +31,13 @@ pub(super) enum Purpose {
 /// The sum of a collection's receipts.
 #[derive(Default)]
 pub(super) struct Tally {
-    pub pin_ids: BTreeSet<PinId>,
+    pub has_own_pin: bool,
     pub pinning_devices: Vec<DeviceId>,
     pub pinning_members: BTreeSet<MemberId>,
     /// The members that have the entry on disk, possibly including the requester's own.
     pub entry_members: BTreeSet<MemberId>,
     pub has_key: bool,
-    /// The pin for which a takeover receipt was issued.
-    pub takeover_pin_id: Option<PinId>,
+    pub has_takeover: bool,
 }
 
 pub(super) struct Collection {
@@ -53,9 +49,10 @@ pub(super) struct Collection {
     pub search: Search,
     /// The present round began before the `Share` existed, so its requests may have expired without a receipt.
     pub is_offer_round: bool,
-    /// How often the holders of a duplicate pin ID were queried again.
-    pub duplicate_query_count: u32,
-    next_duplicate_query_time: Duration,
+    /// The requester's complete pin, if it counts toward the purpose.
+    pub own_pin_id: Option<PinId>,
+    /// The value of `own_pin_id` when `nonce` was drawn.
+    prior_own_pin_id: Option<PinId>,
     nonce: Nonce,
     round_start_time: Duration,
 }
@@ -77,8 +74,8 @@ impl Collection {
             contacts: BTreeMap::new(),
             search: Search::default(),
             is_offer_round: false,
-            duplicate_query_count: 0,
-            next_duplicate_query_time: now,
+            own_pin_id: None,
+            prior_own_pin_id: None,
             nonce: Nonce(rng.random()),
             round_start_time: now,
         }
@@ -88,36 +85,52 @@ impl Collection {
     pub fn start_round(&mut self, rng: &mut StdRng, now: Duration) {
         (self.nonce, self.round_start_time) = (Nonce(rng.random()), now);
         self.search.postpone_probes(now);
+        self.prior_own_pin_id = self.own_pin_id;
         for contact in self.contacts.values_mut() {
-            contact.is_fresh = false;
+            (contact.is_fresh, contact.prior_pin_id) = (false, contact.get_pin_id());
             contact.needs_request |= !contact.is_unreachable;
         }
     }
 
-    /// Returns the receipts that may decide now. Starts a new round first if the present one has expired.
-    pub fn tally_fresh_receipts(&mut self, rng: &mut StdRng, context: Context) -> Tally {
-        if context.now > self.round_start_time + ROUND_VALIDITY {
+    /// Returns the receipts that may decide now, if they satisfy `is_sufficient`. Starts a new round if only that can
+    /// make the latest receipts count.
+    ///
+    /// A pin counts only if it was confirmed both before and after the nonce was drawn. All counted pins therefore
+    /// existed at that instant, and a pin that is handed over during a round never counts beside its successor.
+    pub fn confirm_receipts(
+        &mut self,
+        is_sufficient: impl Fn(&Tally) -> bool,
+        rng: &mut StdRng,
+        context: Context,
+    ) -> Option<Tally> {
+        if !is_sufficient(&self.tally_receipts(context.log)) {
+            return None;
+        }
+        if context.now > self.round_start_time + ROUND_VALIDITY
+            || !is_sufficient(&self.tally_contacts(context.log, true, |_| true))
+        {
             self.start_round(rng, context.now);
         }
-        self.tally_contacts(context.log, |contact| contact.is_fresh)
+        Some(self.tally_contacts(context.log, true, |contact| contact.is_fresh)).filter(is_sufficient)
     }
 
     /// Returns the latest receipts whatever their age. They guide placement and decide nothing.
     pub fn tally_receipts(&self, log: &Log) -> Tally {
-        self.tally_contacts(log, |_| true)
+        self.tally_contacts(log, false, |_| true)
     }
 
-    fn tally_contacts(&self, log: &Log, filter: impl Fn(&Contact) -> bool) -> Tally {
-        let mut tally = Tally::default();
+    fn tally_contacts(&self, log: &Log, requires_prior_pin: bool, filter: impl Fn(&Contact) -> bool) -> Tally {
+        let is_counted =
+            |pin_id: Option<PinId>, prior_pin_id| pin_id.is_some() && (!requires_prior_pin || pin_id == prior_pin_id);
+        let mut tally = Tally { has_own_pin: is_counted(self.own_pin_id, self.prior_own_pin_id), ..Tally::default() };
         for (&device_id, contact) in &self.contacts {
             let Some(claim) = contact.claim.filter(|_| filter(contact) && log.is_current(device_id)) else { continue };
             tally.entry_members.extend(log.get_member_id(device_id));
             tally.has_key |= claim.has_key;
-            if let Some(pin_id) = claim.pin_id {
-                tally.pin_ids.insert(pin_id);
+            if is_counted(claim.pin_id, contact.prior_pin_id) {
                 tally.pinning_devices.push(device_id);
                 tally.pinning_members.extend(log.get_member_id(device_id));
-                tally.takeover_pin_id = claim.is_takeover.then_some(pin_id).or(tally.takeover_pin_id);
+                tally.has_takeover |= claim.is_takeover;
             }
         }
         tally
@@ -129,23 +142,6 @@ impl Collection {
             let contact = self.contacts.entry(device_id).or_insert_with(|| Contact::new(now));
             contact.needs_request |= !std::mem::replace(&mut contact.is_holder, true);
         }
-    }
-
-    /// Queries again the holders whose pin ID equals `own_pin_id` or another holder's. After a handover one of these
-    /// receipts is stale, and excludes its issuer from placement. Returns whether a duplicate exists.
-    pub fn query_duplicate_pins(&mut self, own_pin_id: Option<PinId>, now: Duration) -> bool {
-        let mut pin_ids = BTreeSet::from_iter(own_pin_id);
-        let duplicate_ids: BTreeSet<_> =
-            self.contacts.values().filter_map(Contact::get_pin_id).filter(|&pin_id| !pin_ids.insert(pin_id)).collect();
-        if !duplicate_ids.is_empty() && now >= self.next_duplicate_query_time {
-            let exponent = self.duplicate_query_count.min(MAX_DUPLICATE_BACKOFF_EXPONENT);
-            self.next_duplicate_query_time = now + DUPLICATE_QUERY_INTERVAL * (1 << exponent);
-            self.duplicate_query_count += 1;
-            for contact in self.contacts.values_mut() {
-                contact.needs_request |= contact.get_pin_id().is_some_and(|pin_id| duplicate_ids.contains(&pin_id));
-            }
-        }
-        !duplicate_ids.is_empty()
     }
 
     pub fn count_awaited_holders(&self, now: Duration) -> usize {

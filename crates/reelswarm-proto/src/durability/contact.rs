@@ -24,6 +24,8 @@ pub(super) struct Contact {
     pub claim: Option<Claim>,
     /// Whether `status` and `claim` answer the collection's present nonce.
     pub is_fresh: bool,
+    /// The pin that the device had confirmed when the present nonce was drawn.
+    pub prior_pin_id: Option<PinId>,
     pub needs_request: bool,
     pub last_request_time: Duration,
     pub last_reply_time: Duration,
@@ -43,6 +45,7 @@ impl Contact {
             status: None,
             claim: None,
             is_fresh: false,
+            prior_pin_id: None,
             needs_request: true,
             last_request_time: now,
             last_reply_time: now,

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use reelswarm_crypto::{FileId, MAX_FILE_BYTES};
+use reelswarm_crypto::{DeviceId, FileId, MAX_FILE_BYTES};
 use reelswarm_log::{EntryKind, FileState, Holding, Log, VerifiedEntry};
 
 use super::records::{CopyRecord, Pin, RecordKey, Retention};
 use super::verification::{Verification, compute_max_fetch_duration};
-use super::{Context, Durability, Output, PinId, Refusal};
+use super::{Context, Durability, Nonce, Output, PinId, Refusal};
 use crate::replica::{Action, ReplicaError};
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -83,13 +83,9 @@ impl Durability {
         copy
     }
 
-    pub(super) fn create_pin(&mut self, file_id: FileId) {
-        let pin = Pin { pin_id: PinId(self.rng.random()), takeover: None };
-        self.set_pin(file_id, pin);
-    }
-
-    /// Has no effect on a pinned copy: replacing its pin would let one copy stand for two.
-    pub(super) fn set_pin(&mut self, file_id: FileId, pin: Pin) {
+    /// Has no effect on a pinned copy, which would otherwise succeed two releasers.
+    pub(super) fn create_pin(&mut self, file_id: FileId, takeover: Option<(DeviceId, Nonce)>) {
+        let pin = Pin { pin_id: PinId(self.rng.random()), takeover };
         self.update_record(file_id, |record| {
             if record.pin.is_none() {
                 record.pin = Some(pin);
@@ -134,23 +130,28 @@ impl Durability {
         };
         // A report about an unknown copy may have crossed its deletion, so it does not count as a verification.
         let copy = self.copies.get(&file_id);
-        let verification = copy.and_then(|copy| {
-            let is_first_fetch = copy.first_fetch_deadline.is_some_and(|deadline| context.now <= deadline);
-            let renewal = Verification::new(copy.verification, size_bytes, context.now);
-            (copy.is_verifying || is_first_fetch).then_some(renewal).or(copy.verification)
-        });
-        let is_repaired_pin = copy.is_some_and(|copy| copy.is_pinned() && !copy.is_complete);
+        let is_first_fetch = copy.and_then(|copy| copy.first_fetch_deadline).is_some_and(|time| context.now <= time);
+        let was_complete = copy.is_some_and(|copy| copy.is_complete);
+        let is_repaired_pin = !was_complete && copy.is_some_and(CopyState::is_pinned);
         if should_seed || copy.is_none() {
             self.register_copy(file_id, size_bytes, context.now);
         }
         self.fetches.remove(&file_id);
-        self.set_integrity(file_id, true, verification);
+        if !was_complete {
+            self.set_integrity(file_id, true, is_first_fetch.then(|| Verification::new(None, size_bytes, context.now)));
+        }
         if is_repaired_pin {
             // The fetch replaced only the pieces that were known to be damaged.
             self.ensure_verified(file_id, context.now);
         }
         if should_seed {
             self.set_seeded(file_id, true);
+        }
+    }
+
+    pub fn handle_copy_verified(&mut self, file_id: FileId, now: Duration) {
+        if let Some(copy) = self.copies.get(&file_id).filter(|copy| copy.is_verifying) {
+            self.set_integrity(file_id, true, Some(Verification::new(copy.verification, copy.record.size_bytes, now)));
         }
     }
 
@@ -211,6 +212,17 @@ impl Durability {
         }
     }
 
+    pub fn handle_copy_modified(&mut self, file_id: FileId) {
+        self.copies.entry(file_id).and_modify(|copy| copy.is_checking_presence = false);
+        self.discard_verification(file_id);
+        self.mark_file(file_id);
+    }
+
+    /// Makes the next receipt wait for a read of the whole copy, even if a first fetch is running.
+    pub(super) fn discard_verification(&mut self, file_id: FileId) {
+        self.copies.entry(file_id).and_modify(|copy| (copy.verification, copy.first_fetch_deadline) = (None, None));
+    }
+
     pub(super) fn extend_verification(&mut self, file_id: FileId, now: Duration) {
         if let Some(CopyState { verification: Some(verification), record, .. }) = self.copies.get_mut(&file_id) {
             verification.extend_validity(record.size_bytes, now);
@@ -235,16 +247,31 @@ impl Durability {
         });
     }
 
+    /// Adopts the pins of a `Holdings` entry that this device signed and has forgotten. The peer of the first
+    /// reconciliation may have lacked it, and publishing over it would end those pins without a handover.
+    pub fn restore_announced_pins(&mut self, log: &Log) {
+        let copies = self.copies.iter().filter(|&(&file_id, copy)| {
+            copy.is_complete && !copy.is_pinned() && log.get_holding(self.device_id, file_id).is_pinned
+        });
+        let copies: Vec<_> = copies.map(|(&file_id, copy)| (file_id, copy.record.is_release_requested)).collect();
+        for (file_id, is_release_requested) in copies {
+            self.create_pin(file_id, None);
+            self.update_record(file_id, |record| record.is_release_requested = is_release_requested);
+        }
+    }
+
     /// Starts, ends or cancels the grace period, and restores the record of an unrecorded copy.
     pub(super) fn apply_file_state(&mut self, file_id: FileId, state: FileState, context: Context) {
         let Some(copy) = self.copies.get_mut(&file_id) else { return };
-        if (context.has_reconciled || state == FileState::Retracted) && std::mem::take(&mut copy.is_unrecorded) {
+        // The only device of its log has reconciled with nobody, so a file that it does not know may still be live.
+        let is_log_recent = context.has_reconciled && (context.log.current_device_count() > 1 || state.is_listed());
+        if (is_log_recent || state == FileState::Retracted) && std::mem::take(&mut copy.is_unrecorded) {
             let holding = context.log.get_holding(self.device_id, file_id);
             // Before reconciliation the log may lack the pin, so a complete copy gets the grace period.
             let is_pinned = holding.is_pinned || (!context.has_reconciled && copy.is_complete);
             self.update_record(file_id, |record| record.is_seeded |= holding.is_seeded && !record.is_release_requested);
             if is_pinned {
-                self.create_pin(file_id);
+                self.create_pin(file_id, None);
             }
         }
         if state != FileState::Retracted {

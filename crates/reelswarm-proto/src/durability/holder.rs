@@ -7,7 +7,6 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::FileState;
 
-use super::records::Pin;
 use super::{
     Claim, Context, Durability, DurabilityMessage, HolderStatus, Nonce, Operation, Output, Receipt, ReceiptScope,
     Refusal,
@@ -60,11 +59,11 @@ impl RequestTable {
         operation: Operation,
         now: Duration,
     ) -> bool {
-        let was_accepted = self.remove_request(file_id, peer).is_some_and(|request| request.is_accepted);
+        let previous = self.remove_request(file_id, peer);
         let has_capacity = self.request_counts.get(&peer).is_none_or(|&count| count < MAX_REQUESTS_PER_PEER)
             && (self.has_file(file_id) || self.requests.len() < MAX_REQUESTED_FILES);
         if has_capacity {
-            let is_accepted = was_accepted && operation != Operation::Query;
+            let is_accepted = previous.is_some_and(|previous| previous.is_accepted && previous.operation == operation);
             let request =
                 OpenRequest { nonce, size_bytes, operation, is_accepted, renewal_time: now, last_answer: None };
             self.requests.entry(file_id).or_default().insert(peer, request);
@@ -144,13 +143,13 @@ impl Durability {
                 let copy = self.allocate_copy(file_id, size_bytes, self.get_replica_margin(), context.now);
                 copy.expect("`find_refusal` has checked the space").is_provisional = true;
             }
+            let is_takeover = request.operation == Operation::Takeover;
+            if is_takeover && !request.is_accepted {
+                // The releaser deletes an intact copy on this receipt, and no user waits for it.
+                self.discard_verification(file_id);
+            }
             if context.log.has_dependencies(file_id) && self.ensure_verified(file_id, context.now) {
-                match request.operation {
-                    Operation::Takeover(pin_id) => {
-                        self.set_pin(file_id, Pin { pin_id, takeover: Some((peer, request.nonce)) })
-                    }
-                    _ => self.create_pin(file_id),
-                }
+                self.create_pin(file_id, is_takeover.then_some((peer, request.nonce)));
             }
         }
     }
@@ -158,7 +157,7 @@ impl Durability {
     /// Returns why this device would not take a new pin of `file_id`.
     fn find_refusal(&self, file_id: FileId, request: &OpenRequest, context: Context) -> Option<Refusal> {
         // A copy that the user gave up is pinned again to replace a lost one, but not for another holder's convenience.
-        let is_declined_takeover = matches!(request.operation, Operation::Takeover(_))
+        let is_declined_takeover = request.operation == Operation::Takeover
             && self.copies.get(&file_id).is_some_and(|copy| copy.record.is_release_requested || copy.is_pinned());
         if context.refusal.is_some() {
             context.refusal

@@ -12,7 +12,7 @@ const RECEIPT_CONTEXT: &str = "reelswarm v1 receipt";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nonce(pub [u8; 16]);
 
-/// Identifies a pin across handovers, so that a pin that moves during a round is not counted twice.
+/// Random for each new pin, so two receipts of one device with equal IDs prove that it kept the pin in between.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PinId(pub [u8; 8]);
 
@@ -46,7 +46,7 @@ pub enum Operation {
     /// Asks the receiver to fetch and pin the file.
     Store,
     /// Like `Store`, but the new pin succeeds the sender's pin.
-    Takeover(PinId),
+    Takeover,
 }
 
 /// Guides placement. Unlike a [`Receipt`], it never counts toward durability.

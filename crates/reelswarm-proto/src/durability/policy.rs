@@ -228,7 +228,7 @@ impl Durability {
         if self.debounce_condition(file_id, plan, condition, context.now).is_some()
             && !pinners.iter().any(|&device_id| self.absence.has_contact_since(device_id, start_time))
         {
-            self.create_pin(file_id);
+            self.create_pin(file_id, None);
             plan.has_lost_pin = true;
         }
     }
@@ -338,18 +338,16 @@ impl Durability {
     /// the collection is over. `docs/formats/durability.md` has the safety argument.
     fn advance_release(&mut self, collection: &mut Collection, context: Context) -> bool {
         let (file_id, required_count) = (collection.file_id, collection.required_copy_count);
-        let pin_id = self.copies[&file_id].record.pin.expect("`choose_purpose` releases only pinned copies").pin_id;
         let mut holders = self.list_present_pinners(file_id, context);
         if holders.len() >= required_count {
             collection.query_holders(&holders, context.now);
         }
         // A member can admit any number of devices, so its statements alone must not release every other copy.
-        let is_surplus = |tally: &Tally| tally.pin_ids.len() >= required_count && tally.pinning_members.len() >= 2;
+        let is_surplus =
+            |tally: &Tally| tally.pinning_devices.len() >= required_count && tally.pinning_members.len() >= 2;
         let tally = collection.tally_receipts(context.log);
-        let is_handed_over = collection.purpose == Purpose::Release && tally.takeover_pin_id == Some(pin_id);
-        if is_handed_over
-            || (is_surplus(&tally) && is_surplus(&collection.tally_fresh_receipts(&mut self.rng, context)))
-        {
+        let is_handed_over = collection.purpose == Purpose::Release && tally.has_takeover;
+        if is_handed_over || collection.confirm_receipts(is_surplus, &mut self.rng, context).is_some() {
             self.update_record(file_id, |record| record.pin = None);
             self.needs_quota_check = true;
             return true;
@@ -359,7 +357,7 @@ impl Durability {
             return !may_be_surplus;
         }
         holders.extend(tally.pinning_devices);
-        let (replica_count, operation) = (usize::from(!may_be_surplus), Operation::Takeover(pin_id));
+        let (replica_count, operation) = (usize::from(!may_be_surplus), Operation::Takeover);
         self.meet_demand(
             collection,
             &Demand { replica_count, operation, needs_receipts: may_be_surplus, holders: &holders },

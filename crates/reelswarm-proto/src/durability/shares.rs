@@ -18,8 +18,6 @@ use crate::sync::SyncState;
 const REQUIRED_ENTRY_MEMBERS: usize = 2;
 /// How long a receipt stands in for its holder's `Holdings` entry in a share's status: the convergence time of the log.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
-/// A duplicate pin ID that outlasts this many queries is not the result of a running handover.
-const PERSISTENT_DUPLICATE_QUERY_COUNT: u32 = 3;
 
 /// Receipts are sent directly, so they can save a share before gossip delivers the pins that they confirm.
 pub(super) struct UnannouncedPins {
@@ -55,7 +53,7 @@ impl Durability {
         self.register_copy(file_id, size_bytes, now);
         self.set_integrity(file_id, true, Some(Verification::new(None, size_bytes, now)));
         self.set_seeded(file_id, true);
-        self.create_pin(file_id);
+        self.create_pin(file_id, None);
     }
 
     /// Has no effect unless this process is sealing `file_id`, so the copy has never counted toward durability.
@@ -108,26 +106,29 @@ impl Durability {
                 && !pinners.contains(device_id)
                 && context.now >= contact.last_request_time + ANNOUNCEMENT_TIMEOUT;
         }
-        let tally = collection.tally_receipts(context.log);
-        let shortfall = self.compute_shortfall(collection, &tally, context);
-        let has_own_copy = self.copies.get(&file_id).is_some_and(|copy| copy.get_complete_pin_id().is_some());
+        collection.own_pin_id = self.copies.get(&file_id).and_then(|copy| copy.get_complete_pin_id());
+        let (tally, required_copy_count) = (collection.tally_receipts(context.log), collection.required_copy_count);
+        // While the file is offered, the copy that is being sealed stands for the sharer's pin.
+        let is_own_pin_expected = is_offered && !tally.has_own_pin;
+        let shortfall = compute_shortfall(&tally, required_copy_count - usize::from(is_own_pin_expected), context);
         if collection.iter_active_replicas(context.now).next().is_some() {
             // Serving a replica rereads and checks this copy's pieces.
             self.extend_verification(file_id, context.now);
         }
-        if shortfall == Shortfall::default() && !is_offered && context.refusal != Some(Refusal::WriteFailure) {
-            let fresh_tally = collection.tally_fresh_receipts(&mut self.rng, context);
-            if (!has_own_copy || self.ensure_verified(file_id, context.now))
-                && self.compute_shortfall(collection, &fresh_tally, context) == Shortfall::default()
-            {
-                self.set_share_record(file_id, ShareRecord::Saved);
-                let (device_ids, expiry_time) = (fresh_tally.pinning_devices, context.now + ANNOUNCEMENT_TIMEOUT);
-                self.unannounced_pins.insert(file_id, UnannouncedPins { device_ids, expiry_time });
-                return true;
-            }
+        let is_sufficient =
+            |tally: &Tally| compute_shortfall(tally, required_copy_count, context) == Shortfall::default();
+        if !is_offered
+            && context.refusal != Some(Refusal::WriteFailure)
+            && let Some(confirmed) = collection.confirm_receipts(is_sufficient, &mut self.rng, context)
+            && (!confirmed.has_own_pin || self.ensure_verified(file_id, context.now))
+        {
+            self.set_share_record(file_id, ShareRecord::Saved);
+            let (device_ids, expiry_time) = (confirmed.pinning_devices, context.now + ANNOUNCEMENT_TIMEOUT);
+            self.unannounced_pins.insert(file_id, UnannouncedPins { device_ids, expiry_time });
+            return true;
         }
         let mut holders = tally.pinning_devices;
-        holders.extend((is_offered || has_own_copy).then_some(self.device_id));
+        holders.extend((is_offered || tally.has_own_pin).then_some(self.device_id));
         let demand = Demand {
             replica_count: shortfall.copy_count.saturating_sub(collection.count_awaited_holders(context.now)),
             operation: Operation::Store,
@@ -135,27 +136,7 @@ impl Durability {
             holders: &holders,
         };
         self.meet_demand(collection, &demand, context);
-        if shortfall.copy_count > 0 && !is_offered {
-            self.resolve_duplicate_pins(collection, context);
-        }
         false
-    }
-
-    /// Two holders of one pin ID count once toward a save but twice in the log, so no holder repairs the shortfall.
-    /// If the duplicate persists and no other device is a replica, a sharer without a pin creates one.
-    fn resolve_duplicate_pins(&mut self, collection: &mut Collection, context: Context) {
-        let file_id = collection.file_id;
-        let own_pin_id = self.copies.get(&file_id).and_then(|copy| copy.record.pin).map(|pin| pin.pin_id);
-        if collection.query_duplicate_pins(own_pin_id, context.now)
-            && collection.duplicate_query_count > PERSISTENT_DUPLICATE_QUERY_COUNT
-            && own_pin_id.is_none()
-            && !collection.has_replicas()
-            && !self.is_draining
-            && context.refusal.is_none()
-            && self.allocate_copy(file_id, collection.size_bytes, self.get_replica_margin(), context.now).is_ok()
-        {
-            self.create_pin(file_id);
-        }
     }
 
     pub(super) fn prune_unannounced_pins(&mut self, file_id: FileId, context: Context) {
@@ -172,20 +153,6 @@ impl Durability {
 
     pub fn list_unannounced_pinners(&self, file_id: FileId) -> Vec<DeviceId> {
         self.unannounced_pins.get(&file_id).map(|pins| pins.device_ids.clone()).unwrap_or_default()
-    }
-
-    fn compute_shortfall(&self, collection: &Collection, tally: &Tally, context: Context) -> Shortfall {
-        let own_pin_id = self.copies.get(&collection.file_id).and_then(|copy| copy.get_complete_pin_id());
-        // A sharer that lost its copy can take over the pin of a holder whose receipt it has already counted.
-        let has_own_copy =
-            collection.is_offer_round || own_pin_id.is_some_and(|pin_id| !tally.pin_ids.contains(&pin_id));
-        let own_member_id = context.log.get_member_id(self.device_id);
-        let member_count = tally.entry_members.iter().filter(|&&member_id| Some(member_id) != own_member_id).count();
-        Shortfall {
-            copy_count: collection.required_copy_count.saturating_sub(tally.pin_ids.len() + usize::from(has_own_copy)),
-            member_count: REQUIRED_ENTRY_MEMBERS.saturating_sub(member_count),
-            lacks_key_receipt: !tally.has_key,
-        }
     }
 
     pub fn list_pending_shares(&self, log: &Log) -> Vec<FileId> {
@@ -230,7 +197,7 @@ impl Durability {
 
     fn list_pending_causes(&self, collection: &Collection, context: Context) -> Vec<String> {
         let tally = collection.tally_receipts(context.log);
-        let shortfall = self.compute_shortfall(collection, &tally, context);
+        let shortfall = compute_shortfall(&tally, collection.required_copy_count, context);
         let mut causes = Vec::new();
         if shortfall.copy_count > 0 {
             let required_count = collection.required_copy_count;
@@ -251,6 +218,16 @@ impl Durability {
             );
         }
         causes
+    }
+}
+
+fn compute_shortfall(tally: &Tally, required_copy_count: usize, context: Context) -> Shortfall {
+    let own_member_id = context.log.get_member_id(context.device_id);
+    let member_count = tally.entry_members.iter().filter(|&&member_id| Some(member_id) != own_member_id).count();
+    Shortfall {
+        copy_count: required_copy_count.saturating_sub(tally.pinning_devices.len() + usize::from(tally.has_own_pin)),
+        member_count: REQUIRED_ENTRY_MEMBERS.saturating_sub(member_count),
+        lacks_key_receipt: !tally.has_key,
     }
 }
 

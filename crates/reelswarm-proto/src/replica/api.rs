@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
-use reelswarm_log::{DeviceInfo, EntryId, FileDescription, JoinRequest, Log, LogChange, RemovalTarget};
+use reelswarm_log::{DeviceInfo, EntryId, FileDescription, JoinRequest, Log, LogChange, RemovalTarget, TokenId};
 
 use super::{ReplicaError, VerificationJob, VerifiedBatch};
 
@@ -89,6 +89,7 @@ pub enum Command {
     /// Succeeds for a device that is current already. `root_key` is required to admit an admin.
     Admit {
         request: JoinRequest,
+        token_id: Option<TokenId>,
         root_key: Option<Arc<SigningKey>>,
     },
     /// `root_key` is required to remove an admin.
@@ -147,7 +148,7 @@ pub enum Event {
         file_id: FileId,
         completed_bytes: u64,
     },
-    /// The copy matches the share's manifest root and is synced. Also the positive answer to [`Action::VerifyCopy`].
+    /// The copy matches the share's manifest root and is synced.
     CopyCompleted {
         file_id: FileId,
         should_seed: bool,
@@ -159,8 +160,12 @@ pub enum Event {
     },
     /// A piece of a complete copy is corrupt or missing. Also the negative answer to [`Action::VerifyCopy`].
     CopyDamaged(FileId),
+    /// The positive answer to [`Action::VerifyCopy`].
+    CopyVerified(FileId),
     /// The positive answer to [`Action::CheckCopyPresence`].
     CopyPresent(FileId),
+    /// The answer to [`Action::CheckCopyPresence`] for a committed copy whose file has changed since it was verified.
+    CopyModified(FileId),
     /// Free space on the piece store's volume. Report it every few seconds and before [`Command::ReserveSpace`].
     FreeSpace {
         free_bytes: u64,
@@ -190,9 +195,10 @@ pub enum Action {
     /// Stop an [`Action::FetchCopy`] without reporting a result.
     CancelFetch(FileId),
     DeleteCopy(FileId),
-    /// Read and check every piece, then report [`Event::CopyCompleted`] or [`Event::CopyDamaged`].
+    /// Read and check every piece, then report [`Event::CopyVerified`] or [`Event::CopyDamaged`].
     VerifyCopy(FileId),
-    /// Check that the store has the committed copy, then report [`Event::CopyPresent`] or [`Event::CopyDamaged`].
+    /// Check that the store has the committed copy, without reading its pieces. Then report [`Event::CopyPresent`],
+    /// [`Event::CopyModified`] or [`Event::CopyDamaged`].
     CheckCopyPresence(FileId),
     /// Query results may have changed: wake the callers that wait on them.
     NotifyChange {

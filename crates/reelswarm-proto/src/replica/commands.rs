@@ -64,9 +64,8 @@ impl Replica {
                 Vec::new()
             }
             Command::Admit { request, .. } if log.is_current(request.device_id) => Vec::new(),
-            Command::Admit { request, root_key } => {
-                attach_root_key(author, root_key.as_deref()).admit_device(request, &mut self.rng)?
-            }
+            Command::Admit { request, token_id, root_key } => attach_root_key(author, root_key.as_deref())
+                .admit_device_with_token(request, token_id, &mut self.rng)?,
             Command::Remove { target, root_key } => {
                 attach_root_key(author, root_key.as_deref()).remove_target(target)?
             }

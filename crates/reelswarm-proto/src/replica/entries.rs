@@ -61,7 +61,13 @@ impl Replica {
             self.core.synchronizer.remove_entry(dropped.id());
             self.writer.delete_entry(dropped.id());
         }
+        let was_only_device = self.mirrored_devices.len() == 1;
         self.mirror_changed_devices(&change);
+        if was_only_device && self.mirrored_devices.len() > 1 && !is_local {
+            // This device was ready only for lack of peers, and the admission that it had forgotten shows an old disk.
+            self.core.has_reconciled = false;
+            self.core.synchronizer.restart_reconciliation();
+        }
         for added in &change.added {
             let is_authored_here = is_local && added.id() == entry_id;
             let origin = if is_local && !is_authored_here { EntryOrigin::External } else { origin };
@@ -71,6 +77,9 @@ impl Replica {
             }
             if added.author() == self.core.device_id {
                 self.registers.record_own_entry(added, is_authored_here, self.core.now);
+                if !is_authored_here && added.kind() == EntryKind::Holdings {
+                    self.durability.restore_announced_pins(&self.core.log);
+                }
             }
         }
         if change.is_validity_changed {

@@ -163,8 +163,10 @@ impl Replica {
             Event::FetchFailed { file_id, is_out_of_space } => {
                 self.durability.handle_fetch_failure(file_id, is_out_of_space, now)
             }
+            Event::CopyVerified(file_id) => self.durability.handle_copy_verified(file_id, now),
             Event::CopyDamaged(file_id) => self.durability.handle_copy_damaged(file_id, now),
             Event::CopyPresent(file_id) => self.durability.handle_copy_present(file_id, now),
+            Event::CopyModified(file_id) => self.durability.handle_copy_modified(file_id),
             Event::FreeSpace { free_bytes } => self.durability.set_free_bytes(free_bytes),
         }
         self.advance_state();

@@ -28,6 +28,11 @@ impl Replica {
         self.core.synchronizer.get_state()
     }
 
+    /// Whether this process has caught up with another device, or knows of none.
+    pub fn has_reconciled(&self) -> bool {
+        self.core.has_reconciled
+    }
+
     pub fn is_removed(&self) -> bool {
         self.core.log.is_removed(self.core.device_id)
     }

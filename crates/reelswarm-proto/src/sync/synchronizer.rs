@@ -122,6 +122,13 @@ impl Synchronizer {
         }
     }
 
+    /// Reports [`SyncState::Syncing`] until a new session has completed.
+    pub fn restart_reconciliation(&mut self) {
+        self.reconciler = Reconciler::default();
+        self.isolation_deadline = self.now + ISOLATION_TIMEOUT;
+        self.set_state(SyncState::Syncing);
+    }
+
     pub fn remove_device(&mut self, device: DeviceId) {
         self.handle_disconnect(device, self.now);
         self.peers.remove_device(device);
@@ -420,9 +427,8 @@ impl Synchronizer {
             for peer in std::mem::take(&mut self.neighbours).list_neighbours() {
                 self.outbox.disconnect_peer(peer);
             }
-            self.reconciler = Reconciler::default();
-            self.isolation_deadline = now + ISOLATION_TIMEOUT;
-            self.set_state(SyncState::Syncing);
+            self.now = now;
+            self.restart_reconciliation();
         }
         self.now = now;
     }

@@ -80,7 +80,7 @@ impl Cluster {
         let identity = generate_identity(&mut self.rng);
         let (public_key, inviter_id) = (identity.agreement_key.public_key(), self.get_device_id(inviter));
         let request = JoinRequest::sign(&identity.signing_key, public_key, self.group_id, inviter_id, invitation);
-        self.run_command(inviter, Command::Admit { request, root_key: None }).unwrap();
+        self.run_command(inviter, Command::Admit { request, token_id: None, root_key: None }).unwrap();
         let chain = self.get_replica(inviter).log().list_admission_chain(identity.signing_key.device_id());
         let info = DeviceInfo { site: site.into(), ..DeviceInfo::default() };
         self.add_node(Node {

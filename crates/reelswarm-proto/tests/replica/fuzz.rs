@@ -79,21 +79,19 @@ fn pin_is_released_only_for_a_takeover_receipt_with_the_right_signer_and_scope()
     cluster.run_command(0, Command::Unseed(file_id)).unwrap();
     cluster.wait_until(|cluster| cluster.nodes[1].started_fetch_count == 1);
     let request = cluster.sent_messages.iter().rev().find_map(|(_, message)| match message {
-        ControlMessage::Durability(DurabilityMessage::Request {
-            nonce,
-            operation: Operation::Takeover(pin_id),
-            ..
-        }) => Some((*nonce, *pin_id)),
+        ControlMessage::Durability(DurabilityMessage::Request { nonce, operation: Operation::Takeover, .. }) => {
+            Some(*nonce)
+        }
         _ => None,
     });
-    let (nonce, pin_id) = request.unwrap();
+    let nonce = request.unwrap();
     let scope = ReceiptScope { group_id: cluster.group_id, requester: cluster.get_device_id(0), file_id, nonce };
-    let claim = Claim { has_key: true, pin_id: Some(pin_id), is_takeover: true };
+    let claim = Claim { has_key: true, pin_id: Some(PinId([1; 8])), is_takeover: true };
     for (signer, scope, claim, is_valid) in [
         (2, scope, claim, false),
         (1, ReceiptScope { nonce: Nonce([0; 16]), ..scope }, claim, false),
         (1, ReceiptScope { requester: cluster.get_device_id(2), ..scope }, claim, false),
-        (1, scope, Claim { pin_id: Some(PinId([0; 8])), ..claim }, false),
+        (1, scope, Claim { pin_id: None, ..claim }, false),
         (1, scope, Claim { is_takeover: false, ..claim }, false),
         (1, scope, claim, true),
     ] {

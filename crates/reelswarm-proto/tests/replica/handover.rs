@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use rand::RngExt;
 use reelswarm_crypto::FileId;
-use reelswarm_proto::replica::Command;
+use reelswarm_proto::durability::{DurabilityMessage, Nonce, Operation};
+use reelswarm_proto::replica::{Command, ControlMessage, Event};
 
-use crate::cluster::{Cluster, STEP, TIMEOUT};
+use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT};
+use crate::node::Disk;
 
 /// Collects garbage everywhere, and checks after each step that two pinned copies exist.
 #[track_caller]
@@ -97,4 +99,87 @@ fn drain_survives_a_restart_and_refuses_new_pins() {
     cluster.wait_until(|cluster| cluster.get_replica(3).get_storage_status().pinned_copy_count == 0);
     assert_ne!(cluster.save_file(0).1, 3);
     assert!(file_ids.iter().all(|&file_id| cluster.list_pinners(file_id).len() >= 2));
+}
+
+#[test]
+fn successor_rereads_a_copy_that_was_corrupted_during_or_just_after_its_fetch() {
+    for is_cached in [false, true] {
+        let mut cluster = Cluster::new("abc", 4);
+        let (file_id, replica) = cluster.save_file(0);
+        let successor = 3 - replica;
+        if is_cached {
+            cluster.seed_file(successor, file_id);
+        }
+        cluster.submit_command(0, Command::Unseed(file_id));
+        cluster.wait_until(|cluster| cluster.nodes[successor].disk.copies.contains_key(&file_id));
+        cluster.nodes[successor].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
+        assert_two_pins_remain(&mut cluster, file_id, TIMEOUT);
+        assert_eq!(cluster.list_pinners(file_id), [1, 2]);
+    }
+}
+
+#[test]
+fn end_of_a_concurrent_fetch_does_not_replace_the_successors_reread() {
+    let mut cluster = Cluster::new("abc", 6);
+    let (file_id, replica) = cluster.save_file(0);
+    let successor = 3 - replica;
+    cluster.seed_file(successor, file_id);
+    cluster.nodes[successor].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
+    let request = DurabilityMessage::Request {
+        file_id,
+        nonce: Nonce([0; 16]),
+        size_bytes: FILE_BYTES,
+        operation: Operation::Takeover,
+    };
+    let (peer, bytes, now) = (cluster.get_device_id(0), ControlMessage::Durability(request).to_bytes(), cluster.now);
+    let replica = &mut cluster.get_process(successor).replica;
+    replica.handle_event(Event::Message { peer, bytes }, now);
+    replica.handle_event(Event::CopyCompleted { file_id, should_seed: true }, now);
+    replica.handle_event(Event::CopyPresent(file_id), now);
+    assert!(!replica.get_local_copy(file_id).unwrap().is_pinned);
+}
+
+/// Node 0 shares a file with three copies and gets a receipt from node 1, which then hands over to node 2 while node 0
+/// is in another partition.
+fn hand_over_pending_share() -> (Cluster, FileId, Disk) {
+    let mut cluster = Cluster::new("abc", 5);
+    cluster.stop_node(2);
+    let file_id = cluster.begin_share(0, FILE_BYTES, 3);
+    cluster.finish_share(0, file_id);
+    cluster.advance_clock(Duration::from_secs(1));
+    cluster.assert_pending(0, file_id, "2 of 3 devices");
+    let releaser_backup = cluster.nodes[1].disk.clone();
+    cluster.nodes[0].partition = 1;
+    cluster.start_node(2);
+    cluster.run_command(1, Command::Unseed(file_id)).unwrap();
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 2]);
+    (cluster, file_id, releaser_backup)
+}
+
+#[test]
+fn released_pin_does_not_count_beside_its_successor_and_is_replaced() {
+    let (mut cluster, file_id, _) = hand_over_pending_share();
+    (cluster.nodes[0].partition, cluster.nodes[1].partition) = (0, 1);
+    cluster.advance_clock(TIMEOUT);
+    cluster.assert_pending(0, file_id, "2 of 3 devices");
+    cluster.nodes[1].partition = 0;
+    cluster.wait_until_saved(0, file_id);
+    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2]);
+}
+
+#[test]
+fn stale_receipt_does_not_exclude_its_issuer_from_placement() {
+    let (mut cluster, file_id, _) = hand_over_pending_share();
+    cluster.nodes[0].partition = 0;
+    cluster.wait_until_saved(0, file_id);
+    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2]);
+}
+
+#[test]
+fn restored_releaser_and_its_successor_count_as_two_copies() {
+    let (mut cluster, file_id, releaser_backup) = hand_over_pending_share();
+    (cluster.nodes[0].partition, cluster.nodes[1].disk) = (0, releaser_backup);
+    cluster.start_node(1);
+    cluster.wait_until_saved(0, file_id);
+    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2]);
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use reelswarm_log::{EntryKind, FileState, Holding, Payload};
-use reelswarm_proto::replica::{Command, ErrorClass};
+use reelswarm_proto::replica::{Command, ErrorClass, Event};
+use reelswarm_proto::sync::SyncState;
 
 use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT, describe_file};
-use crate::node::{DiskMode, Node};
+use crate::node::{Disk, DiskMode, Node};
 
 #[test]
 fn own_entry_is_neither_visible_nor_acknowledged_before_it_is_durable() {
@@ -139,4 +140,43 @@ fn sharing_device_reissues_the_retraction_of_its_sibling() {
     cluster.start_node(0);
     cluster.wait_until(|cluster| cluster.get_replica(replica).log().is_permanently_retracted(file_id));
     assert!(cluster.get_replica(replica).get_recovery(file_id).is_ok());
+}
+
+#[test]
+fn founder_that_forgot_every_peer_keeps_its_copy_and_reconciles_when_one_appears() {
+    let mut cluster = Cluster::new("a", 9);
+    let backup = cluster.nodes[0].disk.clone();
+    let peers = ["b", "c"].map(|site| cluster.add_member(site));
+    cluster.wait_until_converged();
+    let (file_id, _) = cluster.save_file(0);
+    cluster.nodes[0].disk = Disk { copies: cluster.nodes[0].disk.copies.clone(), ..backup };
+    cluster.start_node(0);
+    cluster.advance_clock(Duration::from_secs(1));
+    cluster.run_command(0, Command::CollectGarbage).unwrap();
+    assert!(cluster.nodes[0].disk.has_intact_copy(file_id));
+
+    let chain = cluster.get_replica(peers[0]).log().list_admission_chain(cluster.get_device_id(peers[0]));
+    cluster.send_event(0, Event::EntriesReceived(chain.iter().map(|entry| entry.as_bytes().to_vec()).collect()));
+    cluster.run_step();
+    assert_eq!(cluster.get_replica(0).get_sync_state(), SyncState::Syncing);
+    assert!(!cluster.get_replica(0).has_reconciled());
+    cluster.wait_until_converged();
+    assert!(cluster.list_pinners(file_id).contains(&0));
+}
+
+#[test]
+fn pin_survives_a_lost_database_and_a_first_reconciliation_with_a_stale_peer() {
+    let mut cluster = Cluster::new("aaab", 10);
+    cluster.nodes[1].partition = 1;
+    let backup = cluster.nodes[3].disk.clone();
+    let (file_id, replica) = cluster.save_file(0);
+    assert_eq!(replica, 3);
+    cluster.nodes[3].disk = Disk { copies: cluster.nodes[3].disk.copies.clone(), ..backup };
+    cluster.nodes[3].partition = 1;
+    cluster.start_node(3);
+    cluster.wait_until(|cluster| cluster.get_replica(3).has_reconciled());
+    cluster.stop_node(0);
+    cluster.nodes.iter_mut().for_each(|node| node.partition = 0);
+    cluster.wait_until_converged();
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id).contains(&3));
 }

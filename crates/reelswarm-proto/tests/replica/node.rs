@@ -171,7 +171,7 @@ impl Node {
                 Action::DeleteCopy(file_id) => _ = self.disk.copies.remove(&file_id),
                 Action::VerifyCopy(file_id) if self.disk.has_intact_copy(file_id) => {
                     self.successful_verification_count += 1;
-                    process.events.push(Event::CopyCompleted { file_id, should_seed: false });
+                    process.events.push(Event::CopyVerified(file_id));
                 }
                 Action::VerifyCopy(file_id) => {
                     self.disk.copies.remove(&file_id);

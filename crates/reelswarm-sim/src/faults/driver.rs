@@ -6,7 +6,6 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use reelswarm_proto::replica::{Action, Command, CommandId, Event, Replica};
-use reelswarm_proto::sync::SyncState;
 
 use super::machine::Process;
 use super::network::Packet;
@@ -29,8 +28,7 @@ impl World {
         let (identity, stored) = (machine.device.identity.clone(), machine.load_stored_state(self.group_id));
         let replica = Replica::new(identity, machine.settings.clone(), stored, StdRng::from_rng(rng), now)
             .map_err(|error| format!("machine {machine_index} cannot start: {error}"))?;
-        let get_holding = |&file_id| (file_id, replica.log().get_holding(machine.device.device_id, file_id));
-        let initial_holdings = self.oracle.files.keys().map(get_holding).collect();
+        let initial_holdings = self.oracle.list_own_holdings(&replica);
         machine.process = Some(Process {
             process_id,
             replica,
@@ -43,6 +41,7 @@ impl World {
             commands: BTreeMap::new(),
             deferred_events: None,
             has_been_ready: false,
+            is_only_device: false,
             initial_holdings,
         });
         let command = Command::SetDeviceInfo(machine.info.clone());
@@ -143,8 +142,8 @@ impl World {
     pub fn drain_actions(&mut self, machine_index: usize) -> CheckResult {
         for action_count in 0.. {
             require!(action_count < MAX_ACTIONS_PER_EVENT, "machine {machine_index} emits actions without end");
+            self.check_readiness(machine_index)?;
             let process = self.machines[machine_index].get_process();
-            process.has_been_ready |= process.replica.get_sync_state() == SyncState::Ready;
             if let Some(action) = process.replica.poll_action() {
                 self.execute_action(machine_index, action)?;
             } else if let Some(action) = process.transfers.swarm.poll_action() {

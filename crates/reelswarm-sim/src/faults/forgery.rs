@@ -81,6 +81,12 @@ impl World {
         let invitation = Invitation::Member { name: "unauthorized".into(), role: Role::Regular };
         let (_, request) = self.create_joiner(machine_index, invitation);
         let epoch = Epoch { commitment: Digest::from_bytes(self.rng.random()), wraps: Wraps::default() };
-        Some(Payload::Admit(Admit { request, epoch, inherited_epochs: Vec::new(), inherited_files: Vec::new() }))
+        Some(Payload::Admit(Admit {
+            request,
+            epoch,
+            inherited_epochs: Vec::new(),
+            inherited_files: Vec::new(),
+            token_id: None,
+        }))
     }
 }

@@ -69,7 +69,9 @@ pub(super) struct Process {
     /// `Some` while the process is paused.
     pub deferred_events: Option<Vec<ProcessEvent>>,
     pub has_been_ready: bool,
-    /// What the device's stored log announced when the process started.
+    /// The log had no other current device at the last check, so the process was ready without a reconciliation.
+    pub is_only_device: bool,
+    /// What the device's log announced when the process started, or when it found that its disk is old.
     pub initial_holdings: BTreeMap<FileId, reelswarm_log::Holding>,
 }
 

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::{DeviceId, Digest, FileId};
 use reelswarm_log::{
-    EntryId, EntryKind, FileDescription, FileState, Log, Manifest, MemberId, RemovalTarget, VerifiedEntry,
+    EntryId, EntryKind, FileDescription, FileState, Holding, Log, Manifest, MemberId, RemovalTarget, VerifiedEntry,
 };
 use reelswarm_proto::durability::DurabilityMessage;
-use reelswarm_proto::replica::{ControlMessage, ShareState, WriteBatch};
+use reelswarm_proto::replica::{ControlMessage, Replica, ShareState, WriteBatch};
+use reelswarm_proto::sync::SyncState;
 
 use super::workload::Continuation;
 use super::world::{FOUNDER_INDEX, World};
@@ -131,6 +132,11 @@ impl Oracle {
         self.files.get_mut(&file_id).expect("the simulator began this share")
     }
 
+    /// Returns what the log of `replica` announces for its own device.
+    pub fn list_own_holdings(&self, replica: &Replica) -> BTreeMap<FileId, Holding> {
+        self.files.keys().map(|&file_id| (file_id, replica.log().get_holding(replica.device_id(), file_id))).collect()
+    }
+
     pub fn record_disk_loss(&mut self, machine_index: usize) {
         for file in self.files.values_mut() {
             file.record_copy_loss(machine_index);
@@ -203,6 +209,24 @@ impl World {
             };
             recipients.extend(log.iter_current_device_ids());
         }
+    }
+
+    /// A process that was ready for lack of peers must reconcile once it learns of a device that it has not just admitted.
+    pub fn check_readiness(&mut self, machine_index: usize) -> CheckResult {
+        let process = self.machines[machine_index].get_process();
+        let is_ready = process.replica.get_sync_state() == SyncState::Ready;
+        let device_count = process.replica.log().current_device_count();
+        process.has_been_ready |= is_ready;
+        if std::mem::replace(&mut process.is_only_device, device_count == 1)
+            && device_count > 1
+            && !process.commands.values().any(|continuation| matches!(continuation, Continuation::Admit(_)))
+        {
+            require!(!is_ready, "I4: machine {machine_index} is ready although its disk had forgotten every peer");
+            (process.has_been_ready, process.initial_holdings) =
+                (false, self.oracle.list_own_holdings(&process.replica));
+            self.count_event("check.ForgottenPeers");
+        }
+        Ok(())
     }
 
     pub fn check_replica(&mut self, machine_index: usize) -> CheckResult {

@@ -209,7 +209,7 @@ impl World {
     pub fn end_verification(&mut self, machine_index: usize, file_id: FileId) {
         if self.get_transfers(machine_index).verifications.remove(&file_id) {
             let event = match self.machines[machine_index].disk.has_committed_copy(file_id) {
-                true => Event::CopyCompleted { file_id, should_seed: false },
+                true => Event::CopyVerified(file_id),
                 false => Event::CopyDamaged(file_id),
             };
             self.report_event(machine_index, event);

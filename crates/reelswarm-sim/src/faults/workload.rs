@@ -149,7 +149,7 @@ impl World {
             self.oracle.inviters.insert(device.device_id, (device.member_id, request.inviter));
             self.submit_command(
                 inviter_index,
-                Command::Admit { request, root_key },
+                Command::Admit { request, token_id: None, root_key },
                 Continuation::Admit(device.into()),
             );
         }

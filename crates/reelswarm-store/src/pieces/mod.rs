@@ -49,6 +49,8 @@ pub struct CopySummary {
     pub size_bytes: u64,
     pub allocated_bytes: u64,
     pub is_committed: bool,
+    /// The seconds and nanoseconds of the file's ctime. Every write advances it, and no process can restore it.
+    pub change_time: (i64, i64),
 }
 
 impl PieceStore {
@@ -131,7 +133,9 @@ impl PieceStore {
             && format::ends_with_commit_marker(&file, file_id, metadata.len()).unwrap_or(false)
             && open_copy.is_none_or(|copy| copy.is_committed());
         let size_bytes = layout.map_or(metadata.len(), |layout| layout.size_bytes());
-        Ok(Some(CopySummary { file_id, size_bytes, allocated_bytes: get_allocated_bytes(&metadata), is_committed }))
+        let (allocated_bytes, change_time) =
+            (get_allocated_bytes(&metadata), (metadata.ctime(), metadata.ctime_nsec()));
+        Ok(Some(CopySummary { file_id, size_bytes, allocated_bytes, is_committed, change_time }))
     }
 
     /// Durably deletes the copy of `file_id`, if there is one, and invalidates its handles.

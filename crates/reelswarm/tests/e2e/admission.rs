@@ -163,3 +163,22 @@ fn later_device_of_a_member_fetches_and_retracts_its_earlier_share() {
     laptop.run_json(&["retract", &file_id]);
     assert_eq!(wait_for_equal_indexes(&[&alice, &carol, &laptop])["file_count"], 0);
 }
+
+#[test]
+fn restored_inviter_refuses_a_used_token_and_accepts_an_unused_one() {
+    let workspace = Workspace::new();
+    let [mut admin, mut bob] = workspace.start_group(["admin", "bob"]);
+    let [used_token, unused_token] = [(); 2].map(|()| admin.create_token(&["--device"]));
+    let [laptop, other] = ["laptop", "other"].map(|name| workspace.create_node(name));
+    admin.back_up_device();
+    laptop.join_group(&used_token).expect_json();
+    wait_for_equal_indexes(&[&admin, &bob]);
+    [&mut admin, &mut bob].into_iter().for_each(Node::stop_daemon);
+
+    admin.restore_device();
+    other.join_group(&used_token).expect_failure(1, "cannot check that the token is unused");
+    bob.start_daemon();
+    assert_eq!(wait_for_equal_indexes(&[&admin, &bob])["device_count"], 3);
+    other.join_group(&used_token).expect_failure(5, "already used");
+    other.join_group(&unused_token).expect_json();
+}

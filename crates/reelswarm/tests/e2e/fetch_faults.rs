@@ -4,7 +4,9 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use rustix::process::Signal;
+use serde_json::json;
 
+use crate::api::send_request;
 use crate::harness::{SlowTransfer, Workspace};
 
 #[test]
@@ -56,6 +58,34 @@ fn ending_the_command_cancels_its_output() {
     transfer.fetcher.fetch_file(&transfer.file_id, "outputs/retry").expect_json();
     transfer.fetcher.stop_daemon();
     assert_eq!(workspace.list_directory("outputs"), ["retry"]);
+}
+
+/// The timeout rises after each expiry and falls after each success, so it keeps expiring around the publication.
+#[test]
+fn fetch_that_reports_a_timeout_publishes_nothing() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["alice"]);
+    workspace.write_source("cut.mov", 2_000_000);
+    workspace.create_directory("outputs");
+    let file_id = node.publish_file(&["cut.mov"]);
+    let (mut timeout_seconds, mut expiry_count, mut expected_names) = (0.001, 0, Vec::new());
+    while expected_names.len().min(expiry_count) < 30 {
+        let name = format!("{:03}", expected_names.len() + expiry_count);
+        assert!(name.len() == 3, "only {expiry_count} of 1000 fetches timed out");
+        let path = workspace.get_path("outputs").join(&name);
+        let body = json!({"file": file_id, "path": path, "timeout_seconds": timeout_seconds});
+        let (status_code, reply) = send_request(&node, "POST /v1/fetch", &body.to_string());
+        if status_code == 200 {
+            expected_names.push(name);
+            timeout_seconds /= 1.2;
+        } else {
+            assert!(reply.to_string().contains("timed out"), "{reply}");
+            expiry_count += 1;
+            timeout_seconds *= 1.2;
+        }
+    }
+    node.stop_daemon();
+    assert_eq!(workspace.list_directory("outputs"), expected_names);
 }
 
 #[test]
@@ -133,11 +163,9 @@ fn full_volume_fails_the_fetch_and_a_retry_succeeds() {
     let mount_point = workspace.get_path("volume");
     fetcher.stop_daemon();
     fetcher.set_config(&format!("store_directory = {:?}", mount_point.join("store")));
-    let script = r#"mount -t tmpfs -o size=100m tmpfs "$1" && cp -a "$2" "$1/store" && shift 2 && exec "$@""#;
-    let (mut command, daemon) = (std::process::Command::new("unshare"), fetcher.build_command());
-    command.args(["--map-root-user", "--mount", "sh", "-c", script, "sh"]).arg(&mount_point);
-    command.arg(fetcher.data_directory.join("store")).arg(daemon.get_program()).args(daemon.get_args());
-    fetcher.start_daemon_with(command);
+    let store_path = fetcher.data_directory.join("store");
+    let script = format!("mount -t tmpfs -o size=100m tmpfs {mount_point:?} && cp -a {store_path:?} {mount_point:?}");
+    fetcher.start_daemon_after(crate::harness::MOUNT_NAMESPACE_LAUNCHER, &script);
     let volume = format!("/proc/{}/root{}", fetcher.get_daemon_id().as_raw_nonzero(), mount_point.display());
 
     workspace.write_source("cut.mov", 20_000_000);

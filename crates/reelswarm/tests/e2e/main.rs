@@ -4,6 +4,8 @@
 
 mod admission;
 mod api;
+#[cfg(target_os = "linux")]
+mod clock_faults;
 mod command_line;
 mod directories;
 mod fetch_faults;

@@ -94,6 +94,18 @@ fn restored_root_key_lets_another_admin_remove_the_founder() {
 }
 
 #[test]
+fn removal_of_the_last_holder_after_the_first_needs_force() {
+    let workspace = Workspace::new();
+    let [admin, bob, _carol] = workspace.start_group(["admin", "bob", "carol"]);
+    admin.run_json(&["drain"]);
+    workspace.write_source("cut.mov", 1000);
+    let file_id = bob.save_file("cut.mov");
+    admin.wait_for_json(&["status", &file_id], |status| status["copies_by_site"]["london"] == 2);
+    admin.run_json(&["remove", "carol"]);
+    admin.run_command(&["remove", "bob"]).expect_failure(1, "every copy of \"cut.mov\"");
+}
+
+#[test]
 fn removal_of_every_holder_of_a_file_needs_force() {
     let workspace = Workspace::new();
     let [admin, bob] = workspace.start_group(["admin", "bob"]);

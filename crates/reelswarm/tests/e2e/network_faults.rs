@@ -1,16 +1,66 @@
 //! Address changes and descriptor limits.
 
 use std::fs;
-use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::api::send_request;
-use crate::harness::{Node, Workspace, get_string, reserve_port};
+use crate::harness::{Node, Relay, Workspace, get_string, reserve_port, wait_for_equal_indexes, wait_until};
 
-/// Exceeds the limit of 256 descriptors. 2,000 files take over a minute in a debug build.
-const SEEDED_FILE_COUNT: usize = 400;
+const SEEDED_FILE_COUNT: usize = 2000;
 const CLIENT_COUNT: usize = 16;
+/// Sets the hard limit too, so the daemon cannot raise it.
+const DESCRIPTOR_LIMIT_SCRIPT: &str = "ulimit -n 256";
+/// Exceeds the timeouts of links, gossip subscriptions, piece claims and idle uploads.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(35);
+
+/// Sums whitespace-separated fields of a file in the daemon's `/proc` directory. Returns 0 on systems other than Linux.
+fn read_process_counter(node: &Node, file_name: &str, field_indexes: &[usize]) -> u64 {
+    if !cfg!(target_os = "linux") {
+        return 0;
+    }
+    let text = fs::read_to_string(format!("/proc/{}/{file_name}", node.get_daemon_id().as_raw_nonzero())).unwrap();
+    field_indexes.iter().map(|&index| text.split_whitespace().nth(index).unwrap().parse::<u64>().unwrap()).sum()
+}
+
+#[test]
+fn suspended_fetcher_that_loses_its_address_finishes_without_rereading_its_pieces() {
+    const FILE_BYTES: usize = 4_000_000;
+    let workspace = Workspace::new();
+    let [mut sharer] = workspace.start_group(["sharer"]);
+    let relay = Relay::start(sharer.get_listen_address());
+    sharer.set_config(&format!("advertise = \"{}\"\nlan_rate_limit = \"500 kB/s\"", relay.address));
+    // Nothing listens at the fetcher's published address, as after a move to another network.
+    let (mut fetcher, port_lock) = (workspace.create_node("fetcher"), reserve_port());
+    let lost_address = port_lock.local_addr().unwrap().to_string();
+    fetcher.run_enrollment(&["join", &sharer.create_token(&["fetcher"]), "--advertise", &lost_address]).expect_json();
+    fetcher.start_daemon();
+    workspace.write_source("cut.mov", FILE_BYTES);
+    workspace.write_source("notes.txt", 100);
+    let file_id = sharer.publish_file(&["cut.mov"]);
+    let fetch = fetcher.start_fetch(&file_id, "output");
+    fetcher.wait_for_transfer(&file_id, |transfer| transfer["completed_bytes"].as_u64() >= Some(1_500_000));
+
+    fetcher.signal_daemon(Signal::STOP);
+    relay.cut_connections();
+    // `rchar` counts reads of files and not of sockets.
+    let count_read_bytes = || read_process_counter(&fetcher, "io", &[1]);
+    let initial_read_bytes = count_read_bytes();
+    sharer.publish_file(&["notes.txt"]);
+    sleep(SUSPENSION_DURATION);
+    assert!(relay.count_relayed_bytes() < FILE_BYTES, "the fetch ended before the suspension");
+    fetcher.signal_daemon(Signal::CONT);
+
+    fetch.wait_for_exit().expect_json();
+    let (read_bytes, relayed_bytes) = (count_read_bytes() - initial_read_bytes, relay.count_relayed_bytes());
+    assert!(read_bytes < 500_000, "the fetcher read {read_bytes} bytes from its disk");
+    assert!(relayed_bytes < FILE_BYTES + 500_000, "the fetch transferred {relayed_bytes} bytes");
+    workspace.assert_equal_files("output", "cut.mov");
+    assert_eq!(wait_for_equal_indexes(&[&sharer, &fetcher])["file_count"], 2);
+}
 
 #[test]
 fn stopped_fetcher_resumes_at_another_listen_address() {
@@ -61,12 +111,9 @@ fn send_requests(node: &Node, route: &str, bodies: &[Value]) -> Vec<Value> {
     })
 }
 
-/// `ulimit -n` sets the hard limit too, so the daemon cannot raise it.
 fn restart_with_descriptor_limit(node: &mut Node) {
     node.stop_daemon();
-    let (mut command, daemon) = (Command::new("sh"), node.build_command());
-    command.args(["-c", r#"ulimit -n 256 && exec "$@""#, "sh"]).arg(daemon.get_program()).args(daemon.get_args());
-    node.start_daemon_with(command);
+    node.start_daemon_after(&[], DESCRIPTOR_LIMIT_SCRIPT);
 }
 
 #[test]
@@ -81,8 +128,9 @@ fn restarted_daemon_serves_more_seeded_files_than_its_descriptor_limit() {
     let bodies: Vec<_> = names.iter().map(|name| json!({"path": workspace.get_path(name)})).collect();
     let shares = send_requests(&seeder, "POST /v1/share", &bodies);
     seeder.wait_for_json(&["status"], |status| status["file_count"] == SEEDED_FILE_COUNT);
+    wait_until_idle(&seeder);
     restart_with_descriptor_limit(&mut seeder);
-    fetcher.start_daemon();
+    fetcher.start_daemon_after(&[], DESCRIPTOR_LIMIT_SCRIPT);
 
     workspace.create_directory("outputs");
     let build_body = |(share, name)| {
@@ -92,4 +140,17 @@ fn restarted_daemon_serves_more_seeded_files_than_its_descriptor_limit() {
     let bodies: Vec<_> = shares.iter().zip(&names).map(build_body).collect();
     send_requests(&fetcher, "POST /v1/fetch", &bodies);
     names.iter().for_each(|name| workspace.assert_equal_files(&format!("outputs/{name}"), name));
+    [&seeder, &fetcher].into_iter().for_each(wait_until_idle);
+}
+
+/// Waits for a second in which the daemon uses at most 5% of a core, which a busy loop never allows.
+fn wait_until_idle(node: &Node) {
+    // `utime` and `stime`, in units of 10 ms.
+    let count_ticks = || read_process_counter(node, "stat", &[13, 14]);
+    wait_until(|| {
+        let initial_tick_count = count_ticks();
+        sleep(Duration::from_secs(1));
+        let cpu_percent = count_ticks() - initial_tick_count;
+        (cpu_percent <= 5).then_some(()).ok_or(format!("{} uses {cpu_percent}% of a core", node.name))
+    });
 }

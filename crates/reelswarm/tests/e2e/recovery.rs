@@ -6,8 +6,7 @@ use std::path::Path;
 use serde_json::json;
 
 use crate::harness::{
-    Node, Workspace, collect_field, copy_directory, corrupt_store, list_files_recursively, wait_for_equal_indexes,
-    wait_until,
+    Node, Workspace, collect_field, corrupt_store, list_files_recursively, wait_for_equal_indexes, wait_until,
 };
 
 const FILE_BYTES: usize = 300_000;
@@ -94,17 +93,13 @@ fn device_that_keeps_only_its_identity_and_configuration_catches_up() {
 fn restored_disk_that_shares_while_isolated_loses_no_saved_share() {
     let workspace = Workspace::new();
     let ([mut alice, mut bob, mut carol], old_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
-    alice.stop_daemon();
-    copy_directory(&alice.data_directory, &workspace.get_path("backup"));
-    alice.start_daemon();
+    alice.back_up_device();
     let forgotten_id = alice.save_file("cut.mov");
     alice.run_json(&["retract", &old_id]);
     wait_for_equal_indexes(&[&alice, &bob, &carol]);
     [&mut alice, &mut bob, &mut carol].into_iter().for_each(Node::stop_daemon);
 
-    fs::remove_dir_all(&alice.data_directory).unwrap();
-    copy_directory(&workspace.get_path("backup"), &alice.data_directory);
-    alice.start_daemon();
+    alice.restore_device();
     let new_id = alice.publish_file(&["cut.mov", "--name", "new.mov"]);
     assert_eq!(alice.run_json(&["status", &new_id])["state"], "pending");
     [&mut bob, &mut carol].into_iter().for_each(Node::start_daemon);
@@ -214,33 +209,143 @@ fn pinned_copy_is_deleted_when_the_grace_period_ends() {
     assert_eq!(collect_field(&sharer.run_json(&["recover"])["files"], "name"), ["cut.mov"]);
 }
 
-/// A file size limit of 0 makes every write of the daemon fail, as a full disk does, and needs no privileges.
+/// A limit of 0 makes every write of the daemon fail, as a full disk does, and needs no privileges.
+#[cfg(target_os = "linux")]
+fn limit_file_size(node: &Node, max_bytes: Option<u64>) {
+    use rustix::process::{Resource, Rlimit, prlimit};
+    prlimit(Some(node.get_daemon_id()), Resource::Fsize, Rlimit { current: max_bytes, maximum: None }).unwrap();
+}
+
+/// Otherwise a write beyond the limit of [`limit_file_size`] terminates the daemon.
+#[cfg(target_os = "linux")]
+fn restart_without_sigxfsz(node: &mut Node) {
+    node.stop_daemon();
+    node.start_daemon_after(&[], r#"trap "" XFSZ"#);
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn device_that_cannot_write_issues_no_receipt_and_recovers_without_a_restart() {
-    use rustix::process::{Resource, Rlimit, prlimit};
-
     let workspace = Workspace::new();
     let [alice, bob, mut carol] = workspace.start_group(["alice", "bob", "carol"]);
-    carol.stop_daemon();
-    let (mut command, daemon) = (std::process::Command::new("sh"), carol.build_command());
-    command.args(["-c", r#"trap "" XFSZ && exec "$@""#, "sh"]).arg(daemon.get_program()).args(daemon.get_args());
-    carol.start_daemon_with(command);
+    restart_without_sigxfsz(&mut carol);
     wait_for_equal_indexes(&[&alice, &bob, &carol]);
-    let limit_file_size =
-        |current| prlimit(Some(carol.get_daemon_id()), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
 
-    limit_file_size(Some(0));
+    limit_file_size(&carol, Some(0));
     workspace.write_source("cut.mov", FILE_BYTES);
     let file_id = alice.publish_file(&["cut.mov"]);
     carol.wait_for_json(&["status"], |status| status["warnings"].to_string().contains("entries.redb"));
     wait_for_pins(&[&alice, &bob], 2);
     assert_eq!(alice.run_json(&["status", &file_id])["state"], "pending");
-    limit_file_size(None);
+    limit_file_size(&carol, None);
     alice.wait_for_json(&["status", &file_id], |status| status["state"] == "saved");
 
     drop((alice, bob));
     carol.kill_daemon();
     carol.start_daemon();
     assert_eq!(carol.run_json(&["status"])["file_count"], 1);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn failed_write_of_a_compaction_keeps_the_entries_and_the_recoverable_copy() {
+    let workspace = Workspace::new();
+    let ([mut sharer, mut holder, other], file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
+    workspace.write_source("kept.mov", 100);
+    sharer.save_file("kept.mov");
+    drop(other);
+    restart_without_sigxfsz(&mut holder);
+    wait_for_equal_indexes(&[&sharer, &holder]);
+    limit_file_size(&holder, Some(0));
+    // The retraction compacts the `Share`, which the holder has to move into the record of its pin.
+    sharer.run_json(&["retract", &file_id]);
+    holder.wait_for_json(&["status"], |status| status["file_count"] == 1 && status["warnings"] != json!([]));
+    holder.kill_daemon();
+    sharer.stop_daemon();
+
+    holder.start_daemon();
+    assert_eq!(holder.run_json(&["status"])["file_count"], 2);
+    sharer.start_daemon();
+    assert_eq!(wait_for_equal_indexes(&[&sharer, &holder])["file_count"], 1);
+    holder.run_json(&["recover", &file_id, "--output", "output"]);
+    workspace.assert_equal_files("output", "cut.mov");
+}
+
+#[test]
+fn copy_that_is_modified_just_after_its_verification_does_not_save_a_share() {
+    for victim_index in [0, 1] {
+        let workspace = Workspace::new();
+        let mut nodes = workspace.start_group(["alice", "bob", "carol"]);
+        nodes[2].stop_daemon();
+        workspace.write_source("cut.mov", FILE_BYTES);
+        let file_id = nodes[0].publish_file(&["cut.mov"]);
+        wait_for_pins(&[&nodes[0], &nodes[1]], 2);
+        corrupt_store(&nodes[victim_index].data_directory);
+        nodes[2].start_daemon();
+        nodes[0].wait_for_json(&["status", &file_id], |status| status["state"] == "saved");
+        let reports = nodes.each_ref().map(|node| node.run_json(&["scrub"]));
+        assert!(reports.iter().all(|report| report["damaged_files"] == json!([])), "{reports:?}");
+        assert!(reports.iter().filter(|report| report["checked_file_count"] == 1).count() >= 2, "{reports:?}");
+    }
+}
+
+#[test]
+fn founder_that_forgot_every_peer_catches_up_and_keeps_its_pin() {
+    let workspace = Workspace::new();
+    let (mut nodes, file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
+    nodes.iter_mut().for_each(Node::stop_daemon);
+    let [mut founder, _stopped_holder, mut other] = nodes;
+    for name in ["entries.redb", "contacts"] {
+        fs::remove_file(founder.data_directory.join(name)).unwrap();
+    }
+    founder.start_daemon();
+    assert_eq!(wait_for_equal_indexes(&[&founder])["device_count"], 1);
+    assert_eq!(founder.run_json(&["gc"])["freed_bytes"], 0);
+    other.start_daemon();
+    assert_eq!(wait_for_equal_indexes(&[&founder, &other])["pinned_bytes"], FILE_BYTES);
+    assert_fetchable(&workspace, &other, &file_id);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[ignore = "needs unprivileged user namespaces"]
+fn store_that_is_an_unplugged_mount_point_is_not_taken_for_an_empty_store() {
+    let workspace = Workspace::new();
+    let mut node = workspace.create_node("alice");
+    node.init_group();
+    workspace.create_directory("volume");
+    let mount_point = workspace.get_path("volume");
+    node.set_config(&format!("store_directory = {mount_point:?}"));
+    // The second volume replaces the first one, and is accepted although it is empty.
+    for _ in 0..2 {
+        node.start_daemon_after(
+            crate::harness::MOUNT_NAMESPACE_LAUNCHER,
+            &format!("mount -t tmpfs tmpfs {mount_point:?}"),
+        );
+        node.stop_daemon();
+        node.run_command(&["daemon"]).expect_failure(1, "is not mounted");
+        workspace.assert_empty_directory("volume");
+    }
+    fs::remove_file(node.data_directory.join("store-volume")).unwrap();
+    node.start_daemon();
+}
+
+#[test]
+fn copy_on_a_disconnected_store_is_replaced_and_returns_with_its_volume() {
+    let workspace = Workspace::new();
+    let ([sharer, mut holder, other], file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
+    let [mounted_path, unmounted_path] = ["volume", "unmounted"].map(|name| workspace.get_path(name));
+    holder.stop_daemon();
+    workspace.create_directory("volume");
+    let store_path = mounted_path.join("store");
+    fs::rename(holder.data_directory.join("store"), &store_path).unwrap();
+    holder.set_config(&format!("store_directory = {store_path:?}\nscrub_interval = '1s'\nstorage_repair_delay = '1s'"));
+    holder.start_daemon();
+    fs::rename(&mounted_path, &unmounted_path).unwrap();
+    wait_for_pins(&[&sharer, &other], 2);
+    assert!(!mounted_path.exists());
+
+    drop((sharer, other));
+    fs::rename(&unmounted_path, &mounted_path).unwrap();
+    assert_fetchable(&workspace, &holder, &file_id);
 }

@@ -2,6 +2,7 @@
 
 mod command;
 mod node;
+mod relay;
 mod replication;
 
 use std::fs;
@@ -14,6 +15,7 @@ use tempfile::TempDir;
 
 pub use self::command::RunningCommand;
 pub use self::node::{Node, reserve_port};
+pub use self::relay::Relay;
 pub use self::replication::{copy_directory, wait_for_equal_indexes};
 
 /// Only ends a test that would otherwise hang, so it is generous enough for a loaded machine.
@@ -23,6 +25,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A setting under which a file of [`SLOW_FILE_BYTES`] takes 20 s, so that a test can act in mid-transfer.
 const SLOW_UPLOAD_CONFIG: &str = r#"lan_rate_limit = "200 kB/s""#;
 const SLOW_FILE_BYTES: usize = 4_000_000;
+
+/// A launcher for [`Node::start_daemon_after`] whose script may mount volumes that only the daemon sees.
+#[cfg(target_os = "linux")]
+pub const MOUNT_NAMESPACE_LAUNCHER: &[&str] = &["unshare", "--map-root-user", "--mount"];
 
 /// The temporary directory of one test, and the working directory of its commands.
 pub struct Workspace(TempDir);

@@ -1,7 +1,7 @@
 //! One device: its data directory, its daemon and its commands.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -43,6 +43,10 @@ impl Node {
         }
     }
 
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.port_lock.local_addr().unwrap()
+    }
+
     pub fn init_group(&self) -> Value {
         self.run_enrollment(&["init", "--group", "test", "--name", &self.name]).expect_json()
     }
@@ -53,7 +57,7 @@ impl Node {
 
     /// Appends this node's `--site` and `--listen` to `arguments`.
     pub fn run_enrollment(&self, arguments: &[&str]) -> CommandOutput {
-        let address = self.port_lock.local_addr().unwrap().to_string();
+        let address = self.get_listen_address().to_string();
         self.run_command(&[arguments, &["--site", &self.site, "--listen", &address]].concat())
     }
 
@@ -84,6 +88,14 @@ impl Node {
             assert_eq!(exit_status, None, "the daemon of {} exited at start", self.name);
             self.poll_json(&["status"], |_| true)
         });
+    }
+
+    /// Runs the shell command `script` in the daemon's process before the daemon. `launcher` executes the shell.
+    pub fn start_daemon_after(&mut self, launcher: &[&str], script: &str) {
+        let (mut command, daemon) = (Command::new("env"), self.build_command());
+        command.args(launcher).args(["sh", "-c", &format!(r#"{script} && exec "$@""#), "sh"]);
+        command.arg(daemon.get_program()).args(daemon.get_args());
+        self.start_daemon_with(command);
     }
 
     pub fn get_daemon_id(&self) -> Pid {

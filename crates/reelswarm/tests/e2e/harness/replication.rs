@@ -28,6 +28,20 @@ pub fn wait_for_equal_indexes(nodes: &[&Node]) -> Value {
 }
 
 impl Node {
+    /// Restarts the running daemon around the backup.
+    pub fn back_up_device(&mut self) {
+        self.stop_daemon();
+        copy_directory(&self.data_directory, &self.data_directory.with_extension("backup"));
+        self.start_daemon();
+    }
+
+    /// Replaces the data directory of the stopped daemon with its backup, and starts the daemon.
+    pub fn restore_device(&mut self) {
+        fs::remove_dir_all(&self.data_directory).unwrap();
+        copy_directory(&self.data_directory.with_extension("backup"), &self.data_directory);
+        self.start_daemon();
+    }
+
     /// Gives this node the disk of the stopped `original`, but its own site and listen address.
     pub fn copy_device(&self, original: &Node) {
         self.init_group();
