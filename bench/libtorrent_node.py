@@ -1,6 +1,6 @@
 """One libtorrent peer: `libtorrent_node.py ADDRESS JOB_JSON`.
 
-Prints "ready", reads a JSON list of peer addresses from stdin, and prints "done" on completion.
+Prints "ready", reads a JSON list of peer addresses from stdin, and prints "done" once the file is written.
 """
 
 import json
@@ -24,7 +24,7 @@ def main() -> None:
         "enable_outgoing_utp": False,
         "enable_incoming_utp": False,
         "aio_threads": 2,
-        "alert_mask": libtorrent.alert_category.status,
+        "alert_mask": libtorrent.alert_category.status | libtorrent.alert_category.storage,
         **job["settings"],
     }
     # flags=0 omits peer exchange, so the peer list defines the topology.
@@ -38,10 +38,16 @@ def main() -> None:
     print("ready", flush=True)
     for peer_address in json.loads(sys.stdin.readline()):
         handle.connect_peer((peer_address, PORT))
+    is_finished = False
     while True:
         client.wait_for_alert(1000)
-        if any(isinstance(alert, libtorrent.torrent_finished_alert) for alert in client.pop_alerts()):
-            print("done", flush=True)
+        for alert in client.pop_alerts():
+            # A torrent finishes when its pieces are hashed, which can be before they are written.
+            if isinstance(alert, libtorrent.torrent_finished_alert):
+                is_finished = True
+                handle.flush_cache()
+            elif is_finished and isinstance(alert, libtorrent.cache_flushed_alert):
+                print("done", flush=True)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 use aws_lc_rs::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
 use blake3::hazmat::{ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
 
-use crate::{CryptoError, Digest, FileKey, PieceLayout, secret::derive_cipher};
+use crate::{CryptoError, Digest, FileKey, PieceLayout, TAG_BYTES, secret::derive_cipher};
 
 const PIECE_KEY_CONTEXT: &str = "reelswarm v1 piece key";
 
@@ -15,21 +15,21 @@ impl PieceCipher {
         Self(derive_cipher(PIECE_KEY_CONTEXT, file_key.expose_secret(), &[]))
     }
 
-    /// Encrypts `buffer` in place and appends the tag; spare capacity of `TAG_BYTES` avoids a reallocation.
+    /// Encrypts `buffer` in place, except for its last `TAG_BYTES`, which receive the tag.
     ///
     /// `piece_index` is the nonce, so ciphertexts of two plaintexts with one index must never leave the process.
-    pub fn seal_piece(&self, piece_index: u32, buffer: &mut Vec<u8>) {
-        self.0
-            .seal_in_place_append_tag(build_nonce(piece_index), Aad::empty(), buffer)
-            .expect("a piece is within the AES-GCM length limit");
+    pub fn seal_piece(&self, piece_index: u32, buffer: &mut [u8]) {
+        let (data, tag_bytes) = buffer.split_last_chunk_mut::<TAG_BYTES>().expect("buffer has room for the tag");
+        let tag = self.0.seal_in_place_separate_tag(build_nonce(piece_index), Aad::empty(), data);
+        tag_bytes.copy_from_slice(tag.expect("a piece is within the AES-GCM length limit").as_ref());
     }
 
-    /// Decrypts `buffer` in place and returns the plaintext. After an error the content of `buffer` is unspecified.
-    pub fn open_piece<'a>(&self, piece_index: u32, buffer: &'a mut [u8]) -> Result<&'a [u8], CryptoError> {
-        match self.0.open_in_place(build_nonce(piece_index), Aad::empty(), buffer) {
-            Ok(plaintext) => Ok(plaintext),
-            Err(_) => Err(CryptoError::PieceAuthenticationFailed { piece_index }),
-        }
+    /// Decrypts `ciphertext` into `plaintext`, which is `TAG_BYTES` shorter. After an error its content is unspecified.
+    pub fn open_piece(&self, piece_index: u32, ciphertext: &[u8], plaintext: &mut [u8]) -> Result<(), CryptoError> {
+        let open = |(data, tag): (&[u8], &[u8; TAG_BYTES])| {
+            self.0.open_separate_gather(build_nonce(piece_index), Aad::empty(), data, tag, plaintext).ok()
+        };
+        ciphertext.split_last_chunk().and_then(open).ok_or(CryptoError::PieceAuthenticationFailed { piece_index })
     }
 }
 

@@ -20,7 +20,7 @@ fn output_matches_specification_vectors() {
     let (signing_key, file_key, file_id) = create_share_keys();
     let plaintext: Vec<u8> = (0..16388).map(|index| (index % 251) as u8).collect();
     let layout = PieceLayout::new(16388).unwrap();
-    let mut pieces: Vec<_> = plaintext.chunks(layout.piece_bytes()).map(<[u8]>::to_vec).collect();
+    let mut pieces: Vec<_> = plaintext.chunks(layout.piece_bytes()).map(|data| [data, &[0; 16]].concat()).collect();
     for (piece_index, piece) in (0..).zip(&mut pieces) {
         PieceCipher::new(&file_key).seal_piece(piece_index, piece);
     }
@@ -79,15 +79,19 @@ fn subtrees_combine_into_the_blake3_hash() {
 #[test]
 fn piece_opens_only_with_its_index_and_content() {
     let cipher = PieceCipher::new(&create_share_keys().1);
-    let mut sealed = b"frame".to_vec();
+    let mut sealed = [&b"frame"[..], &[0; 16]].concat();
     cipher.seal_piece(7, &mut sealed);
-    assert_eq!(cipher.open_piece(7, &mut sealed.clone()).unwrap(), b"frame");
-    assert!(cipher.open_piece(8, &mut sealed.clone()).is_err());
+    let open_piece = |piece_index, ciphertext: &[u8]| {
+        let mut plaintext = vec![0; ciphertext.len().saturating_sub(16)];
+        cipher.open_piece(piece_index, ciphertext, &mut plaintext).map(|()| plaintext)
+    };
+    assert_eq!(open_piece(7, &sealed).unwrap(), b"frame");
+    assert!(open_piece(8, &sealed).is_err());
     for index in 0..sealed.len() {
-        assert!(cipher.open_piece(7, &mut sealed.clone()[..index]).is_err());
+        assert!(open_piece(7, &sealed[..index]).is_err());
         let mut modified = sealed.clone();
         modified[index] ^= 1;
-        assert!(cipher.open_piece(7, &mut modified).is_err());
+        assert!(open_piece(7, &modified).is_err());
     }
 }
 

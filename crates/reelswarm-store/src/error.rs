@@ -72,7 +72,7 @@ impl StoreError {
 
     /// Whether a stored copy lost data and needs repair.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::CorruptPiece { .. } | Self::CopyLost { .. })
+        matches!(self, Self::CorruptPiece { .. } | Self::CopyLost { .. } | Self::MissingPiece { .. })
     }
 }
 

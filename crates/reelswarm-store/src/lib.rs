@@ -1,5 +1,7 @@
 //! Entry database, piece store, source reading and output staging.
 
+mod buffer;
+mod bulk_writer;
 mod database;
 mod error;
 mod export;
@@ -13,6 +15,7 @@ mod source;
 #[cfg(test)]
 mod test_support;
 
+pub use buffer::PooledBuffer;
 pub use database::{DATABASE_FORMAT_VERSION, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
 pub use error::StoreError;
 pub use export::{ExportState, inspect_export};
@@ -21,5 +24,5 @@ pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};
 pub use mhl::write_mhl_manifest;
 pub use output::{StagedOutput, WriteOutcome};
 pub use pieces::{CopySummary, PieceStore, StoredCopy, estimate_copy_bytes};
-pub use platform::{limit_unsent_bytes, sync_directory};
+pub use platform::{limit_unsent_bytes, set_receive_threshold, sync_directory};
 pub use source::Source;

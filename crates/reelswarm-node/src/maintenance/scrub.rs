@@ -152,14 +152,13 @@ pub(crate) async fn verify_copy(
 }
 
 fn verify_pieces(copy: &StoredCopy, mut piece_indexes: Range<u32>) -> Result<bool, StoreError> {
-    let mut buffer = Vec::new();
-    piece_indexes.try_fold(true, |is_intact, index| Ok(is_intact & check_intact(copy.read_piece(index, &mut buffer))?))
+    piece_indexes.try_fold(true, |is_intact, index| Ok(is_intact & check_intact(copy.read_piece(index))?))
 }
 
 /// Separates damage, which gives `Ok(false)`, from errors that say nothing about the copy.
 fn check_intact<T>(result: Result<T, StoreError>) -> Result<bool, StoreError> {
     match result {
-        Err(error) if error.is_damage() || matches!(error, StoreError::MissingPiece { .. }) => Ok(false),
+        Err(error) if error.is_damage() => Ok(false),
         result => result.map(|_| true),
     }
 }

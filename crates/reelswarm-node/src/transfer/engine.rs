@@ -1,20 +1,21 @@
 //! The task that drives the swarm state machine. It never blocks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, Signature, TAG_BYTES};
 use reelswarm_proto::swarm::{PieceHeader, Role, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL};
-use reelswarm_store::StoredCopy;
+use reelswarm_store::{PooledBuffer, StoredCopy};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::directory::LogDirectory;
-use super::piece_io::{ClaimedPiece, ReceivedPiece, store_piece};
+use super::piece_cache::compute_cache_capacity;
+use super::piece_io::{ClaimedPiece, ReceivedPiece, queue_piece};
 use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard};
-use super::{Phase, TransferProgress, Transfers, WORKER_COUNT};
+use super::{Phase, TransferProgress, Transfers};
 use crate::error::NodeError;
 use crate::transport::SwarmEvent;
 
@@ -28,6 +29,10 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const CHECKPOINT_BYTES: u64 = 64 << 20;
 /// A fetch without a piece for this long reports why it waits.
 const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
+/// Above this many events in a tick, which is about 2 Gbit/s, events are handled in batches with `BATCH_DELAY` between
+/// them. One wakeup and one packet of messages then serve many pieces. A window holds far more than that delay.
+const BATCHING_EVENT_COUNT: usize = 300;
+const BATCH_DELAY: Duration = Duration::from_millis(1);
 
 /// The channel has no bound of its own: each event ends a piece, a load or a command, and those are bounded.
 pub type EngineSender = mpsc::UnboundedSender<EngineEvent>;
@@ -48,8 +53,6 @@ struct OpenFile {
     session: Arc<Session>,
     is_sealing: bool,
     fetch_count: usize,
-    received_pieces: VecDeque<ReceivedPiece>,
-    worker_count: usize,
     downloaded_bytes: u64,
     uploaded_bytes: u64,
     last_download_time: Duration,
@@ -70,19 +73,6 @@ impl OpenFile {
 
     fn get_idle_time(&self, now: Duration) -> Duration {
         now - self.last_upload_time.max(self.last_download_time)
-    }
-
-    fn start_workers(&mut self) {
-        while self.worker_count < *WORKER_COUNT
-            && let Some(piece) = self.received_pieces.pop_front()
-        {
-            self.worker_count += 1;
-            let (session, peer, index) = (self.session.clone(), piece.peer, piece.index);
-            spawn_blocking(move || {
-                let result = store_piece(&session, piece);
-                session.report_event(SessionEvent::Received { peer, index, result });
-            });
-        }
     }
 
     fn start_checkpoint(&mut self) {
@@ -126,13 +116,24 @@ pub struct Engine {
     files: BTreeMap<SwarmId, OpenFile>,
     count_requests: Vec<(SwarmId, DeviceId, FetcherCountSender)>,
     now: Duration,
+    /// Events since the last tick.
+    event_count: usize,
+    is_batching: bool,
 }
 
 impl Engine {
     pub fn new(transfers: Transfers) -> Self {
         let control = transfers.context.control.clone();
         let swarm = Swarm::new(control.device_id(), LogDirectory(control), rand::make_rng());
-        Self { transfers, swarm, files: BTreeMap::new(), count_requests: Vec::new(), now: Duration::ZERO }
+        Self {
+            transfers,
+            swarm,
+            files: BTreeMap::new(),
+            count_requests: Vec::new(),
+            now: Duration::ZERO,
+            event_count: 0,
+            is_batching: false,
+        }
     }
 
     pub async fn run(
@@ -157,13 +158,24 @@ impl Engine {
                     self.handle_tick();
                 }
             }
+            let has_backlog = network.capacity() == 0;
+            for event in (0..events.len()).map_while(|_| events.try_recv().ok()) {
+                self.handle_event(event);
+            }
+            for event in (0..network.len()).map_while(|_| network.try_recv().ok()) {
+                self.handle_network_event(event);
+            }
             while let Some(action) = self.swarm.poll_action() {
                 self.execute_action(action);
+            }
+            if self.is_batching && !has_backlog {
+                tokio::time::sleep(BATCH_DELAY).await;
             }
         }
     }
 
     fn handle_network_event(&mut self, event: SwarmEvent) {
+        self.event_count += 1;
         let (peer, result) = match event {
             SwarmEvent::Disconnected(peer) => return self.swarm.handle_disconnect(peer, self.now),
             SwarmEvent::Message(peer, bytes) => {
@@ -191,17 +203,17 @@ impl Engine {
         self.swarm.handle_message(peer, message, self.now);
     }
 
-    fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, signature: Signature, ciphertext: Vec<u8>) {
+    fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, signature: Signature, ciphertext: PooledBuffer) {
         if let Some(file) = self.files.get_mut(&header.swarm_id)
             && ciphertext.len() <= file.session.copy.layout().piece_bytes() + TAG_BYTES
             && self.swarm.handle_piece(peer, header, self.now)
         {
-            file.received_pieces.push_back(ReceivedPiece { peer, index: header.index, signature, ciphertext });
-            file.start_workers();
+            queue_piece(&file.session, ReceivedPiece { peer, index: header.index, signature, ciphertext });
         }
     }
 
     fn handle_event(&mut self, event: EngineEvent) {
+        self.event_count += 1;
         match event {
             EngineEvent::Acquire { file_id, copy, phase, reply } => {
                 // Each finished command leaves its copy open for serving, so a burst of them would use up the descriptors.
@@ -241,8 +253,6 @@ impl Engine {
                 self.update_result(session);
             }
             SessionEvent::Received { peer, index, result: Ok(verdict) } => {
-                file.worker_count -= 1;
-                file.start_workers();
                 if verdict == PieceVerdict::Invalid {
                     tracing::warn!(file_id = %session.file_id, %peer, index, "peer sent an invalid piece");
                     return self.swarm.handle_invalid_piece(swarm_id, peer, index, now);
@@ -270,6 +280,7 @@ impl Engine {
                     self.close_lost_file(session.file_id);
                 }
             }
+            SessionEvent::Restored => self.restart_exchange(swarm_id),
             SessionEvent::Released(Phase::Sealing) => {
                 file.is_sealing = false;
                 // A fetch that started during sealing has an exchange with `Role::Source`, which downloads nothing.
@@ -298,8 +309,6 @@ impl Engine {
             session: Session::new(file_id, copy, self.transfers.engine.clone()),
             is_sealing: false,
             fetch_count: 0,
-            received_pieces: VecDeque::new(),
-            worker_count: 0,
             downloaded_bytes: 0,
             uploaded_bytes: 0,
             last_download_time: now,
@@ -323,6 +332,23 @@ impl Engine {
         let role = if file.get_phase() == Phase::Fetching { Role::Fetcher } else { Role::Source };
         self.swarm.add_file(file_id, copy.layout(), &copy.list_present_pieces(), role, self.now);
         self.update_result(&file.session);
+        // The copy may have discarded pieces that are still cached.
+        file.session.cache.lock().set_capacity(0);
+        self.resize_caches();
+    }
+
+    /// Divides the cache memory among the files whose new pieces may be uploaded.
+    fn resize_caches(&self) {
+        let needs_cache = |file: &&OpenFile| match file.get_phase() {
+            Phase::Sealing => true,
+            Phase::Fetching => self.swarm.count_peers(file.session.swarm_id) > 1,
+            Phase::Serving => false,
+        };
+        let cache_count = self.files.values().filter(needs_cache).count();
+        for file in self.files.values() {
+            let capacity = needs_cache(&file).then(|| compute_cache_capacity(file.session.copy.layout(), cache_count));
+            file.session.cache.lock().set_capacity(capacity.unwrap_or(0));
+        }
     }
 
     fn update_result(&self, session: &Session) {
@@ -339,6 +365,9 @@ impl Engine {
         self.transfers.progress.lock().remove(&file.session.file_id);
         if file.unsynced_bytes > 0 {
             file.start_checkpoint();
+        }
+        if self.files.is_empty() {
+            PooledBuffer::clear_pool();
         }
     }
 
@@ -372,8 +401,10 @@ impl Engine {
     }
 
     fn handle_tick(&mut self) {
+        self.is_batching = std::mem::take(&mut self.event_count) > BATCHING_EVENT_COUNT;
         self.close_served_files(MAX_IDLE_TIME);
         self.swarm.handle_tick(self.now);
+        self.resize_caches();
         for file in self.files.values_mut() {
             let is_checkpoint_due =
                 |time| self.now > time + CHECKPOINT_INTERVAL || file.unsynced_bytes > CHECKPOINT_BYTES;

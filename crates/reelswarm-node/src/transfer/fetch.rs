@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
+use reelswarm_crypto::{FileId, FileKey, PieceLayout, SealedDigest};
 use reelswarm_store::{StoreError, StoredCopy};
 use tokio::task::{JoinError, spawn_blocking};
 
@@ -52,7 +52,7 @@ struct CopyError {
 
 impl From<StoreError> for CopyError {
     fn from(error: StoreError) -> Self {
-        Self { is_damage: error.is_damage() || matches!(error, StoreError::MissingPiece { .. }), error: error.into() }
+        Self { is_damage: error.is_damage(), error: error.into() }
     }
 }
 
@@ -67,7 +67,8 @@ impl Transfers {
     pub async fn prepare_output(&self, file_id: FileId, output_path: PathBuf) -> Result<PreparedOutput, NodeError> {
         let download = async {
             let info = self.wait_for_file(file_id, Some).await;
-            let file_key = self.wait_for_change(|| self.context.control.unwrap_file_key(file_id).transpose()).await?;
+            let file_key =
+                self.context.control.wait_until(|| self.context.control.unwrap_file_key(file_id).transpose()).await?;
             let writer = self.create_writer(file_id, output_path, &info, &file_key).await?;
             let sealed_digest = tokio::select! {
                 result = self.complete_copy(file_id, &info, Some(&writer)) => result?,
@@ -94,7 +95,8 @@ impl Transfers {
         output_path: PathBuf,
     ) -> Result<FetchOutcome, NodeError> {
         let store = self.context.store.clone();
-        let copy = run_blocking(move || store.open_copy(file_id)).await?.filter(|copy| copy.is_complete());
+        let open_copy = move || store.open_copy(file_id).map(|copy| copy.inspect(|copy| _ = copy.restore_pieces()));
+        let copy = run_blocking(open_copy).await?.filter(|copy| copy.is_complete());
         let (Some(copy), Some((_, sealed_digest))) = (copy, &info.manifest) else {
             return Err(NodeError::new(
                 ErrorKind::UnknownFile,
@@ -113,7 +115,7 @@ impl Transfers {
         job: impl Future<Output = Result<T, NodeError>>,
     ) -> Result<T, NodeError> {
         let control = &self.context.control;
-        let withdrawal = self.wait_for_change(|| {
+        let withdrawal = self.context.control.wait_until(|| {
             let (kind, reason) = match control.get_file(file_id) {
                 _ if control.is_removed() => (ErrorKind::NotPermitted, "this device was removed from the group"),
                 FileLookup::Withdrawn => (ErrorKind::UnknownFile, "it was retracted, or its share failed"),
@@ -129,24 +131,14 @@ impl Transfers {
         }
     }
 
-    async fn wait_for_change<T>(&self, poll: impl Fn() -> Option<T>) -> T {
-        let mut changes = self.context.control.subscribe_changes();
-        loop {
-            if let Some(value) = poll() {
-                return value;
-            }
-            if changes.changed().await.is_err() {
-                return std::future::pending().await;
-            }
-        }
-    }
-
     async fn wait_for_file<T>(&self, file_id: FileId, select: fn(FileInfo) -> Option<T>) -> T {
-        self.wait_for_change(|| match self.context.control.get_file(file_id) {
-            FileLookup::Offered(info) | FileLookup::Shared(info) => select(info),
-            _ => None,
-        })
-        .await
+        self.context
+            .control
+            .wait_until(|| match self.context.control.get_file(file_id) {
+                FileLookup::Offered(info) | FileLookup::Shared(info) => select(info),
+                _ => None,
+            })
+            .await
     }
 
     async fn create_writer(
@@ -174,13 +166,17 @@ impl Transfers {
         loop {
             attempt_count += 1;
             let store = self.context.store.clone();
-            let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
+            let open_copy = move || store.create_copy(file_id, layout).map(|copy| (copy.restore_pieces(), copy));
+            let (restored_count, copy) = run_blocking(open_copy).await?;
             let guard = self.acquire_session(file_id, copy, Phase::Fetching).await?;
+            if restored_count > 0 {
+                guard.session.report_event(SessionEvent::Restored);
+            }
             match download_pieces(&guard.session, writer).await {
                 Err(_) if !guard.session.copy.is_valid() && attempt_count < MAX_ATTEMPT_COUNT => continue,
                 result => result?,
             }
-            match self.commit_copy(&guard.session, writer).await {
+            match self.commit_copy(&guard.session, info, writer).await {
                 Ok(sealed_digest) => {
                     control.report_copy_complete(file_id, writer.is_some()).await;
                     return Ok(sealed_digest);
@@ -199,6 +195,7 @@ impl Transfers {
     async fn commit_copy(
         &self,
         session: &Session,
+        initial_info: &FileInfo,
         writer: Option<&Arc<PlaintextWriter>>,
     ) -> Result<SealedDigest, CopyError> {
         let finish_output = async {
@@ -207,8 +204,12 @@ impl Transfers {
             spawn_blocking(move || writer.sync_output()).await.map_err(CopyError::from)
         };
         let commit = async {
-            let (manifest_root, sealed_digest): (Digest, _) =
-                self.wait_for_file(session.file_id, |info| info.manifest).await;
+            let ((manifest_root, sealed_digest), info) =
+                self.wait_for_file(session.file_id, |info| Some((info.manifest?, info))).await;
+            if (info.size_bytes, info.kind) != (initial_info.size_bytes, initial_info.kind) {
+                let message = "the size or kind of the share differs from its offer; ask for it to be shared again";
+                return Err(CopyError { error: NodeError::other(message), is_damage: false });
+            }
             let copy = session.copy.clone();
             spawn_blocking(move || copy.commit(manifest_root)).await??;
             Ok(sealed_digest)
@@ -257,9 +258,8 @@ async fn decrypt_pieces(
     let jobs = stream::iter(chunks).map(|indexes| {
         let (copy, writer) = (copy.clone(), writer.clone());
         spawn_blocking(move || {
-            let mut buffer = Vec::new();
             let decrypt_piece =
-                |index| copy.read_piece(index, &mut buffer).map(|_| writer.write_piece(index, &mut buffer));
+                |index| copy.read_piece(index).map(|(ciphertext, _)| writer.write_piece(index, &ciphertext));
             indexes.into_iter().map(decrypt_piece).fold(Ok(()), Result::and)
         })
     });

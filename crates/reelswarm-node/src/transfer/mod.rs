@@ -7,10 +7,11 @@
 mod directory;
 mod engine;
 mod fetch;
-
+mod piece_cache;
 mod piece_io;
 mod plaintext;
 mod seal;
+mod seal_pacer;
 mod session;
 
 use std::collections::BTreeMap;

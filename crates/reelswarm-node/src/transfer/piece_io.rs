@@ -1,33 +1,68 @@
 //! The blocking work for one piece that arrives or leaves (invariant I7).
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reelswarm_crypto::{DeviceId, Signature, SignedHash, hash_piece};
 use reelswarm_proto::swarm::PieceHeader;
+use reelswarm_store::PooledBuffer;
 
+use super::WORKER_COUNT;
+use super::piece_cache::VerifiedPiece;
 use super::session::{PieceVerdict, Session, SessionEvent};
 use crate::error::NodeError;
-use crate::transport::OutgoingPiece;
+use crate::transport::{LoadedPiece, OutgoingPiece};
 
 pub struct ReceivedPiece {
     pub peer: DeviceId,
     pub index: u32,
     pub signature: Signature,
-    pub ciphertext: Vec<u8>,
+    pub ciphertext: PooledBuffer,
+}
+
+/// Received pieces that wait for a worker. The download window bounds their number.
+#[derive(Default)]
+pub struct StoreQueue {
+    pieces: VecDeque<ReceivedPiece>,
+    worker_count: usize,
+}
+
+impl StoreQueue {
+    /// The calling worker must exit if this returns `None`.
+    fn take_piece(&mut self) -> Option<ReceivedPiece> {
+        self.worker_count -= usize::from(self.pieces.is_empty());
+        self.pieces.pop_front()
+    }
+}
+
+/// Stores `piece` on a blocking thread, which reports [`SessionEvent::Received`].
+pub fn queue_piece(session: &Arc<Session>, piece: ReceivedPiece) {
+    let mut queue = session.store_queue.lock();
+    queue.pieces.push_back(piece);
+    if queue.worker_count == *WORKER_COUNT {
+        return;
+    }
+    queue.worker_count += 1;
+    drop(queue);
+    let session = session.clone();
+    tokio::task::spawn_blocking(move || {
+        for piece in std::iter::from_fn(|| session.store_queue.lock().take_piece()) {
+            let (peer, index) = (piece.peer, piece.index);
+            session.report_event(SessionEvent::Received { peer, index, result: store_piece(&session, piece) });
+        }
+    });
 }
 
 /// Checks the piece against a hash that the sharer signed, stores it, and decrypts it into every output.
-pub fn store_piece(session: &Session, piece: ReceivedPiece) -> Result<PieceVerdict, NodeError> {
-    let ReceivedPiece { index, signature, mut ciphertext, .. } = piece;
+fn store_piece(session: &Session, piece: ReceivedPiece) -> Result<PieceVerdict, NodeError> {
+    let ReceivedPiece { index, signature, ciphertext, .. } = piece;
     let (layout, signed_hash) = (session.copy.layout(), SignedHash { hash: hash_piece(&ciphertext), signature });
     if ciphertext.len() != layout.ciphertext_len(index) || signed_hash.verify(session.file_id, layout, index).is_err() {
         return Ok(PieceVerdict::Invalid);
     }
     session.copy.write_piece(index, &ciphertext, signed_hash)?;
-    if let Some((last_writer, other_writers)) = session.list_writers().split_last() {
-        other_writers.iter().for_each(|writer| writer.write_piece(index, &mut ciphertext.clone()));
-        last_writer.write_piece(index, &mut ciphertext);
-    }
+    session.list_writers().iter().for_each(|writer| writer.write_piece(index, &ciphertext));
+    session.cache.lock().insert_piece(index, VerifiedPiece { signature, ciphertext: Arc::new(ciphertext) });
     Ok(PieceVerdict::Stored)
 }
 
@@ -37,20 +72,34 @@ pub struct ClaimedPiece {
     pub header: PieceHeader,
 }
 
-impl OutgoingPiece for ClaimedPiece {
-    fn load(&self) -> Option<(Vec<u8>, Vec<u8>)> {
+impl ClaimedPiece {
+    fn prepare_upload(&self, get_piece: impl FnOnce() -> Option<VerifiedPiece>) -> Option<LoadedPiece> {
         // A retraction closes the session, and must also stop the pieces that are already queued.
         if matches!(*self.session.result.borrow(), Some(Err(_))) {
             return None;
         }
-        let (copy, index) = (&self.session.copy, self.header.index);
-        let mut ciphertext = Vec::new();
-        let signed_hash = copy.read_piece(index, &mut ciphertext).inspect_err(|error| {
-            tracing::warn!(file_id = %self.session.file_id, index, %error, "cannot serve a piece");
-            self.session.report_event(SessionEvent::Damaged);
-        });
-        let header = postcard::to_stdvec(&(&self.header, signed_hash.ok()?.signature));
-        Some((header.expect("a header is serializable"), ciphertext))
+        let VerifiedPiece { signature, ciphertext } = get_piece()?;
+        self.session.seal_pacer.record_upload(self.header.index);
+        let header = postcard::to_stdvec(&(&self.header, signature)).expect("a header is serializable");
+        Some(LoadedPiece { header, payload: ciphertext })
+    }
+}
+
+impl OutgoingPiece for ClaimedPiece {
+    fn get_cached(&self) -> Option<LoadedPiece> {
+        self.prepare_upload(|| self.session.cache.lock().get_piece(self.header.index))
+    }
+
+    fn load(&self) -> Option<LoadedPiece> {
+        self.prepare_upload(|| {
+            let index = self.header.index;
+            let result = self.session.copy.read_piece(index).inspect_err(|error| {
+                tracing::warn!(file_id = %self.session.file_id, index, %error, "cannot serve a piece");
+                self.session.report_event(SessionEvent::Damaged);
+            });
+            let (ciphertext, SignedHash { signature, .. }) = result.ok()?;
+            Some(VerifiedPiece { signature, ciphertext: Arc::new(ciphertext) })
+        })
     }
 }
 
@@ -81,12 +130,13 @@ mod tests {
         let store = PieceStore::open(directory.path().join("store")).unwrap();
         let (engine, _events) = tokio::sync::mpsc::unbounded_channel();
         let session = Session::new(file_id, store.create_copy(file_id, layout).unwrap(), engine);
+        session.cache.lock().set_capacity(1);
 
         let sign_piece = |key: &SigningKey, ciphertext: &[u8]| ReceivedPiece {
             peer: peer_key.device_id(),
             index: 0,
             signature: SignedHash::sign(key, file_id, layout, 0, hash_piece(ciphertext)).signature,
-            ciphertext: ciphertext.to_vec(),
+            ciphertext: ciphertext.into(),
         };
         let ciphertext = vec![7; layout.ciphertext_len(0)];
         let mut altered_piece = sign_piece(&sharer_key, &ciphertext);
@@ -101,11 +151,14 @@ mod tests {
         for (case, piece) in cases {
             assert_eq!(store_piece(&session, piece).unwrap(), PieceVerdict::Invalid, "{case}");
             assert!(session.copy.list_present_pieces().is_empty(), "{case}");
+            assert!((0..2).all(|index| session.cache.lock().get_piece(index).is_none()), "{case}");
         }
 
         assert_eq!(store_piece(&session, sign_piece(&sharer_key, &ciphertext)).unwrap(), PieceVerdict::Stored);
-        let mut stored_ciphertext = Vec::new();
-        session.copy.read_piece(0, &mut stored_ciphertext).unwrap();
-        assert_eq!(stored_ciphertext, ciphertext);
+        assert_eq!(*session.copy.read_piece(0).unwrap().0, ciphertext);
+        let mut cache = session.cache.lock();
+        assert_eq!(**cache.get_piece(0).unwrap().ciphertext, ciphertext);
+        cache.set_capacity(0);
+        assert!(cache.get_piece(0).is_none());
     }
 }

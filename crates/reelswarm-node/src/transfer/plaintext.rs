@@ -6,7 +6,7 @@ use parking_lot::{Mutex, RwLock};
 use reelswarm_crypto::{
     Digest, FileKey, PieceCipher, PieceLayout, SubtreeHash, combine_subtrees, hash_plaintext_piece,
 };
-use reelswarm_store::{StagedOutput, WriteOutcome};
+use reelswarm_store::{PooledBuffer, StagedOutput, WriteOutcome};
 use tokio::sync::{Notify, SetOnce};
 
 use crate::error::NodeError;
@@ -42,10 +42,10 @@ impl PlaintextWriter {
         self.subtree_hashes.lock()[index as usize].is_some()
     }
 
-    /// Decrypts `ciphertext` in place.
-    pub fn write_piece(&self, index: u32, ciphertext: &mut [u8]) {
+    pub fn write_piece(&self, index: u32, ciphertext: &[u8]) {
         self.use_output(|output| {
-            let plaintext = self.cipher.open_piece(index, ciphertext).map_err(NodeError::other)?;
+            let plaintext = &mut PooledBuffer::new(self.layout.plaintext_len(index));
+            self.cipher.open_piece(index, ciphertext, plaintext).map_err(NodeError::other)?;
             let subtree_hash = hash_plaintext_piece(self.layout, index, plaintext);
             if matches!(output.write_at(self.layout.plaintext_offset(index), plaintext)?, WriteOutcome::Written) {
                 self.subtree_hashes.lock()[index as usize] = Some(subtree_hash);

@@ -9,8 +9,9 @@ use reelswarm_crypto::{
     FileId, FileKey, PieceCipher, PieceLayout, SignedHash, SigningKey, SubtreeHash, combine_subtrees, hash_piece,
     hash_plaintext_piece,
 };
-use reelswarm_store::Source;
+use reelswarm_store::{PooledBuffer, Source};
 
+use super::piece_cache::VerifiedPiece;
 use super::session::{Session, SessionEvent};
 use super::{Phase, ShareOptions, Transfers, WORKER_COUNT, run_blocking};
 use crate::control::ShareDescription;
@@ -97,20 +98,24 @@ struct Sealer {
 
 impl Sealer {
     fn seal_pieces(&self) -> Result<(), NodeError> {
-        let (layout, mut buffer) = (self.session.copy.layout(), Vec::new());
+        let layout = self.session.copy.layout();
         loop {
             let index = self.next_index.fetch_add(1, Ordering::Relaxed);
             if index >= layout.piece_count() {
                 return Ok(());
             }
-            buffer.resize(layout.plaintext_len(index), 0);
-            self.source.read_at(layout.plaintext_offset(index), &mut buffer)?;
-            let subtree_hash = hash_plaintext_piece(layout, index, &buffer);
+            self.session.seal_pacer.wait_for_upload(index);
+            let mut buffer = PooledBuffer::new(layout.ciphertext_len(index));
+            let plaintext = &mut buffer[..layout.plaintext_len(index)];
+            self.source.read_at(layout.plaintext_offset(index), plaintext)?;
+            let subtree_hash = hash_plaintext_piece(layout, index, plaintext);
             self.subtree_hashes.lock()[index as usize] = subtree_hash;
             self.cipher.seal_piece(index, &mut buffer);
             let signed_hash =
                 SignedHash::sign(&self.signing_key, self.session.file_id, layout, index, hash_piece(&buffer));
             self.session.copy.write_piece(index, &buffer, signed_hash)?;
+            let piece = VerifiedPiece { signature: signed_hash.signature, ciphertext: Arc::new(buffer) };
+            self.session.cache.lock().insert_piece(index, piece);
             self.session.report_event(SessionEvent::Sealed(index));
         }
     }

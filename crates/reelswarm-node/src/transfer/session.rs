@@ -9,8 +9,10 @@ use reelswarm_store::StoredCopy;
 use tokio::sync::{oneshot, watch};
 
 use super::engine::{EngineEvent, EngineSender};
-
+use super::piece_cache::PieceCache;
+use super::piece_io::StoreQueue;
 use super::plaintext::PlaintextWriter;
+use super::seal_pacer::SealPacer;
 use super::{Phase, Transfers};
 use crate::error::NodeError;
 
@@ -23,7 +25,9 @@ pub struct Session {
     pub writers: Mutex<Vec<Weak<PlaintextWriter>>>,
     /// `None` while pieces are missing.
     pub result: watch::Sender<Option<Result<(), NodeError>>>,
-
+    pub cache: Mutex<PieceCache>,
+    pub store_queue: Mutex<StoreQueue>,
+    pub seal_pacer: SealPacer,
     engine: EngineSender,
 }
 
@@ -41,6 +45,8 @@ pub enum SessionEvent {
     },
     /// The copy has lost pieces that it had.
     Damaged,
+    /// Lost pieces were found intact.
+    Restored,
     Checkpointed(Result<(), NodeError>),
     Released(Phase),
 }
@@ -53,8 +59,19 @@ pub enum PieceVerdict {
 
 impl Session {
     pub fn new(file_id: FileId, copy: Arc<StoredCopy>, engine: EngineSender) -> Arc<Self> {
-        let (writers, result) = Default::default();
-        Arc::new(Self { file_id, swarm_id: file_id.into(), copy, writers, result, engine })
+        let (writers, result, cache, store_queue) = Default::default();
+        let seal_pacer = SealPacer::new(copy.layout());
+        Arc::new(Self {
+            file_id,
+            swarm_id: file_id.into(),
+            copy,
+            writers,
+            result,
+            cache,
+            store_queue,
+            seal_pacer,
+            engine,
+        })
     }
 
     pub fn report_event(self: &Arc<Self>, event: SessionEvent) {

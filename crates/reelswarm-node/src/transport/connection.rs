@@ -11,11 +11,11 @@ use reelswarm_crypto::DeviceId;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 
-use super::frame::{FrameKind, append_frame, encode_frame_header, read_frame};
-use super::link::LinkState;
+use super::frame::{FrameKind, append_frame, encode_frame_header, read_frame, read_piece_payload};
+use super::link_state::LinkState;
 use super::rate_limit::Direction;
 use super::tls::TlsStream;
-use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent};
+use super::{LinkEvent, LoadedPiece, OutgoingPiece, Shared, SwarmEvent};
 
 /// Queued messages are joined into one write until it has this size.
 const MAX_COALESCED_BYTES: usize = 16 << 10;
@@ -65,7 +65,7 @@ async fn read_frames(
             FrameKind::Control => shared.control_events.send(LinkEvent::Message(peer, bytes)).await.is_ok(),
             FrameKind::Swarm => shared.swarm_events.send(SwarmEvent::Message(peer, bytes)).await.is_ok(),
             FrameKind::PieceHeader => {
-                let (_, payload) = read_frame(&mut reader, &[FrameKind::PiecePayload], on_progress).await?;
+                let payload = read_piece_payload(&mut reader, on_progress).await?;
                 shared.received_bytes.pieces.fetch_add(payload.len() as u64, Ordering::Relaxed);
                 state.request_lanes(payload.len());
                 let is_same_site = state.is_same_site.load(Ordering::Relaxed);
@@ -91,15 +91,18 @@ async fn write_frames(
 ) -> io::Result<()> {
     // The stream keeps a load in progress while messages are written, so they never wait for the disk.
     let mut loaded_pieces = pin!(pieces.filter_map(|piece| async move {
-        let (content, piece) = tokio::task::spawn_blocking(move || (piece.load(), piece)).await.ok()?;
-        let (header, payload) = content?;
+        let (content, piece) = match piece.get_cached() {
+            None => tokio::task::spawn_blocking(move || (piece.load(), piece)).await.ok()?,
+            content => (content, piece),
+        };
+        let LoadedPiece { header, payload } = content?;
         let is_same_site = state.is_same_site.load(Ordering::Relaxed);
         shared.rate_limiters.wait_for_budget(is_same_site, Direction::Send, payload.len()).await;
         Some((piece, header, payload))
     }));
     loop {
         let mut buffer = Vec::new();
-        let (_piece, payload) = tokio::select! {
+        let piece = tokio::select! {
             biased;
             Some(first_message) = async { messages.as_mut()?.recv().await } => {
                 let mut next_message = Some(first_message);
@@ -110,18 +113,19 @@ async fn write_frames(
                     let queue = messages.as_mut().filter(|_| buffer.len() < MAX_COALESCED_BYTES);
                     next_message = queue.and_then(|queue| queue.try_recv().ok());
                 }
-                (None, Vec::new())
+                None
             }
             Some((piece, header, payload)) = loaded_pieces.next() => {
                 state.has_sent_data.store(true, Ordering::Relaxed);
                 append_frame(&mut buffer, FrameKind::PieceHeader, &header)?;
                 buffer.extend(encode_frame_header(FrameKind::PiecePayload, payload.len())?);
-                (Some(piece), payload)
+                Some((piece, payload))
             }
             else => return Ok(()),
         };
+        let payload = piece.as_ref().map_or(&[][..], |(_, payload)| &payload[..]);
         state.needs_keepalive.store(false, Ordering::Relaxed);
-        writer.write_all_buf(&mut Buf::chain(buffer.as_slice(), payload.as_slice())).await?;
+        writer.write_all_buf(&mut Buf::chain(buffer.as_slice(), payload)).await?;
         writer.flush().await?;
         shared.sent_bytes.messages.fetch_add(buffer.len() as u64, Ordering::Relaxed);
         shared.sent_bytes.pieces.fetch_add(payload.len() as u64, Ordering::Relaxed);

@@ -3,6 +3,7 @@
 use std::io;
 
 use reelswarm_crypto::{MAX_PIECE_BYTES, TAG_BYTES};
+use reelswarm_store::PooledBuffer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Holds the largest entry, and limits the memory that one connection can occupy.
@@ -10,7 +11,8 @@ pub const MAX_CONTROL_MESSAGE_BYTES: usize = 1 << 20;
 /// Holds an admission chain. Anyone who can reach the port may send this much.
 pub const MAX_GUEST_REQUEST_BYTES: usize = 256 << 10;
 pub const MAX_GUEST_RESPONSE_BYTES: usize = 4 << 20;
-const MAX_HANDSHAKE_BYTES: usize = 64;
+/// Leaves room for the fields that later wire versions append.
+const MAX_HANDSHAKE_BYTES: usize = 1024;
 /// Holds the most fragmented piece set of the largest file.
 const MAX_SWARM_MESSAGE_BYTES: usize = 1 << 20;
 
@@ -74,20 +76,46 @@ pub async fn read_frame(
     expected_kinds: &[FrameKind],
     on_progress: impl Fn(),
 ) -> io::Result<(FrameKind, Vec<u8>)> {
+    let (kind, payload_bytes) = read_frame_header(reader, expected_kinds).await?;
+    let mut payload = vec![0; payload_bytes];
+    fill_buffer(reader, &mut payload, on_progress).await?;
+    Ok((kind, payload))
+}
+
+/// As [`read_frame`], for a [`FrameKind::PiecePayload`].
+pub async fn read_piece_payload(
+    reader: &mut (impl AsyncRead + Unpin),
+    on_progress: impl Fn(),
+) -> io::Result<PooledBuffer> {
+    let mut payload = PooledBuffer::new(read_frame_header(reader, &[FrameKind::PiecePayload]).await?.1);
+    fill_buffer(reader, &mut payload, on_progress).await?;
+    Ok(payload)
+}
+
+async fn read_frame_header(
+    reader: &mut (impl AsyncRead + Unpin),
+    expected_kinds: &[FrameKind],
+) -> io::Result<(FrameKind, usize)> {
     let header = reader.read_u32().await?;
     let (kind_number, payload_bytes) = (header >> 24, header as usize & 0xff_ffff);
     let kind = *(expected_kinds.iter().find(|kind| **kind as u32 == kind_number))
         .ok_or_else(|| io::Error::other(format!("frame has kind {kind_number}, expected {expected_kinds:?}")))?;
     kind.check_length(payload_bytes)?;
-    let mut payload = Vec::with_capacity(payload_bytes);
-    let mut reader = reader.take(payload_bytes as u64);
-    while payload.len() < payload_bytes {
-        if reader.read_buf(&mut payload).await? == 0 {
+    Ok((kind, payload_bytes))
+}
+
+async fn fill_buffer(
+    reader: &mut (impl AsyncRead + Unpin),
+    mut buffer: &mut [u8],
+    on_progress: impl Fn(),
+) -> io::Result<()> {
+    while !buffer.is_empty() {
+        if reader.read_buf(&mut buffer).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         on_progress();
     }
-    Ok((kind, payload))
+    Ok(())
 }
 
 pub async fn read_payload(reader: &mut (impl AsyncRead + Unpin), kind: FrameKind) -> io::Result<Vec<u8>> {

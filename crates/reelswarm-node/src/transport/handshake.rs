@@ -14,6 +14,8 @@ use super::frame::{FrameKind, read_payload, write_frame};
 use super::socket::configure_socket;
 use super::tls::{TlsIdentity, TlsStream};
 
+/// The highest version that this device implements. Each side sends its own, and the lower one applies. A later version
+/// may only append to [`Hello`] and [`HelloReply`].
 pub const WIRE_VERSION: u16 = 1;
 /// Covers three round trips on a saturated link and one lost SYN.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,8 +47,10 @@ pub async fn write_handshake(stream: &mut TlsStream, message: impl Serialize) ->
 pub async fn read_handshake<T: DeserializeOwned>(stream: &mut TlsStream) -> io::Result<T> {
     let payload = read_payload(stream, FrameKind::Handshake).await?;
     let (version, message) = postcard::take_from_bytes::<u16>(&payload).map_err(io::Error::other)?;
-    if version != WIRE_VERSION {
-        return Err(io::Error::other(format!("peer has wire version {version}, this device has {WIRE_VERSION}")));
+    if version < WIRE_VERSION {
+        return Err(io::Error::other(format!(
+            "peer has wire version {version}, expected at least {WIRE_VERSION}; upgrade reelswarm on it"
+        )));
     }
     postcard::from_bytes(message).map_err(io::Error::other)
 }

@@ -5,17 +5,18 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::connection::{Message, WriteQueues, run_connection};
 use super::frame::FrameKind;
 use super::handshake::{Hello, HelloReply, LinkNonce, dial_peer, write_handshake};
+use super::link_state::LinkState;
 use super::socket::configure_lane;
 use super::tls::TlsStream;
 use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent, spawn_on_event_loop};
@@ -23,8 +24,6 @@ use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent, spawn_on_event_loop};
 /// A peer that lets more than this accumulate is not reading, and its link is closed.
 const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_QUEUE_LENGTH: usize = 8192;
-/// Larger pieces travel on lanes, so that no message waits behind them.
-const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
 /// Spreads disk reads and TLS over enough cores for 10 Gbit/s.
 const LAN_LANE_COUNT: usize = 3;
 /// One TCP flow collapses under delay plus loss.
@@ -44,33 +43,6 @@ pub struct Connection {
     pub peer_nonce: LinkNonce,
     pub is_lane: bool,
     pub is_inbound: bool,
-}
-
-/// State that the connections of one link share.
-#[derive(Default)]
-pub struct LinkState {
-    pub queued_message_bytes: AtomicUsize,
-    /// These three are set by the connections and cleared at every `CHECK_INTERVAL`.
-    pub has_sent_data: AtomicBool,
-    pub has_received_data: AtomicBool,
-    pub has_received_keepalive: AtomicBool,
-    /// Whether data has arrived since the last write.
-    pub needs_keepalive: AtomicBool,
-    pub is_same_site: AtomicBool,
-    has_lanes: AtomicBool,
-    lanes_required: Notify,
-    close_requested: Notify,
-}
-
-impl LinkState {
-    /// Returns whether a piece of `piece_bytes` belongs on a lane and one is open.
-    pub fn request_lanes(&self, piece_bytes: usize) -> bool {
-        let (is_large, has_lanes) = (piece_bytes > MAX_PRIMARY_PIECE_BYTES, self.has_lanes.load(Ordering::Relaxed));
-        if is_large && !has_lanes {
-            self.lanes_required.notify_one();
-        }
-        is_large && has_lanes
-    }
 }
 
 #[derive(Clone)]
@@ -271,7 +243,7 @@ impl Link {
         let Connection { mut stream, is_lane, is_inbound, .. } = *connection;
         let is_same_site = self.update_site();
         let queues = if is_lane {
-            configure_lane(stream.get_ref().0, is_same_site).map_err(CloseReason::Failed)?;
+            configure_lane(stream.get_ref().0.socket(), is_same_site).map_err(CloseReason::Failed)?;
             self.handle.state.has_lanes.store(true, Ordering::Relaxed);
             Some(WriteQueues { messages: None, pieces: self.lane_piece_queue.clone() })
         } else {

@@ -13,8 +13,10 @@ mod event_loop;
 mod frame;
 mod handshake;
 mod link;
+mod link_state;
 mod listener;
 mod rate_limit;
+mod record_socket;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -27,6 +29,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, SigningKey};
+use reelswarm_store::PooledBuffer;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -70,7 +73,7 @@ pub enum LinkEvent {
 pub enum SwarmEvent {
     Disconnected(DeviceId),
     Message(DeviceId, Vec<u8>),
-    Piece { peer: DeviceId, header: Vec<u8>, payload: Vec<u8> },
+    Piece { peer: DeviceId, header: Vec<u8>, payload: PooledBuffer },
 }
 
 /// A request from a device that proved possession of the key `peer` and may not be a member.
@@ -85,8 +88,15 @@ pub struct GuestRequest {
 /// A piece that is queued for a peer. It is loaded only when a connection is ready to write it, so
 /// queued pieces take no memory. It is dropped once it is written or its link has closed.
 pub trait OutgoingPiece: Send + Sync + 'static {
-    /// Returns the header and the payload, or `None` to send nothing. May block on the disk.
-    fn load(&self) -> Option<(Vec<u8>, Vec<u8>)>;
+    /// Returns the piece if it is in memory. Does not block.
+    fn get_cached(&self) -> Option<LoadedPiece>;
+    /// Returns the piece, or `None` to send nothing. May block on the disk.
+    fn load(&self) -> Option<LoadedPiece>;
+}
+
+pub struct LoadedPiece {
+    pub header: Vec<u8>,
+    pub payload: Arc<PooledBuffer>,
 }
 
 pub struct TransportEvents {

@@ -1,4 +1,5 @@
-//! Configured limits on piece traffic. Messages are never limited.
+//! Configured limits on piece traffic. Messages take none of the budget, but a received message waits for the small
+//! pieces that precede it on the primary connection.
 
 use std::num::NonZeroU64;
 use std::time::Duration;

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::io::AsyncWriteExt;
 
 use super::frame::read_frame;
-use super::handshake::{Hello, dial_peer};
+use super::handshake::{Hello, HelloReply, WIRE_VERSION, dial_peer};
 use super::*;
 
 /// Only ends a test that would otherwise hang.
@@ -70,8 +70,12 @@ async fn start_pair() -> (Endpoint, Endpoint) {
 struct FilledPiece(u8);
 
 impl OutgoingPiece for FilledPiece {
-    fn load(&self) -> Option<(Vec<u8>, Vec<u8>)> {
-        Some((vec![self.0], vec![self.0; 1 << 18]))
+    fn get_cached(&self) -> Option<LoadedPiece> {
+        self.load().filter(|_| self.0.is_multiple_of(2))
+    }
+
+    fn load(&self) -> Option<LoadedPiece> {
+        Some(LoadedPiece { header: vec![self.0], payload: Arc::new(vec![self.0; 1 << 18][..].into()) })
     }
 }
 
@@ -116,6 +120,17 @@ async fn other_device_at_the_expected_address_receives_nothing() {
 }
 
 #[tokio::test]
+async fn later_wire_version_with_appended_fields_is_accepted() {
+    let (first, second) = start_pair().await;
+    let socket = tokio::net::TcpStream::connect(&first.address).await.unwrap();
+    let mut stream = tls::TlsIdentity::new(&second.key).connect(socket, first.id).await.unwrap();
+    let hello = postcard::to_stdvec(&(WIRE_VERSION + 1, Hello::Primary([0; 8]), "appended")).unwrap();
+    frame::write_frame(&mut stream, FrameKind::Handshake, &hello).await.unwrap();
+    let reply = frame::read_payload(&mut stream, FrameKind::Handshake).await.unwrap();
+    assert!(matches!(postcard::from_bytes(&reply), Ok((WIRE_VERSION, HelloReply::Accepted(_)))));
+}
+
+#[tokio::test]
 async fn restarted_peer_replaces_its_stale_link() {
     let (mut first, second) = start_pair().await;
     second.transport.send_control(first.id, vec![1]);
@@ -137,7 +152,7 @@ async fn large_pieces_reach_a_device_that_only_dials_out() {
     for number in 0..20 {
         sender.transport.send_piece(receiver.id, 1 << 18, Arc::new(FilledPiece(number)));
         let Some(SwarmEvent::Piece { header, payload, .. }) = receiver.events.swarm.recv().await else { panic!() };
-        assert!((header, payload) == FilledPiece(number).load().unwrap());
+        assert!(header == [number] && *payload == vec![number; 1 << 18]);
     }
 }
 

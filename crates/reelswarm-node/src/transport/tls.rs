@@ -19,7 +19,9 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use zeroize::Zeroizing;
 
-pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
+use super::record_socket::RecordSocket;
+
+pub type TlsStream = tokio_rustls::TlsStream<RecordSocket>;
 
 /// The DER bytes that precede a 32-byte Ed25519 seed in PKCS #8 (RFC 8410, section 7).
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -63,7 +65,7 @@ impl TlsIdentity {
 
     pub async fn connect(&self, socket: TcpStream, expected_peer: DeviceId) -> io::Result<TlsStream> {
         let address = socket.peer_addr()?;
-        let stream = self.connector.connect(ServerName::from(address.ip()), socket).await?.into();
+        let stream = self.connector.connect(ServerName::from(address.ip()), RecordSocket::new(socket)).await?.into();
         match get_peer_id(&stream)? {
             peer if peer == expected_peer => Ok(stream),
             peer => Err(io::Error::other(format!("{address} is device {peer}, expected device {expected_peer}"))),
@@ -71,7 +73,7 @@ impl TlsIdentity {
     }
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(TlsStream, DeviceId)> {
-        let stream = self.acceptor.accept(socket).await?.into();
+        let stream = self.acceptor.accept(RecordSocket::new(socket)).await?.into();
         let peer = get_peer_id(&stream)?;
         Ok((stream, peer))
     }

@@ -20,6 +20,7 @@ use self::ranges::RangeSet;
 use self::staging::StagingDirectory;
 pub(crate) use self::staging::remove_registered_staging;
 use self::tree::StagedTree;
+use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
 use crate::platform;
 
@@ -42,8 +43,7 @@ pub struct StagedOutput {
     written_ranges: Mutex<RangeSet>,
     /// The kernel reports a writeback error once, so syncs are serialized and a failure is permanent.
     has_sync_failed: Mutex<bool>,
-    /// The kernel serializes writes to one file, and its waiters spin. Waiters on this lock sleep.
-    write_lock: Mutex<()>,
+    writer: BulkWriter,
 }
 
 enum Content {
@@ -89,18 +89,16 @@ impl StagedOutput {
         if let Content::File(file) = &content {
             platform::allocate_file(file, size_bytes).add_context("allocate", &path)?;
         }
-        let (written_ranges, has_sync_failed, write_lock) = Default::default();
-        Ok(Self { path, parent_directory, size_bytes, content, staging, written_ranges, has_sync_failed, write_lock })
+        let (written_ranges, has_sync_failed) = Default::default();
+        let writer = BulkWriter::new(size_bytes);
+        Ok(Self { path, parent_directory, size_bytes, content, staging, written_ranges, has_sync_failed, writer })
     }
 
     /// Writes `bytes` at `offset` of the file or of the directory's packed stream.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
         check_range(offset, bytes.len(), self.size_bytes)?;
         match &self.content {
-            Content::File(file) => {
-                let _guard = self.write_lock.lock();
-                platform::write_at(file, offset, bytes).add_context("write", &self.path)?;
-            }
+            Content::File(file) => self.writer.write_at(file, offset, bytes).add_context("write", &self.path)?,
             Content::Tree(tree) => {
                 if tree.write_at(offset, bytes)? == WriteOutcome::Deferred {
                     return Ok(WriteOutcome::Deferred);

@@ -4,7 +4,6 @@
 //! fsync fails, because the kernel may then serve data that is not on disk, or when its file is deleted or truncated.
 
 use std::fs::{self, File};
-use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,6 +13,8 @@ use reelswarm_crypto::{Digest, FileId, PieceLayout, SignedHash, hash_piece};
 
 use super::format::{self, PieceMetadata, Record};
 use super::state::CopyState;
+use crate::buffer::PooledBuffer;
+use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::platform;
 
@@ -28,8 +29,7 @@ pub struct StoredCopy {
     is_invalid: AtomicBool,
     state: Mutex<CopyState>,
     write_finished: Condvar,
-    /// The kernel serializes writes to one file, and its waiters spin. Waiters on this lock sleep.
-    write_lock: Mutex<()>,
+    writer: BulkWriter,
     /// The end offset of the last marker. Its lock serializes log appends, and is acquired before `state`.
     log_end: Mutex<u64>,
 }
@@ -52,7 +52,7 @@ impl StoredCopy {
             is_invalid: AtomicBool::new(false),
             state: Mutex::new(state),
             write_finished: Condvar::new(),
-            write_lock: Mutex::new(()),
+            writer: BulkWriter::new(format::get_log_offset(layout)),
             log_end: Mutex::new(log_end),
         })
     }
@@ -109,10 +109,7 @@ impl StoredCopy {
             return Ok(());
         }
         state.writing_pieces.insert(piece_index);
-        let result = MutexGuard::unlocked(&mut state, || {
-            let _guard = self.write_lock.lock();
-            platform::write_at(&self.file, offset, data)
-        });
+        let result = MutexGuard::unlocked(&mut state, || self.writer.write_at(&self.file, offset, data));
         state.writing_pieces.remove(&piece_index);
         self.write_finished.notify_all();
         result.add_context("write", &self.path)?;
@@ -120,26 +117,39 @@ impl StoredCopy {
         Ok(())
     }
 
-    /// Replaces the content of `buffer` with the verified ciphertext of a piece, including its tag.
+    /// Returns the verified ciphertext of a piece, including its tag.
     ///
     /// Damage of any kind makes the piece absent and the copy uncommitted, and returns [`StoreError::CorruptPiece`].
-    pub fn read_piece(&self, piece_index: u32, buffer: &mut Vec<u8>) -> Result<SignedHash> {
+    pub fn read_piece(&self, piece_index: u32) -> Result<(PooledBuffer, SignedHash)> {
         let file_id = self.file_id;
         let corrupt_piece = StoreError::CorruptPiece { file_id, piece_index };
         match self.check_file(format::get_log_offset(self.layout)) {
             Err(StoreError::CopyLost { .. }) => return Err(corrupt_piece),
             result => result?,
         }
-        let PieceMetadata { tag, signed_hash } = self.require_piece(&self.state.lock(), piece_index)?;
-        if self.read_piece_data(piece_index, buffer).is_ok() {
-            buffer.extend_from_slice(tag.as_slice());
-            if hash_piece(buffer) == signed_hash.hash {
-                return Ok(signed_hash);
+        let metadata = self.require_piece(&self.state.lock(), piece_index)?;
+        let Some(ciphertext) = self.read_verified_data(piece_index, metadata) else {
+            self.discard_piece(piece_index);
+            return Err(corrupt_piece);
+        };
+        Ok((ciphertext, metadata.signed_hash))
+    }
+
+    /// Rereads the pieces that were discarded after a commit, and makes those present that are intact, as they are
+    /// after a transient read error. Returns their count.
+    pub fn restore_pieces(&self) -> usize {
+        let discarded_pieces = self.state.lock().discarded_pieces.clone();
+        let mut restored_count = 0;
+        for (piece_index, metadata) in discarded_pieces {
+            if self.read_verified_data(piece_index, metadata).is_some() {
+                let mut state = self.state.lock();
+                if state.get_piece(piece_index).is_none() && !state.writing_pieces.contains(&piece_index) {
+                    state.set_piece(piece_index, Some(metadata));
+                    restored_count += 1;
+                }
             }
         }
-        buffer.clear();
-        self.discard_piece(piece_index);
-        Err(corrupt_piece)
+        restored_count
     }
 
     /// Makes the pieces stored so far survive power loss.
@@ -155,11 +165,6 @@ impl StoredCopy {
             self.checkpoint()?;
         }
         result
-    }
-
-    /// Checks with one `stat` that the file was not deleted, replaced or truncated.
-    pub fn verify_presence(&self) -> Result<()> {
-        self.check_file(*self.log_end.lock())
     }
 
     /// Reads the header and the log again, to detect damage to metadata that this handle has cached.
@@ -198,7 +203,8 @@ impl StoredCopy {
         self.check_valid()
     }
 
-    /// Like [`Self::verify_presence`], but never waits for a running checkpoint, which checks the log length itself.
+    /// Whether the file was neither deleted, replaced nor truncated. Never waits for a running checkpoint, which checks
+    /// the log length itself.
     pub(super) fn is_file_intact(&self) -> bool {
         let log_end = self.log_end.try_lock().map(|log_end| *log_end);
         self.check_file(log_end.unwrap_or(format::get_log_offset(self.layout))).is_ok()
@@ -208,21 +214,12 @@ impl StoredCopy {
         state.get_piece(piece_index).copied().ok_or(StoreError::MissingPiece { file_id: self.file_id, piece_index })
     }
 
-    fn read_piece_data(&self, piece_index: u32, buffer: &mut Vec<u8>) -> io::Result<()> {
-        let offset = format::get_piece_offset(self.layout, piece_index);
-        let data_bytes = self.layout.plaintext_len(piece_index);
-        let mut filled_bytes = 0;
-        // Reading into spare capacity avoids zeroing it, but reads the whole capacity, so that must not be much larger.
-        if buffer.len() < data_bytes && buffer.capacity() <= data_bytes + data_bytes / 8 {
-            buffer.clear();
-            buffer.reserve_exact(self.layout.ciphertext_len(piece_index));
-            let read_bytes = rustix::io::retry_on_intr(|| {
-                rustix::io::pread(&self.file, rustix::buffer::spare_capacity(buffer), offset)
-            })?;
-            filled_bytes = read_bytes.min(data_bytes);
-        }
-        buffer.resize(data_bytes, 0);
-        self.file.read_exact_at(&mut buffer[filled_bytes..], offset + filled_bytes as u64)
+    fn read_verified_data(&self, piece_index: u32, metadata: PieceMetadata) -> Option<PooledBuffer> {
+        let mut ciphertext = PooledBuffer::new(self.layout.ciphertext_len(piece_index));
+        let (data, tag) = ciphertext.split_at_mut(self.layout.plaintext_len(piece_index));
+        self.file.read_exact_at(data, format::get_piece_offset(self.layout, piece_index)).ok()?;
+        tag.copy_from_slice(metadata.tag.as_slice());
+        (hash_piece(&ciphertext) == metadata.signed_hash.hash).then_some(ciphertext)
     }
 
     fn discard_piece(&self, piece_index: u32) {

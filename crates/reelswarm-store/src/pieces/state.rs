@@ -1,6 +1,6 @@
 //! The in-memory metadata of a stored copy, and its conversion from and to log records.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io;
 
@@ -18,6 +18,8 @@ pub(super) struct CopyState {
     pub dirty_pieces: Vec<u32>,
     /// Indices with a write in progress.
     pub writing_pieces: HashSet<u32>,
+    /// The last metadata of each piece that became absent after a commit.
+    pub discarded_pieces: BTreeMap<u32, PieceMetadata>,
 }
 
 impl CopyState {
@@ -54,6 +56,10 @@ impl CopyState {
             self.present_count = self.present_count + usize::from(metadata.is_some()) - usize::from(previous.is_some());
             self.dirty_pieces.push(piece_index);
             self.is_committed = false;
+            match previous.filter(|_| metadata.is_none() && self.was_ever_committed) {
+                Some(previous) => self.discarded_pieces.insert(piece_index, previous),
+                None => self.discarded_pieces.remove(&piece_index),
+            };
         }
     }
 

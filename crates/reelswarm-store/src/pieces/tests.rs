@@ -69,10 +69,11 @@ impl Fixture {
 
     /// Checks the content of each present piece. Returns their count and whether the copy is committed.
     fn verify_copy(&self) -> (usize, bool) {
-        let (copy, mut buffer) = (self.create_copy(), Vec::new());
+        let copy = self.create_copy();
         for index in copy.list_present_pieces().into_iter().rev() {
-            assert_eq!(copy.read_piece(index, &mut buffer).unwrap(), build_signed_hash(&buffer));
-            assert!(buffer == self.pieces[index as usize], "content of piece {index}");
+            let (buffer, signed_hash) = copy.read_piece(index).unwrap();
+            assert_eq!(signed_hash, build_signed_hash(&buffer));
+            assert!(*buffer == self.pieces[index as usize], "content of piece {index}");
         }
         assert_eq!(self.is_listed_as_committed(), copy.is_committed());
         (copy.list_present_pieces().len(), copy.is_committed())
@@ -119,7 +120,7 @@ fn invalid_input_is_rejected() {
     let copy = fixture.create_copy();
     fixture.write_piece(&copy, 0).unwrap();
     assert_error!(copy.commit(fixture.manifest_root), MissingPiece);
-    assert_error!(copy.read_piece(u32::MAX, &mut Vec::new()), MissingPiece);
+    assert_error!(copy.read_piece(u32::MAX), MissingPiece);
     assert_error!(copy.write_piece(3, &fixture.pieces[0], build_signed_hash(b"a")), CopyMismatch);
     assert_error!(copy.write_piece(2, &fixture.pieces[0], build_signed_hash(b"a")), CopyMismatch);
     assert_error!(fixture.store.create_copy(FILE_ID, PieceLayout::new(1).unwrap()), CopyMismatch);
@@ -209,10 +210,30 @@ fn corrupt_piece_stays_absent_after_restart_until_repaired() {
     let fixture = Fixture::new(THREE_PIECE_BYTES);
     let copy = fixture.create_committed_copy();
     fixture.overwrite_bytes(format::get_piece_offset(fixture.layout, 1), b"corrupt");
-    assert_error!(copy.read_piece(1, &mut Vec::new()), CorruptPiece);
+    assert_error!(copy.read_piece(1), CorruptPiece);
     drop(copy);
     assert_eq!(fixture.verify_copy(), (2, false));
     fixture.create_committed_copy();
+}
+
+#[test]
+fn piece_that_is_readable_again_is_restored_before_and_after_a_restart() {
+    for should_reopen in [false, true] {
+        let fixture = Fixture::new(THREE_PIECE_BYTES);
+        let (mut copy, offset) = (fixture.create_committed_copy(), format::get_piece_offset(fixture.layout, 1));
+        fixture.overwrite_bytes(offset, b"corrupt");
+        assert_error!(copy.read_piece(1), CorruptPiece);
+        assert_eq!(copy.restore_pieces(), 0);
+        fixture.overwrite_bytes(offset, &fixture.pieces[1][..7]);
+        if should_reopen {
+            drop(copy);
+            copy = fixture.create_copy();
+        }
+        assert_eq!(copy.restore_pieces(), 1);
+        copy.commit(fixture.manifest_root).unwrap();
+        drop(copy);
+        assert_eq!(fixture.verify_copy(), (3, true));
+    }
 }
 
 #[test]
@@ -246,7 +267,7 @@ fn deletion_and_truncation_are_detected_with_an_open_descriptor() {
         let copy = fixture.create_committed_copy();
         inject_fault(&fixture.copy_path).unwrap();
         assert!(!fixture.is_listed_as_committed());
-        assert_error!(copy.read_piece(0, &mut Vec::new()), CorruptPiece);
+        assert_error!(copy.read_piece(0), CorruptPiece);
         assert!(!copy.is_committed() && !copy.has_piece(1));
     }
 }
@@ -314,7 +335,7 @@ fn fuzzed_records_with_valid_checksums_never_yield_wrong_pieces() {
     let log_end = file.metadata().unwrap().len();
     let metadata = format::PieceMetadata { tag: [0; 16].into(), signed_hash: build_signed_hash(b"a") };
     let record = &Record::Pieces(vec![(0, None), (1, Some(metadata))]);
-    let (mut rng, mut buffer) = (StdRng::seed_from_u64(2), Vec::new());
+    let mut rng = StdRng::seed_from_u64(2);
     for _ in 0..1000 {
         let payload = mutate_bytes(&postcard::to_stdvec(record).unwrap(), &mut rng);
         let mut frames = format::encode_frame(FILE_ID, log_end, &payload);
@@ -323,7 +344,7 @@ fn fuzzed_records_with_valid_checksums_never_yield_wrong_pieces() {
         fixture.overwrite_bytes(log_end, &frames);
         let copy = fixture.create_copy();
         for (index, expected) in (0..).zip(&fixture.pieces) {
-            assert!(copy.read_piece(index, &mut buffer).is_err() || buffer == *expected);
+            assert!(copy.read_piece(index).ok().is_none_or(|(actual, _)| *actual == *expected));
         }
     }
 }

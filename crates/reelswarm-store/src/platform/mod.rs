@@ -16,7 +16,7 @@ use rustix::fs::{CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
 use crate::error::{IoContext, Result, StoreError};
-pub(crate) use system::{has_lease_conflict, has_visible_writer, link_unnamed_file};
+pub(crate) use system::{has_lease_conflict, has_visible_writer, link_unnamed_file, request_huge_pages};
 
 /// In unit tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
 macro_rules! fail_if_injected {
@@ -115,11 +115,19 @@ pub(crate) fn check_free_space(path: &Path, needed_bytes: u64) -> Result<()> {
 }
 
 /// Sets `TCP_NOTSENT_LOWAT`, which `socket2` and `rustix` do not offer on macOS.
-#[allow(unsafe_code)]
 pub fn limit_unsent_bytes(socket: impl AsFd, max_bytes: u32) -> io::Result<()> {
-    let (descriptor, value) = (socket.as_fd().as_raw_fd(), (&raw const max_bytes).cast());
-    // SAFETY: `value` points to 4 bytes, which the call only reads.
-    check_status(unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, system::TCP_NOTSENT_LOWAT, value, 4) })
+    set_socket_option(socket, libc::IPPROTO_TCP, system::TCP_NOTSENT_LOWAT, max_bytes)
+}
+
+/// Sets `SO_RCVLOWAT`: the socket is reported as readable only once `min_bytes` have arrived.
+pub fn set_receive_threshold(socket: impl AsFd, min_bytes: u32) -> io::Result<()> {
+    set_socket_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, min_bytes)
+}
+
+#[allow(unsafe_code)]
+fn set_socket_option(socket: impl AsFd, level: libc::c_int, option: libc::c_int, value: u32) -> io::Result<()> {
+    // SAFETY: `value` has 4 bytes, which the call only reads.
+    check_status(unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, option, (&raw const value).cast(), 4) })
 }
 
 fn check_status(status: libc::c_int) -> io::Result<()> {
