@@ -111,7 +111,11 @@ class Group:
         interval_s, duration_s = 2 * 3600 / self._arguments.events_per_hour, self._arguments.duration_s
         weights = [1 / rank for rank in range(1, len(self._file_ids) + 1)]
         file_ids = self._rng.choices(self._file_ids, weights, k=math.ceil((duration_s + 2) / interval_s))
-        seeders = itertools.cycle(self._rng.sample(self._hosts, len(self._hosts)))
+        shuffled_hosts = itertools.cycle(self._rng.sample(self._hosts, len(self._hosts)))
+        seeders = [next(shuffled_hosts) for _ in file_ids]
+        pages = query_hosts(self._cluster, self._hosts, "files?is_held=true&limit=0")
+        holders = [host for host, page in pages if page["match_count"]]
+        others = set(self._hosts).difference(seeders, holders)
 
         def toggle_seeding(host: Host, file_id: str) -> None:
             request_json(self._cluster, host, "seed", {"file": file_id})
@@ -120,9 +124,9 @@ class Group:
 
         with Timeline() as timeline:
             for index, file_id in enumerate(file_ids):
-                timeline.schedule_action(index * interval_s, partial(toggle_seeding, next(seeders), file_id))
+                timeline.schedule_action(index * interval_s, partial(toggle_seeding, seeders[index], file_id))
             timeline.sleep_for(2)
-            result = measure_cost(self._testbed, duration_s)
+            result = measure_cost(self._testbed, duration_s, seeder=seeders, holder=holders, other=others)
             self._finish_timeline(timeline, duration_s)
         return result | {"command_count": 2 * len(file_ids)}
 

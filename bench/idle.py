@@ -3,11 +3,13 @@
 import argparse
 import sys
 import time
+from collections.abc import Collection
 from functools import partial
 from random import Random
 
 from bench.dataset import generate_source
 from bench.link_trace import count_received_bytes, count_sent_bytes, record_trace
+from bench.network import Host
 from bench.report import Result, summarize_values
 from bench.scenarios import add_scale_options, build_uniform_sites, read_scale
 from bench.testbed import Testbed, create_parser, run_benchmark
@@ -26,8 +28,8 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def measure_cost(testbed: Testbed, duration_s: float) -> Result:
-    """Returns the CPU use, memory and traffic per daemon over the next `duration_s`."""
+def measure_cost(testbed: Testbed, duration_s: float, **roles: Collection[Host]) -> Result:
+    """Returns the CPU use, memory and traffic per daemon over the next `duration_s`, and the traffic of `roles`."""
     cluster = testbed.get_cluster()
     meter = UsageMeter(cluster)
     with record_trace(testbed.network, None) as samples:
@@ -37,6 +39,9 @@ def measure_cost(testbed: Testbed, duration_s: float) -> Result:
     result = {"cpu_percent": 100 * usage["daemon_cpu_s"] / len(cluster.hosts) / elapsed_s}
     for template, count_bytes in (("up_{}_kb_s", count_sent_bytes), ("down_{}_kb_s", count_received_bytes)):
         result |= summarize_values(template, [count_bytes(host, *samples) / 1e3 / elapsed_s for host in cluster.hosts])
+    for role, hosts in roles.items():
+        rates = [count_sent_bytes(host, *samples) / 1e3 / elapsed_s for host in hosts]
+        result |= summarize_values(role + "_up_{}_kb_s", rates)
     return result | usage
 
 

@@ -52,9 +52,8 @@ def generate_index(arguments: argparse.Namespace, cluster: Cluster, directory: P
             "client-listen": f"{client.address}:{PORT}",
             "history-length": arguments.history_length * arguments.history_factor,
             "replacement-count": arguments.replacement_count * arguments.history_factor,
-            "holdings-batch-length": 4096,
         }
-        command = [str(cluster.binary.with_name("reelswarm-sim")), "reference", str(directory)]
+        command = [str(cluster.binary.with_name("reelswarm-sim")), "reference", str(directory), "--defer-signing"]
         command += [f"--{name}={value}" for name, value in options.items()]
         report_path.write_bytes(subprocess.check_output(command + shlex.split(arguments.generator_options)))
     return dict(json.loads(report_path.read_text()))
@@ -127,6 +126,8 @@ class Trial:
         after, cpu_s = self._network.read_traffic().hosts[client.index], self._read_usage(client).cpu_s
         time.sleep(2)  # Includes the delayed database write in the peak RSS.
         peak_rss_mb = self._read_usage(client).peak_rss_mb
+        # Read before the shutdown, which truncates the database.
+        file_stats = [path.stat() for path in cluster.get_data_directory(client).rglob("*")]
         cluster.stop_daemon(client, signal.SIGTERM)
         result = {
             "s": elapsed_s,
@@ -134,7 +135,8 @@ class Trial:
             "down_mb": (after.down - before.down) / 1e6,
             "up_mb": (after.up - before.up) / 1e6,
             "peak_rss_mb": peak_rss_mb,
-            "disk_mb": sum(path.stat().st_size for path in cluster.get_data_directory(client).rglob("*")) / 1e6,
+            "disk_mb": sum(stat.st_size for stat in file_stats) / 1e6,
+            "allocated_mb": sum(stat.st_blocks for stat in file_stats) * 512 / 1e6,
             "restart_s": self._start_daemon(client),
         }
         self._wait_for_digest(client)

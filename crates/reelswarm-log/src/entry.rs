@@ -3,7 +3,9 @@
 //! Layout: version (1 byte), group ID (32), author (32), payload, signature (64). The entry ID is the hash of
 //! everything before the signature, and the signature covers the entry ID.
 
+use std::borrow::Borrow;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use rand::CryptoRng;
@@ -27,6 +29,8 @@ const ID_BYTES: usize = 32;
 const GROUP_OFFSET: usize = 1;
 const AUTHOR_OFFSET: usize = 33;
 const PAYLOAD_OFFSET: usize = 65;
+/// Follows the payload tag and the length of the file ID.
+const FILE_ID_OFFSET: usize = PAYLOAD_OFFSET + 2;
 const SIGNATURE_BYTES: usize = 64;
 
 /// The variants are in the order of the payload tags, which is also a good order for a bulk transfer.
@@ -118,13 +122,18 @@ impl VerifiedEntry {
         (self.version() == ENTRY_VERSION).then(|| postcard::from_bytes(self.payload_bytes())).transpose()
     }
 
+    /// Returns a copy in a new allocation of the calling thread.
+    pub fn reallocate(&self) -> Self {
+        Self(self.0[..].into())
+    }
+
     /// The encoding that is stored and sent.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0[ID_BYTES..]
     }
 
     pub fn id(&self) -> EntryId {
-        EntryId::from_bytes(*self.0.first_chunk().expect("the allocation starts with the ID"))
+        EntryId::from_bytes(*self.borrow())
     }
 
     pub fn version(&self) -> u8 {
@@ -154,7 +163,8 @@ impl VerifiedEntry {
 
     /// The file of an `Offer`, `Abandon`, `Share` or `Grant`.
     pub fn file_id(&self) -> Option<FileId> {
-        self.decode_payload()?.file_id()
+        let has_file = (EntryKind::Offer..=EntryKind::Grant).contains(&self.kind());
+        has_file.then(|| FileId::from_bytes(self.read_field(FILE_ID_OFFSET)))
     }
 
     /// Reads the start of an `Offer` or `Share`, without decoding the manifest and the wraps.
@@ -182,6 +192,19 @@ impl PartialEq for VerifiedEntry {
 }
 
 impl Eq for VerifiedEntry {}
+
+/// Lets a set of entries be searched by the bytes of an ID, without a second copy of each ID.
+impl Borrow<[u8; ID_BYTES]> for VerifiedEntry {
+    fn borrow(&self) -> &[u8; ID_BYTES] {
+        self.0.first_chunk().expect("the allocation starts with the ID")
+    }
+}
+
+impl Hash for VerifiedEntry {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.id().as_bytes().hash(hasher);
+    }
+}
 
 impl fmt::Debug for VerifiedEntry {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -37,7 +37,8 @@ impl EpochNode {
 /// Clean epochs and single devices that together cover exactly the current devices.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cover {
-    pub epoch_ids: Vec<EntryId>,
+    /// Each with the number of devices that it adds, largest first.
+    pub epochs: Vec<(EntryId, usize)>,
     pub uncovered_devices: Vec<DeviceId>,
 }
 
@@ -110,13 +111,6 @@ impl EpochGraph {
         children.filter_map(|child| self.nodes[*child].entry.as_ref())
     }
 
-    /// Returns the entries of `epoch_ids` and of their ancestors, as far as they have arrived.
-    pub fn list_ancestry(&self, epoch_ids: &[EntryId]) -> Vec<&VerifiedEntry> {
-        let start = epoch_ids.iter().filter_map(|epoch_id| self.node_indexes.get(epoch_id).copied()).collect();
-        let indexes = self.collect_ancestors(start, &mut vec![false; self.nodes.len()]);
-        indexes.into_iter().filter_map(|index| self.nodes[index].entry.as_ref()).collect()
-    }
-
     /// Returns `worklist` and its ancestors. `is_visited` is scratch space, all `false` on entry and on return.
     fn collect_ancestors(&self, mut worklist: Vec<usize>, is_visited: &mut [bool]) -> Vec<usize> {
         let mut ancestors = Vec::new();
@@ -178,16 +172,17 @@ impl EpochGraph {
         heads.sort_unstable_by_key(|(epoch_id, devices)| (Reverse(devices.len()), *epoch_id));
 
         let mut is_covered = vec![false; current_flags.len()];
-        let mut epoch_ids = Vec::new();
+        let mut epochs = Vec::new();
         for (epoch_id, devices) in heads {
-            if devices.iter().filter(|index| !is_covered[**index as usize]).count() >= min_gain {
+            let gain = devices.iter().filter(|index| !is_covered[**index as usize]).count();
+            if gain >= min_gain {
                 devices.iter().for_each(|index| is_covered[*index as usize] = true);
-                epoch_ids.push(epoch_id);
+                epochs.push((epoch_id, gain));
             }
         }
         let uncovered_indexes = (0..is_covered.len()).filter(|index| current_flags[*index] && !is_covered[*index]);
         let mut uncovered_devices: Vec<_> = uncovered_indexes.map(|index| self.interner.device_ids()[index]).collect();
         uncovered_devices.sort_unstable();
-        Cover { epoch_ids, uncovered_devices }
+        Cover { epochs, uncovered_devices }
     }
 }

@@ -3,6 +3,7 @@
 use reelswarm_crypto::{DeviceId, FileId};
 use thiserror::Error;
 
+use crate::limits::{AUTHORING_QUOTA_BYTES, MIN_FILE_PREFIX_DIGITS};
 use crate::{FileState, GroupId, RemovalTarget};
 
 /// File IDs that the message of an ambiguous query names.
@@ -53,6 +54,11 @@ pub enum AuthorError {
     WrongInviter,
     #[error("every holdings slot of this device is full; unseed some files")]
     TooManyHoldings,
+    #[error(
+        "this member's entries use {used_bytes} bytes of the group's index, and the limit is {AUTHORING_QUOTA_BYTES}; \
+         retract some files on the devices that shared them"
+    )]
+    QuotaExceeded { used_bytes: u64 },
     #[error(transparent)]
     Invalid(#[from] EntryError),
 }
@@ -70,7 +76,10 @@ impl AuthorError {
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum ResolveError {
-    #[error("no file has the name or ID prefix {0:?}; `reelswarm list` shows the files")]
+    #[error(
+        "no file has the name or ID prefix {0:?}; `reelswarm list` shows the files, and a prefix needs at least \
+         {MIN_FILE_PREFIX_DIGITS} digits"
+    )]
     Unknown(String),
     #[error("{query:?} matches {} files; use one of their IDs: {}", file_ids.len(), format_candidates(file_ids))]
     Ambiguous { query: String, file_ids: Vec<FileId> },

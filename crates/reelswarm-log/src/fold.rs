@@ -3,18 +3,19 @@
 //! Invariants: the index and the set of retained entries are both functions of the entries inserted so far. Arrival
 //! order and duplicates do not affect them, and the index equals that of a log that never compacts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use reelswarm_crypto::{DeviceId, FileId};
 
-use crate::digest::DigestCache;
 use crate::epochs::EpochGraph;
 use crate::files::FileTable;
 use crate::holdings::HoldingsTable;
 use crate::membership::Membership;
-use crate::payload::{DeviceInfo, Payload};
-use crate::postponed::PostponedPool;
+use crate::payload::{DeviceInfo, Payload, Role};
+use crate::postponed::{Delivery, PostponedPool};
 use crate::register::{Register, WriteOutcome, write_register};
+use crate::shards::ShardCache;
+use crate::usage::{Account, Charge, UsageTable};
 use crate::{EntryId, EntryKind, FileRef, GroupId, VerifiedEntry};
 
 #[derive(Clone, Debug)]
@@ -27,6 +28,8 @@ pub enum InsertOutcome {
     /// Its author has no known admission. It waits in a bounded pool and appears in the `added` list of the insertion
     /// that releases it. It must not be persisted or relayed before then.
     Postponed,
+    /// The filter of [`Log::insert_filtered`] refused it.
+    Refused,
     /// The entry was verified for another group.
     OtherGroup,
 }
@@ -40,6 +43,8 @@ pub struct LogChange {
     pub dropped: Vec<VerifiedEntry>,
     /// Files whose state, key wraps or holders may have changed, sorted.
     pub changed_files: Vec<FileId>,
+    /// Devices that became current, ceased to be current or published a `DeviceInfo`.
+    pub changed_devices: Vec<DeviceId>,
     /// Whether devices, their `DeviceInfo` or the key epochs may have changed.
     pub is_membership_changed: bool,
     /// Whether entries may have been voided or restored. If so, files outside `changed_files` may have changed too.
@@ -51,7 +56,7 @@ pub struct LogChange {
 pub struct Log {
     group_id: GroupId,
     group_name: Option<String>,
-    entries: BTreeMap<EntryId, VerifiedEntry>,
+    pub(crate) entries: HashSet<VerifiedEntry>,
     postponed: PostponedPool,
     needs_upgrade: bool,
     pub(crate) membership: Membership,
@@ -61,7 +66,8 @@ pub struct Log {
     pub(crate) files: FileTable,
     pub(crate) holdings: HoldingsTable,
     pub(crate) device_infos: BTreeMap<DeviceId, Register<DeviceInfo>>,
-    pub(crate) digest_cache: DigestCache,
+    pub(crate) usage: UsageTable,
+    pub(crate) shards: ShardCache,
 }
 
 impl Log {
@@ -69,7 +75,7 @@ impl Log {
         Self {
             group_id,
             group_name: None,
-            entries: BTreeMap::new(),
+            entries: HashSet::new(),
             postponed: PostponedPool::default(),
             needs_upgrade: false,
             membership: Membership::default(),
@@ -78,7 +84,8 @@ impl Log {
             files: FileTable::default(),
             holdings: HoldingsTable::default(),
             device_infos: BTreeMap::new(),
-            digest_cache: DigestCache::default(),
+            usage: UsageTable::default(),
+            shards: ShardCache::default(),
         }
     }
 
@@ -88,31 +95,43 @@ impl Log {
         let mut log = Self::new(group_id);
         let (membership_entries, mut other_entries): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|entry| entry.kind().is_membership());
-        // The holdings precede the files, whose tables then do not add to the peak memory of the inversion.
-        let holdings_entries = other_entries.extract_if(.., |entry| entry.kind() == EntryKind::Holdings);
-        log.holdings.defer_inversion();
-        for entry in membership_entries.into_iter().chain(holdings_entries) {
-            log.fold_entry(entry, &mut Vec::new());
-        }
-        log.holdings.invert_slots();
-        for entry in other_entries {
-            log.fold_entry(entry, &mut Vec::new());
-        }
-        log.postponed.enforce_limits();
+        log.entries.reserve(membership_entries.len() + other_entries.len());
+        let fold_entry = |log: &mut Self, entry| _ = log.fold_entry((entry, None), |_, _| true, &mut Vec::new());
+        membership_entries.into_iter().for_each(|entry| fold_entry(&mut log, entry));
         log.membership.revalidate_entries();
+        log.update_devices(&mut LogChange::default());
+        // The holdings precede the files, whose tables then do not add to the peak memory of the inversion.
+        log.holdings.defer_inversion();
+        let holdings_entries = other_entries.extract_if(.., |entry| entry.kind() == EntryKind::Holdings);
+        holdings_entries.for_each(|entry| fold_entry(&mut log, entry));
+        log.holdings.invert_slots();
+        other_entries.into_iter().for_each(|entry| fold_entry(&mut log, entry));
+        log.postponed.enforce_limits();
         log
     }
 
     pub fn insert(&mut self, entry: VerifiedEntry) -> InsertOutcome {
+        self.insert_filtered(entry, None, |_, _| true)
+    }
+
+    /// Inserts an `entry` that `peer` delivered. It and each postponed entry that it releases are discarded unless
+    /// they are free or pass `is_accepted`.
+    pub fn insert_filtered(
+        &mut self,
+        entry: VerifiedEntry,
+        peer: Option<DeviceId>,
+        is_accepted: impl FnMut(&VerifiedEntry, Charge) -> bool,
+    ) -> InsertOutcome {
         let mut changed_references = Vec::new();
-        let mut outcome = self.fold_entry(entry, &mut changed_references);
+        let mut outcome = self.fold_entry((entry, peer), is_accepted, &mut changed_references);
         self.postponed.enforce_limits();
         if let InsertOutcome::Applied(change) = &mut outcome {
             change.is_validity_changed |= self.membership.revalidate_entries();
+            self.update_devices(change);
             if change.is_validity_changed {
-                self.digest_cache = DigestCache::default();
+                self.shards = ShardCache::default();
             }
-            change.changed_files.iter().for_each(|file_id| self.digest_cache.invalidate_file(*file_id));
+            change.changed_files.iter().for_each(|file_id| self.shards.invalidate_file(*file_id));
             let held_files = changed_references.into_iter().flat_map(|file_ref| self.files.resolve_reference(file_ref));
             change.changed_files.extend(held_files);
             change.changed_files.sort_unstable();
@@ -121,7 +140,12 @@ impl Log {
         outcome
     }
 
-    fn fold_entry(&mut self, entry: VerifiedEntry, changed_references: &mut Vec<FileRef>) -> InsertOutcome {
+    fn fold_entry(
+        &mut self,
+        (entry, peer): Delivery,
+        mut is_accepted: impl FnMut(&VerifiedEntry, Charge) -> bool,
+        changed_references: &mut Vec<FileRef>,
+    ) -> InsertOutcome {
         if entry.group_id() != self.group_id {
             return InsertOutcome::OtherGroup;
         }
@@ -129,27 +153,33 @@ impl Log {
             return InsertOutcome::Duplicate;
         }
         if entry.kind() != EntryKind::Genesis && !self.membership.is_known(entry.author()) {
-            self.postponed.add_entry(entry);
+            self.postponed.add_entry(entry, peer);
             return InsertOutcome::Postponed;
         }
 
         let mut change = LogChange::default();
-        let mut worklist = vec![entry];
-        while let Some(entry) = worklist.pop() {
-            if self.apply_entry(&entry, &mut change, changed_references, &mut worklist) {
+        let mut worklist = vec![(entry, peer)];
+        while let Some((entry, peer)) = worklist.pop() {
+            if self.usage.compute_charge(&entry, peer).is_some_and(|charge| !is_accepted(&entry, charge)) {
+                if change.added.is_empty() {
+                    return InsertOutcome::Refused;
+                }
+            } else if self.apply_entry(&entry, &mut change, changed_references, &mut worklist) {
+                self.usage.add_entry(&entry);
                 change.added.push(entry);
             }
         }
+        change.dropped.iter().for_each(|entry| self.usage.remove_entry(entry));
         // One released entry can supersede another. The caller never saw that one, so it goes in neither list.
         let mut transient_ids = Vec::new();
         change.dropped.retain(|entry| {
-            let was_retained = self.entries.remove(&entry.id()).is_some();
+            let was_retained = self.entries.remove(entry);
             transient_ids.extend((!was_retained).then(|| entry.id()));
             was_retained
         });
         transient_ids.sort_unstable();
         change.added.retain(|entry| transient_ids.binary_search(&entry.id()).is_err());
-        self.entries.extend(change.added.iter().map(|entry| (entry.id(), entry.clone())));
+        self.entries.extend(change.added.iter().cloned());
         if change.added.is_empty() { InsertOutcome::Obsolete } else { InsertOutcome::Applied(change) }
     }
 
@@ -160,7 +190,7 @@ impl Log {
         entry: &VerifiedEntry,
         change: &mut LogChange,
         changed_references: &mut Vec<FileRef>,
-        worklist: &mut Vec<VerifiedEntry>,
+        worklist: &mut Vec<Delivery>,
     ) -> bool {
         let Some(payload) = entry.decode_payload() else {
             self.needs_upgrade = true;
@@ -190,10 +220,15 @@ impl Log {
             Payload::DeviceInfo { version, info } => {
                 let register = Register { version, entry: entry.clone(), value: info };
                 change.is_membership_changed = true;
+                change.changed_devices.push(entry.author());
                 return record_write(write_register(&mut self.device_infos, entry.author(), register), change);
             }
             Payload::Holdings(holdings) => {
-                return record_write(self.holdings.write_slot(entry, &holdings, changed_references), change);
+                let is_indexed = self.is_current(entry.author());
+                return record_write(
+                    self.holdings.write_slot(entry, &holdings, is_indexed, changed_references),
+                    change,
+                );
             }
             Payload::Retract(retract) => return self.files.add_retraction(entry, retract, change),
             Payload::Offer { file_id, .. }
@@ -203,7 +238,20 @@ impl Log {
         }
         self.membership_version += 1;
         change.is_membership_changed = true;
+        self.update_devices(change);
         true
+    }
+
+    /// Propagates the changes of membership to the tables that depend on it.
+    fn update_devices(&mut self, change: &mut LogChange) {
+        for device_id in self.membership.take_updated_devices() {
+            let admission = self.membership.iter_admissions(device_id).next().expect("an updated device is known");
+            let account = Account { member_id: admission.member_id, is_current: self.is_current(device_id) };
+            if self.usage.assign_device(device_id, account, admission.role == Role::Admin) != account.is_current {
+                self.holdings.set_indexed(device_id, account.is_current);
+                change.changed_devices.push(device_id);
+            }
+        }
     }
 
     pub fn group_id(&self) -> GroupId {
@@ -221,24 +269,25 @@ impl Log {
     }
 
     pub fn get_entry(&self, entry_id: EntryId) -> Option<&VerifiedEntry> {
-        self.entries.get(&entry_id)
+        self.entries.get(entry_id.as_bytes())
     }
 
     pub fn contains_entry(&self, entry_id: EntryId) -> bool {
-        self.entries.contains_key(&entry_id)
+        self.entries.contains(entry_id.as_bytes())
     }
 
-    /// Iterates over the retained entries by ID.
+    /// Sorts the retained entries by ID, and iterates over them.
     pub fn iter_entries(&self) -> impl Iterator<Item = &VerifiedEntry> {
-        self.entries.values()
+        // The leading bytes decide nearly every comparison without a cache miss.
+        let get_leading_bytes =
+            |entry: &VerifiedEntry| entry.id().as_bytes().first_chunk().copied().map(u32::from_be_bytes);
+        let mut entries: Vec<_> = self.entries.iter().map(|entry| (get_leading_bytes(entry), entry)).collect();
+        entries.sort_unstable_by(|left, right| left.0.cmp(&right.0).then_with(|| left.1.id().cmp(&right.1.id())));
+        entries.into_iter().map(|(_, entry)| entry)
     }
 
     pub fn entry_count(&self) -> usize {
         self.entries.len()
-    }
-
-    pub fn postponed_count(&self) -> usize {
-        self.postponed.len()
     }
 
     /// Whether the log holds an entry of a later format version, which the index ignores.

@@ -32,7 +32,7 @@ pub(crate) struct HoldingsTable {
     interner: DeviceInterner,
     /// The files of a slot are decoded from its entry on demand rather than stored twice.
     slots: BTreeMap<(DeviceIndex, u16), Register<()>>,
-    /// One element for each slot that lists the file, so a device may occur more than once.
+    /// One element for each slot of a current device that lists the file, so a device may occur more than once.
     holders: HashMap<FileRef, Vec<PackedHolder>>,
     /// During a bulk load, collects what `holders` will contain.
     deferred_pairs: Option<Vec<(FileRef, PackedHolder)>>,
@@ -59,17 +59,18 @@ impl HoldingsTable {
         self.holders = groups.map(|group| (group[0].0, group.iter().map(|(_, holder)| *holder).collect())).collect();
     }
 
-    /// Appends the files whose holders changed to `changed_references`.
+    /// Appends the files whose holders changed to `changed_references`. `is_indexed` says whether the author is current.
     pub fn write_slot(
         &mut self,
         entry: &VerifiedEntry,
         holdings: &Holdings,
+        is_indexed: bool,
         changed_references: &mut Vec<FileRef>,
     ) -> WriteOutcome {
         let device_index = self.interner.intern_device(entry.author());
         let register = Register { version: holdings.version, entry: entry.clone(), value: () };
         let outcome = write_register(&mut self.slots, (device_index, holdings.slot), register);
-        let WriteOutcome::Written { replaced } = &outcome else { return outcome };
+        let (WriteOutcome::Written { replaced }, true) = (&outcome, is_indexed) else { return outcome };
         if let Some(pairs) = self.deferred_pairs.as_mut().filter(|_| replaced.is_none()) {
             let files = holdings.files.iter();
             pairs.extend(files.map(|&(file_ref, holding)| (file_ref, PackedHolder::new(device_index, holding))));
@@ -80,19 +81,43 @@ impl HoldingsTable {
         let old_files = replaced.as_ref().map(decode_slot_files).unwrap_or_default();
 
         for &(file_ref, holding) in old_files.iter().filter(|file| !holdings.files.contains(file)) {
-            let holders = self.holders.get_mut(&file_ref).expect("every file of a stored slot is indexed");
-            let index = holders.iter().position(|holder| *holder == PackedHolder::new(device_index, holding));
-            holders.swap_remove(index.expect("every holder of a stored slot is indexed"));
-            if holders.is_empty() {
-                self.holders.remove(&file_ref);
-            }
+            self.remove_holder(file_ref, PackedHolder::new(device_index, holding));
             changed_references.push(file_ref);
         }
         for &(file_ref, holding) in holdings.files.iter().filter(|file| !old_files.contains(file)) {
-            self.holders.entry(file_ref).or_default().push(PackedHolder::new(device_index, holding));
+            self.add_holder(file_ref, PackedHolder::new(device_index, holding));
             changed_references.push(file_ref);
         }
         outcome
+    }
+
+    /// Adds the slots of a device that has become current to `holders`, or removes those of one that no longer is.
+    /// Most files in the slots of a removed device are eventually retracted, and each would keep a row.
+    pub fn set_indexed(&mut self, device_id: DeviceId, is_indexed: bool) {
+        let Some(device_index) = self.interner.get_index(device_id) else { return };
+        let files: Vec<_> = self.iter_slots(device_id).flat_map(|(_, slot)| decode_slot_files(&slot.entry)).collect();
+        let update_holders = if is_indexed { Self::add_holder } else { Self::remove_holder };
+        for (file_ref, holding) in files {
+            update_holders(self, file_ref, PackedHolder::new(device_index, holding));
+        }
+    }
+
+    fn add_holder(&mut self, file_ref: FileRef, holder: PackedHolder) {
+        let holders = self.holders.entry(file_ref).or_default();
+        // Doubling would leave a third of the reference index's million elements unused.
+        if holders.len() == holders.capacity() {
+            holders.reserve_exact(4 + holders.len() / 8);
+        }
+        holders.push(holder);
+    }
+
+    fn remove_holder(&mut self, file_ref: FileRef, holder: PackedHolder) {
+        let holders = self.holders.get_mut(&file_ref).expect("every file of an indexed slot has a row");
+        let index = holders.iter().position(|other| *other == holder);
+        holders.swap_remove(index.expect("every holder of an indexed slot is in its file's row"));
+        if holders.is_empty() {
+            self.holders.remove(&file_ref);
+        }
     }
 
     /// Iterates over the slots of `device_id` by slot number.
@@ -108,7 +133,7 @@ impl HoldingsTable {
             .fold(Holding::default(), |holding, holder| holding.union(holder.holding()))
     }
 
-    /// Returns each holder once, by device ID, removed devices included.
+    /// Returns each holder once, by device ID.
     pub fn list_holders(&self, file_ref: FileRef) -> Vec<(DeviceId, Holding)> {
         let mut holders: Vec<(DeviceId, Holding)> = self
             .iter_packed_holders(file_ref)

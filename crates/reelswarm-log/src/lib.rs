@@ -7,7 +7,6 @@
 //! The crate performs no I/O, reads no clock and takes its randomness as a parameter.
 
 mod author;
-mod digest;
 mod entry;
 mod epochs;
 mod error;
@@ -24,6 +23,8 @@ mod postponed;
 mod query;
 mod ranges;
 mod register;
+mod shards;
+mod usage;
 mod validation;
 
 pub use author::{Author, create_group};
@@ -31,7 +32,7 @@ pub use entry::{
     ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,
 };
 pub use error::{AuthorError, EntryError, ResolveError};
-pub use files::{FileMatch, FileState};
+pub use files::FileState;
 pub use fold::{InsertOutcome, Log, LogChange};
 pub use ids::{EntryId, FileRef, GroupId, MemberId, TokenId};
 pub use keyring::Keyring;
@@ -42,3 +43,5 @@ pub use payload::{
 };
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};
+pub use shards::FileMatch;
+pub use usage::{Account, Charge};

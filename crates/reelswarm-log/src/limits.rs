@@ -1,6 +1,7 @@
 //! Limits on every size and count that the author of an entry controls.
 //!
-//! Except for the `MAX_POSTPONED_*` pair they are part of the format: every node rejects an entry that exceeds one.
+//! Those up to `MAX_SLOT_FILES` are part of the format: every node rejects an entry that exceeds one. The others only
+//! postpone entries.
 
 /// Size of a whole entry, envelope included. The largest entries of version 1, an `Admit` or a `Remove` with full
 /// lists, stay below it.
@@ -27,10 +28,10 @@ pub const MAX_DIRECT_WRAPS: usize = 32;
 /// Epoch wraps in an `Admit`, `Offer`, `Share` or `Grant`. An author that needs more publishes a `Rekey` first.
 pub const MAX_EPOCH_WRAPS: usize = 8;
 
-/// Direct wraps in one `Rekey`. A larger group is split into subgroups of this size, with one `Rekey` each.
+/// Direct wraps in one `Rekey`.
 pub const MAX_REKEY_DIRECT_WRAPS: usize = 64;
 
-/// Epoch wraps in one `Rekey`, which bounds the number of subgroups.
+/// Epoch wraps in one `Rekey`.
 pub const MAX_REKEY_EPOCH_WRAPS: usize = 2048;
 
 /// Epoch keys that an `Admit` passes to another device of the same member.
@@ -48,11 +49,27 @@ pub const MAX_RETRACT_RANGES: usize = 128;
 /// Files in one `Holdings` slot, so that one `seed` command costs at most about 550 bytes.
 pub const MAX_SLOT_FILES: usize = 32;
 
-/// Total size of the entries that wait for their author's admission. The oldest are discarded first; reconciliation
-/// delivers them again.
-pub const MAX_POSTPONED_BYTES: usize = 4 * 1024 * 1024;
+/// The least that an entry counts toward a byte limit, for the cost of its signature check and its index records.
+pub const MIN_ENTRY_COST_BYTES: usize = 512;
 
-/// Number of entries that wait for their author's admission.
-pub const MAX_POSTPONED_ENTRIES: usize = 16 * 1024;
+/// Cost of the entries that wait for their author's admission. It exceeds the membership entries of 2,000 devices
+/// and 1,000 replacements, which a joiner receives in any order. Reconciliation delivers evicted entries again.
+pub const MAX_POSTPONED_BYTES: u64 = 16 << 20;
 
-const _: () = assert!(MAX_ENTRY_BYTES <= MAX_POSTPONED_BYTES);
+/// Cost of the retained entries of a member's current devices, beyond which no device takes more from that member.
+pub const MEMBER_QUOTA_BYTES: u64 = 64 << 20;
+
+/// The same for its removed devices. It has room for a removed flooder's entries, which have exceeded the quota.
+pub const REMOVED_DEVICES_QUOTA_BYTES: u64 = 2 * MEMBER_QUOTA_BYTES;
+
+/// A member that uses this much signs no further offer, grant or device admission: about 90,000 files with their
+/// holdings. The rest of its quota is left for retractions, holdings and devices that sign concurrently.
+pub const AUTHORING_QUOTA_BYTES: u64 = 48 << 20;
+
+/// The additional cost of an admission by a regular device, which limits a member to about 750 devices.
+pub const ADMISSION_COST_BYTES: u64 = 64 << 10;
+
+/// Digits in the shortest file ID prefix. A shorter one could be a name, such as the date `250108`.
+pub const MIN_FILE_PREFIX_DIGITS: usize = 8;
+
+const _: () = assert!(MAX_ENTRY_BYTES as u64 <= MAX_POSTPONED_BYTES && AUTHORING_QUOTA_BYTES < MEMBER_QUOTA_BYTES);

@@ -4,7 +4,7 @@
 //! ever becomes true, so it decides whose entries are stored. An admission is *valid* if, in addition, its author is
 //! current or a removal names it as a survivor. That can change in both directions, so it only decides what is shown.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use reelswarm_crypto::{AgreementPublicKey, DeviceId};
 
@@ -36,13 +36,17 @@ pub(crate) struct Membership {
     admissions: Vec<Admission>,
     admissions_by_author: HashMap<DeviceId, Vec<usize>>,
     /// The authorized admissions of each known device, best first. A device has several only if a join was repeated.
-    devices: BTreeMap<DeviceId, Vec<usize>>,
+    devices: HashMap<DeviceId, Vec<usize>>,
+    /// The keys of `devices`, for iteration.
+    sorted_devices: BTreeSet<DeviceId>,
     current_devices: HashSet<DeviceId>,
     removals: Vec<(VerifiedEntry, Remove)>,
     /// Indexes of the removals whose author has authority over the target.
-    effective_removals: BTreeMap<RemovalTarget, Vec<usize>>,
+    effective_removals: HashMap<RemovalTarget, Vec<usize>>,
     /// Whether an entry has arrived that can change the validity of earlier entries.
     needs_revalidation: bool,
+    /// Devices whose member, role or validity may have changed since the last `take_updated_devices`.
+    updated_devices: Vec<DeviceId>,
 }
 
 impl Membership {
@@ -83,6 +87,7 @@ impl Membership {
             let admission_indexes = self.devices.entry(device_id).or_default();
             let is_new_device = admission_indexes.is_empty();
             admission_indexes.push(index);
+            self.sorted_devices.insert(device_id);
             self.needs_revalidation |= !is_new_device || admission.role == Role::Admin;
             new_devices.extend(is_new_device.then_some(device_id));
             self.admissions[index].is_authorized = true;
@@ -122,7 +127,7 @@ impl Membership {
                 worklist.extend(self.admissions_by_author.get(&self.admissions[index].device_id).into_iter().flatten());
             }
         }
-        for device_id in self.devices.keys().copied().collect::<Vec<_>>() {
+        for device_id in self.sorted_devices.clone() {
             self.update_device(device_id);
         }
         true
@@ -190,6 +195,11 @@ impl Membership {
             self.current_devices.remove(&device_id);
         }
         self.devices.insert(device_id, admission_indexes);
+        self.updated_devices.push(device_id);
+    }
+
+    pub fn take_updated_devices(&mut self) -> Vec<DeviceId> {
+        std::mem::take(&mut self.updated_devices)
     }
 
     fn is_signed_by_root(&self, entry: &VerifiedEntry) -> bool {
@@ -271,7 +281,7 @@ impl Membership {
 
     /// Iterates over the defining admission of each known device and whether it is current, by device ID.
     pub fn iter_devices(&self) -> impl Iterator<Item = (&Admission, bool)> {
-        self.devices.iter().map(|(device_id, indexes)| (&self.admissions[indexes[0]], self.is_current(*device_id)))
+        self.sorted_devices.iter().map(|id| (&self.admissions[self.devices[id][0]], self.is_current(*id)))
     }
 
     /// Iterates over the effective removals that cover `device_id`.
@@ -284,6 +294,7 @@ impl Membership {
             .map(|index| &self.removals[*index])
     }
 
+    /// The order is unspecified.
     pub fn iter_revoked_epochs(&self) -> impl Iterator<Item = EntryId> {
         self.effective_removals.values().flatten().flat_map(|index| &self.removals[*index].1.revoked_epochs).copied()
     }

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 
+use crate::files::get_file_id;
 use crate::holdings::decode_slot_files;
+use crate::limits::{AUTHORING_QUOTA_BYTES, MIN_FILE_PREFIX_DIGITS};
 use crate::membership::Admission;
-use crate::payload::{DeviceInfo, FileDescription, FileView, Holding, Manifest, Payload, Role};
-use crate::{EntryId, EntryKind, FileMatch, FileRef, FileState, Log, MemberId, ResolveError, TokenId, VerifiedEntry};
+use crate::payload::{DeviceInfo, FileDescription, Holding, Manifest, Payload, Role};
+use crate::{Account, EntryId, EntryKind, FileRef, FileState, Log, MemberId, ResolveError, TokenId, VerifiedEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Device<'a> {
@@ -116,6 +118,16 @@ impl Log {
         self.iter_current_admissions().map(|admission| admission.member_id).collect::<BTreeSet<_>>().len()
     }
 
+    /// Returns the cost of the retained entries of the current devices of `member_id`.
+    pub fn get_used_bytes(&self, member_id: MemberId) -> u64 {
+        self.usage.get_used_bytes(Account { member_id, is_current: true })
+    }
+
+    /// Returns the members that may share no further file, sorted.
+    pub fn list_members_at_quota(&self) -> Vec<MemberId> {
+        self.usage.list_members_above(AUTHORING_QUOTA_BYTES)
+    }
+
     /// Returns the entries that prove the admission of `device_id` to an empty log, starting with `Genesis`.
     pub fn list_admission_chain(&self, device_id: DeviceId) -> Vec<VerifiedEntry> {
         let admissions = self.membership.list_ancestry(device_id).into_iter().map(|admission| &admission.entry);
@@ -173,37 +185,21 @@ impl Log {
     /// Returns `None` if the log retains neither a `Share` nor an `Offer` of `file_id`.
     pub fn get_file(&self, file_id: FileId) -> Option<File> {
         let (state, entry) = self.files.get_state(file_id, &self.membership);
-        self.describe_file(file_id, state, entry?)
+        self.describe_file(state, entry?)
     }
 
     /// Returns the live and conflicted files, by name and ID.
     pub fn list_files(&self) -> Vec<File> {
-        sort_files(self.iter_files(FileState::is_listed).collect())
+        let mut files: Vec<File> = self.iter_files(FileState::is_listed).collect();
+        files.sort_unstable_by(|left, right| {
+            (&left.description.name, &left.file_id).cmp(&(&right.description.name, &right.file_id))
+        });
+        files
     }
 
-    /// Returns the files in `state` that have a retained `Share` or `Offer`, by name and ID.
-    pub fn list_files_in_state(&self, state: FileState) -> Vec<File> {
-        sort_files(self.iter_files(move |actual| actual == state).collect())
-    }
-
-    /// Iterates over the files whose state passes `filter`, unsorted, without holding them all in memory.
+    /// Iterates over the files that have a `Share` or `Offer` and whose state passes `filter`, unsorted.
     pub fn iter_files(&self, filter: impl Fn(FileState) -> bool) -> impl Iterator<Item = File> {
-        self.files
-            .iter_states(&self.membership, ..)
-            .filter(move |(_, state, _)| filter(*state))
-            .filter_map(|(file_id, state, entry)| self.describe_file(file_id, state, entry?))
-    }
-
-    /// Iterates over the files in any state whose ID and name pass `filter`, unsorted. If few files match, it is
-    /// several times faster than filtering `iter_files`.
-    pub fn search_files(&self, filter: impl Fn(&FileId, &str) -> bool) -> impl Iterator<Item = File> {
-        let states = self.files.search_states(&self.membership, move |view| filter(&view.file_id, view.name));
-        states.filter_map(|FileMatch { file_id, state, entry, .. }| self.describe_file(*file_id, state, entry))
-    }
-
-    /// Like `search_files`, but copies no text and decodes no manifest.
-    pub fn search_file_views(&self, filter: impl Fn(&FileView) -> bool) -> impl Iterator<Item = FileMatch<'_>> {
-        self.files.search_states(&self.membership, filter)
+        self.iter_described_files(filter).filter_map(|(state, entry)| self.describe_file(state, entry))
     }
 
     /// Returns the files of the sharing device `device_id` that have retained entries, in any state.
@@ -211,23 +207,21 @@ impl Log {
         self.files.list_device_files(device_id)
     }
 
-    /// Returns the files of `device_id` that only another device of its member has retracted.
-    pub fn list_retractions_to_reissue(&self, device_id: DeviceId) -> Vec<FileId> {
-        let mut file_ids = self.list_device_files(device_id);
-        file_ids.retain(|file_id| self.get_file_state(*file_id) == FileState::Retracted);
-        file_ids
-    }
-
-    /// Resolves a full file ID, known or not, or else the name or ID prefix of one listed or offered file.
+    /// Resolves a full file ID, known or not, or else the name of one listed or offered file. Only if no file has that
+    /// name is `query` an ID prefix.
     pub fn resolve_file(&self, query: &str) -> Result<FileId, ResolveError> {
         if let Ok(file_id) = query.parse() {
             return Ok(file_id);
         }
-        let mut file_ids: Vec<FileId> = self
-            .search_files(|file_id, name| name == query || has_hex_prefix(file_id, query))
-            .filter(|file| file.state.is_listed() || file.state == FileState::Offered)
-            .map(|file| file.file_id)
-            .collect();
+        let (mut named_ids, mut prefixed_ids) = (Vec::new(), Vec::new());
+        for file in self.iter_file_views(|state| state.is_listed() || state == FileState::Offered) {
+            if file.view.name == query {
+                named_ids.push(file.view.file_id);
+            } else if has_hex_prefix(&file.view.file_id, query) {
+                prefixed_ids.push(file.view.file_id);
+            }
+        }
+        let mut file_ids = if named_ids.is_empty() { prefixed_ids } else { named_ids };
         file_ids.sort_unstable();
         match file_ids[..] {
             [] => Err(ResolveError::Unknown(query.into())),
@@ -241,7 +235,7 @@ impl Log {
         let is_effective = |entry: &&VerifiedEntry| {
             entry.kind() != EntryKind::Grant || self.membership.is_valid_for(entry, file_id.device())
         };
-        self.files.iter_entries(file_id).filter(is_effective).cloned().collect()
+        self.files.get_entries(file_id).iter().filter(is_effective).cloned().collect()
     }
 
     /// Whether a key wrap of `file_id` names an epoch whose entry, or that of an ancestor, has not arrived.
@@ -253,35 +247,15 @@ impl Log {
 
     /// Whether `file_id` is live and this log has every entry that its recipients need to unwrap its key.
     pub fn has_dependencies(&self, file_id: FileId) -> bool {
-        self.get_resolved_share(file_id).is_some()
+        let (FileState::Live, Some(share)) = self.files.get_state(file_id, &self.membership) else { return false };
+        let wraps = share.decode_payload().and_then(Payload::into_file_wraps);
+        wraps.is_some_and(|(_, wraps)| wraps.epochs.iter().all(|(epoch_id, _)| self.epochs.is_resolved(*epoch_id)))
     }
 
-    /// Returns the IDs of the `Share` of `file_id`, of the epochs that lead to its key, and of the membership entries
-    /// that decide their validity, sorted. Returns `None` unless `has_dependencies`.
-    pub fn list_dependencies(&self, file_id: FileId) -> Option<Vec<EntryId>> {
-        let (share, epoch_ids) = self.get_resolved_share(file_id)?;
-        let entries = self.epochs.list_ancestry(&epoch_ids).into_iter().chain([share]);
-        let (mut entry_ids, authors): (BTreeSet<_>, BTreeSet<_>) =
-            entries.map(|entry| (entry.id(), entry.author())).collect();
-        for author in authors {
-            entry_ids.extend(self.list_admission_chain(author).iter().map(VerifiedEntry::id));
-            entry_ids.extend(self.list_removal_proof(author).iter().map(VerifiedEntry::id));
-        }
-        Some(entry_ids.into_iter().collect())
-    }
-
-    /// Returns the `Share` of a live file and the epochs that wrap its key, if all their ancestors have arrived.
-    fn get_resolved_share(&self, file_id: FileId) -> Option<(&VerifiedEntry, Vec<EntryId>)> {
-        let (FileState::Live, Some(share)) = self.files.get_state(file_id, &self.membership) else { return None };
-        let (_, wraps) = share.decode_payload()?.into_file_wraps()?;
-        let epoch_ids: Vec<EntryId> = wraps.epochs.iter().map(|(epoch_id, _)| *epoch_id).collect();
-        epoch_ids.iter().all(|epoch_id| self.epochs.is_resolved(*epoch_id)).then_some((share, epoch_ids))
-    }
-
-    fn describe_file(&self, file_id: FileId, state: FileState, entry: &VerifiedEntry) -> Option<File> {
+    fn describe_file(&self, state: FileState, entry: &VerifiedEntry) -> Option<File> {
         let (description, manifest) = entry.describe_file()?;
         Some(File {
-            file_id,
+            file_id: get_file_id(entry),
             state,
             sharer: self.get_member_id(entry.author())?,
             entry_id: entry.id(),
@@ -293,15 +267,8 @@ impl Log {
 
 fn has_hex_prefix(file_id: &FileId, prefix: &str) -> bool {
     let mut digits = file_id.as_bytes().iter().flat_map(|byte| [byte >> 4, byte & 0xf]).map(u32::from);
-    !prefix.is_empty()
+    prefix.len() >= MIN_FILE_PREFIX_DIGITS
         && prefix.chars().all(|character| digits.next().is_some_and(|digit| character.to_digit(16) == Some(digit)))
-}
-
-fn sort_files(mut files: Vec<File>) -> Vec<File> {
-    files.sort_unstable_by(|left, right| {
-        (&left.description.name, &left.file_id).cmp(&(&right.description.name, &right.file_id))
-    });
-    files
 }
 
 /// Holdings. They count only for current devices, and whatever the state of the file, so that the pins of a voided
@@ -309,9 +276,7 @@ fn sort_files(mut files: Vec<File>) -> Vec<File> {
 impl Log {
     /// Returns the devices that seed or pin `file_id`, sorted.
     pub fn list_holders(&self, file_id: FileId) -> Vec<(DeviceId, Holding)> {
-        let mut holders = self.holdings.list_holders(FileRef::new(file_id));
-        holders.retain(|(device_id, _)| self.is_current(*device_id));
-        holders
+        self.holdings.list_holders(FileRef::new(file_id))
     }
 
     pub fn list_seeders(&self, file_id: FileId) -> Vec<DeviceId> {
@@ -323,9 +288,6 @@ impl Log {
     }
 
     pub fn get_holding(&self, device_id: DeviceId, file_id: FileId) -> Holding {
-        if !self.is_current(device_id) {
-            return Holding::default();
-        }
         self.holdings.get_holding(device_id, FileRef::new(file_id))
     }
 

@@ -1,6 +1,7 @@
 //! Starts, connects and stops the parts of a node.
 
 use std::num::NonZeroU64;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,7 +67,9 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     let context = TransferContext { signing_key, transport: transport.clone(), control: control.clone(), store };
     let transfers = Transfers::start(context, events.swarm);
     let (stop_sender, stop_signal) = oneshot::channel::<()>();
-    let mut driver = tokio::spawn(run_driver(
+    // The driver stays on the thread that loaded the log. The allocator keeps a heap for each thread, so only there can
+    // new entries reuse the memory of compacted ones.
+    let mut driver = pin!(run_driver(
         control.clone(),
         transport.clone(),
         transfers.clone(),
@@ -89,7 +92,7 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
         result = api::serve(context) => result,
         _ = terminate_signal.recv() => Ok(()),
         _ = interrupt_signal.recv() => Ok(()),
-        result = &mut driver => return Err(NodeError::other(format!("the control plane stopped: {result:?}"))),
+        () = &mut driver => unreachable!("the driver runs until `stop_sender` is dropped"),
     };
 
     drop(stop_sender);

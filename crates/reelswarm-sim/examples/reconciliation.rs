@@ -117,13 +117,12 @@ fn poll_messages(node: &mut Synchronizer, now: Duration) -> Vec<SyncMessage> {
             match action {
                 SyncAction::Send { message, .. } => messages.push(message),
                 SyncAction::Verify { batch_id, entries } => {
-                    for entry_id in entries.iter().filter_map(|entry| entry.first_chunk().copied()) {
-                        let summary = summarize_entry(EntryId::from_bytes(entry_id));
-                        if node.accept_entry(batch_id, summary, now) {
-                            node.insert_entry(summary, EntryOrigin::Batch(batch_id));
-                        }
+                    let entry_ids = entries.iter().filter_map(|entry| entry.first_chunk().copied());
+                    let entry_ids: Vec<_> = entry_ids.map(EntryId::from_bytes).collect();
+                    for &entry_id in &entry_ids {
+                        node.insert_entry(summarize_entry(entry_id), EntryOrigin::Batch(batch_id));
                     }
-                    node.finish_batch(batch_id, 0, now);
+                    node.finish_batch(batch_id, &entry_ids, 0, now);
                 }
                 SyncAction::Disconnect { peer } => panic!("peer {peer} was disconnected on a lossless link"),
             }

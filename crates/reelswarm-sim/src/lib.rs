@@ -2,4 +2,5 @@
 pub mod crowd;
 pub mod faults;
 
+pub mod large_group;
 pub mod reference;

@@ -16,7 +16,10 @@ pub const DATABASE_FORMAT_VERSION: u32 = 1;
 const CACHE_BYTES: usize = 1 << 20;
 
 const VERSION_TABLE: TableDefinition<(), u32> = TableDefinition::new("format_version");
-const ENTRY_TABLE: TableDefinition<&[u8; 32], &[u8]> = TableDefinition::new("entries");
+/// Entries are appended under sequence numbers. Keyed by their random IDs, they would leave the pages half empty, and
+/// each transaction of a bulk load would copy most of the file.
+const ENTRY_TABLE: TableDefinition<u64, (&[u8; 32], &[u8])> = TableDefinition::new("entries");
+const SEQUENCE_TABLE: TableDefinition<&[u8; 32], u64> = TableDefinition::new("entry_sequences");
 const LOCAL_TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("local_records");
 
 /// The key and the value of a local record.
@@ -108,11 +111,20 @@ impl EntryDatabase {
             let transaction = database.begin_write()?;
             {
                 let mut entry_table = transaction.open_table(ENTRY_TABLE)?;
+                let mut sequence_table = transaction.open_table(SEQUENCE_TABLE)?;
+                let mut deleted_sequences = Vec::new();
                 for entry_id in &batch.deleted_entries {
-                    entry_table.remove(entry_id)?;
+                    deleted_sequences.extend(sequence_table.remove(entry_id)?.map(|sequence| sequence.value()));
                 }
-                for (entry_id, encoding) in &batch.inserted_entries {
-                    entry_table.insert(entry_id, encoding.as_slice())?;
+                let first_sequence = entry_table.last()?.map_or(0, |(sequence, _)| sequence.value() + 1);
+                for (sequence, (entry_id, encoding)) in (first_sequence..).zip(&batch.inserted_entries) {
+                    deleted_sequences.extend(sequence_table.insert(entry_id, sequence)?.map(|other| other.value()));
+                    entry_table.insert(sequence, (entry_id, encoding.as_slice()))?;
+                }
+                // In key order, each page passes through the small cache once.
+                deleted_sequences.sort_unstable();
+                for sequence in deleted_sequences {
+                    entry_table.remove(sequence)?;
                 }
                 let mut local_table = transaction.open_table(LOCAL_TABLE)?;
                 for (key, value) in &batch.local_records {
@@ -126,13 +138,14 @@ impl EntryDatabase {
         })
     }
 
-    /// Calls `visit_entry` with the ID and the encoding of every entry, in ascending order of ID.
+    /// Calls `visit_entry` with the ID and the encoding of every entry, in the order of insertion.
     pub fn load_entries(&self, mut visit_entry: impl FnMut(&[u8; 32], &[u8])) -> Result<(), DatabaseError> {
         self.run_operation(|database| {
             let table = database.begin_read()?.open_table(ENTRY_TABLE)?;
             for row in table.iter()? {
-                let (entry_id, encoding) = row?;
-                visit_entry(entry_id.value(), encoding.value());
+                let (_, record) = row?;
+                let (entry_id, encoding) = record.value();
+                visit_entry(entry_id, encoding);
             }
             Ok(())
         })
@@ -184,6 +197,7 @@ fn initialize_tables(database: &Database) -> Result<u32, redb::Error> {
     }
     transaction.open_table(VERSION_TABLE)?.insert((), DATABASE_FORMAT_VERSION)?;
     transaction.open_table(ENTRY_TABLE)?;
+    transaction.open_table(SEQUENCE_TABLE)?;
     transaction.open_table(LOCAL_TABLE)?;
     transaction.commit()?;
     Ok(DATABASE_FORMAT_VERSION)
@@ -285,8 +299,22 @@ mod tests {
         let (_directory, path, database) = create_database();
         database.commit_batch(&build_batch(1)).unwrap();
         database.commit_batch(&build_batch(2)).unwrap();
+        database.commit_batch(&build_batch(2)).unwrap();
         drop(database);
         assert_eq!(read_batch_number(&EntryDatabase::open(&path).unwrap()), 2);
+    }
+
+    #[test]
+    fn bulk_load_writes_little_more_than_its_entries() {
+        let backend = MockBackend::default();
+        let database = backend.open_database();
+        let build_entry = |number: u32| (blake3::hash(&number.to_be_bytes()).into(), vec![1; 500]);
+        for first_number in (0..4000).step_by(1000) {
+            let inserted_entries = (first_number..first_number + 1000).map(build_entry).collect();
+            database.commit_batch(&DatabaseBatch { inserted_entries, ..DatabaseBatch::default() }).unwrap();
+        }
+        let written_bytes = 4096 * backend.0.lock().bytes.chunks(4096).filter(|page| *page != [0; 4096]).count();
+        assert!(written_bytes < 4000 * 800, "written_bytes={written_bytes}");
     }
 
     #[test]

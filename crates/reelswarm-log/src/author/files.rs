@@ -19,6 +19,7 @@ impl Author<'_> {
         description: FileDescription,
         rng: &mut impl CryptoRng,
     ) -> AuthorResult {
+        self.require_quota()?;
         self.sign_with_wraps(file_id, file_key, rng, |wraps| Payload::Offer { file_id, description, wraps })
     }
 
@@ -43,6 +44,7 @@ impl Author<'_> {
     pub fn grant_file(&self, file_id: FileId, rng: &mut impl CryptoRng) -> AuthorResult {
         self.require_sharer(file_id)?;
         self.require_state(file_id, FileState::Live)?;
+        self.require_quota()?;
         let file_key = self.keyring.unwrap_file_key(self.log, file_id).ok_or(AuthorError::NoFileKey(file_id))?;
         self.sign_with_wraps(file_id, &file_key, rng, |wraps| Payload::Grant { file_id, wraps })
     }
@@ -72,8 +74,7 @@ impl Author<'_> {
     /// Adds to `ranges` as many whole retractions of this device as fit, so that the new entry supersedes them. Those
     /// with the same run IDs come first, because their ranges can coalesce.
     fn merge_own_retractions(&self, ranges: ShareRanges) -> ShareRanges {
-        let retractions = self.log.files.get_retractions(self.device_id());
-        let mut candidates: Vec<_> = retractions.iter().filter(|retraction| retraction.is_permanent).collect();
+        let mut candidates: Vec<_> = self.log.files.get_permanent_retractions(self.device_id()).iter().collect();
         candidates.sort_by_cached_key(|retraction| {
             let has_run = |other: &ShareRange| ranges.as_slice().iter().any(|range| range.run_id == other.run_id);
             let others = retraction.ranges.as_slice();

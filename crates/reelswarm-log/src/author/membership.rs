@@ -90,13 +90,13 @@ impl<'a> Author<'a> {
             return Err(AuthorError::UnknownTarget(target));
         }
 
-        let mut survivors: Vec<&VerifiedEntry> = (self.log.iter_entries())
+        let mut survivors: Vec<&VerifiedEntry> = (self.log.entries.iter())
             .filter(|entry| {
                 devices.contains(&entry.author()) && can_survive(entry) && self.log.membership.is_valid(entry)
             })
             .collect();
         // If the list is split, admissions go in the first entry, so that inserting it removes no other device.
-        survivors.sort_by_key(|entry| entry.kind());
+        survivors.sort_unstable_by_key(|entry| (entry.kind(), entry.id()));
         // A member's devices inherit only from each other, so removing the member needs no such list.
         let mut revoked_epochs = Vec::new();
         if let RemovalTarget::Device(device_id) = target
@@ -129,7 +129,9 @@ impl<'a> Author<'a> {
     fn select_admission_key(&self, invitation: &Invitation) -> Result<&'a SigningKey, AuthorError> {
         invitation.validate()?;
         match invitation {
-            Invitation::Device { member_id } if *member_id == self.require_current()?.member_id => Ok(self.signing_key),
+            Invitation::Device { member_id } if *member_id == self.require_current()?.member_id => {
+                self.require_quota().map(|()| self.signing_key)
+            }
             Invitation::Device { .. } => Err(AuthorError::WrongInviter),
             Invitation::Member { name, role } => {
                 let signing_key = self.select_admin_key(*role == Role::Admin)?;
@@ -153,8 +155,14 @@ impl<'a> Author<'a> {
     fn add_inherited_keys(&self, admit: &mut Admit, rng: &mut impl CryptoRng) {
         let recipient = admit.request.agreement_key;
         let keys = self.keyring.derive_keys(self.log);
+        let mut sources: Vec<_> =
+            keys.epochs.iter().filter(|(epoch_id, epoch)| epoch.source_id == **epoch_id).collect();
         let mut needed_ids = BTreeSet::new();
-        for (file_id, ..) in self.log.files.iter_states(&self.log.membership, ..) {
+        for (file_id, entries) in self.log.files.iter_files(..) {
+            // Unwrapping every key of a large index would take a third of a second.
+            if sources.len() <= MAX_INHERITED_EPOCHS && !entries.iter().any(has_direct_wraps) {
+                continue;
+            }
             match self.keyring.open_file_entries(&keys, &self.log.list_file_entries(file_id)) {
                 Some((_, Some(source_id))) => _ = needed_ids.insert(source_id),
                 Some((file_key, None)) if admit.inherited_files.len() < MAX_INHERITED_FILES => {
@@ -165,8 +173,6 @@ impl<'a> Author<'a> {
                 _ => {}
             }
         }
-        let mut sources: Vec<_> =
-            keys.epochs.iter().filter(|(epoch_id, epoch)| epoch.source_id == **epoch_id).collect();
         sources.sort_by_key(|(epoch_id, _)| !needed_ids.contains(*epoch_id));
         sources.truncate(MAX_INHERITED_EPOCHS);
         for (epoch_id, epoch) in sources {
@@ -177,8 +183,12 @@ impl<'a> Author<'a> {
     }
 }
 
-/// Whether being named by a removal changes the effect of `entry`.
+fn has_direct_wraps(entry: &VerifiedEntry) -> bool {
+    entry.decode_payload().and_then(Payload::into_file_wraps).is_some_and(|(_, wraps)| !wraps.devices.is_empty())
+}
+
+/// Whether being named by a removal changes the effect of `entry`, in this version or in the one that wrote it.
 fn can_survive(entry: &VerifiedEntry) -> bool {
-    use EntryKind::{Admit, Grant, Remove, Retract, Share};
-    matches!(entry.kind(), Admit | Remove | Retract | Share | Grant)
+    use EntryKind::{Admit, Grant, Remove, Retract, Share, Unknown};
+    matches!(entry.kind(), Admit | Remove | Retract | Share | Grant | Unknown)
 }

@@ -11,6 +11,7 @@ mod wraps;
 use reelswarm_crypto::{DeviceId, SigningKey};
 
 pub use self::membership::create_group;
+use crate::limits::AUTHORING_QUOTA_BYTES;
 use crate::payload::Payload;
 use crate::{AuthorError, Device, Keyring, Log, VerifiedEntry, sign_entry};
 
@@ -41,6 +42,12 @@ impl<'a> Author<'a> {
 
     fn require_current(&self) -> Result<Device<'a>, AuthorError> {
         self.log.get_device(self.device_id()).filter(|device| device.is_current).ok_or(AuthorError::NotCurrent)
+    }
+
+    /// Keeps a correct member well below the quota at which other devices would refuse its entries.
+    fn require_quota(&self) -> Result<(), AuthorError> {
+        let used_bytes = self.log.get_used_bytes(self.require_current()?.member_id);
+        (used_bytes < AUTHORING_QUOTA_BYTES).then_some(()).ok_or(AuthorError::QuotaExceeded { used_bytes })
     }
 
     fn sign_payload(&self, payload: &Payload) -> Result<VerifiedEntry, AuthorError> {

@@ -1,7 +1,7 @@
 //! Wraps a key for exactly the current devices, and starts epochs.
 
 use rand::CryptoRng;
-use reelswarm_crypto::{AgreementPublicKey, DirectWrap, EpochKey, WrappableKey};
+use reelswarm_crypto::{AgreementPublicKey, DeviceId, DirectWrap, EpochKey, WrappableKey};
 
 use super::{Author, AuthorResult};
 use crate::epochs::Cover;
@@ -10,13 +10,24 @@ use crate::limits::{MAX_DIRECT_WRAPS, MAX_EPOCH_WRAPS, MAX_REKEY_DIRECT_WRAPS};
 use crate::payload::{Epoch, Payload, Wraps};
 use crate::{AuthorError, EntryId, VerifiedEntry};
 
+/// Wraps in one `Rekey` of the key tree. A removal replaces one `Rekey` on each level: three for 2,000 devices.
+const KEY_TREE_DEGREE: usize = 16;
 /// A `Rekey` reuses an epoch only if it covers this many further devices, so that subgroups do not fragment.
-const MIN_SUBGROUP_GAIN: usize = 16;
+const MIN_SUBGROUP_GAIN: usize = KEY_TREE_DEGREE / 2;
 
-/// An epoch whose entry is not in the log yet.
-struct NewEpoch {
+const _: () = assert!(KEY_TREE_DEGREE <= MAX_REKEY_DIRECT_WRAPS);
+
+/// An epoch under which a key is wrapped. Its entry may not be in the log yet.
+struct ParentEpoch {
     epoch_id: EntryId,
     key: EpochKey,
+    device_count: usize,
+}
+
+fn list_parents(keys: &DerivedKeys, cover: &Cover) -> Vec<ParentEpoch> {
+    let describe_epoch =
+        |&(epoch_id, device_count)| ParentEpoch { epoch_id, key: keys.epochs[&epoch_id].key.clone(), device_count };
+    cover.epochs.iter().map(describe_epoch).collect()
 }
 
 impl Author<'_> {
@@ -40,56 +51,60 @@ impl Author<'_> {
         self.require_current()?;
         let mut keys = self.keyring.derive_keys(self.log);
         let cover = keys.get_cover(self.log);
-        if cover.epoch_ids.len() <= MAX_EPOCH_WRAPS && cover.uncovered_devices.len() <= MAX_DIRECT_WRAPS {
-            return Ok(self.wrap_for_cover(key, context, &keys, &cover, &[], rng));
+        if cover.epochs.len() <= MAX_EPOCH_WRAPS && cover.uncovered_devices.len() <= MAX_DIRECT_WRAPS {
+            return Ok(self.wrap_key(key, context, &list_parents(&keys, &cover), &cover.uncovered_devices, rng));
         }
         let group_epoch = self.append_rekeys(&keys, entries, rng)?;
-        Ok(self.wrap_for_cover(key, context, &keys, &Cover::default(), &[group_epoch], rng))
+        Ok(self.wrap_key(key, context, &[group_epoch], &[], rng))
     }
 
-    /// Appends one `Rekey` for each full subgroup of uncovered devices, then one for the whole group. A later removal
-    /// invalidates only its target's subgroup, so the next call reuses the others.
+    /// Appends a tree of `Rekey`s over the reusable epochs and the uncovered devices, and returns its root. A later
+    /// removal invalidates only the path from its target to the root, so the next call reuses all other subtrees.
     fn append_rekeys(
         &self,
         keys: &DerivedKeys,
         entries: &mut Vec<VerifiedEntry>,
         rng: &mut impl CryptoRng,
-    ) -> Result<NewEpoch, AuthorError> {
-        let mut append_rekey = |cover: &Cover, parents: &[NewEpoch]| {
+    ) -> Result<ParentEpoch, AuthorError> {
+        let mut append_rekey = |parents: &[ParentEpoch], device_ids: &[DeviceId]| {
             let key = EpochKey::generate(rng);
             let commitment = compute_commitment(&key, self.device_id());
-            let wraps = self.wrap_for_cover(&key, commitment.as_bytes(), keys, cover, parents, rng);
+            let wraps = self.wrap_key(&key, commitment.as_bytes(), parents, device_ids, rng);
             let entry = self.sign_payload(&Payload::Rekey(Epoch { commitment, wraps }))?;
             let epoch_id = entry.id();
             entries.push(entry);
-            Ok::<_, AuthorError>(NewEpoch { epoch_id, key })
+            let device_count = device_ids.len() + parents.iter().map(|parent| parent.device_count).sum::<usize>();
+            Ok::<_, AuthorError>(ParentEpoch { epoch_id, key, device_count })
         };
-        let mut cover = keys.compute_cover(self.log, MIN_SUBGROUP_GAIN);
-        let mut subgroups = Vec::new();
-        while cover.uncovered_devices.len() > MAX_REKEY_DIRECT_WRAPS {
+        let cover = keys.compute_cover(self.log, MIN_SUBGROUP_GAIN);
+        let (mut parents, mut device_ids) = (list_parents(keys, &cover), cover.uncovered_devices);
+        if device_ids.len() > MIN_SUBGROUP_GAIN && parents.len() + device_ids.len() > KEY_TREE_DEGREE {
             // The author joins each subgroup, because it can reuse only the epochs whose keys it can derive.
-            cover.uncovered_devices.retain(|device_id| *device_id != self.device_id());
-            let devices = cover.uncovered_devices.drain(..MAX_REKEY_DIRECT_WRAPS - 1).chain([self.device_id()]);
-            subgroups.push(append_rekey(&Cover { epoch_ids: Vec::new(), uncovered_devices: devices.collect() }, &[])?);
+            device_ids.retain(|device_id| *device_id != self.device_id());
+            for remaining_count in (1..=device_ids.len().div_ceil(KEY_TREE_DEGREE - 1)).rev() {
+                let subgroup = device_ids.drain(..device_ids.len() / remaining_count).chain([self.device_id()]);
+                parents.push(append_rekey(&[], &subgroup.collect::<Vec<_>>())?);
+            }
         }
-        append_rekey(&cover, &subgroups)
+        // Joining the smallest subtrees first keeps the tree balanced.
+        while parents.len() > KEY_TREE_DEGREE {
+            parents.sort_by_key(|parent| parent.device_count);
+            let smallest: Vec<_> = parents.drain(..KEY_TREE_DEGREE).collect();
+            parents.push(append_rekey(&smallest, &[])?);
+        }
+        append_rekey(&parents, &device_ids)
     }
 
-    fn wrap_for_cover(
+    fn wrap_key(
         &self,
         key: &impl WrappableKey,
         context: &[u8],
-        keys: &DerivedKeys,
-        cover: &Cover,
-        new_epochs: &[NewEpoch],
+        parents: &[ParentEpoch],
+        device_ids: &[DeviceId],
         rng: &mut impl CryptoRng,
     ) -> Wraps {
-        let known_epochs = cover.epoch_ids.iter().map(|epoch_id| (*epoch_id, &keys.epochs[epoch_id].key));
-        let epochs = known_epochs
-            .chain(new_epochs.iter().map(|epoch| (epoch.epoch_id, &epoch.key)))
-            .map(|(epoch_id, epoch_key)| (epoch_id, epoch_key.wrap_key(context, key, rng)))
-            .collect();
-        let devices = cover.uncovered_devices.iter().map(|device_id| {
+        let epochs = parents.iter().map(|parent| (parent.epoch_id, parent.key.wrap_key(context, key, rng))).collect();
+        let devices = device_ids.iter().map(|device_id| {
             let device = self.log.get_device(*device_id).expect("a cover lists only current devices");
             (*device_id, wrap_to_device(device.agreement_key, context, key, rng))
         });

@@ -60,12 +60,12 @@ fn sibling_retraction_hides_a_share_until_its_device_reissues_it() {
     group.retract_file(sibling, file_id).unwrap();
     let log = group.fold_history();
     assert_eq!((log.get_file_state(file_id), count_entries(&log, EntryKind::Share)), (FileState::Retracted, 1));
-    assert_eq!(log.list_retractions_to_reissue(file_id.device()), [file_id]);
+    assert_eq!(log.list_device_files(file_id.device()), [file_id]);
 
     group.retract_file(1, file_id).unwrap();
     let log = group.fold_history();
     assert_eq!((count_entries(&log, EntryKind::Share), count_entries(&log, EntryKind::Retract)), (0, 1));
-    assert_eq!(log.list_retractions_to_reissue(file_id.device()), []);
+    assert_eq!(log.list_device_files(file_id.device()), []);
 }
 
 #[test]
@@ -158,13 +158,17 @@ fn files_resolve_by_id_prefix_and_unique_name() {
     let (unknown_id, _) = group.allocate_file(ADMIN);
     let log = &group.nodes[ADMIN].log;
     assert_eq!(log.resolve_file(&unknown_id.to_string()), Ok(unknown_id));
-    assert_eq!(log.resolve_file(&file_ids[0].to_string()[..7].to_uppercase()), Ok(file_ids[0]));
+    assert_eq!(log.resolve_file(&file_ids[0].to_string()[..8].to_uppercase()), Ok(file_ids[0]));
     assert!(
         matches!(log.resolve_file("cut.mov"), Err(ResolveError::Ambiguous { file_ids, .. }) if file_ids.len() == 2)
     );
-    for query in ["", "cut", "é", &format!("{}0", file_ids[0])] {
+    for query in ["", "cut", "é", &file_ids[0].to_string()[..7], &format!("{}0", file_ids[0])] {
         assert_eq!(log.resolve_file(query), Err(ResolveError::Unknown(query.into())));
     }
     group.retract_file(ADMIN, file_ids[0]).unwrap();
     assert_eq!(group.nodes[ADMIN].log.resolve_file("cut.mov"), Ok(file_ids[1]));
+
+    let name = &file_ids[1].to_string()[..8];
+    group.share_content(ADMIN, unknown_id, name, 0).unwrap();
+    assert_eq!(group.nodes[ADMIN].log.resolve_file(name), Ok(unknown_id), "a name precedes an ID prefix");
 }

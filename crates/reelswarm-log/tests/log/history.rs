@@ -77,7 +77,10 @@ pub fn run_honest_step(group: &mut Group, index: usize) {
         26..=27 => group.retract_file(index, file_id).err(),
         28..=29 => group.set_holding(index, file_id, Holding::from(small_number)).err(),
         30 => {
-            let voided = group.nodes[index].log.list_files_in_state(FileState::Voided).pop();
+            let voided = group.nodes[index]
+                .log
+                .iter_files(|state| state == FileState::Voided)
+                .max_by_key(|file| (file.description.name.clone(), file.file_id));
             group.publish(index, |author, _| author.restore_share(voided.map_or(file_id, |file| file.file_id))).err()
         }
         _ => {

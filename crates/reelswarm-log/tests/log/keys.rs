@@ -236,16 +236,36 @@ fn removed_device_cannot_invalidate_later_epochs() {
 #[test]
 fn large_group_rekeys_in_subgroups_and_reuses_them() {
     let mut group = Group::new(8, 2 * MAX_REKEY_DIRECT_WRAPS + 4);
-    let count_rekeys = |group: &Group| group.history.iter().filter(|entry| entry.kind() == EntryKind::Rekey).count();
-    group.remove_device(ADMIN, 1).unwrap();
-    let first_id = group.share_file(ADMIN);
-    assert_eq!((count_rekeys(&group), count_latest_wraps(&group)), (3, (1, 0)));
-
-    group.remove_device(ADMIN, 2).unwrap();
-    let second_id = group.share_file(ADMIN);
-    assert!(count_rekeys(&group) <= 5, "expected at most one subgroup and the group epoch to be replaced");
+    let mut remove_and_share = |index| {
+        let previous_length = group.history.len();
+        group.remove_device(ADMIN, index).unwrap();
+        let file_id = group.share_file(ADMIN);
+        let rekeys = group.history[previous_length..].iter().filter(|entry| entry.kind() == EntryKind::Rekey);
+        (file_id, rekeys.map(|entry| entry.as_bytes().len()).sum::<usize>(), count_latest_wraps(&group))
+    };
+    let (first_id, rekey_bytes, wrap_counts) = remove_and_share(1);
+    assert!(rekey_bytes < 20_000 && wrap_counts == (1, 0), "{rekey_bytes} {wrap_counts:?}");
+    let (second_id, rekey_bytes, _) = remove_and_share(2);
+    assert!(rekey_bytes < 4_000, "expected at most one subgroup and the group epoch to be replaced: {rekey_bytes}");
     assert_recipients(&mut group, first_id, &[1]);
     assert_recipients(&mut group, second_id, &[1, 2]);
+}
+
+#[test]
+fn rekeys_of_a_three_level_tree_stay_small() {
+    let mut group = Group::new(12, 300);
+    let removed_indexes: Vec<usize> = (0..40).map(|number| 1 + number * 7).collect();
+    for &index in &removed_indexes {
+        group.remove_device(ADMIN, index).unwrap();
+        let rekeys = group.publish(ADMIN, |author, rng| author.rotate_epoch(rng)).unwrap();
+        let size_bytes: usize = rekeys.iter().map(|entry| entry.as_bytes().len()).sum();
+        assert!(index == 1 || size_bytes < 6_500, "removal of node {index}: size_bytes={size_bytes}");
+    }
+    let file_id = group.share_file(ADMIN);
+    for (index, node) in group.nodes.iter().enumerate().step_by(3) {
+        let has_key = node.keyring.unwrap_file_key(&group.nodes[ADMIN].log, file_id).is_some();
+        assert_eq!(has_key, !removed_indexes.contains(&index), "node {index}");
+    }
 }
 
 #[test]
@@ -281,7 +301,10 @@ fn dependencies_suffice_to_list_and_decrypt_a_share() {
     let sharer = group.add_sibling(3).unwrap();
     let file_id = group.share_file(sharer);
     let log = group.fold_history();
-    let dependency_ids = log.list_dependencies(file_id).unwrap();
+    // The share needs `Genesis`, the sharer's admission chain and the `Rekey`, but no other admission or removal.
+    let rekeys = group.history.iter().filter(|entry| matches!(entry.kind(), EntryKind::Rekey | EntryKind::Share));
+    let dependency_ids: Vec<_> =
+        log.list_admission_chain(file_id.device()).iter().chain(rekeys).map(VerifiedEntry::id).collect();
     let load_without = |missing_id: Option<EntryId>| {
         let entry_ids = dependency_ids.iter().filter(|entry_id| Some(**entry_id) != missing_id);
         Log::load(group.group_id, entry_ids.map(|entry_id| log.get_entry(*entry_id).unwrap().clone()))

@@ -99,7 +99,7 @@ fn share_missed_by_a_removal_stays_pinned_and_can_be_restored() {
     assert_eq!(group.publish(2, |author, _| author.restore_share(missed_id)), Err(AuthorError::NotAdmin));
     group.publish(ADMIN, |author, _| author.restore_share(missed_id)).unwrap();
     let log = group.fold_history();
-    assert_eq!(log.list_files_in_state(FileState::Live).len(), 2);
+    assert_eq!(log.iter_files(|state| state == FileState::Live).count(), 2);
     assert!(log.is_removed(group.nodes[1].device_id));
 }
 
@@ -119,24 +119,51 @@ fn restored_root_key_admits_a_new_admin_after_the_only_one_is_lost() {
 
 #[test]
 fn entries_of_unknown_authors_occupy_bounded_memory_and_can_be_delivered_again() {
+    const ENTRY_BYTES: u64 = 200_000;
     let mut group = Group::new(8, 1);
     let sibling = group.add_sibling(1).unwrap();
     let file_id = group.share_file(sibling);
-    let (outsider, _) = group.request_join(ADMIN, group.invite_member(Role::Regular));
-    let mut log = Log::load(group.group_id, group.history[..2].to_vec());
-    for entry in &group.history[3..] {
-        assert!(matches!(log.insert(entry.clone()), InsertOutcome::Postponed));
-    }
-    for fill_byte in 0..64 {
-        let bytes = sign_envelope(&group.nodes[outsider].signing_key, 2, group.group_id, &vec![fill_byte; 200_000]);
-        assert!(matches!(log.insert(verify_entry(&bytes, group.group_id).unwrap()), InsertOutcome::Postponed));
-    }
-    assert_eq!((log.entry_count(), log.needs_upgrade()), (2, false));
-    assert_eq!(log.postponed_count(), MAX_POSTPONED_BYTES / 200_000 + 1);
+    let outsider = group.add_member(ADMIN, Role::Regular).unwrap();
+    let sign_entry = |fill_byte| {
+        let payload = vec![fill_byte as u8; ENTRY_BYTES as usize];
+        let bytes = sign_envelope(&group.nodes[outsider].signing_key, 2, group.group_id, &payload);
+        verify_entry(&bytes, group.group_id).unwrap()
+    };
+    let flood: Vec<_> = (0..2 * MAX_POSTPONED_BYTES / ENTRY_BYTES).map(sign_entry).collect();
 
-    log.insert(group.history[2].clone());
-    assert!(log.is_current(group.nodes[sibling].device_id), "expected the postponed admission to outlast the flood");
-    assert_eq!(log.get_file_state(file_id), FileState::Unknown);
-    log.insert(group.history[4].clone());
-    assert_eq!(log.get_file(file_id).unwrap().description, describe_file("cut.mov"));
+    // A flood displaces only the entries that its own peer delivered.
+    let flooding_peer = Some(group.nodes[outsider].device_id);
+    for (peer, expected_state) in [(flooding_peer, FileState::Unknown), (None, FileState::Live)] {
+        let mut log = Log::load(group.group_id, group.history[..2].to_vec());
+        let deliveries = group.history[3..5].iter().map(|entry| (entry, peer));
+        for (entry, peer) in deliveries.chain(flood.iter().map(|entry| (entry, flooding_peer))) {
+            assert!(matches!(log.insert_filtered(entry.clone(), peer, |_, _| true), InsertOutcome::Postponed));
+        }
+        assert_eq!((log.entry_count(), log.needs_upgrade()), (2, false));
+
+        log.insert(group.history[2].clone());
+        assert!(log.is_current(group.nodes[sibling].device_id), "expected the admission to outlast the flood");
+        assert_eq!(log.get_file_state(file_id), expected_state);
+        log.insert(group.history[4].clone());
+        assert_eq!(log.get_file(file_id).unwrap().description, describe_file("cut.mov"));
+
+        let count_released = |is_accepted: bool| {
+            let mut log = log.clone();
+            log.insert_filtered(group.history[5].clone(), None, |_, charge| {
+                is_accepted && charge.peer == flooding_peer
+            });
+            log.iter_entries().filter(|entry| entry.kind() == EntryKind::Unknown).count() as u64
+        };
+        assert_eq!([true, false].map(count_released), [MAX_POSTPONED_BYTES / ENTRY_BYTES, 0]);
+    }
+}
+
+#[test]
+fn removal_names_entries_of_a_later_version_as_survivors() {
+    let mut group = Group::new(9, 1);
+    let entry = verify_entry(&sign_envelope(&group.nodes[1].signing_key, 2, group.group_id, b"share"), group.group_id);
+    let entry = entry.unwrap();
+    group.nodes[ADMIN].log.insert(entry.clone());
+    let removal = group.remove_member(ADMIN, 1).unwrap()[0].decode_payload();
+    assert!(matches!(removal, Some(Payload::Remove(removal)) if removal.survivors == [entry.id()]));
 }

@@ -218,8 +218,10 @@ impl Group {
         expected
     }
 
-    pub fn capture_state(&self, log: &Log) -> (Index, Vec<EntryId>, Digest) {
-        (self.capture_index(log), log.iter_entries().map(VerifiedEntry::id).collect(), log.compute_index_digest())
+    pub fn capture_state(&self, log: &Log) -> (Index, Vec<EntryId>, Digest, Vec<u64>) {
+        let used_bytes = log.list_members().iter().map(|member| log.get_used_bytes(member.member_id)).collect();
+        let entry_ids = log.iter_entries().map(VerifiedEntry::id).collect();
+        (self.capture_index(log), entry_ids, log.compute_index_digest(), used_bytes)
     }
 
     pub fn capture_index(&self, log: &Log) -> Index {

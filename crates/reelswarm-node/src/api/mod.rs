@@ -4,6 +4,7 @@
 //! future, which cancels a foreground fetch.
 
 mod client;
+mod file_stream;
 mod handlers;
 pub mod messages;
 mod metrics;

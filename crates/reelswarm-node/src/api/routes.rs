@@ -32,6 +32,17 @@ pub trait ApiRequest: Serialize + DeserializeOwned {
     type Reply: Serialize + DeserializeOwned;
 }
 
+/// A handler's result whose JSON is that of the route's `Reply`.
+pub(super) trait EncodeReply<Reply> {
+    fn encode_reply(self) -> Response;
+}
+
+impl<Reply: Serialize> EncodeReply<Reply> for Reply {
+    fn encode_reply(self) -> Response {
+        Json(self).into_response()
+    }
+}
+
 macro_rules! define_routes {
     ($($method:ident $path:literal $request:ty => $reply:ty, $handler:path;)*) => {
         $(impl ApiRequest for $request {
@@ -109,9 +120,9 @@ async fn parse_request<R: ApiRequest>(request: Request) -> Result<R, NodeError> 
     result.map_err(|message| NodeError::new(ErrorKind::Usage, message))
 }
 
-fn build_response<T: Serialize>(services: &Services, result: Result<T, NodeError>) -> Response {
+fn build_response<T>(services: &Services, result: Result<impl EncodeReply<T>, NodeError>) -> Response {
     let mut response = match result {
-        Ok(reply) => Json(reply).into_response(),
+        Ok(reply) => reply.encode_reply(),
         Err(error) => (get_status_code(error.kind), Json(ErrorReply { error })).into_response(),
     };
     if services.control.wait_until_synced().now_or_never() == Some(NodeState::Isolated) {

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::ops::Range;
 
-use reelswarm_crypto::ShareKind;
-use reelswarm_log::{FileState, FileView};
+use reelswarm_crypto::{DeviceId, ShareKind};
+use reelswarm_log::{FileMatch, FileState, FileView, VerifiedEntry};
 
 use super::{Control, FileSummary};
 
@@ -20,38 +20,68 @@ pub struct FileAttributes<'a> {
     pub is_held: &'a dyn Fn() -> bool,
 }
 
+/// One page of a listing. It shares the entries with the log, and stays valid while the log changes.
+pub struct FileSelection {
+    files: Vec<(FileState, VerifiedEntry)>,
+    member_names: HashMap<DeviceId, String>,
+    /// The number of matches on all pages.
+    pub match_count: usize,
+}
+
+impl FileSelection {
+    pub fn file_count(&self) -> usize {
+        self.files.len()
+    }
+
+    pub fn into_summaries(self) -> impl Iterator<Item = FileSummary> {
+        self.files.into_iter().map(move |(state, entry)| {
+            let file = entry.view_file().expect("the search has decoded `entry`");
+            FileSummary {
+                file_id: file.file_id,
+                name: file.name.to_owned(),
+                size_bytes: file.size_bytes,
+                sharer: self.member_names.get(&entry.author()).cloned().unwrap_or_default(),
+                is_conflicted: state == FileState::Conflicted,
+                is_directory: file.kind == ShareKind::Directory,
+                tags: file.tags.iter().map(|&tag| tag.to_owned()).collect(),
+                shared_at: file.shared_at_unix_seconds,
+            }
+        })
+    }
+}
+
 impl Control {
     /// Orders the listed files that pass `is_match` by descending `get_priority`, then by name and ID. Returns those at
-    /// the indexes in `page`, and the number of matches.
+    /// the indexes in `page`.
     pub fn search_files(
         &self,
         is_match: impl Fn(&FileAttributes) -> bool,
         get_priority: impl Fn(&FileView) -> u64,
         page: Range<usize>,
-    ) -> (Vec<FileSummary>, usize) {
-        self.summarize_files(FileState::is_listed, is_match, get_priority, page)
+    ) -> FileSelection {
+        self.select_files(FileState::is_listed, is_match, get_priority, page)
     }
 
     /// Returns the shares that a removal missed.
     pub fn list_voided_files(&self) -> Vec<FileSummary> {
-        self.summarize_files(|state| state == FileState::Voided, |_| true, |_| 0, 0..usize::MAX).0
+        self.select_files(|state| state == FileState::Voided, |_| true, |_| 0, 0..usize::MAX).into_summaries().collect()
     }
 
-    fn summarize_files(
+    fn select_files(
         &self,
         is_included: fn(FileState) -> bool,
         is_match: impl Fn(&FileAttributes) -> bool,
         get_priority: impl Fn(&FileView) -> u64,
         page: Range<usize>,
-    ) -> (Vec<FileSummary>, usize) {
+    ) -> FileSelection {
         let replica = self.lock_replica();
-        let member_names: HashMap<_, _> = replica.log().iter_member_names().collect();
-        let get_sharer = |file: &FileView| member_names.get(&file.file_id.device()).copied().unwrap_or_default();
-        let files = replica.log().search_file_views(|file| {
+        let member_names: HashMap<_, _> =
+            replica.log().iter_member_names().map(|(device_id, name)| (device_id, name.to_owned())).collect();
+        let files = replica.log().iter_file_views(is_included).filter(|FileMatch { view: file, .. }| {
             let get_copy = || replica.get_local_copy(file.file_id);
             is_match(&FileAttributes {
                 name: file.name,
-                sharer: get_sharer(file),
+                sharer: member_names.get(&file.file_id.device()).map_or("", String::as_str),
                 size_bytes: file.size_bytes,
                 tags: &file.tags,
                 shared_at: file.shared_at_unix_seconds,
@@ -59,31 +89,24 @@ impl Control {
             })
         });
         // A row is a third of the size of a view, and only the rows of the page are decoded again.
-        let rows: Vec<_> = files
-            .filter(|file| is_included(file.state))
-            .map(|file| ((Reverse(get_priority(&file.view)), file.view.name, file.file_id), (file.state, file.entry)))
-            .collect();
+        let rows: Vec<_> =
+            files.map(|file| ((Reverse(get_priority(&file.view)), file.view.name), (file.state, file.entry))).collect();
         let match_count = rows.len();
-        let summaries = select_page(rows, page).map(|(state, entry)| {
-            let file = entry.view_file().expect("the search has decoded `entry`");
-            FileSummary {
-                file_id: file.file_id,
-                name: file.name.to_owned(),
-                size_bytes: file.size_bytes,
-                sharer: get_sharer(&file).to_owned(),
-                is_conflicted: state == FileState::Conflicted,
-                is_directory: file.kind == ShareKind::Directory,
-                tags: file.tags.iter().map(|&tag| tag.to_owned()).collect(),
-                shared_at: file.shared_at_unix_seconds,
-            }
-        });
-        (summaries.collect(), match_count)
+        let files = select_page(rows, page, |(_, entry)| entry.file_id());
+        FileSelection { files: files.map(|(state, entry)| (state, entry.clone())).collect(), member_names, match_count }
     }
 }
 
 /// Returns the values that a sort by key would put at the indexes in `page`, without sorting those after it.
-fn select_page<K: Ord, V>(mut rows: Vec<(K, V)>, page: Range<usize>) -> impl Iterator<Item = V> {
-    let compare_keys = |left: &(K, V), right: &(K, V)| left.0.cmp(&right.0);
+/// `get_second_key` orders the rows with equal keys.
+fn select_page<K: Ord, V, L: Ord>(
+    mut rows: Vec<(K, V)>,
+    page: Range<usize>,
+    get_second_key: fn(&V) -> L,
+) -> impl Iterator<Item = V> {
+    let compare_keys = |left: &(K, V), right: &(K, V)| {
+        left.0.cmp(&right.0).then_with(|| get_second_key(&left.1).cmp(&get_second_key(&right.1)))
+    };
     if page.end < rows.len() {
         rows.select_nth_unstable_by(page.end, compare_keys);
         rows.truncate(page.end);
@@ -98,10 +121,10 @@ mod tests {
 
     #[test]
     fn page_equals_the_same_range_of_a_full_sort() {
-        let permutation: Vec<_> = (0..101).map(|index| index * 37 % 101).map(|key| (key, key)).collect();
+        let permutation: Vec<_> = (0..101).map(|index| index * 37 % 101).map(|key| (key / 4, key)).collect();
         for page in [0..0, 0..1, 10..60, 50..100, 50..101, 90..200, 200..300] {
             let expected = page.start..page.end.min(101);
-            assert!(select_page(permutation.clone(), page.clone()).eq(expected), "page={page:?}");
+            assert!(select_page(permutation.clone(), page.clone(), |value| *value).eq(expected), "page={page:?}");
         }
     }
 }

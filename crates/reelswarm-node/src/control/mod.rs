@@ -39,7 +39,7 @@ pub(crate) use self::events::IndexEvent;
 pub use self::files::{FileInfo, FileLookup, ShareDescription};
 pub use self::invitations::DEFAULT_INVITATION_LIFETIME;
 use self::invitations::InvitationTable;
-pub use self::listing::FileAttributes;
+pub use self::listing::{FileAttributes, FileSelection};
 pub use self::storage::CopyLease;
 pub use self::views::*;
 use crate::audit::AuditLog;
@@ -150,7 +150,15 @@ impl Control {
             (replica.log().needs_upgrade(), "the group has entries of a newer format; upgrade reelswarm"),
         ];
         let warnings = conditions.into_iter().filter_map(|(is_met, warning)| is_met.then_some(warning));
-        warnings.chain(replica.get_write_error()).map(str::to_owned).chain(self.0.store_error.lock().clone()).collect()
+        let warnings = warnings.chain(replica.get_write_error()).map(str::to_owned);
+        let quota_warnings = replica.log().list_members_at_quota().into_iter().map(|member_id| {
+            let name = replica.log().get_member_name(member_id).unwrap_or_default();
+            format!(
+                "member {name:?} has filled its quota of the index and cannot share; it has to retract files, or an \
+                 admin has to remove the device that filled it"
+            )
+        });
+        warnings.chain(self.0.store_error.lock().clone()).chain(quota_warnings).collect()
     }
 
     /// For queries. Inputs go through [`Self::update_replica`].

@@ -1,12 +1,10 @@
 //! Inserts entries into the log, and propagates each change to the synchronizer, the database and durability.
 
-use std::collections::BTreeSet;
-
 use rand::CryptoRng;
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::{EntryKind, GroupId, InsertOutcome, LogChange, Payload, VerifiedEntry, verify_entries};
+use reelswarm_log::{EntryKind, GroupId, InsertOutcome, VerifiedEntry, verify_entries};
 
-use super::{Action, Replica};
+use super::{Action, Core, Replica};
 use crate::sync::{BatchId, EntryOrigin};
 
 /// Received entries whose signatures are unchecked.
@@ -35,12 +33,12 @@ impl VerificationJob {
 
 impl Replica {
     pub(super) fn insert_verified_batch(&mut self, batch: VerifiedBatch) {
-        for entry in batch.entries {
-            if self.core.synchronizer.accept_entry(batch.batch_id, (&entry).into(), self.core.now) {
-                self.insert_entry(entry, EntryOrigin::Batch(batch.batch_id));
-            }
+        for entry in &batch.entries {
+            // The allocator keeps a heap for each thread. A copy on this one reuses the memory of compacted entries.
+            self.insert_entry(entry.reallocate(), EntryOrigin::Batch(batch.batch_id));
         }
-        self.core.synchronizer.finish_batch(batch.batch_id, batch.invalid_count, self.core.now);
+        let valid_ids: Vec<_> = batch.entries.iter().map(VerifiedEntry::id).collect();
+        self.core.synchronizer.finish_batch(batch.batch_id, &valid_ids, batch.invalid_count, self.core.now);
     }
 
     pub(super) fn insert_external_entries(&mut self, encodings: &[Vec<u8>]) {
@@ -52,7 +50,13 @@ impl Replica {
     /// An entry with `EntryOrigin::Local` must be durable already.
     pub(super) fn insert_entry(&mut self, entry: VerifiedEntry, origin: EntryOrigin) {
         let (entry_id, is_local) = (entry.id(), origin == EntryOrigin::Local);
-        let change = match self.core.log.insert(entry) {
+        let Core { log, synchronizer, now, .. } = &mut self.core;
+        let was_only_device = log.current_device_count() == 1;
+        let peer = if let EntryOrigin::Batch(batch_id) = origin { synchronizer.get_batch_peer(batch_id) } else { None };
+        let is_accepted = |entry: &VerifiedEntry, charge| {
+            (is_local && entry.id() == entry_id) || synchronizer.accept_charge(charge, *now)
+        };
+        let change = match log.insert_filtered(entry, peer, is_accepted) {
             InsertOutcome::Applied(change) => change,
             InsertOutcome::Obsolete if is_local => return self.writer.delete_entry(entry_id),
             _ => return,
@@ -61,9 +65,8 @@ impl Replica {
             self.core.synchronizer.remove_entry(dropped.id());
             self.writer.delete_entry(dropped.id());
         }
-        let was_only_device = self.mirrored_devices.len() == 1;
-        self.mirror_changed_devices(&change);
-        if was_only_device && self.mirrored_devices.len() > 1 && !is_local {
+        change.changed_devices.iter().for_each(|&device_id| self.mirror_device(device_id));
+        if was_only_device && self.core.log.current_device_count() > 1 && !is_local {
             // This device was ready only for lack of peers, and the admission that it had forgotten shows an old disk.
             self.core.has_reconciled = false;
             self.core.synchronizer.restart_reconciliation();
@@ -94,27 +97,8 @@ impl Replica {
         }
     }
 
-    fn mirror_changed_devices(&mut self, change: &LogChange) {
-        if change.is_validity_changed {
-            return self.mirror_all_devices();
-        }
-        for entry in
-            change.added.iter().filter(|entry| matches!(entry.kind(), EntryKind::Admit | EntryKind::DeviceInfo))
-        {
-            match entry.decode_payload() {
-                Some(Payload::Admit(admit)) => self.mirror_device(admit.request.device_id),
-                _ => self.mirror_device(entry.author()),
-            }
-        }
-        // An admission can also authorize admissions that arrived before it.
-        if self.mirrored_devices.len() != self.core.log.current_device_count() {
-            self.mirror_all_devices();
-        }
-    }
-
     pub(super) fn mirror_all_devices(&mut self) {
-        let device_ids = self.core.log.iter_current_device_ids().chain(self.mirrored_devices.iter().copied());
-        for device_id in device_ids.collect::<BTreeSet<_>>() {
+        for device_id in self.core.log.iter_current_device_ids().collect::<Vec<_>>() {
             self.mirror_device(device_id);
         }
     }
@@ -122,9 +106,8 @@ impl Replica {
     fn mirror_device(&mut self, device_id: DeviceId) {
         let core = &mut self.core;
         if core.log.is_current(device_id) {
-            self.mirrored_devices.insert(device_id);
             core.synchronizer.set_device(device_id, core.log.get_device_info(device_id).map(|info| info.site.as_str()));
-        } else if self.mirrored_devices.remove(&device_id) && device_id != core.device_id {
+        } else if device_id != core.device_id {
             core.synchronizer.remove_device(device_id);
             self.actions.push_back(Action::Disconnect(device_id));
         }

@@ -16,7 +16,7 @@ mod queries;
 mod registers;
 mod writer;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,8 +74,6 @@ pub struct Replica {
     core: Core,
     rng: StdRng,
     next_share_number: ShareNumber,
-    /// The current devices as last mirrored into the synchronizer.
-    mirrored_devices: BTreeSet<DeviceId>,
     reported_sync_state: SyncState,
     durability: Durability,
     durability_limiter: RateLimiter,
@@ -118,7 +116,6 @@ impl Replica {
             core,
             rng,
             next_share_number: ShareNumber { device: device_id, run_id, counter: 0 },
-            mirrored_devices: BTreeSet::new(),
             reported_sync_state: SyncState::Syncing,
             durability,
             durability_limiter: RateLimiter::new(DURABILITY_MESSAGE_RATE),

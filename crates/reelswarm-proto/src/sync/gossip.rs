@@ -11,10 +11,12 @@ use reelswarm_log::EntryId;
 use super::message::{MAX_ANNOUNCED_IDS, MAX_ENTRIES_PER_MESSAGE, ShortId, SyncMessage, read_payload};
 use super::neighbours::Neighbours;
 use super::peers::Peers;
-use super::{EntryReader, Outbox};
+use super::{EntryClass, EntryReader, EntrySummary, Outbox};
 
 /// Under sustained load announcements are batched for this long, because packet headers exceed their payload.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+/// The same while only background entries wait. In a storm of `seed` commands, announcements are most of the traffic.
+const BACKGROUND_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// Announcements that an idle device sends without delay.
 const ANNOUNCEMENT_BURST: u32 = 8;
 const PULL_TIMEOUT: Duration = Duration::from_millis(400);
@@ -45,8 +47,20 @@ pub(super) struct Gossip {
     pulls: BTreeMap<ShortId, Pull>,
     queued_pushes: Vec<Forward>,
     queued_announcements: Vec<Forward>,
-    /// When the token bucket of announcements will be full again.
-    announcement_refill_time: Duration,
+    /// Whether `queued_announcements` has an entry of another class than `Background`.
+    has_foreground_announcement: bool,
+    /// When each token bucket of announcements will be full again.
+    foreground_refill_time: Duration,
+    background_refill_time: Duration,
+}
+
+fn take_announcement_token(refill_time: &mut Duration, interval: Duration, now: Duration) -> bool {
+    let next_refill_time = now.max(*refill_time) + interval;
+    let has_token = next_refill_time <= now + interval * ANNOUNCEMENT_BURST;
+    if has_token {
+        *refill_time = next_refill_time;
+    }
+    has_token
 }
 
 pub(super) fn push_entries(peer: DeviceId, mut entry_ids: &[EntryId], reader: &impl EntryReader, outbox: &mut Outbox) {
@@ -70,7 +84,9 @@ impl Gossip {
     }
 
     /// Queues a new entry for the neighbours. With `should_push`, those in this site get it without an announcement.
-    pub fn forward_entry(&mut self, entry_id: EntryId, source: Option<DeviceId>, should_push: bool) {
+    pub fn forward_entry(&mut self, entry: EntrySummary, source: Option<DeviceId>, should_push: bool) {
+        let entry_id = entry.entry_id;
+        self.has_foreground_announcement |= !should_push && entry.class != EntryClass::Background;
         let mut sources = self.pulls.remove(&entry_id.into()).map(|pull| pull.sources).unwrap_or_default();
         sources.extend(source);
         let queue = if should_push { &mut self.queued_pushes } else { &mut self.queued_announcements };
@@ -125,9 +141,13 @@ impl Gossip {
     ) {
         let pushes = std::mem::take(&mut self.queued_pushes);
         let mut announcements = Vec::new();
-        let refill_time = self.announcement_refill_time.max(now) + ANNOUNCEMENT_INTERVAL;
-        if !self.queued_announcements.is_empty() && refill_time <= now + ANNOUNCEMENT_INTERVAL * ANNOUNCEMENT_BURST {
-            self.announcement_refill_time = refill_time;
+        let is_foreground_due = self.has_foreground_announcement
+            && take_announcement_token(&mut self.foreground_refill_time, ANNOUNCEMENT_INTERVAL, now);
+        if is_foreground_due
+            || (!self.queued_announcements.is_empty()
+                && take_announcement_token(&mut self.background_refill_time, BACKGROUND_ANNOUNCEMENT_INTERVAL, now))
+        {
+            self.has_foreground_announcement = false;
             announcements = std::mem::take(&mut self.queued_announcements);
         } else if pushes.is_empty() {
             return;

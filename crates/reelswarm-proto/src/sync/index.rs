@@ -3,6 +3,8 @@
 //! Invariant: a node is a leaf exactly if it has at most `MAX_LEAF_IDS` IDs or is at `MAX_DEPTH`. The shape of a trie,
 //! and therefore every fingerprint, is a function of the set and not of the order of insertions and removals.
 
+use std::sync::{Arc, OnceLock};
+
 use reelswarm_crypto::Digest;
 use reelswarm_log::EntryId;
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,8 @@ pub(super) const FANOUT: usize = 16;
 /// Hexadecimal digits in the longest prefix.
 pub(super) const MAX_DEPTH: u8 = 16;
 const MAX_LEAF_IDS: usize = 64;
+/// A leaf grows by this many IDs. Doubling would leave a third of the index unused.
+const LEAF_GROWTH: usize = 4;
 const LEAF_TAG: u8 = 0;
 const BRANCH_TAG: u8 = 1;
 const ROOT_TAG: u8 = 2;
@@ -55,13 +59,14 @@ impl Prefix {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Node {
     id_count: usize,
-    cached_fingerprint: Option<Digest>,
+    cached_fingerprint: OnceLock<Digest>,
     /// Sorted. Empty in a branch.
     ids: Vec<EntryId>,
-    children: Option<Box<[Node; FANOUT]>>,
+    /// Copied on write, so a clone of the index is cheap.
+    children: Option<Arc<[Node; FANOUT]>>,
 }
 
 fn hash_ids(ids: &[EntryId]) -> Digest {
@@ -92,12 +97,13 @@ impl Node {
     /// Inserts `id`, which must be absent.
     fn insert(&mut self, id: EntryId, depth: u8) {
         self.id_count += 1;
-        self.cached_fingerprint = None;
+        self.cached_fingerprint.take();
         if self.id_count <= MAX_LEAF_IDS || depth == MAX_DEPTH {
+            self.ids.reserve_exact(self.id_count.next_multiple_of(LEAF_GROWTH) - self.ids.len());
             self.ids.insert(self.ids.partition_point(|other| *other < id), id);
             return;
         }
-        let children = self.children.get_or_insert_default();
+        let children = Arc::make_mut(self.children.get_or_insert_default());
         for id in std::mem::take(&mut self.ids).into_iter().chain([id]) {
             children[Prefix::from_id(id).get_digit(depth)].insert(id, depth + 1);
         }
@@ -106,14 +112,14 @@ impl Node {
     /// Removes `id`, which must be present.
     fn remove(&mut self, id: EntryId, depth: u8) {
         self.id_count -= 1;
-        self.cached_fingerprint = None;
+        self.cached_fingerprint.take();
         if self.id_count <= MAX_LEAF_IDS
             && let Some(children) = self.children.take()
         {
             children.iter().for_each(|child| child.collect_ids(&mut self.ids));
         }
         match &mut self.children {
-            Some(children) => children[Prefix::from_id(id).get_digit(depth)].remove(id, depth + 1),
+            Some(children) => Arc::make_mut(children)[Prefix::from_id(id).get_digit(depth)].remove(id, depth + 1),
             None => self.ids.retain(|other| *other != id),
         }
     }
@@ -136,19 +142,19 @@ impl Node {
         select_range(&self.find_node(prefix, 0).ids, prefix)
     }
 
-    fn get_fingerprint(&mut self) -> Digest {
-        *self.cached_fingerprint.get_or_insert_with(|| match &mut self.children {
-            Some(children) => hash_digests(BRANCH_TAG, &children.each_mut().map(Node::get_fingerprint)),
+    fn get_fingerprint(&self) -> Digest {
+        *self.cached_fingerprint.get_or_init(|| match &self.children {
+            Some(children) => hash_digests(BRANCH_TAG, &children.each_ref().map(Node::get_fingerprint)),
             None => hash_ids(&self.ids),
         })
     }
 
     /// Returns the ID count and the fingerprint of `prefix`, unless the range is empty.
-    fn fingerprint_range(&mut self, prefix: Prefix, depth: u8) -> Option<(usize, Digest)> {
+    fn fingerprint_range(&self, prefix: Prefix, depth: u8) -> Option<(usize, Digest)> {
         if depth == prefix.depth {
             return (self.id_count > 0).then(|| (self.id_count, self.get_fingerprint()));
         }
-        if let Some(children) = &mut self.children {
+        if let Some(children) = &self.children {
             return children[prefix.get_digit(depth)].fingerprint_range(prefix, depth + 1);
         }
         let ids = select_range(&self.ids, prefix);
@@ -156,10 +162,10 @@ impl Node {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct EntryIndex {
     tries: [Node; 2],
-    cached_root: Option<Digest>,
+    cached_root: OnceLock<Digest>,
 }
 
 impl EntryIndex {
@@ -168,7 +174,7 @@ impl EntryIndex {
         let is_absent = !self.contains(id);
         if is_absent {
             self.tries[partition as usize].insert(id, 0);
-            self.cached_root = None;
+            self.cached_root.take();
         }
         is_absent
     }
@@ -176,7 +182,7 @@ impl EntryIndex {
     pub fn remove(&mut self, id: EntryId) {
         if let Some(trie) = self.tries.iter_mut().find(|trie| trie.find_ids(id.into()).contains(&id)) {
             trie.remove(id, 0);
-            self.cached_root = None;
+            self.cached_root.take();
         }
     }
 
@@ -188,22 +194,20 @@ impl EntryIndex {
         self.tries.iter().find_map(|trie| trie.find_ids(short_id).first().copied())
     }
 
-    pub fn get_root(&mut self) -> Digest {
-        *self
-            .cached_root
-            .get_or_insert_with(|| hash_digests(ROOT_TAG, &self.tries.each_mut().map(Node::get_fingerprint)))
+    pub fn get_root(&self) -> Digest {
+        *self.cached_root.get_or_init(|| hash_digests(ROOT_TAG, &self.tries.each_ref().map(Node::get_fingerprint)))
     }
 
     /// Returns `None` for an empty range. The salt is drawn after the entries exist, so that an author cannot search
     /// for entries whose truncated fingerprints collide.
-    pub fn summarize_range(&mut self, partition: Partition, prefix: Prefix, salt: [u8; 8]) -> Option<RangeSummary> {
+    pub fn summarize_range(&self, partition: Partition, prefix: Prefix, salt: [u8; 8]) -> Option<RangeSummary> {
         let (id_count, fingerprint) = self.tries[partition as usize].fingerprint_range(prefix, 0)?;
         let hash = blake3::Hasher::new().update(&salt).update(fingerprint.as_bytes()).finalize();
         let salted_fingerprint = truncate_hash(hash.as_bytes());
         Some(RangeSummary { entry_count: id_count as u32, salted_fingerprint })
     }
 
-    pub fn answer_query(&mut self, partition: Partition, query: RangeQuery, salt: [u8; 8]) -> RangeReply {
+    pub fn answer_query(&self, partition: Partition, query: RangeQuery, salt: [u8; 8]) -> RangeReply {
         let max_id_count = usize::from(query.max_listed_ids);
         let node = self.tries[partition as usize].find_node(query.prefix, 0);
         if node.children.is_none() {

@@ -5,13 +5,14 @@
 //! 1. mirror the log with [`Synchronizer::insert_entry`] and [`Synchronizer::remove_entry`], and the current devices
 //!    with [`Synchronizer::set_device`] and [`Synchronizer::remove_device`];
 //! 2. call [`Synchronizer::poll_actions`] after every input, and at least every [`Synchronizer::get_poll_interval`];
-//! 3. answer each [`SyncAction::Verify`], in any order: call [`Synchronizer::accept_entry`] for each valid entry, insert
-//!    it into the log if that returns true, and then call [`Synchronizer::finish_batch`].
+//! 3. answer each [`SyncAction::Verify`], in any order: insert the valid entries into the log, with
+//!    [`Synchronizer::accept_charge`] as the filter, and then call [`Synchronizer::finish_batch`].
 //!
 //! `docs/formats/sync.md` specifies the messages, timers and limits.
 
 mod gossip;
 mod index;
+mod intake;
 mod message;
 mod neighbours;
 mod peers;

@@ -15,6 +15,8 @@ use super::message::truncate_hash;
 const PRESENCE_LIFETIME: Duration = Duration::from_secs(45);
 /// How long a peer is ignored after it violated the protocol.
 const BAN_DURATION: Duration = Duration::from_secs(10);
+/// How long no entries are taken from a peer that sent many refused ones. Its requests are still answered.
+const MUTE_DURATION: Duration = Duration::from_secs(10);
 /// Limits how far one slow peer can extend the timeouts.
 const MAX_ROUND_TRIP_SAMPLE: Duration = Duration::from_secs(2);
 
@@ -47,6 +49,7 @@ pub(super) struct Peers {
     devices_by_site: BTreeMap<SiteId, Vec<DeviceId>>,
     observations: BTreeMap<DeviceId, (Presence, Duration)>,
     ban_deadlines: BTreeMap<DeviceId, Duration>,
+    mute_deadlines: BTreeMap<DeviceId, Duration>,
     smoothed_round_trip: Duration,
     pub rng: StdRng,
 }
@@ -67,6 +70,7 @@ impl Peers {
             devices_by_site: BTreeMap::new(),
             observations: BTreeMap::new(),
             ban_deadlines: BTreeMap::new(),
+            mute_deadlines: BTreeMap::new(),
             smoothed_round_trip: Duration::ZERO,
             rng,
         }
@@ -181,7 +185,16 @@ impl Peers {
         self.ban_deadlines.insert(device, now + BAN_DURATION);
     }
 
+    pub fn mute_device(&mut self, device: DeviceId, now: Duration) {
+        self.mute_deadlines.insert(device, now + MUTE_DURATION);
+    }
+
+    pub fn is_muted(&self, device: DeviceId) -> bool {
+        self.mute_deadlines.contains_key(&device)
+    }
+
     pub fn remove_expired_records(&mut self, now: Duration) {
+        self.mute_deadlines.retain(|_, deadline| now < *deadline);
         self.observations.retain(|_, (_, observed_at)| now < *observed_at + PRESENCE_LIFETIME);
         self.ban_deadlines.retain(|_, deadline| now < *deadline);
     }

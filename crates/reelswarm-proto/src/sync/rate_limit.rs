@@ -12,7 +12,7 @@ pub(crate) struct Rate {
 }
 
 pub(crate) struct RateLimiter {
-    rate: Rate,
+    pub rate: Rate,
     /// When each bucket will be full again. A full bucket needs no record.
     refill_times: BTreeMap<DeviceId, Duration>,
 }

@@ -62,6 +62,12 @@ impl Reconciler {
         self.candidates.remove(&peer);
     }
 
+    /// Returns whether any session or candidate was removed.
+    pub fn remove_muted_peers(&mut self, peers: &Peers) -> bool {
+        let session_count = self.sessions.extract_if(.., |peer, _| peers.is_muted(*peer)).count();
+        session_count + self.candidates.extract_if(.., |peer, _| peers.is_muted(*peer)).count() > 0
+    }
+
     pub fn record_root(&mut self, root: Digest, now: Duration) {
         self.root_history.retain(|&(other, time)| other != root && now < time + ROOT_HISTORY_DURATION);
         if self.root_history.len() == MAX_ROOT_HISTORY_LENGTH {

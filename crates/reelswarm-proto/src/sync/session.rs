@@ -112,7 +112,7 @@ impl Session {
         &mut self,
         request_id: u32,
         replies: Vec<RangeReply>,
-        index: &mut EntryIndex,
+        index: &EntryIndex,
         now: Duration,
     ) -> Result<(), ProtocolViolation> {
         let queries = match self.take_request(request_id, now) {
@@ -138,7 +138,7 @@ impl Session {
         &mut self,
         parent: Prefix,
         children: &[Option<RangeSummary>; FANOUT],
-        index: &mut EntryIndex,
+        index: &EntryIndex,
     ) {
         // The salt permutes the traversal, so that concurrent sessions rarely request the same entries.
         for digit in (0..FANOUT).map(|digit| digit ^ (usize::from(self.salt[0]) % FANOUT)) {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, Digest};
-use reelswarm_log::EntryId;
+use reelswarm_log::{Charge, EntryId};
 
 use super::gossip::{Gossip, push_entries};
 use super::index::{EntryIndex, Partition};
+use super::intake::Intake;
 use super::message::{PushedEntry, SetSummary, SyncMessage, read_payload};
 use super::neighbours::Neighbours;
 use super::peers::{Peers, Presence};
@@ -15,15 +16,15 @@ use super::rate_limit::{Rate, RateLimiter};
 use super::reconciler::Reconciler;
 use super::relay::Relay;
 use super::session::ProtocolViolation;
-use super::verification::{MIN_ENTRY_COST_BYTES, VerificationQueue};
+use super::verification::VerificationQueue;
 use super::{BatchId, EntryClass, EntryOrigin, EntryReader, EntrySummary, Outbox, SyncAction, SyncState};
 
 /// Messages from one peer. The excess is dropped.
 const PEER_MESSAGE_RATE: Rate = Rate { burst_tokens: 8192, tokens_per_second: 2048 };
 /// Entries of one author that are gossiped. The excess is left to reconciliation.
 const AUTHOR_GOSSIP_RATE: Rate = Rate { burst_tokens: 1024, tokens_per_second: 32 };
-/// Bytes of one author that a ready device stores. The excess is postponed: a later session requests it again.
-const AUTHOR_STORAGE_RATE: Rate = Rate { burst_tokens: 16 << 20, tokens_per_second: 8 << 10 };
+/// Bytes from one peer that are verified and then refused. A peer that exceeds this is muted.
+const PEER_REFUSAL_RATE: Rate = Rate { burst_tokens: 8 << 20, tokens_per_second: 256 << 10 };
 /// Larger urgent entries are announced, because flooding delivers several copies to each device.
 const MAX_FLOODED_ENTRY_BYTES: usize = 2048;
 /// Entries of one session that are announced. Beyond that, the neighbours are told to reconcile.
@@ -56,7 +57,8 @@ pub struct Synchronizer {
     verification: VerificationQueue,
     message_limiter: RateLimiter,
     gossip_limiter: RateLimiter,
-    storage_limiter: RateLimiter,
+    intake: Intake,
+    refusal_limiter: RateLimiter,
     outbox: Outbox,
     state: SyncState,
     /// Set once this device has all entries of a peer that is itself syncing.
@@ -80,7 +82,8 @@ impl Synchronizer {
             verification: VerificationQueue::default(),
             message_limiter: RateLimiter::new(PEER_MESSAGE_RATE),
             gossip_limiter: RateLimiter::new(AUTHOR_GOSSIP_RATE),
-            storage_limiter: RateLimiter::new(AUTHOR_STORAGE_RATE),
+            intake: Intake::new(),
+            refusal_limiter: RateLimiter::new(PEER_REFUSAL_RATE),
             outbox: Outbox::default(),
             state: SyncState::Syncing,
             ready_peer_deadline: None,
@@ -105,7 +108,7 @@ impl Synchronizer {
     }
 
     /// Returns the fingerprint of the whole entry set.
-    pub fn get_root(&mut self) -> Digest {
+    pub fn get_root(&self) -> Digest {
         self.index.get_root()
     }
 
@@ -150,10 +153,6 @@ impl Synchronizer {
             EntryOrigin::Batch(batch_id) => {
                 let Some(batch) = self.verification.get_batch(batch_id) else { return };
                 source = Some(batch.peer);
-                // Only stored entries are charged: replaying an author's superseded entries must not throttle it.
-                if self.state == SyncState::Ready {
-                    self.storage_limiter.take_tokens(entry.author, get_storage_cost(entry), self.now);
-                }
                 if batch.is_from_session {
                     should_push = false;
                     let session = self.reconciler.sessions.get_mut(&batch.peer);
@@ -169,11 +168,17 @@ impl Synchronizer {
             }
         }
         if self.gossip_limiter.take_tokens(entry.author, 1, self.now) {
-            self.gossip.forward_entry(entry.entry_id, source, should_push);
+            self.gossip.forward_entry(entry, source, should_push);
             self.gossip_settling_deadline = self.now + GOSSIP_SETTLING_TIME;
         } else {
             self.has_unannounced_entries = true;
         }
+    }
+
+    /// Replaces the entry set with that of `other`. The two share the memory of every range that neither changes,
+    /// which lets a simulation hold 10,000 large sets.
+    pub fn copy_entry_set(&mut self, other: &Self) {
+        self.index = other.index.clone();
     }
 
     /// Reports an entry that the log has compacted.
@@ -181,22 +186,32 @@ impl Synchronizer {
         self.index.remove(entry_id);
     }
 
-    /// Reports a valid entry of `batch_id`. Returns false if its author is throttled: the caller then drops the entry,
-    /// and a later session requests it again.
-    pub fn accept_entry(&mut self, batch_id: BatchId, entry: EntrySummary, now: Duration) -> bool {
+    /// Returns the peer that delivered the unfinished batch `batch_id`.
+    pub fn get_batch_peer(&self, batch_id: BatchId) -> Option<DeviceId> {
+        self.verification.get_batch(batch_id).map(|batch| batch.peer)
+    }
+
+    /// Returns whether a received entry with this `charge` is stored now. If not, a later session requests it again.
+    pub fn accept_charge(&mut self, charge: Charge, now: Duration) -> bool {
         self.advance_clock(now);
-        if let Some(batch) = self.verification.get_batch(batch_id) {
-            batch.valid_ids.push(entry.entry_id);
+        let has_session = charge.peer.is_some_and(|peer| self.reconciler.sessions.contains_key(&peer));
+        let (device_count, is_catching_up) =
+            (self.peers.len() as u64 + 1, has_session && self.state != SyncState::Ready);
+        let is_accepted = self.intake.accept_charge(charge, device_count, is_catching_up, now);
+        if let Some(peer) = charge.peer.filter(|_| !is_accepted)
+            && !self.refusal_limiter.take_tokens(peer, charge.cost_bytes, now)
+        {
+            self.peers.mute_device(peer, now);
         }
-        self.state != SyncState::Ready || self.storage_limiter.has_tokens(entry.author, get_storage_cost(entry), now)
+        is_accepted
     }
 
     /// Ends `batch_id`. `invalid_count` counts the entries that no correct peer sends: those that are malformed, badly
     /// signed or of another group. An entry of an unknown author is not invalid.
-    pub fn finish_batch(&mut self, batch_id: BatchId, invalid_count: usize, now: Duration) {
+    pub fn finish_batch(&mut self, batch_id: BatchId, valid_ids: &[EntryId], invalid_count: usize, now: Duration) {
         self.advance_clock(now);
         let Some(batch) = self.verification.remove_batch(batch_id) else { return };
-        for entry_id in batch.valid_ids {
+        for &entry_id in valid_ids {
             self.gossip.cancel_pull(entry_id);
             if batch.is_from_session && !self.index.contains(entry_id) {
                 self.verification.decline_entry(entry_id, now);
@@ -269,6 +284,7 @@ impl Synchronizer {
                 }
             }
             SyncMessage::Push { entries } => self.handle_push(peer, entries),
+            SyncMessage::Announce { .. } if self.peers.is_muted(peer) => {}
             SyncMessage::Announce { mut short_ids } => {
                 short_ids.retain(|&short_id| self.index.resolve_short_id(short_id).is_none());
                 self.gossip.handle_announcement(peer, &short_ids, now);
@@ -291,7 +307,7 @@ impl Synchronizer {
             }
             SyncMessage::RangeReplies { request_id, replies } => {
                 if let Some(session) = self.reconciler.sessions.get_mut(&peer) {
-                    session.handle_range_replies(request_id, replies, &mut self.index, now)?;
+                    session.handle_range_replies(request_id, replies, &self.index, now)?;
                     self.record_reply(peer);
                 }
             }
@@ -332,7 +348,7 @@ impl Synchronizer {
     }
 
     fn handle_push(&mut self, peer: DeviceId, mut entries: Vec<PushedEntry>) {
-        if self.verification.has_capacity(peer) {
+        if self.verification.has_capacity(peer) && !self.peers.is_muted(peer) {
             entries.retain(|entry| self.index.resolve_short_id(entry.short_id).is_none());
             self.verification.submit_batch(peer, false, entries, &mut self.outbox);
         }
@@ -352,7 +368,7 @@ impl Synchronizer {
         }
     }
 
-    fn summarize_set(&mut self) -> SetSummary {
+    fn summarize_set(&self) -> SetSummary {
         let is_syncing = self.state != SyncState::Ready;
         SetSummary { root: self.index.get_root(), is_syncing }
     }
@@ -360,6 +376,10 @@ impl Synchronizer {
     fn poll_sessions(&mut self) {
         let now = self.now;
         self.reconciler.record_root(self.index.get_root(), now);
+        if self.reconciler.remove_muted_peers(&self.peers) && self.state == SyncState::Syncing {
+            // This device has all that it takes from that peer. It would otherwise stay syncing if no other answers.
+            self.record_reconciliation(true);
+        }
         for summary in self.reconciler.take_covered_candidates() {
             self.record_reconciliation(summary.is_syncing);
         }
@@ -442,12 +462,9 @@ impl Synchronizer {
     fn remove_expired_records(&mut self) {
         self.peers.remove_expired_records(self.now);
         self.verification.remove_expired_records(self.now);
-        for limiter in [&mut self.message_limiter, &mut self.gossip_limiter, &mut self.storage_limiter] {
+        self.intake.remove_expired_records(self.now);
+        for limiter in [&mut self.message_limiter, &mut self.gossip_limiter, &mut self.refusal_limiter] {
             limiter.remove_full_buckets(self.now);
         }
     }
-}
-
-fn get_storage_cost(entry: EntrySummary) -> u64 {
-    entry.size_bytes.max(MIN_ENTRY_COST_BYTES) as u64
 }

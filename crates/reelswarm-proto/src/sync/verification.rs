@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::EntryId;
+use reelswarm_log::{EntryId, MIN_ENTRY_COST_BYTES};
 
 use super::message::PushedEntry;
 use super::{BatchId, Outbox, SyncAction};
@@ -13,8 +13,6 @@ use super::{BatchId, Outbox, SyncAction};
 const MAX_PENDING_BYTES_PER_PEER: usize = 2 << 20;
 /// All gossip is dropped while this many bytes await verification. Reconciliation is limited by its request window.
 const MAX_PENDING_BYTES: usize = 16 << 20;
-/// The least that an entry counts toward a byte limit, for the cost of its signature check and its index records.
-pub(super) const MIN_ENTRY_COST_BYTES: usize = 512;
 /// How long an entry that was valid but not stored is not requested again.
 const DECLINE_DURATION: Duration = Duration::from_secs(3);
 /// Declined entries that are remembered. Others may be requested again at once.
@@ -23,8 +21,6 @@ const MAX_DECLINED_COUNT: usize = 16_384;
 pub(super) struct Batch {
     pub peer: DeviceId,
     pub is_from_session: bool,
-    /// The entries that the driver has reported as valid so far.
-    pub valid_ids: Vec<EntryId>,
     encoding_hashes: Vec<[u8; 32]>,
     cost_bytes: usize,
 }
@@ -53,8 +49,7 @@ impl VerificationQueue {
         received_entries: Vec<PushedEntry>,
         outbox: &mut Outbox,
     ) {
-        let mut batch =
-            Batch { peer, is_from_session, valid_ids: Vec::new(), encoding_hashes: Vec::new(), cost_bytes: 0 };
+        let mut batch = Batch { peer, is_from_session, encoding_hashes: Vec::new(), cost_bytes: 0 };
         let mut entries = Vec::new();
         for PushedEntry { encoding, .. } in received_entries {
             let hash = blake3::hash(&encoding).into();
@@ -72,8 +67,8 @@ impl VerificationQueue {
         }
     }
 
-    pub fn get_batch(&mut self, batch_id: BatchId) -> Option<&mut Batch> {
-        self.batches.get_mut(&batch_id)
+    pub fn get_batch(&self, batch_id: BatchId) -> Option<&Batch> {
+        self.batches.get(&batch_id)
     }
 
     pub fn remove_batch(&mut self, batch_id: BatchId) -> Option<Batch> {

@@ -1,6 +1,7 @@
 //! Deterministic tests of several replicas on a simulated network, clock and disk.
 
 mod cluster;
+mod flood;
 mod fuzz;
 mod handover;
 mod log;

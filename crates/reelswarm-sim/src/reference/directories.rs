@@ -10,7 +10,7 @@ use reelswarm_node::DataDirectory;
 use reelswarm_node::setup::{NetworkOptions, import_device};
 use serde::Serialize;
 
-use super::{ADMIN_INDEX, ReferenceConfig, ReferenceIndex, generate_reference_index};
+use super::{ADMIN_INDEX, ReferenceConfig, ReferenceIndex, generate_reference_index, load_credentials};
 
 /// No generated device is in this site, so the two daemons find each other without trying the absent devices.
 const DAEMON_SITE: &str = "daemons";
@@ -54,11 +54,7 @@ pub fn write_directories(options: DirectoryOptions) -> Result<DirectoryReport> {
     let ReferenceIndex { log, devices, daemon_devices, week_old_entries, .. } =
         generate_reference_index(&config, |_| {});
 
-    // As after `join`, the empty directory knows only its own admission and one contact.
-    let credentials = daemon_devices.iter().map(|device| device.signing_key.device_id()).flat_map(|device_id| {
-        log.list_admission_chain(device_id).into_iter().chain(log.get_device_info_entry(device_id).cloned())
-    });
-    let empty_log = Log::load(log.group_id(), credentials);
+    let empty_log = load_credentials(&log, &daemon_devices);
     let week_old_log = Log::load(log.group_id(), week_old_entries);
     for (name, device, listen, log) in [
         ("current", &daemon_devices[0], server_listen, &log),

@@ -7,7 +7,7 @@
 mod directories;
 mod replay;
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
@@ -25,7 +25,7 @@ pub use self::replay::replay_history;
 /// The index of the only admin device, which is never replaced.
 pub const ADMIN_INDEX: usize = 0;
 
-const SITE_COUNT: usize = 6;
+pub const SITE_COUNT: usize = 6;
 const PINNED_COPY_COUNT: usize = 2;
 /// Added to a device's rank, so that the busiest of 2,000 devices is 100 times as active as the least busy.
 const ACTIVITY_RANK_OFFSET: f64 = 20.0;
@@ -56,10 +56,10 @@ pub struct ReferenceConfig {
     /// The entries of the last week. The default replaces 12,000 files: 300 an hour for 40 hours.
     #[arg(long, default_value_t = Self::default().week_length)]
     pub week_length: usize,
-    /// Changes to a device's holdings that are signed together. Each still counts as one entry of the history, so a
-    /// value above 1 saves time by skipping entries that compaction would drop.
-    #[arg(long, default_value_t = Self::default().holdings_batch_length)]
-    pub holdings_batch_length: usize,
+    /// Counts every entry of the history, but signs a device's shares, retractions and holdings only before its
+    /// removal, a week before the end and at the end. That skips nearly all entries that compaction would drop.
+    #[arg(long = "defer-signing")]
+    pub should_defer_signing: bool,
     /// Additional devices that share and hold nothing and are never replaced, for daemons to run as.
     #[arg(skip)]
     pub daemon_infos: Vec<DeviceInfo>,
@@ -90,7 +90,7 @@ impl Default for ReferenceConfig {
             history_length: 5_000_000,
             replacement_count: 100,
             week_length: 750_000,
-            holdings_batch_length: 1,
+            should_defer_signing: false,
             daemon_infos: Vec::new(),
         }
     }
@@ -140,9 +140,7 @@ pub fn generate_reference_index(
         let file = generator.share_file(*holder_count);
         generator.files.push(file);
     }
-    for (device_index, holdings) in generator.collect_holdings().into_iter().enumerate() {
-        generator.publish(device_index, |author, _| author.set_holdings(holdings));
-    }
+    generator.sign_state(0..config.device_count);
 
     let popularity = WeightedIndex::new(&holder_counts).ok();
     let (initial_length, period_count) = (generator.history_length, config.replacement_count + 1);
@@ -163,8 +161,20 @@ pub fn generate_reference_index(
         }
     }
     generator.record_week_old_entries();
-    generator.flush_all_holdings();
+    generator.sign_deferred_state(0..config.device_count);
     generator.index
+}
+
+pub fn get_site_name(device_index: usize) -> String {
+    format!("site-{}", device_index % SITE_COUNT)
+}
+
+/// Returns a log with only the admissions and the `DeviceInfo` of `devices`, like that of a device after `join`.
+pub fn load_credentials(log: &Log, devices: &[DeviceSecrets]) -> Log {
+    let entries = devices.iter().map(|device| device.signing_key.device_id()).flat_map(|device_id| {
+        log.list_admission_chain(device_id).into_iter().chain(log.get_device_info_entry(device_id).cloned())
+    });
+    Log::load(log.group_id(), entries)
 }
 
 /// Returns the number of holders of each file: inversely proportional to its rank, between the pinned copies and half
@@ -185,6 +195,8 @@ struct LiveFile {
     file_id: FileId,
     sharer_index: usize,
     holders: Vec<(usize, Holding)>,
+    /// Present until the share is signed.
+    unsigned_share: Option<Box<(FileKey, FileDescription)>>,
 }
 
 struct Generator<'a> {
@@ -197,9 +209,9 @@ struct Generator<'a> {
     activity: WeightedIndex<f64>,
     /// Most popular first.
     files: Vec<LiveFile>,
-    /// The changes that each device has not signed yet.
-    pending_holdings: Vec<Vec<(FileId, Holding)>>,
-    holdings_batch_length: usize,
+    /// The files of each device whose retraction it has not signed yet.
+    unsigned_retractions: Vec<Vec<FileId>>,
+    should_defer_signing: bool,
     history_length: usize,
     visit_entry: &'a mut dyn FnMut(&VerifiedEntry),
     rng: StdRng,
@@ -228,8 +240,8 @@ impl<'a> Generator<'a> {
             next_numbers: (0..config.device_count).map(|_| (rng.random(), 0)).collect(),
             activity: WeightedIndex::new(weights).expect("the weights are positive"),
             files: Vec::new(),
-            pending_holdings: vec![Vec::new(); config.device_count],
-            holdings_batch_length: config.holdings_batch_length,
+            unsigned_retractions: vec![Vec::new(); config.device_count],
+            should_defer_signing: config.should_defer_signing,
             history_length: 0,
             visit_entry,
             rng,
@@ -283,8 +295,8 @@ impl<'a> Generator<'a> {
         let (public_key, inviter_id) = (joiner.agreement_key.public_key(), inviter.signing_key.device_id());
         let request = JoinRequest::sign(&joiner.signing_key, public_key, log.group_id(), inviter_id, invitation);
         // The inviter's own keyring decides which keys a sibling inherits.
-        let entries =
-            Author::new(log, &inviter.signing_key, &inviter.create_keyring()).admit_device(request, &mut self.rng);
+        let keyring = if inviter_index == ADMIN_INDEX { &self.admin_keyring } else { &inviter.create_keyring() };
+        let entries = Author::new(log, &inviter.signing_key, keyring).admit_device(request, &mut self.rng);
         self.insert_entries(entries);
         joiner
     }
@@ -296,7 +308,7 @@ impl<'a> Generator<'a> {
 
     /// Publishes no address, so that a daemon that loads the index never dials a device that does not exist.
     fn publish_device_info(&mut self, device_index: usize) {
-        let site = format!("site-{}", device_index % SITE_COUNT);
+        let site = get_site_name(device_index);
         let info = DeviceInfo { site, addresses: Vec::new(), is_storage: device_index < 2 * SITE_COUNT };
         self.publish(device_index, |author, _| author.set_device_info(info));
     }
@@ -320,54 +332,76 @@ impl<'a> Generator<'a> {
             copy_count: PINNED_COPY_COUNT as u8,
             shared_at_unix_seconds: 1_800_000_000 + self.history_length as u64,
         };
-        let root = Digest::from_bytes(self.rng.random());
-        let manifest = Manifest { root, sealed_digest: file_key.seal_digest(Digest::from_bytes(self.rng.random())) };
-        self.publish(sharer_index, |author, rng| author.offer_file(file_id, &file_key, description.clone(), rng));
-        self.publish(sharer_index, |author, rng| author.share_file(file_id, &file_key, description, manifest, rng));
+        let mut unsigned_share = Some(Box::new((file_key, description)));
+        match unsigned_share.take_if(|_| !self.should_defer_signing) {
+            Some(share) => {
+                self.publish(sharer_index, |author, rng| author.offer_file(file_id, &share.0, share.1.clone(), rng));
+                self.sign_share(sharer_index, file_id, *share);
+            }
+            None => self.history_length += 2,
+        }
 
         let mut holders = vec![(sharer_index, Holding { is_seeded: true, is_pinned: true })];
         while holders.len() < holder_count {
             let holding = Holding { is_seeded: true, is_pinned: holders.len() < PINNED_COPY_COUNT };
             holders.push((choose_new_holder(&self.activity, &holders, &mut self.rng), holding));
         }
-        LiveFile { file_id, sharer_index, holders }
+        LiveFile { file_id, sharer_index, holders, unsigned_share }
     }
 
-    fn collect_holdings(&self) -> Vec<Vec<(FileId, Holding)>> {
-        let mut holdings = vec![Vec::new(); self.index.devices.len()];
-        for file in &self.files {
-            file.holders
-                .iter()
-                .for_each(|&(device_index, holding)| holdings[device_index].push((file.file_id, holding)));
-        }
-        holdings
+    fn sign_share(
+        &mut self,
+        sharer_index: usize,
+        file_id: FileId,
+        (file_key, description): (FileKey, FileDescription),
+    ) {
+        let root = Digest::from_bytes(self.rng.random());
+        let manifest = Manifest { root, sealed_digest: file_key.seal_digest(Digest::from_bytes(self.rng.random())) };
+        self.publish(sharer_index, |author, rng| author.share_file(file_id, &file_key, description, manifest, rng));
     }
 
     fn set_holding(&mut self, device_index: usize, file_id: FileId, holding: Holding) {
-        self.history_length += 1;
-        self.pending_holdings[device_index].push((file_id, holding));
-        if self.pending_holdings[device_index].len() >= self.holdings_batch_length {
-            self.flush_holdings(device_index);
+        if self.should_defer_signing {
+            self.history_length += 1;
+        } else {
+            self.publish(device_index, |author, _| author.update_holdings([(file_id, holding)]));
         }
     }
 
-    fn flush_holdings(&mut self, device_index: usize) {
-        let mut latest_changes = BTreeMap::new();
-        latest_changes.extend(self.pending_holdings[device_index].drain(..));
-        // `set_holding` has counted these entries.
-        let history_length = self.history_length;
-        self.publish(device_index, |author, _| author.update_holdings(latest_changes));
-        self.history_length = history_length;
+    /// Signs what the log lacks of the shares, retractions and holdings of the devices at `device_indexes`.
+    fn sign_state(&mut self, device_indexes: Range<usize>) {
+        let mut files = std::mem::take(&mut self.files);
+        let mut held_ranks = vec![Vec::new(); self.index.devices.len()];
+        for (rank, file) in files.iter_mut().enumerate() {
+            if let Some(share) = file.unsigned_share.take_if(|_| device_indexes.contains(&file.sharer_index)) {
+                self.sign_share(file.sharer_index, file.file_id, *share);
+            }
+            for &(device_index, holding) in file.holders.iter().filter(|(index, _)| device_indexes.contains(index)) {
+                held_ranks[device_index].push((rank, holding));
+            }
+        }
+        for device_index in device_indexes {
+            let file_ids = std::mem::take(&mut self.unsigned_retractions[device_index]);
+            self.publish(device_index, |author, _| author.retract_files(&file_ids));
+            let holdings = held_ranks[device_index].iter().map(|&(rank, holding)| (files[rank].file_id, holding));
+            self.publish(device_index, |author, _| author.set_holdings(holdings));
+        }
+        self.files = files;
     }
 
-    fn flush_all_holdings(&mut self) {
-        (0..self.index.devices.len()).for_each(|device_index| self.flush_holdings(device_index));
+    /// Like `sign_state`, for entries that `history_length` already counts.
+    fn sign_deferred_state(&mut self, device_indexes: Range<usize>) {
+        if self.should_defer_signing {
+            let history_length = self.history_length;
+            self.sign_state(device_indexes);
+            self.history_length = history_length;
+        }
     }
 
     /// Only the first call has an effect.
     fn record_week_old_entries(&mut self) {
         if self.index.week_old_entries.is_empty() {
-            self.flush_all_holdings();
+            self.sign_deferred_state(0..self.index.devices.len());
             self.index.week_old_entries = self.index.log.iter_entries().cloned().collect();
         }
     }
@@ -378,7 +412,14 @@ impl<'a> Generator<'a> {
         let new_file = self.share_file(self.files[rank].holders.len());
         new_file.holders.iter().for_each(|&(index, holding)| self.set_holding(index, new_file.file_id, holding));
         let old_file = std::mem::replace(&mut self.files[rank], new_file);
-        self.publish(old_file.sharer_index, |author, _| author.retract_files(&[old_file.file_id]));
+        let is_own_file =
+            self.index.devices[old_file.sharer_index].signing_key.device_id() == old_file.file_id.device();
+        if self.should_defer_signing && is_own_file {
+            self.history_length += 1;
+            self.unsigned_retractions[old_file.sharer_index].push(old_file.file_id);
+        } else {
+            self.publish(old_file.sharer_index, |author, _| author.retract_files(&[old_file.file_id]));
+        }
         old_file.holders.iter().for_each(|&(index, _)| self.set_holding(index, old_file.file_id, Holding::default()));
     }
 
@@ -395,15 +436,14 @@ impl<'a> Generator<'a> {
     /// Replaces a device with a new one of the same member, which takes over its index and its holdings.
     fn replace_device(&mut self) {
         let device_index = self.rng.random_range(ADMIN_INDEX + 1..self.index.devices.len());
+        self.sign_deferred_state(device_index..device_index + 1);
         let new_device = self.admit_sibling(device_index);
         let old_device = std::mem::replace(&mut self.index.devices[device_index], new_device);
         let target = RemovalTarget::Device(old_device.signing_key.device_id());
         self.publish(ADMIN_INDEX, |author, _| author.remove_target(target));
         self.publish(ADMIN_INDEX, |author, rng| author.rotate_epoch(rng));
         self.publish_device_info(device_index);
-        self.pending_holdings[device_index].clear();
-        let holdings = self.collect_holdings().swap_remove(device_index);
-        self.publish(device_index, |author, _| author.set_holdings(holdings));
+        self.sign_state(device_index..device_index + 1);
     }
 }
 
@@ -420,11 +460,11 @@ mod tests {
 
     #[test]
     fn generated_history_verifies_and_leaves_the_configured_live_state() {
-        check_generated_index(1);
-        check_generated_index(16);
+        check_generated_index(false);
+        check_generated_index(true);
     }
 
-    fn check_generated_index(holdings_batch_length: usize) {
+    fn check_generated_index(should_defer_signing: bool) {
         let config = ReferenceConfig {
             rng_seed: 1,
             member_count: 6,
@@ -434,13 +474,13 @@ mod tests {
             history_length: 1_000,
             replacement_count: 3,
             week_length: 200,
-            holdings_batch_length,
+            should_defer_signing,
             daemon_infos: Vec::new(),
         };
         let mut history = Vec::new();
         let ReferenceIndex { log, devices, week_old_entries, .. } =
             generate_reference_index(&config, |entry| history.push(entry.clone()));
-        assert_eq!(history.len() >= config.history_length, holdings_batch_length == 1);
+        assert_eq!(history.len() >= config.history_length, !should_defer_signing);
         assert!(log.entry_count() < 200);
         let week_old_log = Log::load(log.group_id(), week_old_entries);
         assert_eq!(week_old_log.count_files(), 50);

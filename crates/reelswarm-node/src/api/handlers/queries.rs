@@ -4,11 +4,11 @@ use reelswarm_log::FileView;
 
 use crate::api::Services;
 use crate::api::messages::{
-    FileOrder, FilePage, FileProgress, GetProgress, GetStatus, ListFiles, ListSeeders, ListTransfers, SeederList,
-    TransferList, TransferSummary,
+    FileOrder, FileProgress, GetProgress, GetStatus, ListFiles, ListSeeders, ListTransfers, SeederList, TransferList,
+    TransferSummary,
 };
 use crate::api::search::FileFilter;
-use crate::control::{FileLookup, NodeStatus};
+use crate::control::{FileLookup, FileSelection, NodeStatus};
 use crate::error::NodeError;
 use crate::transfer::TransferProgress;
 
@@ -16,7 +16,7 @@ pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus,
     Ok(services.control.get_status())
 }
 
-pub async fn list_files(services: &Services, request: ListFiles) -> Result<FilePage, NodeError> {
+pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileSelection, NodeError> {
     services.control.wait_until_synced().await;
     let control = services.control.clone();
     // A scan of a large index would delay the transfers that share this worker thread.
@@ -28,8 +28,7 @@ pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileP
             FileOrder::Largest => file.size_bytes,
         };
         let page = request.offset..request.offset.saturating_add(request.limit.unwrap_or(usize::MAX));
-        let (files, match_count) = control.search_files(|file| filter.is_match(file), get_priority, page);
-        FilePage { files, match_count }
+        control.search_files(|file| filter.is_match(file), get_priority, page)
     });
     search.await.map_err(NodeError::other)
 }

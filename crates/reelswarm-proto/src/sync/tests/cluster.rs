@@ -133,10 +133,7 @@ impl Cluster {
 
     pub fn publish_entry(&mut self, node_index: usize, class: EntryClass) -> EntryId {
         self.entry_count += 1;
-        self.publish_encoding(node_index, encode_entry(node_index, class, self.entry_count))
-    }
-
-    pub fn publish_encoding(&mut self, node_index: usize, encoding: Vec<u8>) -> EntryId {
+        let encoding = encode_entry(node_index, class, self.entry_count);
         let entry_id = self.insert_entry(node_index, encoding, EntryOrigin::Local);
         self.poll_node(node_index);
         entry_id
@@ -267,18 +264,14 @@ fn get_link_key(first: usize, second: usize) -> (usize, usize) {
 
 impl Node {
     pub fn apply_batch(&mut self, batch_id: BatchId, encodings: Vec<Vec<u8>>, now: Duration) {
-        let mut invalid_count = 0;
+        let (entry_count, mut valid_ids) = (encodings.len(), Vec::new());
         for encoding in encodings {
-            let Some(summary) = summarize_entry(&encoding) else {
-                invalid_count += 1;
-                continue;
-            };
+            let Some(summary) = summarize_entry(&encoding) else { continue };
+            valid_ids.push(summary.entry_id);
             self.verified_entries.push(summary);
-            if self.synchronizer.accept_entry(batch_id, summary, now) {
-                self.entries.insert(summary.entry_id, encoding);
-                self.synchronizer.insert_entry(summary, EntryOrigin::Batch(batch_id));
-            }
+            self.entries.insert(summary.entry_id, encoding);
+            self.synchronizer.insert_entry(summary, EntryOrigin::Batch(batch_id));
         }
-        self.synchronizer.finish_batch(batch_id, invalid_count, now);
+        self.synchronizer.finish_batch(batch_id, &valid_ids, entry_count - valid_ids.len(), now);
     }
 }

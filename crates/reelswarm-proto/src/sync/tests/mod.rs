@@ -6,7 +6,7 @@ mod index;
 
 use std::time::Duration;
 
-use self::cluster::{Cluster, ENTRY_BYTES, Traffic, encode_entry};
+use self::cluster::{Cluster, ENTRY_BYTES, Traffic};
 use super::EntryClass::{Background, Membership, Urgent};
 use super::{EntryClass, Presence, SyncState};
 
@@ -179,18 +179,4 @@ fn bulk_load_takes_membership_first_and_resumes_with_another_peer() {
     assert!(cluster.is_converged());
     assert!(cluster.nodes[0].verified_entries[..1000].iter().all(|entry| entry.class == Membership));
     assert_eq!(cluster.traffic.entry_copy_count, ENTRY_COUNT);
-}
-
-#[test]
-fn flooding_author_is_postponed_without_delaying_others() {
-    const FLOOD_COUNT: u32 = 170;
-    let mut cluster = start_cluster(3, 1);
-    for number in 0..FLOOD_COUNT {
-        cluster.publish_encoding(0, [encode_entry(0, Urgent, number), vec![0; 100_000]].concat());
-    }
-    cluster.advance_seconds(10);
-    let entry_id = cluster.publish_entry(1, Urgent);
-    cluster.run_until(1, |cluster| cluster.nodes.iter().all(|node| node.entries.contains_key(&entry_id)));
-    assert!(cluster.nodes[2].entries.len() < FLOOD_COUNT as usize);
-    cluster.run_until(60, Cluster::is_converged);
 }

@@ -1,0 +1,109 @@
+//! Caches the states of all files in 256 shards, for searches and for the index digest.
+//!
+//! A file belongs to the shard of its reference's first byte, so a change to it costs a pass over 1/256 of the files.
+
+use std::sync::OnceLock;
+
+use reelswarm_crypto::{Digest, FileId};
+
+use crate::{FileRef, FileState, FileView, Log, VerifiedEntry};
+
+/// One result of a search, borrowed from the log.
+pub struct FileMatch<'a> {
+    pub state: FileState,
+    /// The `Share` or `Offer` that `view` reads.
+    pub entry: &'a VerifiedEntry,
+    pub view: FileView<'a>,
+}
+
+#[derive(Clone)]
+struct Shard {
+    /// The state of each file that has a `Share` or `Offer`, with the one that describes it.
+    files: Box<[(FileState, VerifiedEntry)]>,
+    listed_count: usize,
+    listed_hash: blake3::Hash,
+}
+
+#[derive(Clone)]
+pub(crate) struct ShardCache(Vec<OnceLock<Shard>>);
+
+impl Default for ShardCache {
+    fn default() -> Self {
+        Self(vec![OnceLock::new(); 1 << u8::BITS])
+    }
+}
+
+impl ShardCache {
+    pub fn invalidate_file(&mut self, file_id: FileId) {
+        self.0[usize::from(FileRef::new(file_id).shard())].take();
+    }
+}
+
+impl Log {
+    /// Hashes the listed files and the current devices with their `DeviceInfo` and holdings. Logs with equal digests
+    /// show identical member, file and seeder lists.
+    pub fn compute_index_digest(&self) -> Digest {
+        let mut input: Vec<u8> =
+            (0..=u8::MAX).flat_map(|shard| *self.get_shard(shard).listed_hash.as_bytes()).collect();
+        // An entry ID commits to the entry's kind and author, so the sequence needs no separators.
+        for (admission, _) in self.membership.iter_devices().filter(|(_, is_current)| *is_current) {
+            let founding = self.membership.get_founding_admission(admission.member_id);
+            let admissions = founding.into_iter().chain([admission]).map(|admission| &admission.entry);
+            let slots = self.holdings.iter_slots(admission.device_id).map(|(_, slot)| &slot.entry);
+            for entry in admissions.chain(self.get_device_info_entry(admission.device_id)).chain(slots) {
+                input.extend(entry.id().as_bytes());
+            }
+        }
+        Digest::from_bytes(blake3::derive_key("reelswarm v1 index digest", &input))
+    }
+
+    /// Returns the length of `list_files`.
+    pub fn count_files(&self) -> usize {
+        (0..=u8::MAX).map(|shard| self.get_shard(shard).listed_count).sum()
+    }
+
+    /// Iterates over the files whose state passes `filter`, unsorted, with the `Share` or `Offer` that describes each.
+    pub(crate) fn iter_described_files(
+        &self,
+        filter: impl Fn(FileState) -> bool,
+    ) -> impl Iterator<Item = (FileState, &VerifiedEntry)> {
+        let files = (0..=u8::MAX).flat_map(|shard| {
+            let files = &self.get_shard(shard).files;
+            // The cache misses of this short loop overlap, and a shard stays in the cache until it is decoded.
+            files.iter().for_each(|(_, entry)| _ = std::hint::black_box(entry.file_id()));
+            files
+        });
+        files.filter(move |(state, _)| filter(*state)).map(|(state, entry)| (*state, entry))
+    }
+
+    /// Like `iter_files`, but copies no text and decodes no manifest.
+    pub fn iter_file_views(&self, filter: impl Fn(FileState) -> bool) -> impl Iterator<Item = FileMatch<'_>> {
+        let files = self.iter_described_files(filter);
+        files.filter_map(|(state, entry)| Some(FileMatch { state, entry, view: entry.view_file()? }))
+    }
+
+    fn get_shard(&self, shard: u8) -> &Shard {
+        self.shards.0[usize::from(shard)].get_or_init(|| {
+            let describe_file = |(file_id, entries)| {
+                let (state, entry) = self.files.derive_state(file_id, entries, &self.membership);
+                Some((state, entry?.clone()))
+            };
+            let files: Box<[_]> =
+                self.files.iter_files(FileRef::get_shard_range(shard)).filter_map(describe_file).collect();
+            let (mut input, mut listed_count) = (Vec::new(), 0);
+            for (state, share) in files.iter().filter(|(state, _)| state.is_listed()) {
+                listed_count += 1;
+                input.extend(share.id().as_bytes());
+                input.push(u8::from(*state == FileState::Conflicted));
+                // The list shows the member of a removed device too, which the rest of the digest omits.
+                if !self.is_current(share.author())
+                    && let Some(member_id) = self.get_member_id(share.author())
+                    && let Some(founding) = self.membership.get_founding_admission(member_id)
+                {
+                    input.extend(founding.entry.id().as_bytes());
+                }
+            }
+            Shard { files, listed_count, listed_hash: blake3::hash(&input) }
+        })
+    }
+}

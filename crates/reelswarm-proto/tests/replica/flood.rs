@@ -1,0 +1,123 @@
+//! A member that floods valid entries.
+
+use std::time::Duration;
+
+use reelswarm_log::{AuthorError, EntryKind, FileState, MEMBER_QUOTA_BYTES, MemberId, VerifiedEntry, sign_envelope};
+use reelswarm_proto::replica::{Command, ControlMessage, Event, ReplicaError};
+use reelswarm_proto::sync::{PushedEntry, SyncMessage, SyncState};
+
+use crate::cluster::{Cluster, FILE_BYTES, describe_file};
+
+const FLOODER: usize = 3;
+const ENTRY_BYTES: u64 = 250_000;
+/// What a device of a small group takes from one member at once.
+const BURST_BYTES: u64 = 16 << 20;
+
+fn sign_flood(cluster: &Cluster, label: u64, size_bytes: u64) -> Vec<VerifiedEntry> {
+    let sign_entry = |number: u64| {
+        let payload = [&label.to_be_bytes(), &number.to_be_bytes(), &[0; ENTRY_BYTES as usize][..]].concat();
+        let encoding = sign_envelope(&cluster.nodes[FLOODER].identity.signing_key, 2, cluster.group_id, &payload);
+        VerifiedEntry::from_trusted_bytes(&encoding).unwrap()
+    };
+    (0..size_bytes / ENTRY_BYTES).map(sign_entry).collect()
+}
+
+fn store_entries(cluster: &mut Cluster, index: usize, entries: &[VerifiedEntry]) {
+    cluster.nodes[index].disk.entries.extend(entries.iter().map(|entry| (entry.id(), entry.clone())));
+    cluster.start_node(index);
+}
+
+fn get_used_bytes(cluster: &Cluster, index: usize) -> u64 {
+    cluster.get_replica(index).log().get_used_bytes(MemberId::from_founder(cluster.get_device_id(FLOODER)))
+}
+
+fn push_flood(cluster: &mut Cluster, index: usize, label: u64, size_bytes: u64) {
+    for entry in sign_flood(cluster, label, size_bytes) {
+        let entries = vec![PushedEntry { short_id: entry.id().into(), encoding: entry.as_bytes().to_vec().into() }];
+        let bytes = ControlMessage::Sync(SyncMessage::Push { entries }).to_bytes();
+        cluster.send_event(index, Event::Message { peer: cluster.get_device_id(FLOODER), bytes });
+        cluster.run_step();
+    }
+}
+
+#[test]
+fn flood_within_the_quota_is_postponed_without_delaying_others() {
+    let mut cluster = Cluster::new("aaaa", 1);
+    cluster.advance_clock(Duration::from_secs(1));
+    let flood = sign_flood(&cluster, 0, BURST_BYTES + 2 * ENTRY_BYTES);
+    // Each further device would grant a burst of its own.
+    [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
+    store_entries(&mut cluster, FLOODER, &flood);
+    cluster.wait_until(|cluster| get_used_bytes(cluster, 0) > BURST_BYTES - ENTRY_BYTES);
+    let file_id = cluster.share_file(0);
+    let delay = cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Live));
+    assert!(delay < Duration::from_secs(1), "{delay:?}");
+    cluster.advance_clock(Duration::from_secs(10));
+    assert!(cluster.count_entries(0, EntryKind::Unknown) < flood.len());
+    cluster.wait_until(|cluster| cluster.count_entries(0, EntryKind::Unknown) == flood.len());
+}
+
+#[test]
+fn different_floods_to_each_device_end_at_the_quota_with_equal_entries() {
+    let mut cluster = Cluster::new("aaaa", 2);
+    let sibling = cluster.add_sibling(FLOODER, "a");
+    cluster.wait_until_converged();
+    cluster.advance_clock(Duration::from_secs(1));
+    cluster.stop_node(FLOODER);
+    let earlier_flood = sign_flood(&cluster, 0, MEMBER_QUOTA_BYTES - 4 * ENTRY_BYTES);
+    cluster.list_running_nodes().into_iter().for_each(|index| store_entries(&mut cluster, index, &earlier_flood));
+    cluster.wait_until_converged();
+
+    (0..3).for_each(|index| cluster.nodes[index].partition = index);
+    for index in 0..3 {
+        push_flood(&mut cluster, index, 1 + index as u64, 8 * ENTRY_BYTES);
+        cluster.advance_clock(Duration::from_millis(100));
+        assert!((MEMBER_QUOTA_BYTES - ENTRY_BYTES..=MEMBER_QUOTA_BYTES).contains(&get_used_bytes(&cluster, index)));
+    }
+    (0..3).for_each(|index| cluster.nodes[index].partition = 0);
+    let have_equal_entries = |cluster: &Cluster| {
+        let iter_entries = |index| cluster.get_replica(index).log().iter_entries();
+        cluster.list_running_nodes().into_iter().all(|index| iter_entries(index).eq(iter_entries(0)))
+    };
+    cluster.wait_until(have_equal_entries);
+    let final_bytes = get_used_bytes(&cluster, 0);
+    assert!(final_bytes > MEMBER_QUOTA_BYTES);
+
+    push_flood(&mut cluster, 0, 4, 48 * ENTRY_BYTES);
+    let external_encodings =
+        sign_flood(&cluster, 5, ENTRY_BYTES).iter().map(|entry| entry.as_bytes().to_vec()).collect();
+    cluster.send_event(0, Event::EntriesReceived(external_encodings));
+    let file_id = cluster.share_file(1);
+    let delay = cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Live));
+    assert!(delay < Duration::from_secs(1), "{delay:?}");
+    assert_eq!(get_used_bytes(&cluster, 0), final_bytes);
+    assert_eq!(cluster.get_replica(0).log().list_members_at_quota().len(), 1);
+
+    let result = cluster.run_command(sibling, Command::BeginShare(describe_file(FILE_BYTES, 2)));
+    assert!(matches!(result, Err(ReplicaError::Author(AuthorError::QuotaExceeded { .. }))), "{result:?}");
+    cluster.remove_device(FLOODER);
+    cluster.wait_until(have_equal_entries);
+    cluster.save_file(sibling);
+    assert_eq!(cluster.get_replica(0).log().list_members_at_quota(), []);
+}
+
+#[test]
+fn device_that_catches_up_from_a_flooder_stores_only_its_quota() {
+    let mut cluster = Cluster::new("aaaa", 3);
+    cluster.advance_clock(Duration::from_secs(1));
+    (0..3).for_each(|index| cluster.stop_node(index));
+    let flood = sign_flood(&cluster, 0, MEMBER_QUOTA_BYTES + BURST_BYTES);
+    store_entries(&mut cluster, FLOODER, &flood);
+    cluster.start_node(0);
+    cluster.wait_until(|cluster| cluster.get_replica(0).get_sync_state() == SyncState::Ready);
+    assert!((MEMBER_QUOTA_BYTES - ENTRY_BYTES..=MEMBER_QUOTA_BYTES).contains(&get_used_bytes(&cluster, 0)));
+
+    cluster.sent_messages.clear();
+    cluster.advance_clock(Duration::from_secs(30));
+    let count_entries = |(_, message): &(usize, ControlMessage)| match message {
+        ControlMessage::Sync(SyncMessage::Entries { entries, .. }) => entries.len() as u64,
+        _ => 0,
+    };
+    let refused_bytes = cluster.sent_messages.iter().map(count_entries).sum::<u64>() * ENTRY_BYTES;
+    assert!(refused_bytes < 30 * 1_000_000, "refused_bytes={refused_bytes}");
+}
