@@ -2,6 +2,7 @@
 
 import argparse
 import math
+import mmap
 import sys
 from pathlib import Path
 
@@ -34,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     goal = parser.add_mutually_exclusive_group()
     goal.add_argument("--fetcher-count", type=parse_count, default=1)
     goal.add_argument("--saved", action="store_true", help="time `share` until it is saved, with no fetcher")
+    parser.add_argument("--prefault", action="store_true", help="touch the memory that the run needs beforehand")
     parser.set_defaults(**LINK_PRESETS[parser.parse_args().link])
     return parser.parse_args()
 
@@ -52,6 +54,14 @@ def build_sites(arguments: argparse.Namespace) -> list[Site]:
 
 def count_allocated_bytes(directory: Path) -> int:
     return sum(path.lstat().st_blocks for path in directory.rglob("*")) * 512
+
+
+def prefault_memory(size_bytes: int) -> None:
+    """Touches and frees memory. A virtual machine's first use of a page can cost more than the whole transfer of it."""
+    with mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE) as memory:
+        memory.madvise(mmap.MADV_HUGEPAGE)
+        for offset in range(0, size_bytes, mmap.PAGESIZE):
+            memory[offset] = 1
 
 
 def measure_fetches(testbed: Testbed, source: Source, timeout_s: float) -> Result:
@@ -97,6 +107,8 @@ def measure_transfer(arguments: argparse.Namespace, testbed: Testbed) -> Result:
     sharer, *fetchers = testbed.network.hosts
     testbed.time_setup(lambda: testbed.swarm.prepare(sharer, fetchers, source.path))
     evict_from_page_cache(source)
+    if arguments.prefault:
+        prefault_memory(2 * source.size_bytes * len(testbed.network.hosts))
     outcome = (measure_saved if arguments.saved else measure_fetches)(testbed, source, arguments.timeout_s)
 
     elapsed_s = outcome["elapsed_s"]

@@ -22,6 +22,8 @@ pub enum CryptoError {
     DigestAuthenticationFailed,
     #[error("piece {piece_index} does not authenticate under the file key")]
     PieceAuthenticationFailed { piece_index: u32 },
+    #[error("a frame does not authenticate under the key of its connection")]
+    FrameAuthenticationFailed,
     #[error("size {size_bytes} bytes exceeds the limit of {MAX_FILE_BYTES} bytes (2 TiB); split the share")]
     FileTooLarge { size_bytes: u64 },
     #[error("piece index {piece_index} is out of range for a file of {piece_count} pieces")]

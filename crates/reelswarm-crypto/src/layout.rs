@@ -1,4 +1,6 @@
 //! The division of a share into pieces, which is a function of its size alone.
+//!
+//! The function is part of the format: no entry or stored copy records the piece size, so its constants cannot change.
 
 use crate::CryptoError;
 

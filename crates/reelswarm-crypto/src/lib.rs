@@ -5,6 +5,7 @@
 
 mod error;
 mod identifier;
+mod lane;
 mod layout;
 mod manifest;
 mod piece;
@@ -17,6 +18,7 @@ pub use identifier::{
     AgreementPublicKey, DeviceId, Digest, DirectWrap, EpochWrap, FileId, SealedDigest, ShareKind, ShareNumber,
     Signature,
 };
+pub use lane::LaneCipher;
 pub use layout::{MAX_FILE_BYTES, MAX_PIECE_BYTES, MIN_PIECE_BYTES, PieceLayout, TAG_BYTES};
 pub use manifest::{SignedHash, compute_manifest_root};
 pub use piece::{PieceCipher, SubtreeHash, combine_subtrees, hash_piece, hash_plaintext_piece};

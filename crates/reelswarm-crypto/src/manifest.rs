@@ -1,8 +1,9 @@
 //! Signed piece hashes, and the manifest root that the log records for them.
 
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{CryptoError, Digest, FileId, PieceLayout, Signature, SigningKey, verify_signature};
+use crate::{CryptoError, Digest, FileId, PieceLayout, Signature, SignatureBatch, SigningKey, verify_signature};
 
 const PIECE_HASH_CONTEXT: &str = "reelswarm v1 piece hash";
 const MANIFEST_CONTEXT: &str = "reelswarm v1 manifest root";
@@ -21,12 +22,31 @@ impl SignedHash {
 
     /// Checks `piece_index` against `layout`, and the signature under the device key in `file_id`.
     pub fn verify(&self, file_id: FileId, layout: PieceLayout, piece_index: u32) -> Result<(), CryptoError> {
-        if piece_index >= layout.piece_count() {
-            return Err(CryptoError::InvalidPieceIndex { piece_index, piece_count: layout.piece_count() });
-        }
+        check_index(layout, piece_index)?;
         let message = encode_message(file_id, layout, piece_index, self.hash);
         verify_signature(file_id.device(), PIECE_HASH_CONTEXT, &message, &self.signature)
     }
+
+    /// Succeeds if [`Self::verify`] would for each (index, hash) of `pieces`, in about a third of the time for eight.
+    pub fn verify_batch(
+        file_id: FileId,
+        layout: PieceLayout,
+        pieces: &[(u32, Self)],
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), CryptoError> {
+        let mut batch = SignatureBatch::new();
+        for &(piece_index, Self { hash, signature }) in pieces {
+            check_index(layout, piece_index)?;
+            let message = encode_message(file_id, layout, piece_index, hash);
+            batch.push(file_id.device(), PIECE_HASH_CONTEXT, &message, &signature);
+        }
+        batch.verify(rng)
+    }
+}
+
+fn check_index(layout: PieceLayout, piece_index: u32) -> Result<(), CryptoError> {
+    let piece_count = layout.piece_count();
+    if piece_index < piece_count { Ok(()) } else { Err(CryptoError::InvalidPieceIndex { piece_index, piece_count }) }
 }
 
 fn encode_message(file_id: FileId, layout: PieceLayout, piece_index: u32, hash: Digest) -> Vec<u8> {

@@ -33,9 +33,9 @@ impl PieceCipher {
     }
 }
 
-fn build_nonce(piece_index: u32) -> Nonce {
+pub(crate) fn build_nonce(index: u32) -> Nonce {
     let mut nonce = [0; NONCE_LEN];
-    nonce[NONCE_LEN - size_of::<u32>()..].copy_from_slice(&piece_index.to_be_bytes());
+    nonce[NONCE_LEN - size_of::<u32>()..].copy_from_slice(&index.to_be_bytes());
     Nonce::assume_unique_for_key(nonce)
 }
 

@@ -2,6 +2,8 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
@@ -11,30 +13,51 @@ use crate::platform;
 const REGION_BYTES: u64 = 8 << 20;
 /// Huge pages would save a smaller file at most 40 ms of CPU time.
 const MIN_HUGE_PAGE_FILE_BYTES: u64 = 128 << 20;
+/// One writer prepares the region that is this far ahead, so that the others do not wait for it.
+const LOOKAHEAD_REGION_COUNT: usize = 2;
 
 pub(crate) struct BulkWriter {
-    /// For each region, whether to request huge pages before its next write.
-    ///
-    /// The lock is held during each write. The kernel serializes writes to one file too, but its waiters spin.
-    pending_regions: Mutex<Vec<bool>>,
+    /// The kernel serializes writes to one file, and its waiters spin. Waiters on this lock sleep.
+    write_lock: Mutex<()>,
+    regions: Vec<Region>,
+    /// Set if the volume has no use for the request, or memory is fragmented. Writes are correct either way.
+    has_request_failed: AtomicBool,
+}
+
+struct Region {
+    is_claimed: AtomicBool,
+    huge_page_request: Once,
 }
 
 impl BulkWriter {
     pub fn new(file_bytes: u64) -> Self {
         let region_count = if file_bytes < MIN_HUGE_PAGE_FILE_BYTES { 0 } else { file_bytes / REGION_BYTES };
-        Self { pending_regions: Mutex::new(vec![true; region_count as usize]) }
+        let regions = (0..region_count).map(|_| Region { is_claimed: false.into(), huge_page_request: Once::new() });
+        Self { write_lock: Mutex::new(()), regions: regions.collect(), has_request_failed: false.into() }
     }
 
     pub fn write_at(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let (mut pending_regions, region_index) = (self.pending_regions.lock(), offset / REGION_BYTES);
-        if pending_regions.get_mut(region_index as usize).is_some_and(std::mem::take)
-            && let Err(error) = platform::request_huge_pages(file, region_index * REGION_BYTES, REGION_BYTES as usize)
-            && error.kind() != io::ErrorKind::WouldBlock
-        {
-            // The volume has no use for the request, or memory is fragmented. The write is correct either way.
-            pending_regions.clear();
+        let region_index = (offset / REGION_BYTES) as usize;
+        let later_index = region_index + LOOKAHEAD_REGION_COUNT;
+        if self.regions.get(later_index).is_some_and(|region| !region.is_claimed.swap(true, Ordering::Relaxed)) {
+            self.prepare_region(file, later_index);
         }
+        self.prepare_region(file, region_index);
+        let _guard = self.write_lock.lock();
         platform::write_at(file, offset, bytes)
+    }
+
+    fn prepare_region(&self, file: &File, region_index: usize) {
+        let Some(region) = self.regions.get(region_index) else { return };
+        region.huge_page_request.call_once(|| {
+            let offset = region_index as u64 * REGION_BYTES;
+            if !self.has_request_failed.load(Ordering::Relaxed)
+                && let Err(error) = platform::request_huge_pages(file, offset, REGION_BYTES as usize)
+                && error.kind() != io::ErrorKind::WouldBlock
+            {
+                self.has_request_failed.store(true, Ordering::Relaxed);
+            }
+        });
     }
 }
 

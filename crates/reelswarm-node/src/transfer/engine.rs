@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{DeviceId, FileId, Signature, TAG_BYTES};
 use reelswarm_proto::swarm::{PieceHeader, Role, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL};
@@ -33,6 +33,9 @@ const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
 /// them. One wakeup and one packet of messages then serve many pieces. A window holds far more than that delay.
 const BATCHING_EVENT_COUNT: usize = 300;
 const BATCH_DELAY: Duration = Duration::from_millis(1);
+/// After a longer gap between two ticks the process was suspended, and its links are closed. The retransmission
+/// backoff of its peers would otherwise delay a transfer by up to the duration of the suspension.
+const MAX_TICK_GAP: Duration = Duration::from_secs(3);
 
 /// The channel has no bound of its own: each event ends a piece, a load or a command, and those are bounded.
 pub type EngineSender = mpsc::UnboundedSender<EngineEvent>;
@@ -119,6 +122,8 @@ pub struct Engine {
     /// Events since the last tick.
     event_count: usize,
     is_batching: bool,
+    /// `None` while no ticks are due. Unlike the monotonic clock, the system time advances while a machine sleeps.
+    last_tick_time: Option<SystemTime>,
 }
 
 impl Engine {
@@ -133,6 +138,7 @@ impl Engine {
             now: Duration::ZERO,
             event_count: 0,
             is_batching: false,
+            last_tick_time: None,
         }
     }
 
@@ -168,6 +174,7 @@ impl Engine {
             while let Some(action) = self.swarm.poll_action() {
                 self.execute_action(action);
             }
+            self.last_tick_time.take_if(|_| self.swarm.is_idle());
             if self.is_batching && !has_backlog {
                 tokio::time::sleep(BATCH_DELAY).await;
             }
@@ -188,8 +195,7 @@ impl Engine {
             ),
         };
         if let Err(error) = result {
-            tracing::warn!(%peer, %error, "malformed swarm message");
-            self.transfers.context.transport.disconnect(peer);
+            tracing::debug!(%peer, %error, "ignored a swarm message that is malformed or of a later version");
         }
     }
 
@@ -401,6 +407,9 @@ impl Engine {
     }
 
     fn handle_tick(&mut self) {
+        if self.last_tick_time.replace(SystemTime::now()).and_then(|time| time.elapsed().ok()) > Some(MAX_TICK_GAP) {
+            self.transfers.context.transport.disconnect_all();
+        }
         self.is_batching = std::mem::take(&mut self.event_count) > BATCHING_EVENT_COUNT;
         self.close_served_files(MAX_IDLE_TIME);
         self.swarm.handle_tick(self.now);

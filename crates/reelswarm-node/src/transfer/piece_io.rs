@@ -13,6 +13,9 @@ use super::session::{PieceVerdict, Session, SessionEvent};
 use crate::error::NodeError;
 use crate::transport::{LoadedPiece, OutgoingPiece};
 
+/// Pieces that wait are verified together, up to this size, which stays in the processor's cache.
+const MAX_BATCH_BYTES: usize = 2 << 20;
+
 pub struct ReceivedPiece {
     pub peer: DeviceId,
     pub index: u32,
@@ -29,9 +32,10 @@ pub struct StoreQueue {
 
 impl StoreQueue {
     /// The calling worker must exit if this returns `None`.
-    fn take_piece(&mut self) -> Option<ReceivedPiece> {
-        self.worker_count -= usize::from(self.pieces.is_empty());
-        self.pieces.pop_front()
+    fn take_batch(&mut self, max_count: usize) -> Option<Vec<ReceivedPiece>> {
+        let count = self.pieces.len().min(max_count);
+        self.worker_count -= usize::from(count == 0);
+        (count > 0).then(|| self.pieces.drain(..count).collect())
     }
 }
 
@@ -46,23 +50,43 @@ pub fn queue_piece(session: &Arc<Session>, piece: ReceivedPiece) {
     drop(queue);
     let session = session.clone();
     tokio::task::spawn_blocking(move || {
-        for piece in std::iter::from_fn(|| session.store_queue.lock().take_piece()) {
-            let (peer, index) = (piece.peer, piece.index);
-            session.report_event(SessionEvent::Received { peer, index, result: store_piece(&session, piece) });
+        let max_count = MAX_BATCH_BYTES.div_ceil(session.copy.layout().piece_bytes());
+        for pieces in std::iter::from_fn(|| session.store_queue.lock().take_batch(max_count)) {
+            store_pieces(&session, pieces).for_each(|event| session.report_event(event));
         }
     });
 }
 
-/// Checks the piece against a hash that the sharer signed, stores it, and decrypts it into every output.
-fn store_piece(session: &Session, piece: ReceivedPiece) -> Result<PieceVerdict, NodeError> {
-    let ReceivedPiece { index, signature, ciphertext, .. } = piece;
-    let (layout, signed_hash) = (session.copy.layout(), SignedHash { hash: hash_piece(&ciphertext), signature });
-    if ciphertext.len() != layout.ciphertext_len(index) || signed_hash.verify(session.file_id, layout, index).is_err() {
-        return Ok(PieceVerdict::Invalid);
-    }
+/// Checks each piece against a hash that the sharer signed, stores it, and decrypts it into every output.
+fn store_pieces(session: &Session, pieces: Vec<ReceivedPiece>) -> impl Iterator<Item = SessionEvent> {
+    let (file_id, layout) = (session.file_id, session.copy.layout());
+    let hashes: Vec<(u32, SignedHash)> = (pieces.iter())
+        .map(|piece| (piece.index, SignedHash { hash: hash_piece(&piece.ciphertext), signature: piece.signature }))
+        .collect();
+    let is_batch_valid =
+        hashes.len() > 1 && SignedHash::verify_batch(file_id, layout, &hashes, &mut rand::rng()).is_ok();
+    pieces.into_iter().zip(hashes).map(move |(ReceivedPiece { peer, ciphertext, .. }, (index, signed_hash))| {
+        let is_valid = (is_batch_valid || signed_hash.verify(file_id, layout, index).is_ok())
+            && ciphertext.len() == layout.ciphertext_len(index);
+        let result = if is_valid {
+            store_verified_piece(session, index, ciphertext, signed_hash)
+        } else {
+            Ok(PieceVerdict::Invalid)
+        };
+        SessionEvent::Received { peer, index, result }
+    })
+}
+
+fn store_verified_piece(
+    session: &Session,
+    index: u32,
+    ciphertext: PooledBuffer,
+    signed_hash: SignedHash,
+) -> Result<PieceVerdict, NodeError> {
     session.copy.write_piece(index, &ciphertext, signed_hash)?;
     session.list_writers().iter().for_each(|writer| writer.write_piece(index, &ciphertext));
-    session.cache.lock().insert_piece(index, VerifiedPiece { signature, ciphertext: Arc::new(ciphertext) });
+    let piece = VerifiedPiece { signature: signed_hash.signature, ciphertext: Arc::new(ciphertext) };
+    session.cache.lock().insert_piece(index, piece);
     Ok(PieceVerdict::Stored)
 }
 
@@ -139,22 +163,37 @@ mod tests {
             ciphertext: ciphertext.into(),
         };
         let ciphertext = vec![7; layout.ciphertext_len(0)];
-        let mut altered_piece = sign_piece(&sharer_key, &ciphertext);
-        altered_piece.ciphertext[100] ^= 1;
-        let cases = [
-            ("altered bytes", altered_piece),
-            ("wrong index", ReceivedPiece { index: 1, ..sign_piece(&sharer_key, &ciphertext) }),
-            ("signed but too short", sign_piece(&sharer_key, &ciphertext[1..])),
-            ("signed but too long", sign_piece(&sharer_key, &vec![7; ciphertext.len() + 1])),
-            ("other signer", sign_piece(&peer_key, &ciphertext)),
-        ];
-        for (case, piece) in cases {
-            assert_eq!(store_piece(&session, piece).unwrap(), PieceVerdict::Invalid, "{case}");
+        let store_batch = |pieces| -> Vec<PieceVerdict> {
+            let get_verdict = |event| match event {
+                SessionEvent::Received { result, .. } => result.unwrap(),
+                _ => unreachable!(),
+            };
+            store_pieces(&session, pieces).map(get_verdict).collect()
+        };
+        let mut altered_bytes = ciphertext.clone();
+        altered_bytes[100] ^= 1;
+        let build_cases = || {
+            [
+                (
+                    "altered bytes",
+                    ReceivedPiece { ciphertext: altered_bytes[..].into(), ..sign_piece(&sharer_key, &ciphertext) },
+                ),
+                ("wrong index", ReceivedPiece { index: 1, ..sign_piece(&sharer_key, &ciphertext) }),
+                ("signed but too short", sign_piece(&sharer_key, &ciphertext[1..])),
+                ("signed but too long", sign_piece(&sharer_key, &vec![7; ciphertext.len() + 1])),
+                ("other signer", sign_piece(&peer_key, &ciphertext)),
+            ]
+        };
+        for (case, piece) in build_cases() {
+            assert_eq!(store_batch(vec![piece]), [PieceVerdict::Invalid], "{case}");
             assert!(session.copy.list_present_pieces().is_empty(), "{case}");
             assert!((0..2).all(|index| session.cache.lock().get_piece(index).is_none()), "{case}");
         }
 
-        assert_eq!(store_piece(&session, sign_piece(&sharer_key, &ciphertext)).unwrap(), PieceVerdict::Stored);
+        for (case, piece) in build_cases() {
+            let verdicts = store_batch(vec![piece, sign_piece(&sharer_key, &ciphertext)]);
+            assert_eq!(verdicts, [PieceVerdict::Invalid, PieceVerdict::Stored], "{case} in a batch");
+        }
         assert_eq!(*session.copy.read_piece(0).unwrap().0, ciphertext);
         let mut cache = session.cache.lock();
         assert_eq!(**cache.get_piece(0).unwrap().ciphertext, ciphertext);

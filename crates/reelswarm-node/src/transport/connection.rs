@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering;
 
 use bytes::Buf;
 use futures_util::StreamExt;
-use reelswarm_crypto::DeviceId;
-use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use reelswarm_crypto::{DeviceId, LaneCipher};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 
 use super::frame::{FrameKind, append_frame, encode_frame_header, read_frame, read_piece_payload};
+use super::lane::{Lane, open_payload, seal_payload};
 use super::link_state::LinkState;
 use super::rate_limit::Direction;
 use super::tls::TlsStream;
@@ -19,6 +20,8 @@ use super::{LinkEvent, LoadedPiece, OutgoingPiece, Shared, SwarmEvent};
 
 /// Queued messages are joined into one write until it has this size.
 const MAX_COALESCED_BYTES: usize = 16 << 10;
+/// Holds what lies between two piece payloads, which are read without this buffer.
+const LANE_READ_BUFFER_BYTES: usize = 256;
 
 pub type Message = (FrameKind, Vec<u8>);
 
@@ -29,7 +32,7 @@ pub struct WriteQueues {
 }
 
 /// Runs until the connection fails. Without `queues`, it only reads.
-pub async fn run_connection(
+pub async fn run_primary(
     shared: &Shared,
     state: &LinkState,
     peer: DeviceId,
@@ -39,18 +42,34 @@ pub async fn run_connection(
     let (reader, writer) = tokio::io::split(stream);
     let writing = async {
         match queues {
-            Some(queues) => write_frames(shared, state, writer, queues).await,
+            Some(queues) => write_frames(shared, state, writer, None, queues).await,
             None => Ok(()),
         }
     };
-    tokio::try_join!(read_frames(shared, state, peer, reader), writing).map(drop)
+    tokio::try_join!(read_frames(shared, state, peer, reader, None), writing).map(drop)
+}
+
+/// Runs until the connection fails.
+pub async fn run_lane(
+    shared: &Shared,
+    state: &LinkState,
+    peer: DeviceId,
+    stream: TlsStream,
+    queues: WriteQueues,
+) -> io::Result<()> {
+    let Lane { mut socket, write_cipher, read_cipher } = Lane::from_tls(stream).await?;
+    let (reader, writer) = socket.split();
+    let reader = BufReader::with_capacity(LANE_READ_BUFFER_BYTES, reader);
+    let writing = write_frames(shared, state, writer, Some(write_cipher), queues);
+    tokio::try_join!(read_frames(shared, state, peer, reader, Some(read_cipher)), writing).map(drop)
 }
 
 async fn read_frames(
     shared: &Shared,
     state: &LinkState,
     peer: DeviceId,
-    mut reader: ReadHalf<TlsStream>,
+    mut reader: impl AsyncRead + Unpin,
+    mut cipher: Option<LaneCipher>,
 ) -> io::Result<()> {
     const EXPECTED_KINDS: [FrameKind; 4] =
         [FrameKind::Keepalive, FrameKind::Control, FrameKind::Swarm, FrameKind::PieceHeader];
@@ -59,13 +78,15 @@ async fn read_frames(
         state.needs_keepalive.store(true, Ordering::Relaxed);
     };
     loop {
-        let (kind, bytes) = read_frame(&mut reader, &EXPECTED_KINDS, on_progress).await?;
+        let (kind, mut bytes) = read_frame(&mut reader, &EXPECTED_KINDS, on_progress).await?;
+        open_payload(&mut cipher, &mut reader, kind, &mut bytes).await?;
         shared.received_bytes.messages.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         let is_delivered = match kind {
             FrameKind::Control => shared.control_events.send(LinkEvent::Message(peer, bytes)).await.is_ok(),
             FrameKind::Swarm => shared.swarm_events.send(SwarmEvent::Message(peer, bytes)).await.is_ok(),
             FrameKind::PieceHeader => {
-                let payload = read_piece_payload(&mut reader, on_progress).await?;
+                let mut payload = read_piece_payload(&mut reader, on_progress).await?;
+                open_payload(&mut cipher, &mut reader, FrameKind::PiecePayload, &mut payload).await?;
                 shared.received_bytes.pieces.fetch_add(payload.len() as u64, Ordering::Relaxed);
                 state.request_lanes(payload.len());
                 let is_same_site = state.is_same_site.load(Ordering::Relaxed);
@@ -86,7 +107,8 @@ async fn read_frames(
 async fn write_frames(
     shared: &Shared,
     state: &LinkState,
-    mut writer: WriteHalf<TlsStream>,
+    mut writer: impl AsyncWrite + Unpin,
+    mut cipher: Option<LaneCipher>,
     WriteQueues { mut messages, pieces }: WriteQueues,
 ) -> io::Result<()> {
     // The stream keeps a load in progress while messages are written, so they never wait for the disk.
@@ -115,10 +137,16 @@ async fn write_frames(
                 }
                 None
             }
-            Some((piece, header, payload)) = loaded_pieces.next() => {
+            Some((piece, mut header, mut payload)) = loaded_pieces.next() => {
                 state.has_sent_data.store(true, Ordering::Relaxed);
-                append_frame(&mut buffer, FrameKind::PieceHeader, &header)?;
-                buffer.extend(encode_frame_header(FrameKind::PiecePayload, payload.len())?);
+                shared.sent_bytes.pieces.fetch_add(payload.len() as u64, Ordering::Relaxed);
+                let first_prefix = encode_frame_header(FrameKind::PieceHeader, header.len())?;
+                let second_prefix = encode_frame_header(FrameKind::PiecePayload, payload.len())?;
+                if let Some(cipher) = &mut cipher {
+                    header = seal_payload(cipher, &first_prefix, &header).to_vec();
+                    payload = Arc::new(seal_payload(cipher, &second_prefix, &payload));
+                }
+                buffer = [&first_prefix[..], &header, &second_prefix].concat();
                 Some((piece, payload))
             }
             else => return Ok(()),
@@ -128,6 +156,5 @@ async fn write_frames(
         writer.write_all_buf(&mut Buf::chain(buffer.as_slice(), payload)).await?;
         writer.flush().await?;
         shared.sent_bytes.messages.fetch_add(buffer.len() as u64, Ordering::Relaxed);
-        shared.sent_bytes.pieces.fetch_add(payload.len() as u64, Ordering::Relaxed);
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::connection::{Message, WriteQueues, run_connection};
+use super::connection::{Message, WriteQueues, run_lane, run_primary};
 use super::frame::FrameKind;
 use super::handshake::{Hello, HelloReply, LinkNonce, dial_peer, write_handshake};
 use super::link_state::LinkState;
@@ -24,7 +24,7 @@ use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent, spawn_on_event_loop};
 /// A peer that lets more than this accumulate is not reading, and its link is closed.
 const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_QUEUE_LENGTH: usize = 8192;
-/// Spreads disk reads and TLS over enough cores for 10 Gbit/s.
+/// Spreads disk reads and encryption over enough cores for 10 Gbit/s.
 const LAN_LANE_COUNT: usize = 3;
 /// One TCP flow collapses under delay plus loss.
 const WAN_LANE_COUNT: usize = 12;
@@ -256,7 +256,11 @@ impl Link {
             if is_inbound {
                 write_handshake(&mut stream, HelloReply::Accepted(nonce)).await?;
             }
-            run_connection(&shared, &state, peer, stream, queues).await
+            match queues {
+                // Boxed, so that the task of a primary connection does not reserve memory for it.
+                Some(queues) if is_lane => Box::pin(run_lane(&shared, &state, peer, stream, queues)).await,
+                queues => run_primary(&shared, &state, peer, stream, queues).await,
+            }
         };
         if is_lane {
             self.connections.spawn_on(task, &self.shared.lane_runtime);

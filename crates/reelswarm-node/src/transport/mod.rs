@@ -12,6 +12,7 @@ mod connection;
 mod event_loop;
 mod frame;
 mod handshake;
+mod lane;
 mod link;
 mod link_state;
 mod listener;
@@ -191,7 +192,12 @@ impl Transport {
         }
     }
 
+    pub fn disconnect_all(&self) {
+        self.0.links.lock().values().for_each(LinkHandle::close);
+    }
+
     /// Returns the peers that have a link, open or being dialed.
+    #[cfg(test)]
     pub fn list_peers(&self) -> Vec<DeviceId> {
         self.0.links.lock().keys().copied().collect()
     }

@@ -1,7 +1,7 @@
-//! The TCP socket under a TLS stream, with two optimizations of reads that leave the bytes unchanged.
+//! The TCP socket under a TLS stream. It changes no byte, only the number of system calls, wakeups and packets.
 //!
-//! `rustls` reads 4 KiB at a time, so a buffer turns up to 32 system calls into one. And it can use only complete
-//! records, so the socket reports data only once the current record is complete, not after each packet.
+//! `rustls` reads 4 KiB at a time, so reads are buffered. It can use only complete records, so the socket reports data
+//! only once the current record is complete, not after each packet.
 
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -9,10 +9,19 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use reelswarm_store::{PooledBuffer, set_receive_threshold};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-const READ_BUFFER_BYTES: usize = 128 << 10;
+const READ_BUFFER_BYTES: usize = 64 << 10;
+/// Ten Ethernet segments, which is TCP's initial window. The kernel passes a write through the network stack as one
+/// packet, but a traffic shaper splits a larger burst into segments that each cost a timer and half an acknowledgement.
+const MAX_WRITE_BYTES: usize = 10 * 1448;
+/// Keeps the kernel from merging consecutive writes, and from raising `SIGPIPE`.
+#[cfg(target_os = "linux")]
+const BURST_FLAGS: SendFlags = SendFlags::EOR.union(SendFlags::NOSIGNAL);
+#[cfg(not(target_os = "linux"))]
+const BURST_FLAGS: SendFlags = SendFlags::empty();
 /// Fewer missing bytes than this arrive in one or two packets, so a threshold would cost more than it saves.
 const MIN_THRESHOLD_BYTES: usize = 3000;
 /// The content type, the version and a 16-bit length (RFC 8446, section 5.1).
@@ -62,6 +71,10 @@ impl RecordSocket {
         &self.socket
     }
 
+    pub fn into_socket(self) -> TcpStream {
+        self.socket
+    }
+
     fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<(PooledBuffer, Range<usize>)>> {
         ready!(self.socket.poll_read_ready(context))?;
         // Reset before the read: bytes that arrived between a read and a later reset might never be reported.
@@ -97,8 +110,8 @@ impl AsyncRead for RecordSocket {
 }
 
 impl AsyncWrite for RecordSocket {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -106,7 +119,23 @@ impl AsyncWrite for RecordSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        if slices.iter().map(|slice| slice.len()).sum::<usize>() < MAX_WRITE_BYTES {
+            return Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        }
+        let (mut burst, mut remaining_bytes) = (Vec::with_capacity(slices.len()), MAX_WRITE_BYTES);
+        for slice in slices {
+            let length = slice.len().min(remaining_bytes);
+            burst.push(IoSlice::new(&slice[..length]));
+            remaining_bytes -= length;
+        }
+        let send_burst = || Ok(sendmsg(&self.socket, &burst, &mut SendAncillaryBuffer::default(), BURST_FLAGS)?);
+        loop {
+            ready!(self.socket.poll_write_ready(context))?;
+            match self.socket.try_io(Interest::WRITABLE, send_burst) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -144,6 +144,38 @@ async fn restarted_peer_replaces_its_stale_link() {
 }
 
 #[tokio::test]
+async fn lane_hides_piece_data_and_closes_after_an_altered_frame() {
+    let (mut first, second) = start_pair().await;
+    let (identity, addresses) = (tls::TlsIdentity::new(&second.key), [first.address.clone()]);
+    let _primary = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8])).await.unwrap();
+    let (stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Lane([0; 8])).await.unwrap();
+    let lane::Lane { mut socket, mut write_cipher, read_cipher } = lane::Lane::from_tls(stream).await.unwrap();
+    let frames = [(FrameKind::PieceHeader, vec![7]), (FrameKind::PiecePayload, vec![7; 1 << 18])];
+
+    first.transport.send_piece(second.id, 1 << 18, Arc::new(FilledPiece(7)));
+    let mut read_cipher = Some(read_cipher);
+    for (kind, expected) in &frames {
+        let mut payload = frame::read_payload(&mut socket, *kind).await.unwrap();
+        assert!(!payload.windows(16).any(|window| window == [7; 16]));
+        lane::open_payload(&mut read_cipher, &mut socket, *kind, &mut payload).await.unwrap();
+        assert!(payload == *expected);
+    }
+
+    for is_altered in [false, true] {
+        for (kind, payload) in &frames {
+            let header = frame::encode_frame_header(*kind, payload.len()).unwrap();
+            let mut sealed = lane::seal_payload(&mut write_cipher, &header, payload);
+            sealed[0] ^= u8::from(is_altered && *kind == FrameKind::PiecePayload);
+            socket.write_all(&[&header[..], &sealed].concat()).await.unwrap();
+        }
+        match first.events.swarm.recv().await.unwrap() {
+            SwarmEvent::Piece { payload, .. } => assert!(!is_altered && *payload == frames[1].1),
+            event => assert!(is_altered && matches!(event, SwarmEvent::Disconnected(_))),
+        }
+    }
+}
+
+#[tokio::test]
 async fn large_pieces_reach_a_device_that_only_dials_out() {
     let (mut sender, mut receiver) = start_pair().await;
     sender.directory.0.lock().insert(receiver.id, String::new());

@@ -18,6 +18,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
 use reelswarm_crypto::{FileId, PieceLayout, ShareKind};
+use rustix::io::Errno;
 
 pub use self::copy::StoredCopy;
 pub use self::format::estimate_copy_bytes;
@@ -78,7 +79,10 @@ impl PieceStore {
         // A killed process can leave a commit marker in the page cache. It must be durable before it backs a receipt.
         for file_id in store.list_file_ids()? {
             let path = store.get_copy_path(file_id);
-            File::open(&path).and_then(|file| platform::flush_file(&file)).add_context("sync", &path)?;
+            match File::open(&path) {
+                Err(error) if is_unreadable(&error) => {}
+                file => file.and_then(|file| platform::flush_file(&file)).add_context("sync", &path)?,
+            }
         }
         platform::sync_directory(&store.directory)?;
         output::remove_registered_staging(&store.directory);
@@ -122,15 +126,23 @@ impl PieceStore {
     pub fn get_copy_summary(&self, file_id: FileId) -> Result<Option<CopySummary>> {
         let shard = self.lock_shard(file_id);
         let open_copy = shard.get(&file_id).and_then(Weak::upgrade);
-        let Some((file, path)) = self.open_copy_file(file_id)? else { return Ok(None) };
-        let metadata = file.metadata().add_context("inspect", &path)?;
-        let layout = match format::read_header(&file, file_id, &path) {
-            Err(StoreError::Io { .. }) => None,
-            result => result?,
+        let path = self.get_copy_path(file_id);
+        let (metadata, file) = match self.open_copy_file(file_id) {
+            Err(StoreError::Io { cause, .. }) if is_unreadable(&cause) => (fs::symlink_metadata(&path).ok(), None),
+            result => match result? {
+                Some((file, _)) => (Some(file.metadata().add_context("inspect", &path)?), Some(file)),
+                None => (None, None),
+            },
+        };
+        let Some(metadata) = metadata else { return Ok(None) };
+        let layout = match file.as_ref().map(|file| format::read_header(file, file_id, &path)) {
+            None | Some(Err(StoreError::Io { .. })) => None,
+            Some(result) => result?,
         };
         // During a commit the marker is readable before it is durable, so an open handle has to agree.
         let is_committed = layout.is_some()
-            && format::ends_with_commit_marker(&file, file_id, metadata.len()).unwrap_or(false)
+            && file
+                .is_some_and(|file| format::ends_with_commit_marker(&file, file_id, metadata.len()).unwrap_or(false))
             && open_copy.is_none_or(|copy| copy.is_committed());
         let size_bytes = layout.map_or(metadata.len(), |layout| layout.size_bytes());
         let (allocated_bytes, change_time) =
@@ -250,6 +262,11 @@ fn initialize_store(directory: &Path) -> Result<()> {
     }
     let marker_path = directory.join(MARKER_FILE_NAME);
     open_private_file(&marker_path, true).map(drop).add_context("create", &marker_path)
+}
+
+/// Whether `error`, from opening a file, concerns that file and not the resources of this process.
+fn is_unreadable(error: &io::Error) -> bool {
+    !matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 fn read_identity(path: &Path) -> Result<FileIdentity> {

@@ -6,7 +6,6 @@ use std::rc::Rc;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use reelswarm_crypto::{Digest, MIN_PIECE_BYTES, Signature, SignedHash, compute_manifest_root, hash_piece};
-use rustix::io::Errno;
 
 use super::format::Record;
 use super::*;
@@ -270,6 +269,17 @@ fn deletion_and_truncation_are_detected_with_an_open_descriptor() {
         assert_error!(copy.read_piece(0), CorruptPiece);
         assert!(!copy.is_committed() && !copy.has_piece(1));
     }
+}
+
+#[test]
+fn copy_that_cannot_be_opened_is_uncommitted_and_hides_no_other_copy() {
+    let fixture = Fixture::new(1);
+    fixture.create_committed_copy();
+    // Permissions do not stop root, but a link to itself does.
+    let path = fixture.store.get_copy_path(FileId::from_bytes([2; FileId::LENGTH]));
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let summaries = PieceStore::open(path.parent().unwrap()).unwrap().list_copies().unwrap();
+    assert_eq!(summaries.iter().map(|summary| summary.is_committed).collect::<Vec<_>>(), [true, false]);
 }
 
 #[test]
