@@ -15,7 +15,7 @@ from bench.disks import mount_disks, throttle_disk
 from bench.link_trace import Sample, record_trace, summarize_copies, summarize_uplinks, summarize_wire_bytes
 from bench.network import Host, run_in_namespace
 from bench.probes import Probes
-from bench.report import Result, compute_percentiles, format_json, summarize_values
+from bench.report import Result, format_json
 from bench.scenarios import SCENARIOS, CrowdPlan, Scale, add_scale_options, read_scale
 from bench.testbed import Testbed, create_parser, run_benchmark
 from bench.workload import Share, Workload
@@ -155,21 +155,7 @@ class Crowd:
     def _summarize_fetches(self, workload: Workload, share: Share) -> Result:
         survivors = [fetch for fetch in share.fetches if fetch.host not in workload.killed_hosts]
         durations_s = {fetch.host.index: workload.get_duration_s(fetch) for fetch in survivors}
-        ranked = [index for index in durations_s if index not in self.plan.unranked]
-        if not ranked:
-            return {}
-
-        def list_ratios(indices: list[int]) -> list[float]:
-            return [durations_s[index] / self.bounds_s[self.hosts[index]] for index in indices]
-
-        ranked_s = [durations_s[index] for index in ranked]
-        result = {"quantiles_s": compute_percentiles(ranked_s, range(0, 101, 5))} | summarize_values("{}_s", ranked_s)
-        if not all(self.bounds_s.values()):
-            return result
-        for name, indices in self.plan.groups.items():
-            if indices:
-                result[f"{name}_ratios"] = compute_percentiles(list_ratios(indices), (50, 100))
-        return result | {"bound_s": self.bound_s} | summarize_values("{}_ratio", list_ratios(ranked))
+        return self.plan.summarize_durations(durations_s, self.bounds_s)
 
     def _summarize_trace(self, workload: Workload, share: Share, samples: list[Sample]) -> Result:
         excluded = {*self.plan.unranked, *(host.index for host in workload.killed_hosts)}

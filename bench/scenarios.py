@@ -6,13 +6,15 @@ Rates are multiples of the scale's rates and times are multiples of its bound, s
 import argparse
 import dataclasses
 import math
+import statistics
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
 
 from bench.bounds import compute_transfer_s
-from bench.network import Link, Site
+from bench.network import Host, Link, Site
+from bench.report import Result, compute_percentiles, summarize_values
 from bench.testbed import parse_count
 
 
@@ -39,6 +41,8 @@ SCALES = {
     "small": Scale(node_count=36, fetcher_count=30, size_mb=16, node_mbit_s=6, wan_mbit_s=12),
     "large": Scale(node_count=1000, fetcher_count=800, size_mb=32, node_mbit_s=3, wan_mbit_s=30),
     "full": Scale(node_count=1000, fetcher_count=800, size_mb=64, node_mbit_s=3, wan_mbit_s=30),
+    # The main job at its real size, which only the simulator can run.
+    "studio": Scale(node_count=2000, fetcher_count=800, size_mb=60_000, node_mbit_s=1000, wan_mbit_s=10_000),
 }
 
 # Multiples of the scale's node rate. Downlinks spread tenfold.
@@ -78,6 +82,25 @@ class CrowdPlan:
     # The rates of the nodes' disks and of the source's disk. 0 uses the work directories as they are.
     disk_mbit_s: float = 0
     source_mbit_s: float = 0
+
+    def summarize_durations(self, durations_s: dict[int, float], host_bounds_s: dict[Host, float]) -> Result:
+        ranked = [index for index in durations_s if index not in self.unranked]
+        if not ranked:
+            return {}
+        bounds_s = {host.index: bound_s for host, bound_s in host_bounds_s.items()}
+
+        def list_ratios(indices: list[int]) -> list[float]:
+            return [durations_s[index] / bounds_s[index] for index in indices]
+
+        ranked_s = [durations_s[index] for index in ranked]
+        result = {"quantiles_s": compute_percentiles(ranked_s, range(0, 101, 5))} | summarize_values("{}_s", ranked_s)
+        if not all(bounds_s.values()):
+            return result
+        for name, indices in self.groups.items():
+            if indices:
+                result[f"{name}_ratios"] = compute_percentiles(list_ratios(indices), (50, 100))
+        result["bound_s"] = statistics.median_low(bounds_s.values())
+        return result | summarize_values("{}_ratio", list_ratios(ranked))
 
 
 def add_scale_options(parser: argparse.ArgumentParser) -> None:

@@ -8,8 +8,8 @@ use reelswarm_sim::{crowd, faults, large_group, reference};
 /// Seeded, deterministic simulations of reelswarm's production state machines.
 #[derive(Parser)]
 enum Subcommand {
-    /// Simulates a flash crowd on links of limited bandwidth.
-    Crowd(crowd::CrowdScenario),
+    /// Simulates the flash crowd whose plan is on standard input. `python3 -m bench.simulate` writes one.
+    Crowd,
     /// Runs random commands under random faults and checks the invariants. Exits with 1 on a violation.
     Faults(faults::FaultOptions),
     /// Checks the promises of the log and measures its traffic with 10,000 devices. Exits with 1 on a violation.
@@ -26,7 +26,7 @@ fn print_report(report: &impl serde::Serialize) {
 
 fn main() -> anyhow::Result<ExitCode> {
     match Subcommand::parse() {
-        Subcommand::Crowd(scenario) => print_report(&crowd::simulate_crowd(scenario)),
+        Subcommand::Crowd => print_report(&crowd::simulate_crowd(&serde_json::from_reader(std::io::stdin().lock())?)?),
         Subcommand::LargeGroup(options) => print_report(&large_group::simulate_large_group(&options)?),
         Subcommand::Reference(options) => print_report(&reference::write_directories(options)?),
         Subcommand::Replay(config) => print_report(&reference::replay_history(&config)?),

@@ -1,50 +1,89 @@
-//! The bandwidth model of one direction of one link: a FIFO queue behind a token bucket.
+//! The bandwidth model: each direction of each link is a FIFO queue behind a token bucket.
 //!
-//! The bucket and buffer sizes are those of the testbed. TCP is not modelled: nothing is dropped,
-//! and whatever exceeds the buffer counts as waiting in the sender's process.
+//! The bucket and buffer sizes are those of the testbed.
 
 use std::time::Duration;
 
-/// TCP payload bytes per Ethernet frame, at MTU 1500 with timestamps.
-pub const SEGMENT_BYTES: usize = 1448;
-/// Ethernet, IP and TCP headers of one segment, and the size of an acknowledgement.
-pub const HEADER_BYTES: usize = 66;
-const TLS_RECORD_BYTES: usize = 16384;
-const TLS_OVERHEAD_BYTES: usize = 22;
+use super::plan::{LinkRates, Site};
 
-/// Returns the bytes on the wire for one write of `payload_bytes`.
-pub fn compute_wire_bytes(payload_bytes: usize) -> usize {
-    let tcp_bytes = payload_bytes + payload_bytes.div_ceil(TLS_RECORD_BYTES) * TLS_OVERHEAD_BYTES;
-    tcp_bytes + tcp_bytes.div_ceil(SEGMENT_BYTES) * HEADER_BYTES
-}
+const LAN_DELAY: Duration = Duration::from_micros(100);
 
-#[derive(Clone)]
 pub struct Link {
-    pub bytes_per_second: f64,
     pub carried_bytes: usize,
+    pub burst_bytes: usize,
+    nanoseconds_per_byte: f64,
+    delay: Duration,
     burst_time: Duration,
-    pub buffer_time: Duration,
+    buffer_time: Duration,
     /// The time at which the bucket is empty.
     empty_time: Duration,
 }
 
 impl Link {
-    pub fn new(mbit_s: f64) -> Self {
+    fn new(mbit_s: f64, delay: Duration) -> Self {
         let bytes_per_second = mbit_s * 125_000.0;
+        let burst_bytes = (0.004 * bytes_per_second).max(16384.0);
         Self {
-            bytes_per_second,
             carried_bytes: 0,
-            burst_time: Duration::from_secs_f64((16384.0 / bytes_per_second).max(0.004)),
+            burst_bytes: burst_bytes as usize,
+            nanoseconds_per_byte: 1e9 / bytes_per_second,
+            delay,
+            burst_time: Duration::from_secs_f64(burst_bytes / bytes_per_second),
             buffer_time: Duration::from_secs_f64((196_608.0 / bytes_per_second).max(0.020)),
             empty_time: Duration::ZERO,
         }
     }
 
-    /// Queues `wire_bytes` and returns the time at which they leave.
+    pub fn is_full(&self, now: Duration) -> bool {
+        self.empty_time > now + self.buffer_time
+    }
+
+    /// Queues `wire_bytes` and returns the time at which they reach the other end.
     pub fn transmit(&mut self, wire_bytes: usize, now: Duration) -> Duration {
         self.carried_bytes += wire_bytes;
         self.empty_time = self.empty_time.max(now.saturating_sub(self.burst_time))
-            + Duration::from_nanos((wire_bytes as f64 * 1e9 / self.bytes_per_second) as u64);
-        self.empty_time.max(now)
+            + Duration::from_nanos((wire_bytes as f64 * self.nanoseconds_per_byte) as u64);
+        self.empty_time.max(now) + self.delay
+    }
+}
+
+pub struct Topology {
+    /// The uplink and the downlink of each node, then those of each site.
+    pub links: Vec<Link>,
+    pub node_sites: Vec<usize>,
+}
+
+impl Topology {
+    pub fn new(sites: &[Site]) -> Self {
+        let create_links =
+            |rates: LinkRates, delay| [Link::new(rates.up_mbit_s, delay), Link::new(rates.down_mbit_s, delay)];
+        let node_links = sites.iter().flat_map(|site| &site.node_links).map(|rates| create_links(*rates, LAN_DELAY));
+        let site_links = sites.iter().map(|site| create_links(site.wan, Duration::from_secs_f64(site.delay_ms / 1e3)));
+        Self {
+            links: node_links.chain(site_links).flatten().collect(),
+            node_sites: sites.iter().enumerate().flat_map(|(index, site)| vec![index; site.node_links.len()]).collect(),
+        }
+    }
+
+    /// Returns the index of the link at `hop_index` of the path, or `None` past its end.
+    pub fn find_link(&self, sender: usize, receiver: usize, hop_index: usize) -> Option<usize> {
+        let [sender_site, receiver_site] = [sender, receiver].map(|node| self.node_sites.len() + self.node_sites[node]);
+        if sender_site == receiver_site {
+            [2 * sender, 2 * receiver + 1].get(hop_index).copied()
+        } else {
+            [2 * sender, 2 * sender_site, 2 * receiver_site + 1, 2 * receiver + 1].get(hop_index).copied()
+        }
+    }
+
+    pub fn get_uplink(&self, node: usize) -> &Link {
+        &self.links[2 * node]
+    }
+
+    pub fn get_downlink(&self, node: usize) -> &Link {
+        &self.links[2 * node + 1]
+    }
+
+    pub fn iterate_site_downlinks(&self) -> impl Iterator<Item = &Link> {
+        self.links[2 * self.node_sites.len() + 1..].iter().step_by(2)
     }
 }

@@ -1,40 +1,38 @@
-//! Simulates a flash crowd: the production [`Swarm`] on every node, over a bandwidth model.
+//! Simulates a flash crowd: the production [`Swarm`] on every node, over a model of TCP and the links.
+//!
+//! Disks and CPU time are not modelled.
 
+mod flow;
 mod link;
-mod scenario;
+mod plan;
+mod schedule;
 #[cfg(test)]
 mod tests;
+mod transport;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::rc::Rc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
-use reelswarm_proto::swarm::{
-    Answer, PieceHeader, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage, TICK_INTERVAL,
-};
+use reelswarm_proto::swarm::{Answer, Role, Swarm, SwarmAction, SwarmDirectory, SwarmId, SwarmMessage, TICK_INTERVAL};
 
-use self::link::{HEADER_BYTES, Link, SEGMENT_BYTES, compute_wire_bytes};
-pub use self::scenario::{CrowdResult, CrowdScenario};
+use self::link::{Link, Topology};
+pub use self::plan::{CrowdPlan, CrowdResult};
+use self::schedule::Schedule;
+use self::transport::{Frame, NodeState, PeerEvent, Transport};
 
-const SHARER_INDEX: usize = 0;
-/// TCP, TLS and the link's own greeting take three round trips.
-const HANDSHAKE_STEP_COUNT: u8 = 6;
-const HANDSHAKE_STEP_BYTES: usize = 150;
 const FRAME_HEADER_BYTES: usize = 4;
 const SIGNATURE_BYTES: usize = 64;
-/// Receivers acknowledge batches of segments of about this size.
-const ACKNOWLEDGED_BYTES: usize = 15_000;
-const LAN_DELAY: Duration = Duration::from_micros(200);
+/// A fetch starts up to this long after its fetcher arrives: the offer's gossip and the command take that long.
+const MAX_START_DELAY: Duration = Duration::from_millis(300);
 
-#[derive(Clone, Copy)]
-struct Topology {
-    node_count: usize,
-    site_count: usize,
+struct Directory {
+    node_sites: Rc<[usize]>,
     own_index: usize,
+    sharer: usize,
 }
 
 fn to_device_id(node_index: usize) -> DeviceId {
@@ -47,9 +45,9 @@ fn to_node_index(device: DeviceId) -> usize {
     u32::from_le_bytes(*device.as_bytes().first_chunk().expect("a device ID has 32 bytes")) as usize
 }
 
-impl SwarmDirectory for Topology {
+impl SwarmDirectory for Directory {
     fn is_same_site(&self, device: DeviceId) -> bool {
-        to_node_index(device) % self.site_count == self.own_index % self.site_count
+        self.node_sites[to_node_index(device)] == self.node_sites[self.own_index]
     }
 
     fn is_reachable(&self, _: DeviceId) -> bool {
@@ -57,12 +55,12 @@ impl SwarmDirectory for Topology {
     }
 
     fn list_holders(&self, _: FileId) -> Vec<DeviceId> {
-        vec![to_device_id(SHARER_INDEX)]
+        vec![to_device_id(self.sharer)]
     }
 
     fn list_site_devices(&self) -> Vec<Vec<DeviceId>> {
-        let list_devices = |site| (site..self.node_count).step_by(self.site_count).map(to_device_id).collect();
-        (0..self.site_count).map(list_devices).collect()
+        let mut devices = (0..).map(to_device_id);
+        self.node_sites.chunk_by(PartialEq::eq).map(|site| devices.by_ref().take(site.len()).collect()).collect()
     }
 }
 
@@ -70,313 +68,193 @@ fn measure_frame(value: &impl serde::Serialize) -> usize {
     FRAME_HEADER_BYTES + postcard::experimental::serialized_size(value).expect("a message is serializable")
 }
 
-enum Content {
-    Handshake { step: u8 },
-    Message(SwarmMessage),
-    Piece(PieceHeader),
-}
-
-struct Packet {
-    sender: usize,
-    receiver: usize,
-    wire_bytes: usize,
-    content: Content,
-}
-
-enum Event {
-    Start(usize),
-    Tick(usize),
-    PieceSent {
-        sender: usize,
-        receiver: usize,
-        index: u32,
-    },
-    /// The packet has reached the link at `hop_index` of its path, or its receiver.
-    Forward {
-        packet: Box<Packet>,
-        hop_index: usize,
-    },
+enum NodeEvent {
+    Start,
+    Tick,
+    SetState(NodeState),
 }
 
 struct Node {
-    swarm: Swarm<Topology>,
-    /// By peer: the packets that wait for the handshake, or `None` once it has ended.
-    connections: BTreeMap<usize, Option<Vec<Packet>>>,
+    swarm: Swarm<Directory>,
     stored_count: u32,
     finish_time: Option<Duration>,
-    freeze_time: Duration,
+    /// The peers whose connections timed out while this node slept.
+    lost_peers: Vec<usize>,
 }
 
 struct Simulation {
-    scenario: CrowdScenario,
     file_id: FileId,
+    swarm_id: SwarmId,
     layout: PieceLayout,
     nodes: Vec<Node>,
-    /// The uplink and the downlink of each node, then those of each site.
-    links: Vec<Link>,
+    transport: Transport,
     now: Duration,
-    /// (time, sequence number, index into `events`).
-    schedule: BinaryHeap<Reverse<(u64, u64, usize)>>,
-    events: Vec<Option<Event>>,
-    free_event_indexes: Vec<usize>,
-    event_count: u64,
+    schedule: Schedule<(usize, NodeEvent)>,
     unfinished_count: usize,
     decline_count: usize,
+    duplicate_count: usize,
     is_piece_sent: Vec<bool>,
     source_finish_time: Duration,
 }
 
-pub fn simulate_crowd(scenario: CrowdScenario) -> CrowdResult {
-    let mut rng = StdRng::seed_from_u64(scenario.seed);
-    let mut simulation = Simulation::new(scenario.clone(), &mut rng);
-    let bound = simulation.compute_bound(1);
-    let mut survivors = Vec::new();
-    for index in (1..scenario.node_count).sample(&mut rng, scenario.fetcher_count) {
-        let (up_factor, down_factor) = match rng.random::<f64>() {
-            draw if draw < scenario.laptop_fraction => (0.1, 1.0),
-            draw if draw < scenario.laptop_fraction + scenario.slow_fraction => (0.1, 0.1),
-            draw if draw > 1.0 - scenario.fast_fraction => (3.0, 3.0),
-            _ => (1.0, 1.0),
-        };
-        simulation.links[2 * index] = Link::new(scenario.node_mbit_s * up_factor);
-        simulation.links[2 * index + 1] = Link::new(scenario.node_mbit_s * down_factor);
-        let start_time = Duration::from_secs_f64(rng.random::<f64>() * scenario.arrival_spread_s);
-        simulation.schedule_event(start_time, Event::Start(index));
-        if rng.random_bool(scenario.frozen_fraction) {
-            simulation.nodes[index].freeze_time = bound / 2;
-        } else {
-            survivors.push(index);
-        }
-    }
-    simulation.unfinished_count = survivors.len();
-    simulation.run_until(bound * 30 + Duration::from_secs(60));
-    simulation.summarize(&survivors, bound)
+pub fn simulate_crowd(plan: &CrowdPlan) -> anyhow::Result<CrowdResult> {
+    let mut rng = StdRng::seed_from_u64(plan.seed);
+    let mut simulation = Simulation::new(plan, &mut rng)?;
+    simulation.schedule_plan(plan, &mut rng);
+    simulation.run_until(Duration::from_secs_f64(plan.timeout_s));
+    Ok(simulation.summarize(plan))
 }
 
 impl Simulation {
-    fn new(scenario: CrowdScenario, rng: &mut StdRng) -> Self {
-        let CrowdScenario { node_count, site_count, .. } = scenario;
-        let layout = PieceLayout::new(scenario.size_mb * 1_000_000).expect("size_mb is within the file size limit");
-        let share_number = ShareNumber { device: to_device_id(SHARER_INDEX), run_id: 0, counter: 0 };
+    fn new(plan: &CrowdPlan, rng: &mut StdRng) -> anyhow::Result<Self> {
+        let layout = PieceLayout::new(plan.size_bytes)?;
+        let share_number = ShareNumber { device: to_device_id(plan.sharer), run_id: 0, counter: 0 };
         let file_id = FileKey::generate(rng).compute_file_id(share_number);
-        let create_node = |own_index| Node {
-            swarm: Swarm::new(
-                to_device_id(own_index),
-                Topology { node_count, site_count, own_index },
-                StdRng::from_rng(rng),
-            ),
-            connections: BTreeMap::new(),
-            stored_count: 0,
-            finish_time: None,
-            freeze_time: Duration::MAX,
+        let topology = Topology::new(&plan.sites);
+        let node_sites: Rc<[usize]> = topology.node_sites.as_slice().into();
+        let create_node = |own_index| {
+            let directory = Directory { node_sites: node_sites.clone(), own_index, sharer: plan.sharer };
+            let swarm = Swarm::new(to_device_id(own_index), directory, StdRng::from_rng(rng));
+            Node { swarm, stored_count: 0, finish_time: None, lost_peers: Vec::new() }
         };
-        let mut nodes: Vec<Node> = (0..node_count).map(create_node).collect();
+        let mut nodes: Vec<Node> = (0..node_sites.len()).map(create_node).collect();
         let pieces: Vec<u32> = (0..layout.piece_count()).collect();
-        nodes[SHARER_INDEX].swarm.add_file(file_id, layout, &pieces, Role::Source, Duration::ZERO);
-        let mut links = vec![Link::new(scenario.node_mbit_s); 2 * node_count];
-        for site in 0..site_count {
-            let is_slow = scenario.slow_site && site == site_count - 1;
-            links.extend(vec![Link::new(if is_slow { scenario.node_mbit_s / 5.0 } else { scenario.wan_mbit_s }); 2]);
-        }
-        let mut simulation = Self {
-            scenario,
+        nodes[plan.sharer].swarm.add_file(file_id, layout, &pieces, Role::Source, Duration::ZERO);
+        Ok(Self {
             file_id,
+            swarm_id: file_id.into(),
             layout,
             nodes,
-            links,
+            transport: Transport::new(topology),
             now: Duration::ZERO,
-            schedule: BinaryHeap::new(),
-            events: Vec::new(),
-            free_event_indexes: Vec::new(),
-            event_count: 0,
-            unfinished_count: 0,
+            schedule: Schedule::new(),
+            unfinished_count: plan.fetchers.len(),
             decline_count: 0,
+            duplicate_count: 0,
             is_piece_sent: vec![false; pieces.len()],
             source_finish_time: Duration::ZERO,
-        };
-        for index in 0..node_count {
-            simulation.schedule_event(TICK_INTERVAL.mul_f64(rng.random()), Event::Tick(index));
-        }
-        simulation
+        })
     }
 
-    fn schedule_event(&mut self, time: Duration, event: Event) {
-        let event_index = self.free_event_indexes.pop().unwrap_or_else(|| {
-            self.events.push(None);
-            self.events.len() - 1
+    fn schedule_plan(&mut self, plan: &CrowdPlan, rng: &mut StdRng) {
+        for index in 0..self.nodes.len() {
+            self.schedule.push(TICK_INTERVAL.mul_f64(rng.random()), (index, NodeEvent::Tick));
+        }
+        for index in &plan.fetchers {
+            let arrival_time = Duration::from_secs_f64(plan.arrivals_s.get(index).copied().unwrap_or_default());
+            self.schedule.push(arrival_time + MAX_START_DELAY.mul_f64(rng.random()), (*index, NodeEvent::Start));
+        }
+        let sleeps = plan.sleeps.iter().flat_map(|&(index, start_s, duration_s)| {
+            [(index, start_s, NodeState::Asleep), (index, start_s + duration_s, NodeState::Awake)]
         });
-        self.events[event_index] = Some(event);
-        self.event_count += 1;
-        self.schedule.push(Reverse((time.as_nanos() as u64, self.event_count, event_index)));
+        let kills = plan.fetchers.sample(rng, plan.kill_count).map(|index| (*index, plan.kill_at_s, NodeState::Killed));
+        for (index, time_s, state) in sleeps.chain(kills) {
+            self.schedule.push(Duration::from_secs_f64(time_s), (index, NodeEvent::SetState(state)));
+        }
     }
 
     fn run_until(&mut self, timeout: Duration) {
-        let swarm_id = self.file_id.into();
         while self.unfinished_count > 0 && self.now < timeout {
-            let Reverse((time, _, event_index)) = self.schedule.pop().expect("ticks never end");
-            self.now = Duration::from_nanos(time);
-            self.free_event_indexes.push(event_index);
-            let (now, file_id, layout) = (self.now, self.file_id, self.layout);
-            match self.events[event_index].take().expect("a scheduled event is stored") {
-                Event::Start(index) => {
-                    self.run_node(index, |node| node.swarm.add_file(file_id, layout, &[], Role::Fetcher, now))
-                }
-                Event::Tick(index) => {
-                    self.schedule_event(now + TICK_INTERVAL, Event::Tick(index));
-                    self.run_node(index, |node| node.swarm.handle_tick(now));
-                }
-                Event::PieceSent { sender, receiver, index } => {
-                    self.run_node(sender, |node| {
-                        node.swarm.handle_piece_sent(swarm_id, to_device_id(receiver), index, now)
-                    });
-                }
-                Event::Forward { packet, hop_index } => self.forward_packet(packet, hop_index),
+            let transport_time = self.transport.get_next_time();
+            self.now = transport_time.min(self.schedule.get_next_time());
+            if self.now == transport_time {
+                self.transport.handle_next_event(self.now);
+            } else if let Some((index, event)) = self.schedule.pop() {
+                self.handle_node_event(index, event);
+            }
+            while let Some((index, peer_index, event)) = self.transport.peer_events.pop_front() {
+                self.handle_peer_event(index, peer_index, event);
             }
         }
     }
 
-    fn run_node(&mut self, node_index: usize, handle_event: impl FnOnce(&mut Node)) {
-        let node = &mut self.nodes[node_index];
-        if self.now >= node.freeze_time {
-            return;
+    fn handle_node_event(&mut self, index: usize, event: NodeEvent) {
+        let node = &mut self.nodes[index];
+        match event {
+            NodeEvent::Start => node.swarm.add_file(self.file_id, self.layout, &[], Role::Fetcher, self.now),
+            NodeEvent::Tick => {
+                self.schedule.push(self.now + TICK_INTERVAL, (index, NodeEvent::Tick));
+                if self.transport.node_states[index] == NodeState::Awake {
+                    node.swarm.handle_tick(self.now);
+                }
+            }
+            NodeEvent::SetState(state) => {
+                self.transport.node_states[index] = state;
+                self.unfinished_count -= usize::from(state == NodeState::Killed && node.finish_time.is_none());
+                if state != NodeState::Asleep {
+                    let disconnects = node.lost_peers.drain(..).map(|peer| (index, peer, PeerEvent::Disconnected));
+                    self.transport.peer_events.extend(disconnects);
+                    self.transport.close_connections(index);
+                }
+            }
         }
-        handle_event(node);
-        if node.stored_count == self.layout.piece_count() && node.finish_time.is_none() {
-            node.finish_time = Some(self.now);
-            self.unfinished_count -= 1;
+        self.execute_actions(index);
+    }
+
+    fn handle_peer_event(&mut self, index: usize, peer_index: usize, event: PeerEvent) {
+        let (node, peer, now) = (&mut self.nodes[index], to_device_id(peer_index), self.now);
+        match event {
+            _ if self.transport.node_states[index] != NodeState::Awake => return node.lost_peers.push(peer_index),
+            PeerEvent::Disconnected => node.swarm.handle_disconnect(peer, now),
+            PeerEvent::PieceSent(piece_index) => {
+                node.swarm.handle_piece_sent(self.swarm_id, peer, piece_index, now);
+                if !std::mem::replace(&mut self.is_piece_sent[piece_index as usize], true) {
+                    self.source_finish_time = now;
+                }
+            }
+            PeerEvent::Received(Frame::Message(message)) => node.swarm.handle_message(peer, message, now),
+            PeerEvent::Received(Frame::Piece(header)) if node.swarm.handle_piece(peer, &header, now) => {
+                node.swarm.handle_stored_pieces(self.swarm_id, [header.index], now);
+                node.stored_count += 1;
+                if node.stored_count == self.layout.piece_count() {
+                    node.finish_time = Some(now);
+                    self.unfinished_count -= 1;
+                }
+            }
+            PeerEvent::Received(_) => self.duplicate_count += 1,
         }
-        while let Some(action) = self.nodes[node_index].swarm.poll_action() {
-            let (peer, payload_bytes, content) = match action {
+        self.execute_actions(index);
+    }
+
+    fn execute_actions(&mut self, index: usize) {
+        while let Some(action) = self.nodes[index].swarm.poll_action() {
+            let (peer, frame_bytes, frame) = match action {
                 SwarmAction::Send { peer, message } => {
                     if let SwarmMessage::Update(_, update) = &message {
                         let is_decline = |answer: &&Answer| !matches!(answer, Answer::Claim(_));
                         self.decline_count += update.answers.iter().filter(is_decline).count();
                     }
-                    (peer, measure_frame(&message), Content::Message(message))
+                    (peer, measure_frame(&message), Frame::Message(message))
                 }
                 SwarmAction::SendPiece { peer, header, .. } => {
                     let piece_bytes = FRAME_HEADER_BYTES + self.layout.ciphertext_len(header.index);
-                    let header_bytes = measure_frame(&header) + SIGNATURE_BYTES;
-                    (peer, header_bytes + piece_bytes, Content::Piece(header))
+                    (peer, measure_frame(&header) + SIGNATURE_BYTES + piece_bytes, Frame::Piece(header))
                 }
                 SwarmAction::LoadFile(file_id) => {
-                    self.nodes[node_index].swarm.remove_file(file_id, self.now);
+                    self.nodes[index].swarm.remove_file(file_id, self.now);
                     continue;
                 }
             };
-            let wire_bytes = compute_wire_bytes(payload_bytes);
-            self.send_packet(Packet { sender: node_index, receiver: to_node_index(peer), wire_bytes, content });
+            self.transport.send_frame(index, to_node_index(peer), frame_bytes, frame, self.now);
         }
     }
 
-    fn send_packet(&mut self, packet: Packet) {
-        let Packet { sender, receiver, .. } = packet;
-        match self.nodes[sender].connections.entry(receiver).or_insert(Some(Vec::new())) {
-            None => self.forward_packet(Box::new(packet), 0),
-            Some(waiting_packets) => {
-                waiting_packets.push(packet);
-                if waiting_packets.len() == 1 {
-                    self.send_handshake(sender, receiver, 1);
-                }
-            }
-        }
-    }
-
-    fn send_handshake(&mut self, sender: usize, receiver: usize, step: u8) {
-        let wire_bytes = compute_wire_bytes(HANDSHAKE_STEP_BYTES);
-        self.forward_packet(Box::new(Packet { sender, receiver, wire_bytes, content: Content::Handshake { step } }), 0);
-    }
-
-    fn list_path_links(&self, sender: usize, receiver: usize) -> impl Iterator<Item = usize> + use<> {
-        let [sender_site, receiver_site] =
-            [sender, receiver].map(|node| self.nodes.len() + node % self.scenario.site_count);
-        let site_links = (sender_site != receiver_site).then_some([2 * sender_site, 2 * receiver_site + 1]);
-        [2 * sender].into_iter().chain(site_links.into_iter().flatten()).chain([2 * receiver + 1])
-    }
-
-    fn forward_packet(&mut self, packet: Box<Packet>, hop_index: usize) {
-        let Packet { sender, receiver, wire_bytes, .. } = *packet;
-        let Some(link_index) = self.list_path_links(sender, receiver).nth(hop_index) else {
-            return self.deliver_packet(*packet);
-        };
-        // The acknowledgements use the opposite direction of the same link.
-        self.links[link_index ^ 1].transmit(wire_bytes.div_ceil(ACKNOWLEDGED_BYTES) * HEADER_BYTES, self.now);
-        let link = &mut self.links[link_index];
-        let (mut departure_time, buffer_time) = (link.transmit(wire_bytes, self.now), link.buffer_time);
-        match packet.content {
-            Content::Piece(PieceHeader { index, .. }) if hop_index == 0 => {
-                let write_time = departure_time.saturating_sub(buffer_time).max(self.now);
-                self.schedule_event(write_time, Event::PieceSent { sender, receiver, index });
-                if !std::mem::replace(&mut self.is_piece_sent[index as usize], true) {
-                    self.source_finish_time = departure_time;
-                }
-            }
-            Content::Piece(_) => {}
-            _ => departure_time = departure_time.min(self.now + buffer_time),
-        }
-        let is_site_uplink = link_index >= 2 * self.nodes.len() && link_index.is_multiple_of(2);
-        let delay = if is_site_uplink { Duration::from_millis(self.scenario.wan_round_trip_ms) } else { LAN_DELAY } / 2;
-        self.schedule_event(departure_time + delay, Event::Forward { packet, hop_index: hop_index + 1 });
-    }
-
-    fn deliver_packet(&mut self, Packet { sender, receiver, content, .. }: Packet) {
-        let (now, peer) = (self.now, to_device_id(sender));
-        match content {
-            Content::Handshake { .. } if now >= self.nodes[receiver].freeze_time => {}
-            Content::Handshake { step } => {
-                if step < HANDSHAKE_STEP_COUNT {
-                    self.send_handshake(receiver, sender, step + 1);
-                }
-                if step + 1 >= HANDSHAKE_STEP_COUNT {
-                    let waiting_packets = self.nodes[receiver].connections.insert(sender, None);
-                    waiting_packets.into_iter().flatten().flatten().for_each(|packet| self.send_packet(packet));
-                }
-            }
-            Content::Message(message) => self.run_node(receiver, |node| node.swarm.handle_message(peer, message, now)),
-            Content::Piece(header) => self.run_node(receiver, |node| {
-                if node.swarm.handle_piece(peer, &header, now) {
-                    node.swarm.handle_stored_pieces(header.swarm_id, [header.index], now);
-                    node.stored_count += 1;
-                }
-            }),
-        }
-    }
-
-    fn compute_file_wire_bytes(&self) -> f64 {
-        self.layout.size_bytes() as f64 * (SEGMENT_BYTES + HEADER_BYTES) as f64 / SEGMENT_BYTES as f64
-    }
-
-    fn compute_bound(&self, fetcher: usize) -> Duration {
-        let rates = self.list_path_links(SHARER_INDEX, fetcher).map(|index| self.links[index].bytes_per_second);
-        Duration::from_secs_f64(self.compute_file_wire_bytes() / rates.fold(f64::MAX, f64::min))
-    }
-
-    fn summarize(&self, fetchers: &[usize], bound: Duration) -> CrowdResult {
-        let compute_ratio = |index: &usize| {
-            self.nodes[*index]
-                .finish_time
-                .map_or(f32::INFINITY, |time| time.div_duration_f32(self.compute_bound(*index)))
-        };
-        let mut ratios: Vec<f32> = fetchers.iter().map(compute_ratio).collect();
-        ratios.sort_by(f32::total_cmp);
-        let round = |value: f32| (value * 1000.0).round() / 1000.0;
-        let get_percentile = |percent: usize| round(ratios[(percent * ratios.len()).div_ceil(100) - 1]);
-        let count_copies = |link: &Link| round(link.carried_bytes as f32 / self.layout.size_bytes() as f32);
-        let site_downlinks = self.links[2 * self.nodes.len() + 1..].iter().step_by(2);
-        let received_bytes: usize = fetchers.iter().map(|index| self.links[2 * index + 1].carried_bytes).sum();
+    fn summarize(&self, plan: &CrowdPlan) -> CrowdResult {
+        let Transport { topology, node_states, drop_count, .. } = &self.transport;
+        let survivors = plan.fetchers.iter().copied().filter(|index| node_states[*index] != NodeState::Killed);
+        let get_completion = |index: usize| (index, self.nodes[index].finish_time.map(|time| time.as_secs_f64()));
+        let count_copies = |link: &Link| link.carried_bytes as f64 / plan.size_bytes as f64;
+        let received_copies: f64 = plan.fetchers.iter().map(|index| count_copies(topology.get_downlink(*index))).sum();
+        let piece_count = (plan.fetchers.len() * self.is_piece_sent.len()) as f64;
         CrowdResult {
-            incomplete_count: self.unfinished_count,
-            bound_s: round(bound.as_secs_f32()),
-            p50_ratio: get_percentile(50),
-            p99_ratio: get_percentile(99),
-            max_ratio: get_percentile(100),
-            source_ratio: round(self.source_finish_time.div_duration_f32(bound)),
-            sharer_copies: count_copies(&self.links[2 * SHARER_INDEX]),
-            max_wan_copies: site_downlinks.map(count_copies).fold(0.0, f32::max),
-            overhead_ratio: round(
-                received_bytes as f32 / fetchers.len() as f32 / self.compute_file_wire_bytes() as f32,
-            ),
-            declines_per_piece: round(self.decline_count as f32 / (fetchers.len() * self.is_piece_sent.len()) as f32),
+            completions_s: survivors.map(get_completion).collect(),
+            source_finish_s: self.source_finish_time.as_secs_f64(),
+            sharer_copies: count_copies(topology.get_uplink(plan.sharer)),
+            max_wan_copies: topology.iterate_site_downlinks().map(count_copies).fold(0.0, f64::max),
+            fetcher_down_copies: received_copies / plan.fetchers.len() as f64,
+            declines_per_piece: self.decline_count as f64 / piece_count,
+            duplicates_per_piece: self.duplicate_count as f64 / piece_count,
+            drops_per_piece: *drop_count as f64 / piece_count,
         }
     }
 }

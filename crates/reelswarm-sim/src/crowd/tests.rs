@@ -1,28 +1,44 @@
-use clap::Parser;
-
+use super::plan::{LinkRates, Site};
 use super::*;
 
-fn simulate(arguments: &str) -> CrowdResult {
-    simulate_crowd(CrowdScenario::parse_from(format!("crowd --size-mb 8 {arguments}").split_whitespace()))
+/// The testbed's scale `small` with half of its file, which has a bound of 11 s.
+fn create_plan(seed: u64) -> CrowdPlan {
+    let [node_link, wan] = [6.0, 12.0].map(|mbit_s| LinkRates { up_mbit_s: mbit_s, down_mbit_s: mbit_s });
+    let sites = vec![Site { wan, node_links: vec![node_link; 6], delay_ms: 0.0 }; 6];
+    let fetchers = (1..36).filter(|index| index % 7 != 0).collect();
+    CrowdPlan { seed, size_bytes: 8_000_000, timeout_s: 390.0, sites, fetchers, ..CrowdPlan::default() }
 }
 
 #[test]
 fn each_piece_leaves_the_sharer_and_enters_each_site_about_once() {
-    let result = simulate("");
-    assert_eq!(result.incomplete_count, 0);
+    let result = simulate_crowd(&create_plan(1)).unwrap();
+    assert!(result.completions_s.values().all(Option::is_some), "{result:?}");
     assert!(result.sharer_copies < 1.2 && result.max_wan_copies < 1.2, "{result:?}");
 }
 
 #[test]
 fn survivors_finish_when_half_of_the_fetchers_freeze() {
     for seed in 0..3 {
-        let result =
-            simulate(&format!("--seed {seed} --frozen-fraction 0.5 --laptop-fraction 0.2 --arrival-spread-s 4"));
-        assert_eq!(result.incomplete_count, 0, "seed={seed}");
+        let (mut plan, mut rng) = (create_plan(seed), StdRng::seed_from_u64(seed));
+        let mut survivors = Vec::new();
+        for &index in &plan.fetchers {
+            plan.arrivals_s.insert(index, rng.random_range(0.0..4.0));
+            if rng.random_bool(0.2) {
+                plan.sites[index / 6].node_links[index % 6].up_mbit_s /= 10.0;
+            }
+            if rng.random_bool(0.5) {
+                plan.sleeps.push((index, 5.5, plan.timeout_s));
+            } else {
+                survivors.push(index);
+            }
+        }
+        let result = simulate_crowd(&plan).unwrap();
+        assert!(survivors.iter().all(|index| result.completions_s[index].is_some()), "seed={seed} {result:?}");
     }
 }
 
 #[test]
 fn a_seed_determines_the_result() {
-    assert_eq!(format!("{:?}", simulate("--fetcher-count 10")), format!("{:?}", simulate("--fetcher-count 10")));
+    let plan = CrowdPlan { fetchers: (1..=10).collect(), ..create_plan(1) };
+    assert_eq!(simulate_crowd(&plan).unwrap(), simulate_crowd(&plan).unwrap());
 }

@@ -1,0 +1,39 @@
+//! Events in order of time, and in order of insertion at equal times.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+pub struct Schedule<T> {
+    /// (nanoseconds, sequence number, index into `events`). Small keys keep the heap in the cache.
+    keys: BinaryHeap<Reverse<(u64, u64, usize)>>,
+    events: Vec<Option<T>>,
+    free_indexes: Vec<usize>,
+    event_count: u64,
+}
+
+impl<T> Schedule<T> {
+    pub fn new() -> Self {
+        Self { keys: BinaryHeap::new(), events: Vec::new(), free_indexes: Vec::new(), event_count: 0 }
+    }
+
+    pub fn push(&mut self, time: Duration, event: T) {
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.events[index] = Some(event);
+        self.event_count += 1;
+        self.keys.push(Reverse((time.as_nanos() as u64, self.event_count, index)));
+    }
+
+    pub fn get_next_time(&self) -> Duration {
+        self.keys.peek().map_or(Duration::MAX, |Reverse((time, ..))| Duration::from_nanos(*time))
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        let Reverse((.., index)) = self.keys.pop()?;
+        self.free_indexes.push(index);
+        self.events[index].take()
+    }
+}
