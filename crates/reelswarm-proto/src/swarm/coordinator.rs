@@ -121,6 +121,7 @@ impl Coordinator {
     /// Spreads the stripes evenly over the fetchers that are not slow, moving as few as possible.
     fn assign_stripes(&mut self) {
         let min_speed = self.fetchers.values().map(|fetcher| fetcher.speed).max().unwrap_or(0) / MAX_SPEED_RATIO;
+        let min_speed = if self.fetchers.values().any(|f| f.speed != 1) { min_speed.max(2) } else { 0 };
         let is_eligible = |fetcher: &Fetcher| fetcher.speed == 0 || fetcher.speed >= min_speed;
         for stripe in 0..STRIPE_COUNT {
             let count_stripes = |device: DeviceId| self.get_stripes(device).0.count_ones();

@@ -113,7 +113,12 @@ impl Discovery {
         }
         exchange.download.import_stripes = match self.assigned_stripes {
             None if now < self.assignment_deadline => Stripes::NONE,
-            Some(stripes) if neighbour_count > 0 && !exchange.download.is_mesh_stalled => stripes,
+            Some(stripes)
+                if exchange.peers.iter().any(|peer| peer.is_mesh() && !peer.has_slow_uplink)
+                    && !exchange.download.is_mesh_stalled =>
+            {
+                stripes
+            }
             _ => Stripes::ALL,
         };
         if exchange.download.import_stripes != Stripes::NONE && now >= self.next_holder_dial_time {
@@ -142,7 +147,13 @@ impl Discovery {
         let upload_rate = exchange.upload.window.get_rate(now).max(download_rate / 100.0);
         let speed = (download_rate * upload_rate).sqrt() * exchange.layout.piece_bytes() as f64 / 1000.0;
         self.peak_speed = self.peak_speed.max(speed as u32);
-        let speed = if now < self.start_time + SPEED_MEASUREMENT_TIME { 0 } else { self.peak_speed.max(1) };
+        let speed = if exchange.upload.uplink.is_slow {
+            1
+        } else if now < self.start_time + SPEED_MEASUREMENT_TIME {
+            0
+        } else {
+            self.peak_speed.max(1)
+        };
 
         let missing_neighbour_count = match self.last_announce_time {
             None => INITIAL_NEIGHBOUR_COUNT,

@@ -140,7 +140,7 @@ impl Exchange {
         self.peers
             .iter()
             .for_each(|peer| load.add(peer.is_mesh(), peer.claims.len().saturating_sub(peer.is_source.into())));
-        let window_size = self.download.window.get_size(1.0, context.now);
+        let window_size = self.download.window.get_size(tune!("DG", 1), context.now);
         let max_claim_count =
             self.download.max_buffered_count.saturating_sub(self.download.storing_pieces.len() as usize);
         for peer_index in peer_indexes {
@@ -170,6 +170,12 @@ impl Exchange {
                     }
                 };
                 peer.pending_update.answers.push(answer);
+                if let Answer::Claim(index) = answer
+                    && !peer.has_slow_uplink
+                    && (tune!("PA", 0) as u8) >> u8::from(!peer.is_mesh()) & 1 == 1
+                {
+                    self.announce_piece(index, context.now);
+                }
             }
         }
     }
@@ -193,6 +199,9 @@ impl Exchange {
                 continue;
             }
             self.download.covered_pieces.remove(index);
+            if self.revoke_piece(index) {
+                continue;
+            }
             for peer in &mut self.peers {
                 if peer.pieces.contains(index) && peer.accepted_stripes.contains_piece(index) {
                     peer.pending_update.interest = Some(peer.accepted_stripes);

@@ -36,8 +36,11 @@ pub struct Exchange {
     /// Whether this device seals or seeds the file, as opposed to fetching it.
     pub is_source: bool,
     pub stored_pieces: PieceSet,
-    /// `stored_pieces` in the order in which they were stored.
-    pub stored_order: Vec<u32>,
+    /// The stored pieces, and claimed ones that are expected soon.
+    pub announced_pieces: PieceSet,
+    pub revoked_pieces: PieceSet,
+    /// Every announcement so far. A revoked piece can be in it twice.
+    pub announced_order: Vec<u32>,
     pub peers: Vec<Peer>,
     pub upload: Upload,
     pub download: Download,
@@ -52,7 +55,9 @@ impl Exchange {
             layout,
             is_source,
             stored_pieces: PieceSet::new(layout.piece_count()),
-            stored_order: Vec::new(),
+            announced_pieces: PieceSet::new(layout.piece_count()),
+            revoked_pieces: PieceSet::new(layout.piece_count()),
+            announced_order: Vec::new(),
             peers: Vec::new(),
             upload: Upload::new(layout),
             download: Download::new(layout, now),
@@ -70,9 +75,8 @@ impl Exchange {
 
     pub fn add_stored_piece(&mut self, index: u32, now: Duration) {
         if self.stored_pieces.insert(index) {
-            self.stored_order.push(index);
             self.download.record_stored_piece(index, now);
-            self.add_offerable_piece(index, now);
+            self.announce_piece(index, now);
         }
     }
 
@@ -136,6 +140,17 @@ impl Exchange {
             peer.pieces.insert(*index);
         }
         peer.received_offers.extend(update.offers);
+        let has_become_slow =
+            !std::mem::replace(&mut peer.has_slow_uplink, update.has_slow_uplink) && update.has_slow_uplink;
+        if has_become_slow && peer.is_mesh() {
+            self.request_offers();
+        }
+        for index in update.revoked_pieces {
+            if index >= self.layout.piece_count() {
+                return Err(ProtocolViolation);
+            }
+            self.handle_revocation(peer_index, index);
+        }
         update.answers.into_iter().try_for_each(|answer| self.handle_answer(peer_index, answer, context))?;
         if let Some(interest) = update.interest {
             self.set_peer_interest(peer_index, interest);
@@ -159,11 +174,16 @@ impl Exchange {
     pub fn advance(&mut self, context: &mut Context<'_>) {
         self.update_accepted_stripes();
         self.answer_offers(context);
+        self.send_waiting_uploads(context);
         self.make_offers(context);
         for peer in &mut self.peers {
-            if peer.is_open && peer.pending_update != Update::default() {
-                let new_pieces = peer.take_announcement(&self.stored_order);
-                let update = Update { new_pieces, ..std::mem::take(&mut peer.pending_update) };
+            if peer.is_open && (std::mem::take(&mut peer.needs_update) || peer.pending_update != Update::default()) {
+                let new_pieces = peer.take_announcement(&self.announced_order, &self.announced_pieces);
+                let update = Update {
+                    new_pieces,
+                    has_slow_uplink: self.upload.uplink.is_slow,
+                    ..std::mem::take(&mut peer.pending_update)
+                };
                 context.send(peer.id, SwarmMessage::Update(self.swarm_id, update));
             }
         }
@@ -174,7 +194,7 @@ impl Exchange {
         self.ban_end_times.retain(|_, end_time| now < *end_time);
         self.expire_claims(now);
 
-        self.pause_slow_uplink(now);
+        self.monitor_uplink(now);
         self.release_withheld_pieces(now);
         let piece_count = self.layout.piece_count();
         let is_holder = !self.is_fetching();
@@ -229,8 +249,12 @@ impl Exchange {
     fn send_open(&mut self, peer_index: usize, is_reply: bool, context: &mut Context<'_>) {
         self.update_accepted_stripes();
         let peer = &mut self.peers[peer_index];
-        let new_pieces = peer.take_announcement(&self.stored_order);
-        let update = Update { new_pieces, ..std::mem::take(&mut peer.pending_update) };
+        let new_pieces = peer.take_announcement(&self.announced_order, &self.announced_pieces);
+        let update = Update {
+            new_pieces,
+            has_slow_uplink: self.upload.uplink.is_slow,
+            ..std::mem::take(&mut peer.pending_update)
+        };
         context
             .send(peer.id, SwarmMessage::Open { file_id: self.file_id, is_reply, is_source: self.is_source, update });
     }

@@ -51,7 +51,7 @@ pub enum SwarmMessage {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Update {
-    /// The pieces that the sender has stored since its last message to this peer.
+    /// The pieces that the sender has stored or claimed since its last message to this peer.
     pub new_pieces: PieceRuns,
     /// The stripes that the sender accepts from this peer. Also revokes its earlier declines.
     pub interest: Option<Stripes>,
@@ -59,6 +59,10 @@ pub struct Update {
     pub offers: Vec<Option<u32>>,
     /// One element for each of the oldest unanswered offers.
     pub answers: Vec<Answer>,
+    /// Announced pieces that did not arrive. Claims for them are void.
+    pub revoked_pieces: Vec<u32>,
+    /// Whether the sender uploads much more slowly than it downloads.
+    pub has_slow_uplink: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -29,13 +29,16 @@ pub struct Peer {
     /// Whether its `Open` has arrived.
     pub is_open: bool,
     pub is_source: bool,
+    pub has_slow_uplink: bool,
     pub pieces: PieceSet,
     pub last_message_time: Duration,
     /// The latest time at which either side had a use for the exchange.
     pub last_needed_time: Duration,
     /// Accumulates until the end of the current event.
     pub pending_update: Update,
-    /// The length of the prefix of `Exchange::stored_order` that it has been told.
+    /// Sends `pending_update` even if it is empty.
+    pub needs_update: bool,
+    /// The length of the prefix of `Exchange::announced_order` that it has been told.
     pub announced_count: usize,
 
     /// The stripes that it accepts from this device.
@@ -45,6 +48,8 @@ pub struct Peer {
     pub sent_offers: VecDeque<SentOffer>,
     /// Claimed pieces that are not written yet and are not counted in `sent_offers`.
     pub uploads: VecDeque<PieceInFlight>,
+    /// Claimed pieces that have not reached this device yet.
+    pub waiting_uploads: Vec<u32>,
     pub answer_latency: SmoothedDuration,
     pub next_offer_time: Duration,
     /// Whether its latest answers show that it does not get all pieces from the site that has them first.
@@ -66,15 +71,18 @@ impl Peer {
             is_same_site,
             is_open: false,
             is_source: false,
+            has_slow_uplink: false,
             pieces: PieceSet::new(piece_count),
             last_message_time: now,
             last_needed_time: now,
             pending_update: Update::default(),
+            needs_update: false,
             announced_count: 0,
             interest: Stripes::NONE,
             useful_pieces: PieceSet::new(piece_count),
             sent_offers: VecDeque::new(),
             uploads: VecDeque::new(),
+            waiting_uploads: Vec::new(),
             answer_latency: SmoothedDuration::default(),
             next_offer_time: Duration::ZERO,
             needs_relay: false,
@@ -96,10 +104,18 @@ impl Peer {
         self.is_source && self.claims.is_empty()
     }
 
-    /// Returns the pieces of `stored_order` that the peer has not been told, and marks them as told.
-    pub fn take_announcement(&mut self, stored_order: &[u32]) -> PieceRuns {
-        let start = std::mem::replace(&mut self.announced_count, stored_order.len());
-        PieceRuns::encode(&stored_order[start..])
+    /// Returns the pieces of `announced_order` that the peer has not been told, and marks them as told.
+    pub fn take_announcement(&mut self, announced_order: &[u32], announced_pieces: &PieceSet) -> PieceRuns {
+        let start = std::mem::replace(&mut self.announced_count, announced_order.len());
+        PieceRuns::encode(
+            announced_order[start..].iter().copied().filter(|index| announced_pieces.contains(*index)).collect(),
+        )
+    }
+
+    pub fn add_useful_piece(&mut self, index: u32) {
+        if self.interest.contains_piece(index) && !self.pieces.contains(index) {
+            self.useful_pieces.insert(index);
+        }
     }
 }
 

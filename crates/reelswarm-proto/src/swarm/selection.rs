@@ -18,7 +18,8 @@ impl Exchange {
     pub fn select_piece(&self, sender: &Peer, suggested_index: Option<u32>, context: &mut Context<'_>) -> Option<u32> {
         // A piece that has entered the site is not imported again.
         let is_import = !sender.is_mesh() && !self.download.is_mesh_stalled;
-        let is_reliable = |peer: &Peer| peer.late_claims.is_empty() && !peer.has_late_upload(context.now);
+        let is_reliable =
+            |peer: &Peer| !peer.has_slow_uplink && peer.late_claims.is_empty() && !peer.has_late_upload(context.now);
         let neighbours: Vec<&Peer> =
             self.peers.iter().filter(|peer| is_import && peer.is_mesh() && is_reliable(peer)).collect();
         let iterate_candidates = || {
@@ -33,7 +34,9 @@ impl Exchange {
         };
         suggested_index.filter(is_candidate).or_else(|| {
             // Rarity counts only among the peers that could get the piece from this device next.
-            let is_competitor = |peer: &&Peer| peer.is_mesh() == sender.is_mesh() && peer.interest != Stripes::NONE;
+            let is_competitor = |peer: &&Peer| {
+                peer.is_mesh() == sender.is_mesh() && peer.interest != Stripes::NONE && !peer.has_slow_uplink
+            };
             match self.peers.iter().filter(is_competitor).collect::<Vec<_>>().as_slice() {
                 [] => iterate_indexes(iterate_candidates()).next(),
                 peers => {

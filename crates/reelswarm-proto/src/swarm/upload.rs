@@ -12,9 +12,9 @@ use reelswarm_crypto::{DeviceId, PieceLayout};
 
 use super::exchange::{Exchange, ProtocolViolation};
 use super::message::{Answer, PieceHeader};
-use super::pause::UploadPause;
 use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
 use super::piece_set::{PieceSet, Stripes, iterate_indexes};
+use super::uplink::UplinkMonitor;
 use super::window::{Load, Window};
 use super::{Context, SwarmAction};
 
@@ -41,7 +41,7 @@ pub struct Upload {
     pub unsent_pieces: PieceSet,
     /// Pieces that are not offered to other sites yet, with the time at which they will be.
     withheld_pieces: VecDeque<(u32, Duration)>,
-    pause: UploadPause,
+    pub uplink: UplinkMonitor,
 }
 
 impl Upload {
@@ -50,7 +50,7 @@ impl Upload {
             window: Window::new(layout.piece_bytes()),
             unsent_pieces: PieceSet::new(layout.piece_count()),
             withheld_pieces: VecDeque::new(),
-            pause: UploadPause::default(),
+            uplink: UplinkMonitor::default(),
         }
     }
 
@@ -69,7 +69,7 @@ impl Peer {
     }
 
     fn count_upload_slots(&self) -> usize {
-        self.sent_offers.len() + self.uploads.len()
+        self.sent_offers.len() + self.uploads.len() + self.waiting_uploads.len() * tune!("WW", 1) as usize
     }
 
     /// Returns how many more offers the peer could answer with a claim, as far as this device knows.
@@ -94,7 +94,7 @@ impl Exchange {
         let is_imported = self.download.imported_pieces.contains(index);
         for peer in &mut self.peers {
             if is_first_copy || peer.is_mesh() || peer.needs_relay {
-                add_useful_piece(peer, index);
+                peer.add_useful_piece(index);
             }
             // Nobody else can have offered such a piece to the peer.
             if peer.useful_pieces.contains(index) && (is_first_copy || (is_imported && peer.is_mesh())) {
@@ -110,23 +110,18 @@ impl Exchange {
             }
         }
         while let Some((index, _)) = self.upload.withheld_pieces.pop_front_if(|(_, time)| now >= *time) {
-            self.peers.iter_mut().filter(|peer| !peer.is_mesh()).for_each(|peer| add_useful_piece(peer, index));
+            self.peers.iter_mut().filter(|peer| !peer.is_mesh()).for_each(|peer| peer.add_useful_piece(index));
         }
     }
 
-    /// An importer never pauses, since its site depends on it.
-    pub fn pause_slow_uplink(&mut self, now: Duration) {
-        let (load, window_size) = self.measure_upload_window(now);
-        if self.is_fetching() && self.download.import_stripes == Stripes::NONE {
-            self.upload.pause.update(
-                load.total() >= window_size,
-                self.upload.window.get_rate(now),
-                self.download.window.get_rate(now),
-                now,
-            );
-        } else {
-            self.upload.pause = UploadPause::default();
+    pub fn monitor_uplink(&mut self, now: Duration) {
+        let ((load, window_size), was_slow) = (self.measure_upload_window(now), self.upload.uplink.is_slow);
+        if self.is_fetching() {
+            let [upload_rate, download_rate] =
+                [&self.upload.window, &self.download.window].map(|window| window.get_rate(now));
+            self.upload.uplink.update(load.total() >= window_size, upload_rate, download_rate, now);
         }
+        self.peers.iter_mut().for_each(|peer| peer.needs_update |= self.upload.uplink.is_slow != was_slow);
     }
 
     pub fn set_peer_interest(&mut self, peer_index: usize, interest: Stripes) {
@@ -148,16 +143,23 @@ impl Exchange {
         self.upload.window.record_latency(peer.is_same_site, context.now - offer.time);
         self.upload.restore_suggestion(offer.suggested_index, &peer.pieces);
         match answer {
-            Answer::Claim(index) if !self.stored_pieces.contains(index) => return Err(ProtocolViolation),
-            Answer::Claim(index) => self.send_piece(peer_index, index, context),
+            Answer::Claim(index) if self.stored_pieces.contains(index) => self.send_piece(peer_index, index, context),
+            Answer::Claim(index) if self.announced_pieces.contains(index) => peer.waiting_uploads.push(index),
+            Answer::Claim(index) if self.revoked_pieces.contains(index) => {
+                peer.pending_update.revoked_pieces.push(index)
+            }
+            Answer::Claim(_) => return Err(ProtocolViolation),
             Answer::NothingNeeded => {
-                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(DECLINE_BACKOFF);
+                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(tune!("DB", DECLINE_BACKOFF));
                 peer.needs_relay = false;
                 peer.useful_pieces.clear();
-                self.stored_order[offer.announced_count..].iter().for_each(|index| add_useful_piece(peer, *index));
+                self.announced_order[offer.announced_count..]
+                    .iter()
+                    .filter(|index| self.announced_pieces.contains(**index))
+                    .for_each(|index| peer.add_useful_piece(*index));
             }
             Answer::Busy => {
-                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(DECLINE_BACKOFF);
+                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(tune!("DB", DECLINE_BACKOFF));
             }
         }
         Ok(())
@@ -189,7 +191,7 @@ impl Exchange {
             let peer = &mut self.peers[peer_index];
             peer.sent_offers.push_back(SentOffer {
                 time: now,
-                announced_count: self.stored_order.len(),
+                announced_count: self.announced_order.len(),
                 suggested_index,
             });
             peer.pending_update.offers.push(suggested_index);
@@ -206,8 +208,15 @@ impl Exchange {
             load.add(self.is_mesh_upload(peer), peer.count_upload_slots());
         }
 
-        let gain = if self.is_source { SOURCE_WINDOW_GAIN } else { 1.0 };
-        (load, if self.upload.pause.is_active(now) { 0 } else { self.upload.window.get_size(gain, now) })
+        let gain = if self.is_source { tune!("SG", SOURCE_WINDOW_GAIN) } else { tune!("UG", 1) };
+        (
+            load,
+            if self.is_fetching() && self.upload.uplink.is_throttled(now) {
+                tune!("TW", 1) as usize
+            } else {
+                self.upload.window.get_size(gain, now)
+            },
+        )
     }
 
     /// Picks the first piece that has never been sent, and an importer of its stripe. The choice
@@ -223,7 +232,8 @@ impl Exchange {
             let get_weight = |peer_index: &usize| {
                 let peer = &self.peers[*peer_index];
                 let site_weight = if peer.is_same_site { SAME_SITE_WEIGHT } else { 1.0 };
-                let weight = site_weight / (peer.answer_latency.0 + NEGLIGIBLE_LATENCY).as_secs_f64().powi(2);
+                let weight = site_weight * if peer.has_slow_uplink { 0.01 } else { 1.0 }
+                    / (peer.answer_latency.0 + NEGLIGIBLE_LATENCY).as_secs_f64().powi(2);
                 if peer.useful_pieces.contains(index) && !self.is_mesh_upload(peer) { weight } else { 0.0 }
             };
             if let Ok(peer_index) = peer_indexes.choose_weighted(context.rng, get_weight) {
@@ -243,7 +253,7 @@ impl Exchange {
         None
     }
 
-    fn send_piece(&mut self, peer_index: usize, index: u32, context: &mut Context<'_>) {
+    pub fn send_piece(&mut self, peer_index: usize, index: u32, context: &mut Context<'_>) {
         let now = context.now;
         // A decline can overtake the announcement in a piece's header, and then covers too much.
         if !self.peers[peer_index].useful_pieces.contains(index) {
@@ -260,26 +270,23 @@ impl Exchange {
         let is_offer = (is_mesh || !self.is_source && self.upload.unsent_pieces.len() == 0)
             && load.has_room(is_mesh, window_size)
             && peer.count_unoffered_pieces() > 0
-            && !context.rng.random_bool(ROTATION_PROBABILITY);
+            && !context.rng.random_bool(tune!("ROT", ROTATION_PROBABILITY));
         if is_offer {
-            let announced_count = self.stored_order.len();
+            let announced_count = self.announced_order.len();
             peer.sent_offers.push_back(SentOffer { time: now, announced_count, suggested_index: None });
         } else {
             peer.uploads.push_back(PieceInFlight { index, time: now });
         }
-        let new_pieces = peer.take_announcement(&self.stored_order);
+        let new_pieces = peer.take_announcement(&self.announced_order, &self.announced_pieces);
         let header = PieceHeader { swarm_id: self.swarm_id, index, is_offer, new_pieces };
         context.actions.push_back(SwarmAction::SendPiece { peer: peer.id, file_id: self.file_id, header });
     }
 }
 
-fn add_useful_piece(peer: &mut Peer, index: u32) {
-    if peer.interest.contains_piece(index) && !peer.pieces.contains(index) {
-        peer.useful_pieces.insert(index);
-    }
-}
-
 /// Prefers the peer with the fewest slots, and among those the one that lacks the most pieces.
 fn rank_for_offer(peer: &Peer) -> impl Ord + use<> {
-    (std::cmp::Reverse(peer.count_upload_slots()), peer.count_unoffered_pieces())
+    (
+        std::cmp::Reverse(peer.count_upload_slots() * if peer.has_slow_uplink { tune!("SW", 1) as usize } else { 1 }),
+        peer.count_unoffered_pieces(),
+    )
 }

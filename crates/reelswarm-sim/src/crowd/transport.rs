@@ -161,8 +161,14 @@ impl Transport {
         let max_batch_bytes = self.topology.get_uplink(flow_id.sender).burst_bytes;
         while let Some(flow) = self.get_flow(flow_id) {
             if let Some(range) = flow.send_batch(max_batch_bytes, now) {
-                let batch =
-                    Batch { flow_id, range, first_send_time: now, send_time: now, retransmission_count: 0, hop_index: 0 };
+                let batch = Batch {
+                    flow_id,
+                    range,
+                    first_send_time: now,
+                    send_time: now,
+                    retransmission_count: 0,
+                    hop_index: 0,
+                };
                 self.forward_batch(batch, now);
             } else {
                 match flow.write_frame() {
