@@ -16,6 +16,8 @@ pub const MAX_FILE_BYTES: u64 = 2 << 40;
 /// A crowd's forwarding delay grows with the piece size, and its messages and CPU time with the piece count.
 /// Their sum is least near this multiple of the square root of the file size.
 const PIECE_SIZE_FACTOR: u64 = 4;
+/// A crowd finishes about 100 pieces after its sharer, so a small file gets up to this many pieces too.
+const SMALL_FILE_PIECE_COUNT: u64 = 2048;
 /// Larger pieces add store-and-forward latency, so they are used only to stay within `PREFERRED_MAX_PIECE_COUNT`.
 const PREFERRED_MAX_PIECE_BYTES: u64 = 256 << 10;
 const PREFERRED_MAX_PIECE_COUNT: u64 = 131_072;
@@ -34,6 +36,7 @@ impl PieceLayout {
             return Err(CryptoError::FileTooLarge { size_bytes });
         }
         let piece_bytes = (PIECE_SIZE_FACTOR * size_bytes.isqrt())
+            .min(size_bytes / SMALL_FILE_PIECE_COUNT)
             .clamp(MIN_PIECE_BYTES as u64, PREFERRED_MAX_PIECE_BYTES)
             .max(size_bytes.div_ceil(PREFERRED_MAX_PIECE_COUNT))
             .min(MAX_PIECE_BYTES as u64)

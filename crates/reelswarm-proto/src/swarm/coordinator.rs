@@ -10,7 +10,7 @@ use reelswarm_crypto::DeviceId;
 
 use super::Context;
 use super::discovery::{IMPORTER_ANNOUNCE_INTERVAL, get_announce_interval};
-use super::message::{Assignment, ImporterTable, SwarmId, SwarmMessage};
+use super::message::{Assignment, ImporterTable, SLOW_UPLINK_SPEED, SwarmId, SwarmMessage};
 use super::piece_set::{STRIPE_COUNT, Stripes};
 use super::rendezvous::Rendezvous;
 
@@ -27,13 +27,15 @@ const MAX_SPEED_RATIO: u32 = 3;
 struct Fetcher {
     speed: u32,
     expiry_time: Duration,
-    /// The stripes and remote importers that it was last told, and when.
-    told_stripes: Stripes,
-    told_importers: BTreeSet<DeviceId>,
-    told_time: Duration,
+    /// The stripes and remote importers that it was last sent, and when.
+    sent_stripes: Stripes,
+    sent_importers: BTreeSet<DeviceId>,
+    sent_time: Duration,
 }
 
 pub struct Coordinator {
+    /// The device whose message created this state.
+    pub creator: DeviceId,
     swarm_id: SwarmId,
     fetchers: BTreeMap<DeviceId, Fetcher>,
     importers: [Option<DeviceId>; STRIPE_COUNT],
@@ -45,8 +47,9 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    pub fn new(swarm_id: SwarmId) -> Self {
+    pub fn new(swarm_id: SwarmId, creator: DeviceId) -> Self {
         Self {
+            creator,
             swarm_id,
             fetchers: BTreeMap::new(),
             importers: [None; STRIPE_COUNT],
@@ -71,15 +74,15 @@ impl Coordinator {
         let fetcher = self.fetchers.entry(device).or_insert(Fetcher {
             speed,
             expiry_time: Duration::MAX,
-            told_stripes: Stripes::NONE,
-            told_importers: BTreeSet::new(),
-            told_time: context.now,
+            sent_stripes: Stripes::NONE,
+            sent_importers: BTreeSet::new(),
+            sent_time: context.now,
         });
         (fetcher.speed, fetcher.expiry_time) = (speed, Duration::MAX);
         // Repeating the importers lets the fetcher reopen the exchanges that a partition closed.
-        if context.now > fetcher.told_time + TABLE_INTERVAL {
-            fetcher.told_importers.clear();
-            fetcher.told_time = context.now;
+        if context.now > fetcher.sent_time + TABLE_INTERVAL {
+            fetcher.sent_importers.clear();
+            fetcher.sent_time = context.now;
         }
         self.assign_stripes();
         let others = self.fetchers.keys().copied().filter(|other| *other != device);
@@ -120,8 +123,10 @@ impl Coordinator {
 
     /// Spreads the stripes evenly over the fetchers that are not slow, moving as few as possible.
     fn assign_stripes(&mut self) {
-        let min_speed = self.fetchers.values().map(|fetcher| fetcher.speed).max().unwrap_or(0) / MAX_SPEED_RATIO;
-        let min_speed = if self.fetchers.values().any(|f| f.speed != 1) { min_speed.max(2) } else { 0 };
+        let min_speed = self.fetchers.values().map(|fetcher| fetcher.speed).max().unwrap_or(0) * 10
+            / tune!("MSR", 10 * MAX_SPEED_RATIO) as u32;
+        let has_fast_uplink = self.fetchers.values().any(|fetcher| fetcher.speed != SLOW_UPLINK_SPEED);
+        let min_speed = if has_fast_uplink { min_speed.max(SLOW_UPLINK_SPEED + 1) } else { 0 };
         let is_eligible = |fetcher: &Fetcher| fetcher.speed == 0 || fetcher.speed >= min_speed;
         for stripe in 0..STRIPE_COUNT {
             let count_stripes = |device: DeviceId| self.get_stripes(device).0.count_ones();
@@ -150,9 +155,9 @@ impl Coordinator {
     }
 
     fn send_changes(&mut self, context: &mut Context<'_>) {
-        let told_importers = self.fetchers.iter().filter(|(_, fetcher)| fetcher.told_stripes != Stripes::NONE);
+        let sent_importers = self.fetchers.iter().filter(|(_, fetcher)| fetcher.sent_stripes != Stripes::NONE);
         let devices: BTreeSet<DeviceId> =
-            told_importers.map(|(device, _)| *device).chain(self.importers.into_iter().flatten()).collect();
+            sent_importers.map(|(device, _)| *device).chain(self.importers.into_iter().flatten()).collect();
         devices.into_iter().for_each(|device| self.send_assignment(device, None, context));
 
         let table @ Some(_) = self.build_table() else { return };
@@ -180,16 +185,16 @@ impl Coordinator {
         let own_stripes = || (0..STRIPE_COUNT).filter(|stripe| stripes.contains_piece(*stripe as u32));
         let importers: BTreeSet<DeviceId> =
             self.remote_tables.values().flat_map(|(table, _)| own_stripes().map(|stripe| table[stripe])).collect();
-        let mut peers: Vec<DeviceId> = importers.difference(&fetcher.told_importers).copied().collect();
-        if neighbours.is_none() && peers.is_empty() && stripes == fetcher.told_stripes {
+        let mut peers: Vec<DeviceId> = importers.difference(&fetcher.sent_importers).copied().collect();
+        if neighbours.is_none() && peers.is_empty() && stripes == fetcher.sent_stripes {
             return;
         }
         let interval =
             if stripes == Stripes::NONE { get_announce_interval(fetcher_count) } else { IMPORTER_ANNOUNCE_INTERVAL };
-        if neighbours.is_some() || (stripes == Stripes::NONE) != (fetcher.told_stripes == Stripes::NONE) {
+        if neighbours.is_some() || (stripes == Stripes::NONE) != (fetcher.sent_stripes == Stripes::NONE) {
             fetcher.expiry_time = context.now + interval + ANNOUNCE_TIMEOUT;
         }
-        (fetcher.told_stripes, fetcher.told_importers) = (stripes, importers);
+        (fetcher.sent_stripes, fetcher.sent_importers) = (stripes, importers);
         peers.extend(neighbours.into_iter().flatten());
         context.send(device, SwarmMessage::Assignment(self.swarm_id, Assignment { stripes, peers, fetcher_count }));
     }

@@ -10,7 +10,7 @@ use reelswarm_crypto::DeviceId;
 
 use super::Context;
 use super::exchange::Exchange;
-use super::message::{Assignment, SwarmId, SwarmMessage};
+use super::message::{Assignment, SLOW_UPLINK_SPEED, SwarmId, SwarmMessage};
 use super::peer::Peer;
 use super::piece_set::Stripes;
 use super::rendezvous::Rendezvous;
@@ -33,7 +33,7 @@ const MAX_SCARCE_HOLDER_COUNT: usize = 2;
 /// A fetcher without progress for this long, plus a random part that grows with the site, imports everything.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const TARGET_HOLDER_COUNT: usize = 4;
-/// Until a holder answers, the number of dials doubles at this interval.
+/// Until a holder answers, the number of dials quadruples at this interval.
 const HOLDER_RACE_INTERVAL: Duration = Duration::from_millis(90);
 const MAX_HOLDER_DIAL_COUNT: usize = 32;
 const HOLDER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,6 +56,8 @@ pub struct Discovery {
     /// This fetcher's position, from 0 to 1, in the order in which a stalled site starts to import.
     stall_rank: f64,
     last_stall_time: Duration,
+    /// How long the fetcher imports everything after the next stall.
+    stall_duration: Duration,
     /// Holders that have not been dialed in this round, the most preferred last.
     undialed_holders: Vec<DeviceId>,
     holder_dial_count: usize,
@@ -77,6 +79,7 @@ impl Discovery {
             announced_speed: 0,
             stall_rank: context.rng.random(),
             last_stall_time: context.now,
+            stall_duration: 2 * STALL_TIMEOUT,
             undialed_holders: Vec::new(),
             holder_dial_count: 0,
             next_holder_dial_time: context.now,
@@ -109,7 +112,12 @@ impl Discovery {
         if now > exchange.download.last_progress_time.max(self.last_stall_time) + stall_timeout {
             self.last_stall_time = now;
             exchange.download.is_mesh_stalled = true;
-            exchange.request_offers();
+            exchange.request_offers(|_| true);
+        }
+        // A fetcher that imports everything gets ahead of its neighbours, and would never see them recover.
+        if exchange.download.is_mesh_stalled && now > self.last_stall_time + self.stall_duration {
+            exchange.download.is_mesh_stalled = false;
+            self.stall_duration = self.stall_duration.saturating_mul(2);
         }
         exchange.download.import_stripes = match self.assigned_stripes {
             None if now < self.assignment_deadline => Stripes::NONE,
@@ -148,11 +156,11 @@ impl Discovery {
         let speed = (download_rate * upload_rate).sqrt() * exchange.layout.piece_bytes() as f64 / 1000.0;
         self.peak_speed = self.peak_speed.max(speed as u32);
         let speed = if exchange.upload.uplink.is_slow {
-            1
-        } else if now < self.start_time + SPEED_MEASUREMENT_TIME {
+            SLOW_UPLINK_SPEED
+        } else if now < self.start_time + SPEED_MEASUREMENT_TIME.mul_f64(tune!("SM", 1)) {
             0
         } else {
-            self.peak_speed.max(1)
+            self.peak_speed.max(SLOW_UPLINK_SPEED + 1)
         };
 
         let missing_neighbour_count = match self.last_announce_time {
@@ -212,7 +220,7 @@ impl Discovery {
             }
         }
         if holder_count == 0 && !self.undialed_holders.is_empty() {
-            self.holder_dial_count = (2 * self.holder_dial_count).min(MAX_HOLDER_DIAL_COUNT);
+            self.holder_dial_count = (4 * self.holder_dial_count).min(MAX_HOLDER_DIAL_COUNT);
             self.next_holder_dial_time = context.now + HOLDER_RACE_INTERVAL;
         } else {
             self.undialed_holders.clear();

@@ -7,7 +7,7 @@ use reelswarm_crypto::{DeviceId, PieceLayout};
 use super::Context;
 use super::exchange::Exchange;
 use super::message::{Answer, PieceHeader};
-use super::peer::{PieceInFlight, remove_piece};
+use super::peer::{Peer, PieceInFlight, remove_piece};
 use super::piece_set::{PieceSet, Stripes};
 use super::window::{Load, MAX_WINDOW_PIECES, SmoothedDuration, Window};
 
@@ -20,6 +20,7 @@ const MIN_BUFFERED_COUNT: usize = 2;
 
 pub struct Download {
     pub window: Window,
+    pub downlink_delay: SmoothedDuration,
     /// This file's share of the memory for pieces that are claimed or wait for the disk.
     pub max_buffered_count: usize,
     /// The stripes that this device accepts from outside its mesh.
@@ -44,6 +45,7 @@ impl Download {
     pub fn new(layout: PieceLayout, now: Duration) -> Self {
         Self {
             window: Window::new(layout.piece_bytes()),
+            downlink_delay: SmoothedDuration::default(),
             max_buffered_count: MIN_BUFFERED_COUNT,
             import_stripes: Stripes::NONE,
             is_mesh_stalled: false,
@@ -75,6 +77,7 @@ impl Exchange {
         if let Some(peer_index) = self.find_peer(peer_id).filter(|peer_index| self.peers[*peer_index].is_open) {
             self.record_peer_pieces(peer_index, &header.new_pieces, now);
             let peer = &mut self.peers[peer_index];
+            self.download.downlink_delay.add_floor_sample(peer.inbound_delay.add_sample(header.send_time, now));
             let claim = remove_piece(&mut peer.claims, index);
             is_claimed = claim.is_some();
             if let Some(claim) = claim.or_else(|| remove_piece(&mut peer.late_claims, index)) {
@@ -83,7 +86,9 @@ impl Exchange {
                 let latency = (now - claim.time).min(self.download.get_claim_timeout(peer.is_mesh()));
                 self.download.claim_latencies[usize::from(peer.is_mesh())].add_sample(latency);
                 peer.claim_latency.add_sample(now - claim.time);
-                self.download.window.record_piece(peer.is_same_site, now);
+                self.download.window.claim_delay = self.upload.uplink.delay.0.mul_f64(tune!("CD", 1));
+                peer.late_latency = (!is_claimed).then(|| now - claim.time);
+                self.download.window.record_piece(peer.is_mesh(), peer.is_same_site, now);
                 self.download.is_mesh_stalled &= !peer.is_mesh();
                 if !peer.is_mesh() {
                     self.download.imported_pieces.insert(index);
@@ -141,21 +146,27 @@ impl Exchange {
             .iter()
             .for_each(|peer| load.add(peer.is_mesh(), peer.claims.len().saturating_sub(peer.is_source.into())));
         let window_size = self.download.window.get_size(tune!("DG", 1), context.now);
+        // Claims wait behind this device's uploads, so a smaller window than theirs would download less than it uploads.
+        let mesh_window_size =
+            window_size.get_count(true).max(self.upload.window.get_size(1.0, context.now).get_count(true))
+                + tune!("DA", 0) as usize;
         let max_claim_count =
             self.download.max_buffered_count.saturating_sub(self.download.storing_pieces.len() as usize);
+        let missing_count = self.layout.piece_count() - self.stored_pieces.len();
+        let remaining_seconds = f64::from(missing_count.max(1)) / self.download.window.get_rate(context.now);
         for peer_index in peer_indexes {
             while load.total() < max_claim_count
-                && self.peers[peer_index].late_claims.is_empty()
+                && self.peers[peer_index].can_take_claim(remaining_seconds)
                 && (self.peers[peer_index].is_mesh()
                     || self.peers[peer_index].is_idle_source()
-                    || load.get_count(false) < window_size)
+                    || load.get_count(false) < window_size.get_count(false))
                 && let Some(suggested_index) = self.peers[peer_index].received_offers.pop_front()
             {
                 let selected_index = self.select_piece(&self.peers[peer_index], suggested_index, context);
                 let peer = &mut self.peers[peer_index];
                 let answer = match selected_index {
                     None => Answer::NothingNeeded,
-                    Some(_) if peer.is_mesh() && load.get_count(true) >= window_size => Answer::Busy,
+                    Some(_) if peer.is_mesh() && load.get_count(true) >= mesh_window_size => Answer::Busy,
                     Some(index) => {
                         load.add(peer.is_mesh(), 1);
                         if suggested_index == Some(index) {
@@ -170,12 +181,6 @@ impl Exchange {
                     }
                 };
                 peer.pending_update.answers.push(answer);
-                if let Answer::Claim(index) = answer
-                    && !peer.has_slow_uplink
-                    && (tune!("PA", 0) as u8) >> u8::from(!peer.is_mesh()) & 1 == 1
-                {
-                    self.announce_piece(index, context.now);
-                }
             }
         }
     }
@@ -199,9 +204,6 @@ impl Exchange {
                 continue;
             }
             self.download.covered_pieces.remove(index);
-            if self.revoke_piece(index) {
-                continue;
-            }
             for peer in &mut self.peers {
                 if peer.pieces.contains(index) && peer.accepted_stripes.contains_piece(index) {
                     peer.pending_update.interest = Some(peer.accepted_stripes);
@@ -210,9 +212,9 @@ impl Exchange {
         }
     }
 
-    /// Revokes every earlier decline.
-    pub fn request_offers(&mut self) {
-        for peer in self.peers.iter_mut().filter(|peer| peer.is_open) {
+    /// Revokes every earlier decline to the selected peers.
+    pub fn request_offers(&mut self, is_selected: impl Fn(&Peer) -> bool) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_open && is_selected(peer)) {
             peer.pending_update.interest = Some(peer.accepted_stripes);
         }
     }

@@ -26,6 +26,9 @@ const UNNEEDED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A peer that sent a bad piece or broke the protocol is not contacted for this long.
 const BAN_DURATION: Duration = Duration::from_secs(30);
 
+/// Bounds what one wrong report of a queueing delay can do to the timeouts.
+const MAX_REPORTED_DELAY: Duration = Duration::from_secs(2);
+
 /// The peer sent something that no correct device sends.
 pub struct ProtocolViolation;
 
@@ -36,11 +39,8 @@ pub struct Exchange {
     /// Whether this device seals or seeds the file, as opposed to fetching it.
     pub is_source: bool,
     pub stored_pieces: PieceSet,
-    /// The stored pieces, and claimed ones that are expected soon.
-    pub announced_pieces: PieceSet,
-    pub revoked_pieces: PieceSet,
-    /// Every announcement so far. A revoked piece can be in it twice.
-    pub announced_order: Vec<u32>,
+    /// `stored_pieces` in the order in which they were stored.
+    pub stored_order: Vec<u32>,
     pub peers: Vec<Peer>,
     pub upload: Upload,
     pub download: Download,
@@ -55,9 +55,7 @@ impl Exchange {
             layout,
             is_source,
             stored_pieces: PieceSet::new(layout.piece_count()),
-            announced_pieces: PieceSet::new(layout.piece_count()),
-            revoked_pieces: PieceSet::new(layout.piece_count()),
-            announced_order: Vec::new(),
+            stored_order: Vec::new(),
             peers: Vec::new(),
             upload: Upload::new(layout),
             download: Download::new(layout, now),
@@ -75,8 +73,9 @@ impl Exchange {
 
     pub fn add_stored_piece(&mut self, index: u32, now: Duration) {
         if self.stored_pieces.insert(index) {
+            self.stored_order.push(index);
             self.download.record_stored_piece(index, now);
-            self.announce_piece(index, now);
+            self.add_offerable_piece(index, now);
         }
     }
 
@@ -135,21 +134,24 @@ impl Exchange {
         if peer.received_offers.len() + update.offers.len() > MAX_WINDOW_PIECES {
             return Err(ProtocolViolation);
         }
+        self.download.downlink_delay.add_floor_sample(peer.inbound_delay.add_sample(update.send_time, context.now));
+        if !update.answers.is_empty() {
+            self.upload
+                .uplink
+                .delay
+                .add_sample(Duration::from_millis(update.queueing_ms.into()).min(MAX_REPORTED_DELAY));
+        }
         // An offer can overtake the piece header that announces the piece it suggests.
         for index in update.offers.iter().flatten().filter(|index| **index < self.layout.piece_count()) {
             peer.pieces.insert(*index);
         }
         peer.received_offers.extend(update.offers);
-        let has_become_slow =
-            !std::mem::replace(&mut peer.has_slow_uplink, update.has_slow_uplink) && update.has_slow_uplink;
-        if has_become_slow && peer.is_mesh() {
-            self.request_offers();
-        }
-        for index in update.revoked_pieces {
-            if index >= self.layout.piece_count() {
-                return Err(ProtocolViolation);
-            }
-            self.handle_revocation(peer_index, index);
+        // Imports that were declined because this neighbour has the pieces are needed now.
+        if !std::mem::replace(&mut peer.has_slow_uplink, update.has_slow_uplink)
+            && update.has_slow_uplink
+            && peer.is_mesh()
+        {
+            self.request_offers(|peer| !peer.is_mesh());
         }
         update.answers.into_iter().try_for_each(|answer| self.handle_answer(peer_index, answer, context))?;
         if let Some(interest) = update.interest {
@@ -161,11 +163,16 @@ impl Exchange {
     pub fn record_peer_pieces(&mut self, peer_index: usize, new_pieces: &PieceRuns, now: Duration) {
         let peer = &mut self.peers[peer_index];
         peer.last_message_time = now;
+        let is_progress = peer.is_mesh() && peer.pieces.len() > 0;
         for index in new_pieces.decode(self.layout.piece_count()) {
+            self.upload.uplink.neighbour_piece_count += u32::from(is_progress);
             peer.pieces.insert(index);
             peer.useful_pieces.remove(index);
             if self.is_source || !peer.is_same_site {
                 self.upload.unsent_pieces.remove(index);
+            }
+            if !peer.is_same_site {
+                self.upload.unexported_pieces.remove(index);
             }
         }
     }
@@ -174,16 +181,15 @@ impl Exchange {
     pub fn advance(&mut self, context: &mut Context<'_>) {
         self.update_accepted_stripes();
         self.answer_offers(context);
-        self.send_waiting_uploads(context);
         self.make_offers(context);
         for peer in &mut self.peers {
-            if peer.is_open && (std::mem::take(&mut peer.needs_update) || peer.pending_update != Update::default()) {
-                let new_pieces = peer.take_announcement(&self.announced_order, &self.announced_pieces);
-                let update = Update {
-                    new_pieces,
-                    has_slow_uplink: self.upload.uplink.is_slow,
-                    ..std::mem::take(&mut peer.pending_update)
-                };
+            if peer.is_open && peer.pending_update != Update::default() {
+                let update = peer.take_update(
+                    &self.stored_order,
+                    self.upload.uplink.is_slow,
+                    self.download.downlink_delay.0,
+                    context.now,
+                );
                 context.send(peer.id, SwarmMessage::Update(self.swarm_id, update));
             }
         }
@@ -196,6 +202,7 @@ impl Exchange {
 
         self.monitor_uplink(now);
         self.release_withheld_pieces(now);
+        self.probe_peers(now);
         let piece_count = self.layout.piece_count();
         let is_holder = !self.is_fetching();
         for peer in &mut self.peers {
@@ -249,12 +256,12 @@ impl Exchange {
     fn send_open(&mut self, peer_index: usize, is_reply: bool, context: &mut Context<'_>) {
         self.update_accepted_stripes();
         let peer = &mut self.peers[peer_index];
-        let new_pieces = peer.take_announcement(&self.announced_order, &self.announced_pieces);
-        let update = Update {
-            new_pieces,
-            has_slow_uplink: self.upload.uplink.is_slow,
-            ..std::mem::take(&mut peer.pending_update)
-        };
+        let update = peer.take_update(
+            &self.stored_order,
+            self.upload.uplink.is_slow,
+            self.download.downlink_delay.0,
+            context.now,
+        );
         context
             .send(peer.id, SwarmMessage::Open { file_id: self.file_id, is_reply, is_source: self.is_source, update });
     }

@@ -1,8 +1,9 @@
-//! The messages of the swarm protocol. `docs/formats/swarm.md` specifies them.
+//! The messages of the swarm protocol. `docs/protocol.md` specifies them.
 
 use reelswarm_crypto::{DeviceId, FileId};
 use serde::{Deserialize, Serialize};
 
+use super::delay::Timestamp;
 use super::piece_set::{PieceRuns, STRIPE_COUNT, Stripes};
 
 /// A hash of a file ID. It replaces the ID in the messages that accompany every piece.
@@ -15,6 +16,9 @@ impl From<FileId> for SwarmId {
         Self(*blake3::hash(&encoded_id).as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }
+
+/// The `speed` that a fetcher with a slow uplink announces. Every measured speed is higher.
+pub const SLOW_UPLINK_SPEED: u32 = 1;
 
 /// The importer of each stripe in one site, or `None` if the site has no fetcher.
 pub type ImporterTable = Option<Box<[DeviceId; STRIPE_COUNT]>>;
@@ -51,7 +55,7 @@ pub enum SwarmMessage {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Update {
-    /// The pieces that the sender has stored or claimed since its last message to this peer.
+    /// The pieces that the sender has stored since its last message to this peer.
     pub new_pieces: PieceRuns,
     /// The stripes that the sender accepts from this peer. Also revokes its earlier declines.
     pub interest: Option<Stripes>,
@@ -59,10 +63,11 @@ pub struct Update {
     pub offers: Vec<Option<u32>>,
     /// One element for each of the oldest unanswered offers.
     pub answers: Vec<Answer>,
-    /// Announced pieces that did not arrive. Claims for them are void.
-    pub revoked_pieces: Vec<u32>,
     /// Whether the sender uploads much more slowly than it downloads.
     pub has_slow_uplink: bool,
+    pub send_time: Timestamp,
+    /// How long the receiver's latest message or piece waited in queues on its way to the sender.
+    pub queueing_ms: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +85,7 @@ pub struct PieceHeader {
     pub index: u32,
     /// The piece also counts as a new offer.
     pub is_offer: bool,
+    pub send_time: Timestamp,
     pub new_pieces: PieceRuns,
 }
 

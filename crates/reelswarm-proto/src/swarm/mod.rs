@@ -14,6 +14,7 @@ macro_rules! tune {
 }
 
 mod coordinator;
+mod delay;
 mod discovery;
 mod download;
 mod exchange;
@@ -21,7 +22,7 @@ mod message;
 
 mod peer;
 mod piece_set;
-mod pipeline;
+
 mod rendezvous;
 mod selection;
 mod uplink;
@@ -44,7 +45,11 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// Far above the files in transit at peak. It bounds the memory that announcements can occupy.
 const MAX_COORDINATED_FILE_COUNT: usize = 1024;
 /// Requests that wait for the driver to open a stored copy. Further ones are closed, and are retried.
-const MAX_PENDING_OPEN_COUNT: usize = 256;
+const MAX_PENDING_OPEN_COUNT: usize = 512;
+/// A pending request counts once more for each this many numbers in its list of pieces, which bounds their memory.
+const NUMBERS_PER_PENDING_OPEN: usize = 8192;
+/// One peer may use this part of each of the two limits.
+const PEER_SHARE_DIVISOR: usize = 8;
 
 /// What the swarm needs to know from the log.
 pub trait SwarmDirectory {
@@ -116,11 +121,19 @@ struct ActiveFile {
     discovery: Option<Discovery>,
 }
 
+struct PendingOpen {
+    file_id: FileId,
+    peer: DeviceId,
+    /// Its part of `MAX_PENDING_OPEN_COUNT`.
+    weight: usize,
+    message: SwarmMessage,
+}
+
 pub struct Swarm<D> {
     environment: Environment<D>,
     files: BTreeMap<SwarmId, ActiveFile>,
     coordinators: BTreeMap<SwarmId, Coordinator>,
-    pending_opens: Vec<(FileId, DeviceId, SwarmMessage)>,
+    pending_opens: Vec<PendingOpen>,
 }
 
 impl<D: SwarmDirectory> Swarm<D> {
@@ -140,13 +153,14 @@ impl<D: SwarmDirectory> Swarm<D> {
             .map(|f| {
                 let e = &f.exchange;
                 format!(
-                    "have {} dn {:.0}/{} up {:.0}/{} slow {} imp {:02x} stall {} | {}",
+                    "have {} dn {:.0}/{} up {:.0}/{} slow {} u{} imp {:02x} stall {} | {}",
                     e.stored_pieces.len(),
                     e.download.window.get_rate(now),
-                    e.download.window.get_size(1.0, now),
+                    e.download.window.get_size(1.0, now).get_count(false),
                     e.upload.window.get_rate(now),
-                    e.upload.window.get_size(1.0, now),
+                    e.upload.window.get_size(1.0, now).get_count(false),
                     e.upload.uplink.is_slow as u8,
+                    e.upload.uplink.delay.0.as_millis(),
                     e.download.import_stripes.0,
                     e.download.is_mesh_stalled as u8,
                     e.peers
@@ -209,7 +223,7 @@ impl<D: SwarmDirectory> Swarm<D> {
 
     /// Starts to serve `stored_pieces`, and as a fetcher to get the others. Replaces any earlier state of the file.
     pub fn add_file(&mut self, file_id: FileId, layout: PieceLayout, stored_pieces: &[u32], role: Role, now: Duration) {
-        let pending_opens: Vec<_> = self.pending_opens.extract_if(.., |open| open.0 == file_id).collect();
+        let pending_opens: Vec<_> = self.pending_opens.extract_if(.., |open| open.file_id == file_id).collect();
         self.remove_file(file_id, now);
         let context = &mut self.environment.create_context(now);
         let mut exchange = Exchange::new(file_id, layout, role == Role::Source, now);
@@ -217,12 +231,12 @@ impl<D: SwarmDirectory> Swarm<D> {
         let mut discovery = exchange.is_fetching().then(|| Discovery::new(&exchange, context));
         discovery.iter_mut().for_each(|discovery| discovery.advance(&mut exchange, context));
         self.files.insert(exchange.swarm_id, ActiveFile { exchange, discovery });
-        pending_opens.into_iter().for_each(|(_, peer, message)| self.handle_message(peer, message, now));
+        pending_opens.into_iter().for_each(|open| self.handle_message(open.peer, open.message, now));
     }
 
     pub fn remove_file(&mut self, file_id: FileId, now: Duration) {
         let (swarm_id, context) = (file_id.into(), &mut self.environment.create_context(now));
-        for (_, peer, _) in self.pending_opens.extract_if(.., |open| open.0 == file_id) {
+        for PendingOpen { peer, .. } in self.pending_opens.extract_if(.., |open| open.file_id == file_id) {
             context.send(peer, SwarmMessage::Close(swarm_id));
         }
         let Some(ActiveFile { mut exchange, discovery }) = self.files.remove(&swarm_id) else { return };
@@ -237,15 +251,23 @@ impl<D: SwarmDirectory> Swarm<D> {
     pub fn handle_message(&mut self, peer: DeviceId, message: SwarmMessage, now: Duration) {
         let context = &mut self.environment.create_context(now);
         match message {
-            SwarmMessage::Open { file_id, is_reply, .. } if !self.files.contains_key(&file_id.into()) => {
-                self.pending_opens.retain(|open| (open.0, open.1) != (file_id, peer));
-                if is_reply || self.pending_opens.len() >= MAX_PENDING_OPEN_COUNT {
+            SwarmMessage::Open { file_id, is_reply, ref update, .. } if !self.files.contains_key(&file_id.into()) => {
+                self.pending_opens.retain(|open| (open.file_id, open.peer) != (file_id, peer));
+                let is_request = !is_reply && update.offers.is_empty() && update.answers.is_empty();
+                if !is_request
+                    || !has_room(
+                        self.pending_opens.iter().map(|open| (open.peer, open.weight)),
+                        peer,
+                        MAX_PENDING_OPEN_COUNT,
+                    )
+                {
                     return context.send(peer, SwarmMessage::Close(file_id.into()));
                 }
-                if self.pending_opens.iter().all(|open| open.0 != file_id) {
+                if self.pending_opens.iter().all(|open| open.file_id != file_id) {
                     context.actions.push_back(SwarmAction::LoadFile(file_id));
                 }
-                self.pending_opens.push((file_id, peer, message));
+                let weight = 1 + update.new_pieces.count_numbers() / NUMBERS_PER_PENDING_OPEN;
+                self.pending_opens.push(PendingOpen { file_id, peer, weight, message });
             }
             SwarmMessage::Open { file_id, is_reply, is_source, update } => {
                 self.update_exchange(file_id.into(), now, |exchange, context| {
@@ -269,12 +291,12 @@ impl<D: SwarmDirectory> Swarm<D> {
                 _ => context.send(peer, SwarmMessage::Leave(swarm_id)),
             },
             SwarmMessage::Announce { swarm_id, speed, neighbour_count } => {
-                if let Some(coordinator) = get_or_create_coordinator(&mut self.coordinators, swarm_id) {
+                if let Some(coordinator) = get_or_create_coordinator(&mut self.coordinators, swarm_id, peer) {
                     coordinator.handle_announce(peer, speed, neighbour_count, context);
                 }
             }
             SwarmMessage::Importers { swarm_id, is_reply, table } => {
-                if let Some(coordinator) = get_or_create_coordinator(&mut self.coordinators, swarm_id) {
+                if let Some(coordinator) = get_or_create_coordinator(&mut self.coordinators, swarm_id, peer) {
                     coordinator.handle_table(peer, is_reply, table, context);
                 }
             }
@@ -312,7 +334,7 @@ impl<D: SwarmDirectory> Swarm<D> {
 
     pub fn handle_disconnect(&mut self, peer: DeviceId, now: Duration) {
         let context = &mut self.environment.create_context(now);
-        self.pending_opens.retain(|open| open.1 != peer);
+        self.pending_opens.retain(|open| open.peer != peer);
         self.coordinators.values_mut().for_each(|coordinator| coordinator.handle_disconnect(peer, now));
         for ActiveFile { exchange, discovery } in self.files.values_mut() {
             discovery.iter_mut().for_each(|discovery| discovery.rendezvous.handle_disconnect(peer, now));
@@ -354,10 +376,24 @@ impl<D: SwarmDirectory> Swarm<D> {
     }
 }
 
+/// Returns whether the total of `usage` is below `limit`, and the part of `peer` below its share of `limit`.
+fn has_room(usage: impl Iterator<Item = (DeviceId, usize)>, peer: DeviceId, limit: usize) -> bool {
+    let (total, peer_total) = usage.fold((0, 0), |(total, peer_total), (device, amount)| {
+        (total + amount, peer_total + if device == peer { amount } else { 0 })
+    });
+    total < limit && peer_total < limit / PEER_SHARE_DIVISOR
+}
+
 fn get_or_create_coordinator(
     coordinators: &mut BTreeMap<SwarmId, Coordinator>,
     swarm_id: SwarmId,
+    peer: DeviceId,
 ) -> Option<&mut Coordinator> {
-    let has_room = coordinators.len() < MAX_COORDINATED_FILE_COUNT || coordinators.contains_key(&swarm_id);
-    has_room.then(|| coordinators.entry(swarm_id).or_insert_with(|| Coordinator::new(swarm_id)))
+    let has_room = coordinators.contains_key(&swarm_id)
+        || has_room(
+            coordinators.values().map(|coordinator| (coordinator.creator, 1)),
+            peer,
+            MAX_COORDINATED_FILE_COUNT,
+        );
+    has_room.then(|| coordinators.entry(swarm_id).or_insert_with(|| Coordinator::new(swarm_id, peer)))
 }

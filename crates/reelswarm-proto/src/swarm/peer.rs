@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
 
+use super::delay::DelayMeter;
 use super::message::Update;
 use super::piece_set::{PieceRuns, PieceSet, Stripes};
 use super::window::SmoothedDuration;
@@ -15,6 +16,7 @@ pub struct SentOffer {
     /// How many of the stored pieces the peer knows of when it answers.
     pub announced_count: usize,
     pub suggested_index: Option<u32>,
+    pub deadline: Duration,
 }
 
 /// A piece on its way to or from the peer.
@@ -30,15 +32,14 @@ pub struct Peer {
     pub is_open: bool,
     pub is_source: bool,
     pub has_slow_uplink: bool,
+    pub inbound_delay: DelayMeter,
     pub pieces: PieceSet,
     pub last_message_time: Duration,
     /// The latest time at which either side had a use for the exchange.
     pub last_needed_time: Duration,
     /// Accumulates until the end of the current event.
     pub pending_update: Update,
-    /// Sends `pending_update` even if it is empty.
-    pub needs_update: bool,
-    /// The length of the prefix of `Exchange::announced_order` that it has been told.
+    /// The length of the prefix of `Exchange::stored_order` that it has been told.
     pub announced_count: usize,
 
     /// The stripes that it accepts from this device.
@@ -48,8 +49,6 @@ pub struct Peer {
     pub sent_offers: VecDeque<SentOffer>,
     /// Claimed pieces that are not written yet and are not counted in `sent_offers`.
     pub uploads: VecDeque<PieceInFlight>,
-    /// Claimed pieces that have not reached this device yet.
-    pub waiting_uploads: Vec<u32>,
     pub answer_latency: SmoothedDuration,
     pub next_offer_time: Duration,
     /// Whether its latest answers show that it does not get all pieces from the site that has them first.
@@ -59,6 +58,8 @@ pub struct Peer {
     pub accepted_stripes: Stripes,
     pub received_offers: VecDeque<Option<u32>>,
     pub claim_latency: SmoothedDuration,
+    /// How long its latest piece took, if that piece was late.
+    pub late_latency: Option<Duration>,
     pub claims: VecDeque<PieceInFlight>,
     /// Claims that timed out. Their pieces may be claimed from other peers, and this peer gets no new claim.
     pub late_claims: VecDeque<PieceInFlight>,
@@ -71,24 +72,24 @@ impl Peer {
             is_same_site,
             is_open: false,
             is_source: false,
+            inbound_delay: DelayMeter::default(),
             has_slow_uplink: false,
             pieces: PieceSet::new(piece_count),
             last_message_time: now,
             last_needed_time: now,
             pending_update: Update::default(),
-            needs_update: false,
             announced_count: 0,
             interest: Stripes::NONE,
             useful_pieces: PieceSet::new(piece_count),
             sent_offers: VecDeque::new(),
             uploads: VecDeque::new(),
-            waiting_uploads: Vec::new(),
             answer_latency: SmoothedDuration::default(),
             next_offer_time: Duration::ZERO,
             needs_relay: false,
             accepted_stripes: Stripes::NONE,
             received_offers: VecDeque::new(),
             claim_latency: SmoothedDuration::default(),
+            late_latency: None,
             claims: VecDeque::new(),
             late_claims: VecDeque::new(),
         }
@@ -99,23 +100,39 @@ impl Peer {
         self.is_same_site && !self.is_source
     }
 
+    /// After a late piece, a peer gets one claim at a time, and none that would delay the end of the download.
+    pub fn can_take_claim(&self, remaining_seconds: f64) -> bool {
+        self.late_claims.is_empty()
+            && self
+                .late_latency
+                .is_none_or(|latency| self.claims.is_empty() && latency.as_secs_f64() < remaining_seconds)
+    }
+
     /// Such a peer gets a claim even if the window is full, so that one seeder cannot take the window from the others.
     pub fn is_idle_source(&self) -> bool {
         self.is_source && self.claims.is_empty()
     }
 
-    /// Returns the pieces of `announced_order` that the peer has not been told, and marks them as told.
-    pub fn take_announcement(&mut self, announced_order: &[u32], announced_pieces: &PieceSet) -> PieceRuns {
-        let start = std::mem::replace(&mut self.announced_count, announced_order.len());
-        PieceRuns::encode(
-            announced_order[start..].iter().copied().filter(|index| announced_pieces.contains(*index)).collect(),
-        )
+    pub fn take_update(
+        &mut self,
+        stored_order: &[u32],
+        has_slow_uplink: bool,
+        downlink_delay: Duration,
+        now: Duration,
+    ) -> Update {
+        Update {
+            new_pieces: self.take_announcement(stored_order),
+            has_slow_uplink,
+            send_time: now.into(),
+            queueing_ms: self.inbound_delay.queueing_ms.saturating_sub(downlink_delay.as_millis() as u16),
+            ..std::mem::take(&mut self.pending_update)
+        }
     }
 
-    pub fn add_useful_piece(&mut self, index: u32) {
-        if self.interest.contains_piece(index) && !self.pieces.contains(index) {
-            self.useful_pieces.insert(index);
-        }
+    /// Returns the pieces of `stored_order` that the peer has not been told, and marks them as told.
+    pub fn take_announcement(&mut self, stored_order: &[u32]) -> PieceRuns {
+        let start = std::mem::replace(&mut self.announced_count, stored_order.len());
+        PieceRuns::encode(&stored_order[start..])
     }
 }
 

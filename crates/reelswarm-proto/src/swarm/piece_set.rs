@@ -1,5 +1,7 @@
 //! Sets of piece indexes, and their division into stripes.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 /// Piece `i` belongs to stripe `i % STRIPE_COUNT`. Each stripe has one importer in each site.
@@ -27,16 +29,22 @@ impl Stripes {
 pub struct PieceSet {
     words: Vec<u64>,
     len: u32,
+    /// The words before this range are full, and those after it are empty.
+    mixed_words: Range<usize>,
 }
 
 impl PieceSet {
     pub fn new(piece_count: u32) -> Self {
-        Self { words: vec![0; piece_count.div_ceil(64) as usize], len: 0 }
+        Self { words: vec![0; piece_count.div_ceil(64) as usize], len: 0, mixed_words: 0..0 }
     }
 
     pub fn from_words(words: impl Iterator<Item = u64>) -> Self {
         let words: Vec<u64> = words.collect();
-        Self { len: words.iter().map(|word| word.count_ones()).sum(), words }
+        Self {
+            len: words.iter().map(|word| word.count_ones()).sum(),
+            mixed_words: 0..words.iter().rposition(|word| *word != 0).map_or(0, |index| index + 1),
+            words,
+        }
     }
 
     pub fn words(&self) -> &[u64] {
@@ -56,30 +64,49 @@ impl PieceSet {
         let is_new = !self.contains(index);
         self.words[index as usize / 64] |= 1 << (index % 64);
         self.len += u32::from(is_new);
+        self.mixed_words.end = self.mixed_words.end.max(index as usize / 64 + 1);
+        if self.words[index as usize / 64] == u64::MAX {
+            self.mixed_words.start +=
+                self.words[self.mixed_words.start..].iter().take_while(|word| **word == u64::MAX).count();
+        }
         is_new
     }
 
     /// Returns whether `index` was present.
     pub fn remove(&mut self, index: u32) -> bool {
         let was_present = self.contains(index);
-        self.words[index as usize / 64] &= !(1 << (index % 64));
-        self.len -= u32::from(was_present);
+        if was_present {
+            self.words[index as usize / 64] &= !(1 << (index % 64));
+            self.len -= 1;
+            self.mixed_words.start = self.mixed_words.start.min(index as usize / 64);
+        }
         was_present
     }
 
+    pub fn find_last(&self) -> Option<u32> {
+        let word_index =
+            self.words[..if self.len > 0 { self.mixed_words.end } else { 0 }].iter().rposition(|word| *word != 0)?;
+        Some(word_index as u32 * 64 + self.words[word_index].ilog2())
+    }
+
     pub fn clear(&mut self) {
-        self.words.fill(0);
-        self.len = 0;
+        while self.len > 0 {
+            self.mixed_words.end -= 1;
+            self.len -= std::mem::take(&mut self.words[self.mixed_words.end]).count_ones();
+        }
+        self.mixed_words = 0..0;
+    }
+
+    /// Outside this range of words, `other` has every piece of this set. It is short while pieces move roughly in order.
+    pub fn bound_difference(&self, other: &Self) -> Range<usize> {
+        other.mixed_words.start..self.mixed_words.end
     }
 
     /// Returns the words of the pieces of `stripes` that are in this set and not in `other`.
-    pub fn subtract<'a>(&'a self, other: &'a Self, stripes: Stripes) -> impl Words + 'a {
+    pub fn subtract<'a>(&'a self, other: &'a Self, stripes: Stripes) -> impl Iterator<Item = u64> + 'a {
         self.words.iter().zip(&other.words).map(move |(own, other)| own & !other & stripes.word_mask())
     }
 }
-
-pub trait Words: DoubleEndedIterator<Item = u64> + ExactSizeIterator {}
-impl<T: DoubleEndedIterator<Item = u64> + ExactSizeIterator> Words for T {}
 
 /// Returns the indexes of the set bits of `words`, in ascending order.
 pub fn iterate_indexes(words: impl Iterator<Item = u64>) -> impl Iterator<Item = u32> {
@@ -95,9 +122,10 @@ pub fn iterate_indexes(words: impl Iterator<Item = u64>) -> impl Iterator<Item =
 pub struct PieceRuns(Vec<u32>);
 
 impl PieceRuns {
-    pub fn encode(mut indexes: Vec<u32>) -> Self {
+    /// `indexes` must be distinct.
+    pub fn encode(indexes: &[u32]) -> Self {
+        let mut indexes = indexes.to_vec();
         indexes.sort_unstable();
-        indexes.dedup();
         let (mut numbers, mut end) = (Vec::new(), 0);
         for run in indexes.chunk_by(|first, second| first + 1 == *second) {
             let length = run.len() as u32;
@@ -106,6 +134,10 @@ impl PieceRuns {
             end = run[0] + length;
         }
         Self(numbers)
+    }
+
+    pub fn count_numbers(&self) -> usize {
+        self.0.len()
     }
 
     /// Returns the indexes that are below `piece_count`.
@@ -134,10 +166,30 @@ mod tests {
         for _ in 0..200 {
             let density = rng.random();
             let indexes: Vec<u32> = (0..300).filter(|_| rng.random_bool(density)).collect();
-            assert_eq!(PieceRuns::encode(indexes.clone()).decode(300).collect::<Vec<_>>(), indexes);
+            assert_eq!(PieceRuns::encode(&indexes).decode(300).collect::<Vec<_>>(), indexes);
             let mut set = PieceSet::new(300);
             assert!(indexes.iter().all(|index| set.insert(*index)));
             assert_eq!(iterate_indexes(set.words().iter().copied()).collect::<Vec<_>>(), indexes);
+        }
+    }
+
+    #[test]
+    fn difference_is_within_its_bound_after_any_changes() {
+        let (mut rng, mut sets) = (StdRng::seed_from_u64(3), [PieceSet::new(300), PieceSet::new(300)]);
+        for _ in 0..3000 {
+            let (set, index) = (&mut sets[rng.random_range(0..2)], rng.random_range(0..300));
+            match rng.random_range(0..8) {
+                0 => set.clear(),
+                1 => (0..index).for_each(|index| _ = set.insert(index)),
+                2..5 => _ = set.insert(index),
+                _ => _ = set.remove(index),
+            }
+            assert_eq!(iterate_indexes(set.words().iter().copied()).count(), set.len() as usize);
+            let bound = sets[0].bound_difference(&sets[1]);
+            assert!(
+                iterate_indexes(sets[0].subtract(&sets[1], Stripes::ALL))
+                    .all(|index| bound.contains(&(index as usize / 64)))
+            );
         }
     }
 

@@ -9,7 +9,7 @@ use reelswarm_crypto::DeviceId;
 
 use super::message::SwarmId;
 
-/// With half of a site asleep, all of them are dark for one file in four billion.
+/// With half of a site asleep, all of them are unreachable for one file in four billion.
 const CANDIDATE_COUNT: usize = 32;
 const LIKELY_COORDINATOR_COUNT: usize = 6;
 /// Until a candidate has answered, the number of contacted candidates doubles at this interval.

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use super::Context;
 use super::exchange::Exchange;
 use super::peer::Peer;
-use super::piece_set::{STRIPE_COUNT, Stripes, Words, iterate_indexes};
+use super::piece_set::{STRIPE_COUNT, Stripes, iterate_indexes};
 
 /// The rarest piece is sought in this many words of 64 pieces at each end of the candidates: the
 /// oldest and the newest. That bounds the time of a choice and keeps writes close together.
@@ -22,34 +22,42 @@ impl Exchange {
             |peer: &Peer| !peer.has_slow_uplink && peer.late_claims.is_empty() && !peer.has_late_upload(context.now);
         let neighbours: Vec<&Peer> =
             self.peers.iter().filter(|peer| is_import && peer.is_mesh() && is_reliable(peer)).collect();
-        let iterate_candidates = || {
-            let words = sender.pieces.subtract(&self.download.covered_pieces, sender.accepted_stripes);
-            words.enumerate().map(|(word_index, word)| match word {
-                0 => 0,
-                _ => neighbours.iter().fold(word, |word, peer| word & !peer.pieces.words()[word_index]),
-            })
+        let get_candidates = |word_index: usize| match sender.pieces.words()[word_index]
+            & !self.download.covered_pieces.words()[word_index]
+            & sender.accepted_stripes.word_mask()
+        {
+            0 => 0,
+            word => neighbours.iter().fold(word, |word, peer| word & !peer.pieces.words()[word_index]),
         };
         let is_candidate = |index: &u32| {
-            iterate_candidates().nth(*index as usize / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
+            *index < self.layout.piece_count() && get_candidates(*index as usize / 64) >> (index % 64) & 1 == 1
         };
+        let word_indexes = sender.pieces.bound_difference(&self.download.covered_pieces);
+        let mut words =
+            word_indexes.map(|word_index| (word_index, get_candidates(word_index))).filter(|(_, word)| *word != 0);
         suggested_index.filter(is_candidate).or_else(|| {
             // Rarity counts only among the peers that could get the piece from this device next.
             let is_competitor = |peer: &&Peer| {
                 peer.is_mesh() == sender.is_mesh() && peer.interest != Stripes::NONE && !peer.has_slow_uplink
             };
             match self.peers.iter().filter(is_competitor).collect::<Vec<_>>().as_slice() {
-                [] => iterate_indexes(iterate_candidates()).next(),
+                [] => words.next().map(|(word_index, word)| word_index as u32 * 64 + word.trailing_zeros()),
                 peers => {
                     let end_word_count = if sender.is_mesh() { END_WORD_COUNT } else { END_WORD_COUNT * STRIPE_COUNT };
-                    select_rarest(iterate_candidates(), end_word_count, peers, context.rng)
+                    select_rarest(words, end_word_count, peers, context.rng)
                 }
             }
         })
     }
 }
 
-fn select_rarest(candidates: impl Words, end_word_count: usize, peers: &[&Peer], rng: &mut StdRng) -> Option<u32> {
-    let mut words = candidates.enumerate().filter(|(_, word)| *word != 0);
+/// `words` has the index and the candidates of each word that has any.
+fn select_rarest(
+    mut words: impl DoubleEndedIterator<Item = (usize, u64)>,
+    end_word_count: usize,
+    peers: &[&Peer],
+    rng: &mut StdRng,
+) -> Option<u32> {
     let oldest_words: Vec<(usize, u64)> = words.by_ref().take(end_word_count).collect();
     let (mut selected_index, mut min_holder_count, mut tie_count) = (None, usize::MAX, 0);
     for (word_index, word) in oldest_words.into_iter().chain(words.rev().take(end_word_count)) {

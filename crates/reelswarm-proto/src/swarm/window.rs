@@ -10,12 +10,19 @@ use std::time::Duration;
 /// More than this overflows the buffers of a slow link, and the retransmissions cost more than they gain.
 const BASE_WINDOW_BYTES: usize = 144 << 10;
 const MIN_BASE_WINDOW_SIZE: usize = 6;
-/// A fast link's window holds at least this much of its traffic, and a slow link's at most this much.
-const MIN_QUEUE_SECONDS: f64 = 0.15;
+/// A fast link's window holds at least this much of its traffic. In a mesh, more would overflow the switch's buffers,
+/// and the losses would starve the flows from other sites.
+const MESH_QUEUE_SECONDS: f64 = 0.02;
+const IMPORT_QUEUE_SECONDS: f64 = 0.15;
+/// A slow link's window holds at most this much of its traffic.
 const MAX_QUEUE_SECONDS: f64 = 0.75;
 const INITIAL_WINDOW_SIZE: f64 = 1.5;
 /// Between sites, the window also holds this many bandwidth-delay products, so that it grows quickly.
 const ROUND_TRIP_GAIN: f64 = 3.0;
+
+/// See [`Load::has_room`].
+const SHARED_MESH_FRACTION: f64 = 0.2;
+const SHARED_IMPORT_FRACTION: f64 = 0.5;
 
 /// Time constant of the rate estimate.
 const RATE_SMOOTHING_SECONDS: f64 = 1.0;
@@ -34,6 +41,11 @@ impl SmoothedDuration {
     pub fn add_sample(&mut self, sample: Duration) {
         self.0 = (self.0 * 7 + sample) / 8;
     }
+
+    /// Follows low samples quickly and high ones slowly, so it tracks the delay that all peers' samples share.
+    pub fn add_floor_sample(&mut self, sample: Duration) {
+        if sample < self.0 { self.0 = (self.0 + sample) / 2 } else { self.add_sample(sample) }
+    }
 }
 
 /// Pieces in flight, counted separately for mesh neighbours and for all other peers.
@@ -41,6 +53,8 @@ impl SmoothedDuration {
 pub struct Load([usize; 2]);
 
 impl Load {
+    pub const ONE_EACH: Self = Self([1; 2]);
+
     pub fn add(&mut self, is_mesh: bool, piece_count: usize) {
         self.0[usize::from(is_mesh)] += piece_count;
     }
@@ -53,9 +67,11 @@ impl Load {
         self.0[0] + self.0[1]
     }
 
-    /// Each class may always use half of the window, so neither can starve the other.
-    pub fn has_room(self, is_mesh: bool, window_size: usize) -> bool {
-        self.total() < window_size || 2 * self.get_count(is_mesh) < window_size
+    /// The classes share the link, but either counts against only a part of the other's window, so neither starves.
+    pub fn has_room(self, is_mesh: bool, window: Self) -> bool {
+        let size = window.get_count(is_mesh) as f64;
+        let shared_size = size * if is_mesh { tune!("MS", SHARED_MESH_FRACTION) } else { SHARED_IMPORT_FRACTION };
+        self.get_count(is_mesh) as f64 + shared_size.min(self.get_count(!is_mesh) as f64) < size
     }
 }
 
@@ -63,11 +79,15 @@ pub struct Window {
     pieces_per_second: f64,
     update_time: Duration,
     /// Sizes the window, because one that follows the noise of the current rate keeps losing its slots.
-    peak_rate: f64,
+    pub peak_rate: f64,
     /// The lowest latency of any peer in another site, which is a round trip without queueing.
     remote_round_trip_time: Option<Duration>,
     /// Averaged over the pieces. Inside a site it is negligible.
     round_trip_time: SmoothedDuration,
+    /// How long claims wait in queues. A piece occupies the window for that time without loading a link.
+    pub claim_delay: Duration,
+    /// The fraction of recent pieces that were not exchanged with the mesh.
+    import_fraction: f64,
     base_size: usize,
     pub max_size: usize,
 }
@@ -80,7 +100,9 @@ impl Window {
             peak_rate: 0.0,
             remote_round_trip_time: None,
             round_trip_time: SmoothedDuration::default(),
-            base_size: (BASE_WINDOW_BYTES / piece_bytes).max(MIN_BASE_WINDOW_SIZE),
+            claim_delay: Duration::ZERO,
+            import_fraction: 1.0,
+            base_size: (BASE_WINDOW_BYTES / piece_bytes).max(tune!("BW", MIN_BASE_WINDOW_SIZE) as usize),
             max_size: (MAX_WINDOW_BYTES / piece_bytes).min(MAX_WINDOW_PIECES / 2),
         }
     }
@@ -91,7 +113,8 @@ impl Window {
         }
     }
 
-    pub fn record_piece(&mut self, is_same_site: bool, now: Duration) {
+    pub fn record_piece(&mut self, is_mesh: bool, is_same_site: bool, now: Duration) {
+        self.import_fraction += (f64::from(!is_mesh) - self.import_fraction) / 32.0;
         self.pieces_per_second = self.get_rate(now) + 1.0 / RATE_SMOOTHING_SECONDS;
         self.update_time = now;
         self.peak_rate = self.peak_rate.max(self.pieces_per_second);
@@ -103,12 +126,24 @@ impl Window {
         self.pieces_per_second * (-(now - self.update_time).as_secs_f64() / RATE_SMOOTHING_SECONDS).exp()
     }
 
-    pub fn get_size(&self, gain: f64, now: Duration) -> usize {
+    pub fn get_size(&self, gain: f64, now: Duration) -> Load {
         let rate = self.get_rate(now);
-        let queued_count = (self.base_size as f64)
-            .max(self.peak_rate * MIN_QUEUE_SECONDS)
-            .min(INITIAL_WINDOW_SIZE + self.peak_rate * MAX_QUEUE_SECONDS);
-        let size = gain * queued_count + ROUND_TRIP_GAIN * rate * self.round_trip_time.0.as_secs_f64();
-        (size as usize).min(self.max_size)
+        let compute_size = |queue_seconds: f64, round_trip_time: Duration| {
+            let queued_count = (self.base_size as f64)
+                .max(self.peak_rate * queue_seconds)
+                .min(INITIAL_WINDOW_SIZE + self.peak_rate * MAX_QUEUE_SECONDS);
+            let delayed_count =
+                INITIAL_WINDOW_SIZE + rate * self.claim_delay.as_secs_f64();
+            let size = gain * queued_count.max(delayed_count)
+                + tune!("RG", ROUND_TRIP_GAIN) * rate * round_trip_time.as_secs_f64();
+            (size as usize).min(self.max_size)
+        };
+        Load([
+            compute_size(
+                (tune!("IQ", IMPORT_QUEUE_SECONDS) * self.import_fraction).max(tune!("MQ", MESH_QUEUE_SECONDS)),
+                self.round_trip_time.0,
+            ),
+            compute_size(tune!("MQ", MESH_QUEUE_SECONDS), Duration::ZERO),
+        ])
     }
 }

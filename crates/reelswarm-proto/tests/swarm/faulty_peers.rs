@@ -13,7 +13,7 @@ fn fetch_starts_within_600_ms_when_29_of_30_seeders_are_frozen() {
         let mut network = Network::new(live_seeder as u64, &[0; 31], seeder_count, 4 * UPLOAD_BYTES_PER_SECOND);
         (0..seeder_count).for_each(|index| network.nodes[index].is_frozen = index != live_seeder);
         network.start_fetch(fetcher);
-        // One tick without a coordinator, and three until the number of dials has doubled to all seeders.
+        // One tick without a coordinator, and two until the number of dials has grown to all seeders.
         let start_delay = network.run_until(|network| network.count_stored_pieces(fetcher) > 0);
         assert!(start_delay < Duration::from_millis(600), "live_seeder={live_seeder} start_delay={start_delay:?}");
         let duration = network.run_until(|network| network.is_complete(fetcher));
@@ -52,10 +52,9 @@ fn new_fetcher_is_served_when_frozen_fetchers_hold_every_upload_slot() {
         network.start_fetch(new_fetcher);
         network.advance_clock(Duration::from_millis(500));
         assert_eq!(network.count_stored_pieces(new_fetcher), 0, "seed={seed}: the setup left an upload slot free");
-        // The transfer takes 4 s. A slot expires after 2 s, but can then go to another frozen fetcher.
-        // The bound is far below the 45 s after which silent peers are closed.
+        // The transfer takes 4 s. The slots expire 2 s after the freeze.
         let duration = network.run_until(|network| network.is_complete(new_fetcher));
-        assert!(duration < Duration::from_secs(15), "seed={seed} duration={duration:?}");
+        assert!(duration < Duration::from_secs(6), "seed={seed} duration={duration:?}");
     }
 }
 

@@ -2,4 +2,5 @@
 
 mod faulty_peers;
 mod fuzz;
+mod limits;
 mod network;

@@ -12,6 +12,8 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_UNSENT_BYTES: usize = 16 << 10;
 
 pub struct Flow<T> {
+    /// One flow stands for this many parallel connections: its window starts and grows that much faster, and a loss shrinks it less.
+    connection_count: usize,
     /// Frames that the daemon has not written yet, with their sizes: messages, then pieces.
     unwritten_frames: [VecDeque<(usize, T)>; 2],
     /// Frames that have not been delivered, with the stream offsets of their ends.
@@ -29,8 +31,9 @@ pub struct Flow<T> {
 }
 
 impl<T> Flow<T> {
-    pub fn new() -> Self {
+    pub fn new(connection_count: usize) -> Self {
         Self {
+            connection_count,
             unwritten_frames: Default::default(),
             written_frames: VecDeque::new(),
             written_offset: 0,
@@ -38,7 +41,7 @@ impl<T> Flow<T> {
             received_offset: 0,
             reordered_ranges: Vec::new(),
             unacknowledged_bytes: 0,
-            window_bytes: INITIAL_WINDOW_BYTES,
+            window_bytes: connection_count * INITIAL_WINDOW_BYTES,
             slow_start_threshold: usize::MAX,
             round_trip_time: Duration::ZERO,
             last_send_time: Duration::ZERO,
@@ -64,11 +67,13 @@ impl<T> Flow<T> {
     /// Returns the next batch of segments that the congestion window allows.
     pub fn send_batch(&mut self, max_bytes: usize, now: Duration) -> Option<Range<usize>> {
         if self.unacknowledged_bytes == 0 && now > self.last_send_time + self.get_retransmission_timeout() {
-            self.window_bytes = self.window_bytes.min(INITIAL_WINDOW_BYTES);
+            self.window_bytes = self.window_bytes.min(self.connection_count * INITIAL_WINDOW_BYTES);
         }
         let free_bytes = self.window_bytes.saturating_sub(self.unacknowledged_bytes).min(max_bytes);
         let batch_bytes = (self.written_offset - self.sent_offset).min(free_bytes / SEGMENT_BYTES * SEGMENT_BYTES);
-        (batch_bytes > 0).then(|| {
+        // Like Linux, it waits for room for a larger batch.
+        let min_bytes = (self.written_offset - self.sent_offset).min(self.window_bytes.min(max_bytes) / 3);
+        (batch_bytes >= min_bytes.max(1)).then(|| {
             self.last_send_time = now;
             self.unacknowledged_bytes += batch_bytes;
             self.sent_offset += batch_bytes;
@@ -92,8 +97,11 @@ impl<T> Flow<T> {
         // A window that the application does not fill does not grow.
         if 2 * self.unacknowledged_bytes >= self.window_bytes {
             let is_slow_start = self.window_bytes < self.slow_start_threshold;
-            self.window_bytes +=
-                if is_slow_start { batch_bytes } else { SEGMENT_BYTES * batch_bytes / self.window_bytes };
+            self.window_bytes += if is_slow_start {
+                batch_bytes
+            } else {
+                self.connection_count * SEGMENT_BYTES * batch_bytes / self.window_bytes
+            };
         }
         self.unacknowledged_bytes -= batch_bytes;
     }
@@ -101,13 +109,14 @@ impl<T> Flow<T> {
     /// Returns the time until the lost batch is sent again.
     pub fn handle_loss(&mut self, retransmission_count: u32, now: Duration) -> Duration {
         if now >= self.recovery_end_time {
-            self.window_bytes = (self.window_bytes * 7 / 10).max(2 * SEGMENT_BYTES);
+            self.window_bytes =
+                (self.window_bytes - self.window_bytes * 3 / 10 / self.connection_count).max(2 * SEGMENT_BYTES);
             self.slow_start_threshold = self.window_bytes;
-            self.recovery_end_time = now + self.round_trip_time;
+            self.recovery_end_time = now + self.round_trip_time / self.connection_count as u32;
         }
         match retransmission_count {
-            // A fast retransmission or a tail loss probe.
-            0 => 2 * self.round_trip_time,
+            // A fast retransmission.
+            0 => self.round_trip_time,
             _ => self.get_retransmission_timeout() * (1 << (retransmission_count - 1)),
         }
     }

@@ -42,3 +42,15 @@ fn a_seed_determines_the_result() {
     let plan = CrowdPlan { fetchers: (1..=10).collect(), ..create_plan(1) };
     assert_eq!(simulate_crowd(&plan).unwrap(), simulate_crowd(&plan).unwrap());
 }
+
+#[test]
+fn neighbour_with_a_slow_uplink_does_not_hold_back_a_fetcher() {
+    let (laptop, workstation) = (8, 9);
+    for seed in 0..3 {
+        let mut plan = CrowdPlan { fetchers: vec![1, 2, laptop, workstation], ..create_plan(seed) };
+        plan.sites[1].node_links[laptop % 6] = LinkRates { up_mbit_s: 0.75, down_mbit_s: 3.0 };
+        let result = simulate_crowd(&plan).unwrap();
+        // The laptop would need 45 s to pass on half of the file.
+        assert!(result.completions_s[&workstation].is_some_and(|time_s| time_s < 18.0), "seed={seed} {result:?}");
+    }
+}

@@ -18,6 +18,8 @@ const TLS_OVERHEAD_BYTES: usize = 22;
 const HANDSHAKE_STEP_COUNT: u8 = 6;
 const HANDSHAKE_STEP_BYTES: usize = 150;
 const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
+const LAN_LANE_COUNT: usize = 3;
+const WAN_LANE_COUNT: usize = 12;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub enum Frame {
@@ -118,7 +120,9 @@ impl Transport {
         let connection_index = *self.connection_indexes[sender].entry(receiver).or_insert(self.connections.len());
         if connection_index == self.connections.len() {
             self.connection_indexes[receiver].insert(sender, connection_index);
-            let flows = std::array::from_fn(|_| [Flow::new(), Flow::new()]);
+            let is_same_site = self.topology.node_sites[sender] == self.topology.node_sites[receiver];
+            let lane_count = if is_same_site { LAN_LANE_COUNT } else { WAN_LANE_COUNT };
+            let flows = std::array::from_fn(|_| [Flow::new(1), Flow::new(lane_count)]);
             let waiting_frames = [Some(Vec::new()), Some(Vec::new())];
             self.connections.push(Some(Box::new(Connection { flows, waiting_frames })));
             self.send_frame(sender, receiver, HANDSHAKE_STEP_BYTES, Frame::Handshake { step: 1 }, now);
