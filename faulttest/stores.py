@@ -1,6 +1,5 @@
 """Reads and damages a data directory behind its daemon. Only this module knows the formats on disk."""
 
-import math
 import os
 import random
 import shutil
@@ -96,8 +95,8 @@ def delete_rules_and_jobs(node: Node) -> None:
 
 
 def _compute_offsets(size_bytes: int) -> tuple[int, int]:
-    """Returns the offsets of the piece data and of the log. The first is the piece size."""
-    data_offset = max(16 << 10, 1 << (4 * math.isqrt(size_bytes) - 1).bit_length())
+    """Returns the offsets of the piece data and of the log. Files of up to 32 MiB have 16 KiB pieces."""
+    data_offset = 16 << 10
     return data_offset, ((data_offset + size_bytes) // LOG_ALIGNMENT_BYTES + 1) * LOG_ALIGNMENT_BYTES
 
 
