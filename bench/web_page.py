@@ -39,13 +39,13 @@ class TimedPage:
         match_count = sum(name in file["name"] for file in files)
         self._page.get_by_label("Search files").fill(name)
         self.time_text("search", "#file-count", f"{match_count:,} matching")
-        self._page.get_by_label("Search files").fill("")
 
     def measure_share(self, path: Path) -> None:
         self._click_button("Share…")
+        self._page.locator("dialog").get_by_label("Name").fill(f"own-{path.name}")
         self._submit_dialog(str(path))
         self.time_text("share", "#notifications", "” is saved")
-        self._page.locator("#file-list").get_by_text(path.name, exact=True).click()
+        self._page.get_by_label("Search files").fill(f"own-{path.name}")
         self.time_text("delivery", "[aria-label=Delivery]", "device")
         self._click_button("Reshare")
         self._page.locator("dialog [type=submit]").press("Enter")
