@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from playwright.sync_api import Locator, Page, expect
+from playwright.sync_api import Locator, Page, Route, expect
 
 from .group import Group, Node, wait_until
 
@@ -101,6 +101,17 @@ def test_share_fetch_and_retract_by_keyboard(group: Group, page: Page, tmp_path:
     submit_dialog(page)
     expect(get_file_rows(page)).to_have_count(0)
     wait_until(lambda: bob.list_file_names() == [])
+
+
+def test_delivery_appears_before_the_fetchers_are_counted(group: Group, page: Page) -> None:
+    alice = group.start_node("alice")
+    group.share_file(alice, "cut.mov")
+    pending_routes: list[Route] = []
+    page.route(lambda url: "/v1/delivery" in url and "is_local" not in url, lambda route: pending_routes.append(route))
+    open_page(page, alice)
+    expect(page.get_by_role("region", name="Delivery")).to_contain_text("of 1 device")
+    for route in pending_routes:
+        route.continue_()
 
 
 def test_search_filters_and_selection(group: Group, page: Page) -> None:

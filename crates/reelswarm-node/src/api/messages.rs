@@ -262,6 +262,9 @@ pub struct RestoreFile {
 #[serde(deny_unknown_fields)]
 pub struct GetDelivery {
     pub file: String,
+    /// Replies from the index alone, with a `fetching_count` of 0.
+    #[serde(default)]
+    pub is_local: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

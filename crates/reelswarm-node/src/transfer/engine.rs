@@ -40,13 +40,14 @@ const MAX_TICK_GAP: Duration = Duration::from_secs(3);
 /// The channel has no bound of its own: each event ends a piece, a load or a command, and those are bounded.
 pub type EngineSender = mpsc::UnboundedSender<EngineEvent>;
 
-/// Carries at most one count for each coordinator that was asked.
-type FetcherCountSender = mpsc::UnboundedSender<(DeviceId, u32)>;
+/// This device's own count, and the reply of each likely coordinator, best rank first within a site. The channel of an
+/// unreachable device is closed.
+type FetcherCounts = (u32, Vec<(DeviceId, oneshot::Receiver<u32>)>);
 
 pub enum EngineEvent {
     Acquire { file_id: FileId, copy: Arc<StoredCopy>, phase: Phase, reply: oneshot::Sender<SessionGuard> },
     Loaded(FileId, Option<Arc<StoredCopy>>),
-    CountFetchers(SwarmId, FetcherCountSender),
+    CountFetchers(SwarmId, oneshot::Sender<FetcherCounts>),
     Session(Arc<Session>, SessionEvent),
     ListChangedCopies(oneshot::Sender<Vec<Arc<StoredCopy>>>),
 }
@@ -117,7 +118,7 @@ pub struct Engine {
     transfers: Transfers,
     swarm: Swarm<LogDirectory>,
     files: BTreeMap<SwarmId, OpenFile>,
-    count_requests: Vec<(SwarmId, DeviceId, FetcherCountSender)>,
+    count_requests: Vec<(SwarmId, DeviceId, oneshot::Sender<u32>)>,
     now: Duration,
     /// Events since the last tick.
     event_count: usize,
@@ -184,7 +185,10 @@ impl Engine {
     fn handle_network_event(&mut self, event: SwarmEvent) {
         self.event_count += 1;
         let (peer, result) = match event {
-            SwarmEvent::Disconnected(peer) => return self.swarm.handle_disconnect(peer, self.now),
+            SwarmEvent::Disconnected(peer) => {
+                self.count_requests.retain(|(_, device, _)| *device != peer);
+                return self.swarm.handle_disconnect(peer, self.now);
+            }
             SwarmEvent::Message(peer, bytes) => {
                 (peer, postcard::from_bytes(&bytes).map(|message| self.handle_message(peer, message)))
             }
@@ -203,7 +207,7 @@ impl Engine {
         if let SwarmMessage::FetcherCount(swarm_id, count) = message {
             for (.., reply) in self.count_requests.extract_if(.., |request| (request.0, request.1) == (swarm_id, peer))
             {
-                let _ = reply.send((peer, count));
+                let _ = reply.send(count);
             }
         }
         self.swarm.handle_message(peer, message, self.now);
@@ -234,10 +238,13 @@ impl Engine {
             },
             EngineEvent::Session(session, event) => self.handle_session_event(&session, event),
             EngineEvent::CountFetchers(swarm_id, reply) => {
-                let _ = reply.send((self.transfers.context.control.device_id(), self.swarm.count_fetchers(swarm_id)));
                 self.count_requests.retain(|(.., reply)| !reply.is_closed());
-                let coordinators = self.swarm.request_fetcher_counts(swarm_id, self.now);
-                self.count_requests.extend(coordinators.into_iter().map(|device| (swarm_id, device, reply.clone())));
+                let coordinators = self.swarm.request_fetcher_counts(swarm_id, self.now).into_iter().map(|device| {
+                    let (sender, receiver) = oneshot::channel();
+                    self.count_requests.push((swarm_id, device, sender));
+                    (device, receiver)
+                });
+                let _ = reply.send((self.swarm.count_fetchers(swarm_id), coordinators.collect()));
             }
             EngineEvent::ListChangedCopies(reply) => {
                 let changed_files = self.files.values().filter(|file| file.downloaded_bytes > 0);

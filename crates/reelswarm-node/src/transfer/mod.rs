@@ -105,15 +105,23 @@ impl Transfers {
         self.progress.lock().values().cloned().collect()
     }
 
-    /// Asks the coordinators of every site how many devices are fetching the file. A site that does not answer is omitted.
+    /// Asks the coordinator of every site how many devices are fetching the file. A site that does not answer has 0.
     pub async fn count_fetchers(&self, file_id: FileId) -> BTreeMap<String, u32> {
-        let (reply, mut replies) = mpsc::unbounded_channel();
+        let (control, (reply, replies)) = (&self.context.control, oneshot::channel());
         let _ = self.engine.send(EngineEvent::CountFetchers(file_id.into(), reply));
+        let (own_count, replies) = replies.await.unwrap_or_default();
         let (mut counts, deadline) = (BTreeMap::new(), Instant::now() + FETCHER_COUNT_TIMEOUT);
-        while let Ok(Some((coordinator, count))) = timeout_at(deadline, replies.recv()).await {
-            let site_count = counts.entry(self.context.control.get_site(coordinator).unwrap_or_default()).or_default();
-            *site_count = count.max(*site_count);
+        // The best-ranked device that answers is the coordinator, so a sleeping device below it causes no wait.
+        for (device_id, reply) in replies {
+            let site = control.get_site(device_id).unwrap_or_default();
+            if !counts.contains_key(&site)
+                && let Ok(Ok(count)) = timeout_at(deadline, reply).await
+            {
+                counts.insert(site, count);
+            }
         }
+        let own_site_count = counts.entry(control.get_site(control.device_id()).unwrap_or_default()).or_default();
+        *own_site_count = own_count.max(*own_site_count);
         counts
     }
 

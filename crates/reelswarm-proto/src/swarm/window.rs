@@ -132,8 +132,7 @@ impl Window {
             let queued_count = (self.base_size as f64)
                 .max(self.peak_rate * queue_seconds)
                 .min(INITIAL_WINDOW_SIZE + self.peak_rate * MAX_QUEUE_SECONDS);
-            let delayed_count =
-                INITIAL_WINDOW_SIZE + rate * self.claim_delay.as_secs_f64();
+            let delayed_count = INITIAL_WINDOW_SIZE + rate * self.claim_delay.as_secs_f64();
             let size = gain * queued_count.max(delayed_count)
                 + tune!("RG", ROUND_TRIP_GAIN) * rate * round_trip_time.as_secs_f64();
             (size as usize).min(self.max_size)

@@ -8,6 +8,8 @@ mod format;
 mod state;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod vector_tests;
 
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File};

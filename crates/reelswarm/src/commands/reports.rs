@@ -21,7 +21,7 @@ use crate::session::Session;
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn print_delivery(session: &Session, file: String) -> CommandResult {
-    let delivery = session.client.send_request(GetDelivery { file }).await?;
+    let delivery = session.client.send_request(GetDelivery { file, is_local: false }).await?;
     session.format.print_result(&delivery, |delivery| {
         let rows = delivery.sites.iter().map(|site| {
             let counts = [site.complete_count, site.fetching_count, site.device_count];

@@ -1,5 +1,7 @@
 //! Delivery by site, the audit record and the metrics.
 
+use std::collections::BTreeMap;
+
 use crate::api::Services;
 use crate::api::messages::{AuditPage, Delivery, GetDelivery, GetMetrics, ListAuditRecords, Metrics, SiteDelivery};
 use crate::api::metrics::render_metrics;
@@ -9,7 +11,8 @@ use crate::error::NodeError;
 pub async fn get_delivery(services: &Services, request: GetDelivery) -> Result<Delivery, NodeError> {
     let file_id = services.resolve_file(&request.file).await?;
     let seeders = services.control.list_seeders(file_id)?;
-    let fetcher_counts = services.transfers.count_fetchers(file_id).await;
+    let fetcher_counts =
+        if request.is_local { BTreeMap::new() } else { services.transfers.count_fetchers(file_id).await };
     let sites = services.control.list_site_devices().into_iter().map(|(site, devices)| {
         let complete_count = seeders.iter().filter(|seeder| seeder.site == site).count();
         // Another device reports the number of fetchers, and it may be stale.

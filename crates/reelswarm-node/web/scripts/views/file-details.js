@@ -25,6 +25,14 @@ let selection = { file: undefined, durability: undefined, delivery: undefined };
 let lastDeliveryTimeMs = -Infinity;
 
 const loadDurability = coalesceCalls(() => loadSection("durability", "share"));
+/** Shows the devices that have the file while a sleeping device delays the count of the fetchers. */
+const loadLocalDelivery = coalesceCalls(async () => {
+  const target = selection;
+  if (!isOwnFile(target.file) || target.delivery) return;
+  const reply = await getJson("delivery", { file: target.file.file_id, is_local: true }).catch((error) => error);
+  target.delivery ??= reply;
+  renderDetails();
+});
 const loadDelivery = coalesceCalls(async () => {
   if (!isOwnFile(selection.file) || performance.now() - lastDeliveryTimeMs < MIN_DELIVERY_INTERVAL_MS) return;
   lastDeliveryTimeMs = performance.now();
@@ -41,6 +49,7 @@ export function showDetails(file) {
 
 export function refreshDetails() {
   loadDurability();
+  loadLocalDelivery();
   loadDelivery();
 }
 
