@@ -68,7 +68,7 @@ pub struct Label(String);
 
 impl Label {
     /// Ignores case and Unicode normalization.
-    pub(super) fn is_match(&self, text: &str) -> bool {
+    pub(crate) fn is_match(&self, text: &str) -> bool {
         fold_text(&self.0) == fold_text(text.trim())
     }
 }

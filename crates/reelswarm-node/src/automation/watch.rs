@@ -206,8 +206,9 @@ impl Watcher<'_> {
             ExportState::Finished if inspect_item(path).await? == fingerprint => {}
             ExportState::Finished | ExportState::OpenForWriting => return Ok(()),
             ExportState::IncompleteMovie(movie_path) => {
+                let name = movie_path.file_name().unwrap_or_default();
                 return Err(NodeError::other(format!(
-                    "the movie {movie_path:?} is incomplete; let its export finish, or use `reelswarm share` to share it as it is"
+                    "the movie {name:?} is incomplete; let its export finish, or use `reelswarm share` to share it as it is"
                 )));
             }
         }

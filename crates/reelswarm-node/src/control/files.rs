@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use reelswarm_crypto::{DeviceId, Digest, FileId, FileKey, SealedDigest, ShareKind};
-use reelswarm_log::{File, FileDescription, FileState, Log};
+use reelswarm_log::{File, FileDescription, FileState, Log, ResolveError};
 use reelswarm_proto::replica::{self, Command, CommandOutput, ReplicaError};
 use tokio::time::timeout;
+use unicode_normalization::UnicodeNormalization;
 
 use super::selector::{CandidateKind, select_candidate};
 use super::{AtRiskFile, Control, SeederSummary, ShareState, ShareStatus, get_unix_seconds};
@@ -95,7 +96,16 @@ impl Control {
 
     /// Resolves a full file ID in any state, or the name or ID prefix of one listed or offered file.
     pub fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
-        let result = self.lock_replica().log().resolve_file(selector);
+        let mut result = self.lock_replica().log().resolve_file(selector);
+        // `list` appends a slash to a directory, and a keyboard composes the accents that macOS stores decomposed.
+        let name = selector.strip_suffix('/').unwrap_or(selector);
+        let mut spellings = vec![selector.to_owned(), name.to_owned(), name.nfc().collect(), name.nfd().collect()];
+        spellings.dedup();
+        for spelling in &spellings[1..] {
+            if let Err(ResolveError::Unknown(_)) = result {
+                result = self.lock_replica().log().resolve_file(spelling);
+            }
+        }
         result.map_err(|error| NodeError::new(ErrorKind::UnknownFile, error.to_string()))
     }
 

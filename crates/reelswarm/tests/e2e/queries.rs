@@ -80,3 +80,16 @@ fn stopped_seeder_stays_listed_and_a_probe_reports_it_unreachable() {
     });
     assert_eq!(alice.run_json(&["seeders", &file_id]), seeders);
 }
+
+#[test]
+fn name_is_accepted_as_listed_and_as_typed() {
+    let workspace = Workspace::new();
+    let [node] = workspace.start_group(["alice"]);
+    workspace.create_directory("card");
+    let file_id = node.publish_file(&["card", "--name", "cafe\u{301}"]);
+    for name in ["cafe\u{301}/", "caf\u{e9}"] {
+        assert_eq!(node.run_json(&["status", name])["file_id"], file_id);
+    }
+    let composed_id = node.publish_file(&["card", "--name", "caf\u{e9}"]);
+    assert_eq!(node.run_json(&["status", "caf\u{e9}"])["file_id"], composed_id);
+}

@@ -160,6 +160,7 @@ fn invalid_rules_are_refused() {
     workspace.create_directory("exports");
     node.run_command(&["subscribe", "missing"]).expect_failure(1, "create or mount");
     node.run_command(&["subscribe", "exports", "--pattern", "[a"]).expect_failure(2, "*.mov");
+    node.run_command(&["subscribe", "exports", "--sharer", "anna"]).expect_failure(1, "no member");
     node.run_command(&["watch", "exports", "--quiet-period", "0"]).expect_failure(2, "1 s");
     node.run_command(&["unsubscribe", "../identity"]).expect_failure(1, "no rule");
     node.run_json(&["watch", "exports"]);

@@ -19,6 +19,13 @@ pub async fn add_subscription(services: &Services, rule: Subscription) -> Result
         let message = "an isolated device cannot tell new shares from existing ones; subscribe once it is connected";
         return Err(NodeError::other(message));
     }
+    if let Some(sharer) = &rule.sharer
+        && services.control.wait_until_synced().await == NodeState::Ready
+        && !services.control.list_members().iter().any(|member| sharer.is_match(&member.name))
+    {
+        let message = format!("no member is named {:?}; `reelswarm members` shows the names", sharer.to_string());
+        return Err(NodeError::other(message));
+    }
     services.automation.subscriptions.add_rule(rule).await
 }
 
