@@ -25,6 +25,8 @@ POLL_INTERVAL_S = 0.02
 # A daemon that was suspended for more than 15 s reconciles and selects new neighbours, the costly case.
 SLEEP_DURATION_S = 17
 REJOINING_FRACTION = 0.3
+# A storm exhausts a daemon's burst of undelayed announcements in this time, and then has its steady rate.
+STORM_WARMUP_S = 20
 BACKLOG_SHARES_PER_S = 20
 
 
@@ -110,7 +112,7 @@ class Group:
         """Nodes seed Zipf-distributed files and unseed them 2 s later, which is too late to be coalesced."""
         interval_s, duration_s = 2 * 3600 / self._arguments.events_per_hour, self._arguments.duration_s
         weights = [1 / rank for rank in range(1, len(self._file_ids) + 1)]
-        file_ids = self._rng.choices(self._file_ids, weights, k=math.ceil((duration_s + 2) / interval_s))
+        file_ids = self._rng.choices(self._file_ids, weights, k=math.ceil((duration_s + STORM_WARMUP_S) / interval_s))
         shuffled_hosts = itertools.cycle(self._rng.sample(self._hosts, len(self._hosts)))
         seeders = [next(shuffled_hosts) for _ in file_ids]
         pages = query_hosts(self._cluster, self._hosts, "files?is_held=true&limit=0")
@@ -125,9 +127,9 @@ class Group:
         with Timeline() as timeline:
             for index, file_id in enumerate(file_ids):
                 timeline.schedule_action(index * interval_s, partial(toggle_seeding, seeders[index], file_id))
-            timeline.sleep_for(2)
+            timeline.sleep_for(STORM_WARMUP_S)
             result = measure_cost(self._testbed, duration_s, seeder=seeders, holder=holders, other=others)
-            self._finish_timeline(timeline, duration_s)
+            self._finish_timeline(timeline, duration_s + STORM_WARMUP_S)
         return result | {"command_count": 2 * len(file_ids)}
 
     def measure_mass_rejoin(self) -> Result:

@@ -47,6 +47,7 @@ pub enum EntryKind {
     Share,
     Grant,
     Holdings,
+    Finalize,
     /// An entry of another format version.
     Unknown,
 }
@@ -151,7 +152,8 @@ impl VerifiedEntry {
 
     pub fn kind(&self) -> EntryKind {
         use EntryKind::*;
-        let kinds = &[Genesis, Admit, Remove, Rekey, DeviceInfo, Retract, Offer, Abandon, Share, Grant, Holdings];
+        let kinds =
+            &[Genesis, Admit, Remove, Rekey, DeviceInfo, Retract, Offer, Abandon, Share, Grant, Holdings, Finalize];
         let kind = kinds.get(usize::from(self.as_bytes()[PAYLOAD_OFFSET]));
         kind.filter(|_| self.version() == ENTRY_VERSION).copied().unwrap_or(Unknown)
     }

@@ -53,6 +53,8 @@ impl fmt::Display for FileState {
 pub(crate) struct Retraction {
     pub entry: VerifiedEntry,
     pub ranges: ShareRanges,
+    /// Whether the root key has made this retraction by a sibling permanent.
+    pub is_finalized: bool,
 }
 
 impl Retraction {
@@ -60,7 +62,11 @@ impl Retraction {
         self.ranges.contains_range(file_id.share_number().into())
     }
 
-    /// Compares two permanent retractions.
+    pub fn is_strict_superset(&self, ranges: &ShareRanges) -> bool {
+        self.ranges.is_superset(ranges) && self.ranges != *ranges
+    }
+
+    /// Compares two retractions by the sharing device.
     fn supersedes(&self, other: &Self) -> bool {
         self.ranges.is_superset(&other.ranges) && (self.ranges != other.ranges || self.entry.id() < other.entry.id())
     }
@@ -71,8 +77,9 @@ struct DeviceFiles {
     /// The run ID and counter of each file that has entries.
     numbers: BTreeSet<(u64, u32, FileRef)>,
     /// Signed by the sharing device itself. No removal voids them.
-    permanent_retractions: Vec<Retraction>,
-    /// Signed by other devices. They supersede nothing: a removal could void one while naming its subset as a survivor.
+    own_retractions: Vec<Retraction>,
+    /// Signed by other devices. Until it is finalized, one supersedes nothing: a removal could void it while naming its
+    /// subset as a survivor.
     sibling_retractions: Vec<Retraction>,
 }
 
@@ -113,24 +120,45 @@ impl FileTable {
     /// Returns `false` if the retraction is obsolete.
     pub fn add_retraction(&mut self, entry: &VerifiedEntry, retract: Retract, change: &mut LogChange) -> bool {
         let Retract { device_id, ranges } = retract;
-        let (retraction, is_permanent) = (Retraction { entry: entry.clone(), ranges }, entry.author() == device_id);
-        let device = self.devices.entry(device_id).or_default();
-        let is_superseded_by = |other: &Retraction| {
-            if is_permanent { other.supersedes(&retraction) } else { other.ranges.is_superset(&retraction.ranges) }
-        };
-        if device.permanent_retractions.iter().any(is_superseded_by) {
-            return false;
-        }
-        if is_permanent {
-            let own = device.permanent_retractions.extract_if(.., |other| retraction.supersedes(other));
-            let others =
-                device.sibling_retractions.extract_if(.., |other| retraction.ranges.is_superset(&other.ranges));
+        let retraction = Retraction { entry: entry.clone(), ranges, is_finalized: false };
+        let (device, is_own) = (self.devices.entry(device_id).or_default(), entry.author() == device_id);
+        let ranges = retraction.ranges.clone();
+        if is_own {
+            if device.own_retractions.iter().any(|other| other.supersedes(&retraction)) {
+                return false;
+            }
+            let own = device.own_retractions.extract_if(.., |other| retraction.supersedes(other));
+            let others = device.sibling_retractions.extract_if(.., |other| ranges.is_superset(&other.ranges));
             change.dropped.extend(own.chain(others).map(|other| other.entry));
+            device.own_retractions.push(retraction);
+        } else if device.own_retractions.iter().any(|other| other.ranges.is_superset(&ranges))
+            || device.sibling_retractions.iter().any(|other| other.is_finalized && other.is_strict_superset(&ranges))
+        {
+            return false;
+        } else {
+            device.sibling_retractions.push(retraction);
         }
+        self.retract_files(device_id, &ranges, is_own, change);
+        true
+    }
 
-        for range in retraction.ranges.as_slice() {
+    /// Makes the sibling's retraction in `entry` permanent, unless compaction has dropped it.
+    pub fn finalize_retraction(&mut self, entry: &VerifiedEntry, retract: &Retract, change: &mut LogChange) {
+        let retractions = &mut self.devices.entry(retract.device_id).or_default().sibling_retractions;
+        let Some(retraction) = retractions.iter_mut().find(|other| other.entry == *entry) else { return };
+        retraction.is_finalized = true;
+        let retraction = retraction.clone();
+        let subsets = retractions.extract_if(.., |other| retraction.is_strict_superset(&other.ranges));
+        change.dropped.extend(subsets.map(|other| other.entry));
+        self.retract_files(retract.device_id, &retract.ranges, true, change);
+    }
+
+    /// Reports the files in `ranges` as changed, and with `is_permanent` drops their entries.
+    fn retract_files(&mut self, device_id: DeviceId, ranges: &ShareRanges, is_permanent: bool, change: &mut LogChange) {
+        let numbers = &mut self.devices.entry(device_id).or_default().numbers;
+        for range in ranges.as_slice() {
             let bounds = (range.run_id, range.first, FileRef::MIN)..=(range.run_id, range.last, FileRef::MAX);
-            for key @ (run_id, counter, file_ref) in device.numbers.range(bounds).copied().collect::<Vec<_>>() {
+            for key @ (run_id, counter, file_ref) in numbers.range(bounds).copied().collect::<Vec<_>>() {
                 let number = ShareNumber { device: device_id, run_id, counter };
                 let bucket = self.buckets.get_mut(&file_ref).expect("`numbers` lists only files that have entries");
                 let file_ids = split_bucket(bucket).map(|(file_id, _)| file_id);
@@ -140,23 +168,26 @@ impl FileTable {
                     if bucket.is_empty() {
                         self.buckets.remove(&file_ref);
                     }
-                    device.numbers.remove(&key);
+                    numbers.remove(&key);
                 }
             }
         }
-        let retractions =
-            if is_permanent { &mut device.permanent_retractions } else { &mut device.sibling_retractions };
-        retractions.push(retraction);
-        true
     }
 
     /// Returns the retractions that `device_id` signed for its own files, in arrival order.
-    pub fn get_permanent_retractions(&self, device_id: DeviceId) -> &[Retraction] {
-        self.devices.get(&device_id).map_or(&[], |device| &device.permanent_retractions)
+    pub fn get_own_retractions(&self, device_id: DeviceId) -> &[Retraction] {
+        self.devices.get(&device_id).map_or(&[], |device| &device.own_retractions)
+    }
+
+    /// Returns the retractions that other devices signed for the files of `device_id`, in arrival order.
+    pub fn get_sibling_retractions(&self, device_id: DeviceId) -> &[Retraction] {
+        self.devices.get(&device_id).map_or(&[], |device| &device.sibling_retractions)
     }
 
     pub fn is_permanently_retracted(&self, file_id: FileId) -> bool {
-        self.get_permanent_retractions(file_id.device()).iter().any(|retraction| retraction.covers_file(file_id))
+        let Some(device) = self.devices.get(&file_id.device()) else { return false };
+        let finalized = device.sibling_retractions.iter().filter(|retraction| retraction.is_finalized);
+        device.own_retractions.iter().chain(finalized).any(|retraction| retraction.covers_file(file_id))
     }
 
     /// Returns the entries of `file_id` by kind and entry ID.
@@ -218,8 +249,7 @@ impl FileTable {
         } else {
             (FileState::Unknown, None)
         };
-        let mut sibling_retractions =
-            self.devices.get(&device_id).into_iter().flat_map(|files| &files.sibling_retractions);
+        let mut sibling_retractions = self.get_sibling_retractions(device_id).iter();
         // A permanent retraction would have dropped `entries`, so a scan of all files searches few ranges.
         let is_retracted = (entries.is_empty() && self.is_permanently_retracted(file_id))
             || sibling_retractions

@@ -9,6 +9,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 
 use crate::epochs::EpochGraph;
 use crate::files::FileTable;
+use crate::finalization::Finalizations;
 use crate::holdings::HoldingsTable;
 use crate::membership::Membership;
 use crate::payload::{DeviceInfo, Payload, Role};
@@ -66,6 +67,7 @@ pub struct Log {
     pub(crate) files: FileTable,
     pub(crate) holdings: HoldingsTable,
     pub(crate) device_infos: BTreeMap<DeviceId, Register<DeviceInfo>>,
+    pub(crate) finalizations: Finalizations,
     pub(crate) usage: UsageTable,
     pub(crate) shards: ShardCache,
 }
@@ -84,6 +86,7 @@ impl Log {
             files: FileTable::default(),
             holdings: HoldingsTable::default(),
             device_infos: BTreeMap::new(),
+            finalizations: Finalizations::default(),
             usage: UsageTable::default(),
             shards: ShardCache::default(),
         }
@@ -169,6 +172,7 @@ impl Log {
                 change.added.push(entry);
             }
         }
+        self.apply_finalized_retractions(&mut change);
         change.dropped.iter().for_each(|entry| self.usage.remove_entry(entry));
         // One released entry can supersede another. The caller never saw that one, so it goes in neither list.
         let mut transient_ids = Vec::new();
@@ -223,6 +227,13 @@ impl Log {
                 change.changed_devices.push(entry.author());
                 return record_write(write_register(&mut self.device_infos, entry.author(), register), change);
             }
+            Payload::Finalize(finalize) => {
+                if self.root_id() == Some(entry.author()) {
+                    self.add_finalization(finalize, change);
+                }
+                return true;
+            }
+            Payload::Holdings(_) if self.finalizations.device_ids.contains(&entry.author()) => return false,
             Payload::Holdings(holdings) => {
                 let is_indexed = self.is_current(entry.author());
                 return record_write(

@@ -102,6 +102,13 @@ impl HoldingsTable {
         }
     }
 
+    /// Removes the slots of a device that is not indexed, and returns their entries.
+    pub fn take_slots(&mut self, device_id: DeviceId) -> impl Iterator<Item = VerifiedEntry> {
+        let range = self.interner.get_index(device_id).map(|index| (index, 0)..=(index, u16::MAX));
+        let slots = range.map(|range| self.slots.extract_if(range, |_, _| true));
+        slots.into_iter().flatten().map(|(_, register)| register.entry)
+    }
+
     fn add_holder(&mut self, file_ref: FileRef, holder: PackedHolder) {
         let holders = self.holders.entry(file_ref).or_default();
         // Doubling would leave a third of the reference index's million elements unused.

@@ -11,6 +11,7 @@ mod entry;
 mod epochs;
 mod error;
 mod files;
+mod finalization;
 mod fold;
 mod holdings;
 mod ids;
@@ -38,8 +39,8 @@ pub use ids::{EntryId, FileRef, GroupId, MemberId, TokenId};
 pub use keyring::Keyring;
 pub use limits::*;
 pub use payload::{
-    Admit, DeviceInfo, Epoch, FileDescription, FileView, Genesis, Holding, Holdings, Invitation, JoinRequest, Manifest,
-    Payload, RemovalTarget, Remove, Retract, Role, Wraps,
+    Admit, DeviceInfo, Epoch, FileDescription, FileView, Finalize, Genesis, Holding, Holdings, Invitation, JoinRequest,
+    Manifest, Payload, RemovalTarget, Remove, Retract, Role, Wraps,
 };
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};

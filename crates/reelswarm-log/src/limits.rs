@@ -46,6 +46,9 @@ pub const MAX_SURVIVORS: usize = 4096;
 /// Ranges in one `Retract`. Retracting one more file republishes at most this many, about 1.4 kB.
 pub const MAX_RETRACT_RANGES: usize = 128;
 
+/// Devices, and likewise retractions, named by one `Finalize`.
+pub const MAX_FINALIZED_IDS: usize = 2048;
+
 /// Files in one `Holdings` slot, so that one `seed` command costs at most about 550 bytes.
 pub const MAX_SLOT_FILES: usize = 32;
 

@@ -257,6 +257,12 @@ impl Membership {
         self.is_valid(entry) && self.get_member_id(entry.author()) == self.get_member_id(device_id)
     }
 
+    /// Unlike a comparison of `get_member_id`, this only ever becomes true.
+    pub fn have_common_member(&self, first_id: DeviceId, second_id: DeviceId) -> bool {
+        let iter_members = |device_id| self.iter_admissions(device_id).map(|admission| admission.member_id);
+        iter_members(first_id).any(|member_id| iter_members(second_id).any(|other_id| other_id == member_id))
+    }
+
     pub fn current_count(&self) -> usize {
         self.current_devices.len()
     }

@@ -46,6 +46,7 @@ pub enum Payload {
         wraps: Wraps,
     },
     Holdings(Holdings),
+    Finalize(Finalize),
 }
 
 impl Payload {
@@ -262,6 +263,15 @@ pub struct Holdings {
     pub version: u64,
     /// In ascending order of reference.
     pub files: Vec<(FileRef, Holding)>,
+}
+
+/// Has an effect only if the root key signs it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finalize {
+    /// Removed devices whose holdings never count again.
+    pub device_ids: Vec<DeviceId>,
+    /// Retractions by siblings that become permanent.
+    pub retraction_ids: Vec<EntryId>,
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {

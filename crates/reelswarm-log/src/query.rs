@@ -177,7 +177,8 @@ impl Log {
         self.files.get_state(file_id, &self.membership).0
     }
 
-    /// Whether the sharing device itself retracted the file. A removal can undo any other retraction.
+    /// Whether the sharing device retracted the file, or the root key finalized its retraction by a sibling. A removal
+    /// can undo any other retraction.
     pub fn is_permanently_retracted(&self, file_id: FileId) -> bool {
         self.files.is_permanently_retracted(file_id)
     }

@@ -56,6 +56,10 @@ impl Payload {
             }
             Self::Abandon { .. } => Ok(()),
             Self::Grant { wraps, .. } => wraps.validate(MAX_EPOCH_WRAPS, MAX_DIRECT_WRAPS),
+            Self::Finalize(finalize) => {
+                check_length("finalized device list", finalize.device_ids.len(), 0..=MAX_FINALIZED_IDS)?;
+                check_length("finalized retraction list", finalize.retraction_ids.len(), 0..=MAX_FINALIZED_IDS)
+            }
             Self::Holdings(holdings) => {
                 check_length("holdings slot", holdings.files.len(), 0..=MAX_SLOT_FILES)?;
                 let is_ascending = holdings.files.is_sorted_by(|left, right| left.0 < right.0);

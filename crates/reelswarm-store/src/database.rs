@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use reelswarm_log::{EntryId, VerifiedEntry};
 
 /// The version of the table layout. A database with another version is refused.
 pub const DATABASE_FORMAT_VERSION: u32 = 1;
@@ -28,9 +29,8 @@ pub type LocalRecord = (Vec<u8>, Vec<u8>);
 /// The changes of one transaction. Deletions of entries are applied before insertions.
 #[derive(Clone, Debug, Default)]
 pub struct DatabaseBatch {
-    /// Entry IDs with their signed encodings.
-    pub inserted_entries: Vec<([u8; 32], Vec<u8>)>,
-    pub deleted_entries: Vec<[u8; 32]>,
+    pub inserted_entries: Vec<VerifiedEntry>,
+    pub deleted_entries: Vec<EntryId>,
     /// Keys with their new values. `None` deletes the key.
     pub local_records: Vec<(Vec<u8>, Option<Vec<u8>>)>,
 }
@@ -114,12 +114,14 @@ impl EntryDatabase {
                 let mut sequence_table = transaction.open_table(SEQUENCE_TABLE)?;
                 let mut deleted_sequences = Vec::new();
                 for entry_id in &batch.deleted_entries {
-                    deleted_sequences.extend(sequence_table.remove(entry_id)?.map(|sequence| sequence.value()));
+                    deleted_sequences
+                        .extend(sequence_table.remove(entry_id.as_bytes())?.map(|sequence| sequence.value()));
                 }
                 let first_sequence = entry_table.last()?.map_or(0, |(sequence, _)| sequence.value() + 1);
-                for (sequence, (entry_id, encoding)) in (first_sequence..).zip(&batch.inserted_entries) {
-                    deleted_sequences.extend(sequence_table.insert(entry_id, sequence)?.map(|other| other.value()));
-                    entry_table.insert(sequence, (entry_id, encoding.as_slice()))?;
+                for (sequence, entry) in (first_sequence..).zip(&batch.inserted_entries) {
+                    let entry_id = *entry.id().as_bytes();
+                    deleted_sequences.extend(sequence_table.insert(&entry_id, sequence)?.map(|other| other.value()));
+                    entry_table.insert(sequence, (&entry_id, entry.as_bytes()))?;
                 }
                 // In key order, each page passes through the small cache once.
                 deleted_sequences.sort_unstable();
@@ -268,11 +270,17 @@ mod tests {
         }
     }
 
+    /// Returns an entry of an unknown version that is filled with the lowest byte of `number`.
+    fn build_entry(number: u32, size_bytes: usize) -> VerifiedEntry {
+        let encoding = [&[u8::MAX][..], &number.to_be_bytes(), &vec![number as u8; size_bytes]].concat();
+        VerifiedEntry::from_trusted_bytes(&encoding).unwrap()
+    }
+
     /// Replaces the entry and the local record numbered `number - 1` with those numbered `number`.
     fn build_batch(number: u8) -> DatabaseBatch {
         DatabaseBatch {
-            inserted_entries: vec![([number; 32], vec![number; 50_000])],
-            deleted_entries: vec![[number - 1; 32]],
+            inserted_entries: vec![build_entry(number.into(), 50_000)],
+            deleted_entries: vec![build_entry(u32::from(number) - 1, 50_000).id()],
             local_records: vec![(vec![number], Some(vec![number])), (vec![number - 1], None)],
         }
     }
@@ -281,8 +289,9 @@ mod tests {
     fn read_batch_number(database: &EntryDatabase) -> u8 {
         let mut entries = Vec::new();
         database.load_entries(|entry_id, encoding| entries.push((*entry_id, encoding.to_vec()))).unwrap();
-        let number = entries[0].0[0];
-        assert!(entries == build_batch(number).inserted_entries);
+        let number = *entries[0].1.last().unwrap();
+        let expected = &build_batch(number).inserted_entries[0];
+        assert!(entries == [(*expected.id().as_bytes(), expected.as_bytes().to_vec())]);
         assert_eq!(database.load_local_records().unwrap(), [(vec![number], vec![number])]);
         number
     }
@@ -308,9 +317,8 @@ mod tests {
     fn bulk_load_writes_little_more_than_its_entries() {
         let backend = MockBackend::default();
         let database = backend.open_database();
-        let build_entry = |number: u32| (blake3::hash(&number.to_be_bytes()).into(), vec![1; 500]);
         for first_number in (0..4000).step_by(1000) {
-            let inserted_entries = (first_number..first_number + 1000).map(build_entry).collect();
+            let inserted_entries = (first_number..first_number + 1000).map(|number| build_entry(number, 500)).collect();
             database.commit_batch(&DatabaseBatch { inserted_entries, ..DatabaseBatch::default() }).unwrap();
         }
         let written_bytes = 4096 * backend.0.lock().bytes.chunks(4096).filter(|page| *page != [0; 4096]).count();

@@ -6,6 +6,7 @@ use rand::CryptoRng;
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
 
 use super::{Author, AuthorResult};
+use crate::files::Retraction;
 use crate::limits::MAX_RETRACT_RANGES;
 use crate::payload::{FileDescription, Manifest, Payload, Retract, Wraps};
 use crate::{AuthorError, FileState, ShareRange, ShareRanges};
@@ -50,7 +51,7 @@ impl Author<'_> {
     }
 
     /// Retracts files of this member. For a file of another device, the retraction only hides the file until that
-    /// device reissues it.
+    /// device reissues it or the root key finalizes it.
     pub fn retract_files(&self, file_ids: &[FileId]) -> AuthorResult {
         let mut ranges_by_device: BTreeMap<DeviceId, Vec<ShareRange>> = BTreeMap::new();
         for &file_id in file_ids {
@@ -63,18 +64,27 @@ impl Author<'_> {
         let mut entries = Vec::new();
         for (device_id, ranges) in ranges_by_device {
             for chunk in ShareRanges::from_iter(ranges).as_slice().chunks(MAX_RETRACT_RANGES) {
-                let ranges = chunk.iter().copied().collect();
-                let ranges = if device_id == self.device_id() { self.merge_own_retractions(ranges) } else { ranges };
+                let ranges = self.merge_retractions(device_id, chunk.iter().copied().collect());
                 entries.push(self.sign_payload(&Payload::Retract(Retract { device_id, ranges }))?);
             }
         }
         Ok(entries)
     }
 
-    /// Adds to `ranges` as many whole retractions of this device as fit, so that the new entry supersedes them. Those
-    /// with the same run IDs come first, because their ranges can coalesce.
-    fn merge_own_retractions(&self, ranges: ShareRanges) -> ShareRanges {
-        let mut candidates: Vec<_> = self.log.files.get_permanent_retractions(self.device_id()).iter().collect();
+    /// Adds to `ranges` as many whole permanent retractions for `device_id` as fit, so that the new entry supersedes
+    /// them. Those with the same run IDs come first, because their ranges can coalesce.
+    fn merge_retractions(&self, device_id: DeviceId, ranges: ShareRanges) -> ShareRanges {
+        let mut candidates: Vec<&Retraction> = if device_id == self.device_id() {
+            self.log.files.get_own_retractions(device_id).iter().collect()
+        } else {
+            // A sibling's entry supersedes them only once it is finalized, so only one entry repeats each.
+            let retractions = self.log.files.get_sibling_retractions(device_id);
+            let is_repeated = |ranges| retractions.iter().any(|other| other.is_strict_superset(ranges));
+            retractions
+                .iter()
+                .filter(|retraction| retraction.is_finalized && !is_repeated(&retraction.ranges))
+                .collect()
+        };
         candidates.sort_by_cached_key(|retraction| {
             let has_run = |other: &ShareRange| ranges.as_slice().iter().any(|range| range.run_id == other.run_id);
             let others = retraction.ranges.as_slice();

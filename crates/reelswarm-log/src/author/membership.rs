@@ -9,8 +9,10 @@ use super::wraps::wrap_to_device;
 use super::{Author, AuthorResult};
 use crate::entry::GENESIS_GROUP_ID;
 use crate::keyring::compute_commitment;
-use crate::limits::{MAX_INHERITED_EPOCHS, MAX_INHERITED_FILES, MAX_SURVIVORS};
-use crate::payload::{Admit, Epoch, Genesis, Invitation, JoinRequest, Payload, RemovalTarget, Remove, Role, Wraps};
+use crate::limits::{MAX_FINALIZED_IDS, MAX_INHERITED_EPOCHS, MAX_INHERITED_FILES, MAX_SURVIVORS};
+use crate::payload::{
+    Admit, Epoch, Finalize, Genesis, Invitation, JoinRequest, Payload, RemovalTarget, Remove, Role, Wraps,
+};
 use crate::{AuthorError, EntryId, EntryKind, FileState, GroupId, Keyring, Log, TokenId, VerifiedEntry, sign_entry};
 
 /// Returns the ID and the first entries of a new group, whose only device is an admin.
@@ -113,6 +115,35 @@ impl<'a> Author<'a> {
                 let removal = Remove { target, survivors, revoked_epochs: revoked_epochs.clone() };
                 Ok(sign_entry(signing_key, self.log.group_id(), &Payload::Remove(removal))?)
             })
+            .collect()
+    }
+
+    /// Lets every log drop the holdings of the removed devices, and their shares that a sibling has validly retracted.
+    /// Returns no entry without the group's root key.
+    pub fn finalize_removals(&self) -> AuthorResult {
+        let Ok(root_key) = self.select_admin_key(true) else { return Ok(Vec::new()) };
+        let Log { membership, files, finalizations, .. } = self.log;
+        let (mut device_ids, mut retraction_ids) = (Vec::new(), Vec::new());
+        for device_id in
+            membership.iter_devices().filter(|(_, is_current)| !is_current).map(|(admission, _)| admission.device_id)
+        {
+            // A device that only has a void admission can become current again.
+            if membership.iter_removals(device_id).next().is_some() {
+                device_ids.extend((!finalizations.device_ids.contains(&device_id)).then_some(device_id));
+                let entries = files.get_sibling_retractions(device_id).iter().map(|retraction| &retraction.entry);
+                let entry_ids =
+                    entries.filter(|entry| membership.is_valid_for(entry, device_id)).map(VerifiedEntry::id);
+                retraction_ids.extend(entry_ids.filter(|entry_id| !finalizations.retraction_ids.contains(entry_id)));
+            }
+        }
+        let (mut device_ids, mut retraction_ids) = (device_ids.into_iter(), retraction_ids.into_iter());
+        let payloads = std::iter::repeat_with(|| Finalize {
+            device_ids: device_ids.by_ref().take(MAX_FINALIZED_IDS).collect(),
+            retraction_ids: retraction_ids.by_ref().take(MAX_FINALIZED_IDS).collect(),
+        });
+        payloads
+            .take_while(|finalize| *finalize != Finalize::default())
+            .map(|finalize| Ok(sign_entry(root_key, self.log.group_id(), &Payload::Finalize(finalize))?))
             .collect()
     }
 

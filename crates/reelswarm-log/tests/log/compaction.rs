@@ -3,11 +3,7 @@
 use reelswarm_crypto::FileId;
 use reelswarm_log::*;
 
-use crate::support::{ADMIN, Group, PINNED, SEEDED};
-
-fn count_entries(log: &Log, kind: EntryKind) -> usize {
-    log.iter_entries().filter(|entry| entry.kind() == kind).count()
-}
+use crate::support::{ADMIN, Group, PINNED, SEEDED, count_entries};
 
 #[test]
 fn stale_replica_revives_neither_a_file_nor_a_member() {

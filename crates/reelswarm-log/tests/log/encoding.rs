@@ -187,7 +187,11 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
         Payload::Holdings(Holdings { slot: 0, version: 0, files: vec![(FileRef::new(file_id), PINNED)] }),
     ];
     let entries = payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap());
-    [genesis, admit].into_iter().chain(entries).collect()
+    let mut entries: Vec<_> = [genesis, admit].into_iter().chain(entries).collect();
+    let finalize =
+        Finalize { device_ids: vec![device_id], retraction_ids: vec![entries[EntryKind::Retract as usize].id()] };
+    entries.push(sign_entry(&root_key, group_id, &Payload::Finalize(finalize)).unwrap());
+    entries
 }
 
 #[test]

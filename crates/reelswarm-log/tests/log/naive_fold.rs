@@ -100,11 +100,17 @@ impl NaiveFold {
         records.max_by_key(|(rank, _)| *rank).map(|(_, info)| info.clone())
     }
 
+    fn is_finalized(&self, is_named: impl Fn(&Finalize) -> bool) -> bool {
+        let mut root_entries = self.entries.iter().filter(|(_, author, _)| *author == self.root_id);
+        root_entries.any(|(_, _, payload)| matches!(payload, Payload::Finalize(finalize) if is_named(finalize)))
+    }
+
     fn get_holding(&self, device_id: DeviceId, file_ref: FileRef) -> Holding {
         let mut records = BTreeMap::new();
         for (entry_id, author, payload) in &self.entries {
             if let Payload::Holdings(holdings) = payload
                 && *author == device_id
+                && !self.is_finalized(|finalize| finalize.device_ids.contains(&device_id))
             {
                 records.insert((holdings.version, entry_id), holdings);
             }
@@ -129,7 +135,12 @@ impl NaiveFold {
                     let is_covered = (retract.ranges.as_slice().iter()).any(|range| {
                         range.run_id == number.run_id && (range.first..=range.last).contains(&number.counter)
                     });
-                    is_retracted |= is_covered && (author == number.device || is_sharer(entry_id, author));
+                    let is_finalized = || {
+                        self.is_finalized(|finalize| finalize.retraction_ids.contains(&entry_id))
+                            && self.get_member_id(author) == self.get_member_id(number.device)
+                    };
+                    is_retracted |=
+                        is_covered && (author == number.device || is_sharer(entry_id, author) || is_finalized());
                 }
                 _ if payload.file_id() != Some(file_id) => {}
                 Payload::Share { description, manifest, .. } => {

@@ -281,3 +281,7 @@ pub fn insert_each(group_id: GroupId, entries: &[VerifiedEntry]) -> Log {
     assert!(log.iter_entries().map(VerifiedEntry::id).eq(database));
     log
 }
+
+pub fn count_entries(log: &Log, kind: EntryKind) -> usize {
+    log.iter_entries().filter(|entry| entry.kind() == kind).count()
+}

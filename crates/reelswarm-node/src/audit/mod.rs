@@ -120,18 +120,17 @@ fn write_pending_events(control: &Control) -> Result<(), NodeError> {
         let detail = format!("up to {lost_count} events were not recorded");
         events.push((get_unix_seconds(), Event::Local { action: AuditAction::Gap, file_id: None, detail }));
     }
-    let mut records = Vec::new();
-    for (recorded_at, event) in events {
+    let records = events.into_iter().flat_map(|(recorded_at, event)| {
         let replica = control.lock_replica();
         match event {
-            Event::LogChange(change) => records.extend(describe_change(replica.log(), &change, recorded_at)),
+            Event::LogChange(change) => describe_change(replica.log(), &change, recorded_at),
             Event::Local { action, file_id, detail } => {
                 let record = build_record(replica.log(), recorded_at, action, control.device_id(), file_id);
-                records.push(AuditRecord { detail, ..record });
+                vec![AuditRecord { detail, ..record }]
             }
         }
-    }
-    segments.append_records(&records).inspect_err(|_| audit_log.pending.lock().lost_count += unwritten_count)
+    });
+    segments.append_records(records).inspect_err(|_| audit_log.pending.lock().lost_count += unwritten_count)
 }
 
 /// Returns the records of the first segment whose number is at least `cursor`, and the cursor of the next segment.

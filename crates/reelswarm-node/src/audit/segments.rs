@@ -1,7 +1,7 @@
 //! Stores audit records as JSON lines in numbered files.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
 use super::AuditRecord;
@@ -13,8 +13,6 @@ use crate::json_record::{decode_json_records, encode_json_record};
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// Older segments are deleted. 1 GiB holds about 2.5 million records.
 const MAX_SEGMENT_COUNT: u64 = 256;
-/// Bounds how far one write can exceed `SEGMENT_BYTES`.
-const MAX_RECORDS_PER_WRITE: usize = 2048;
 
 pub(super) struct Segments {
     directory: PathBuf,
@@ -27,25 +25,36 @@ impl Segments {
         Self { directory, last_number: None }
     }
 
-    pub fn append_records(&mut self, records: &[AuditRecord]) -> Result<(), NodeError> {
-        let result = records.chunks(MAX_RECORDS_PER_WRITE).try_for_each(|chunk| self.write_chunk(chunk));
-        result.map_err(describe_io_error("write in", &self.directory))
+    /// Encodes one record at a time, so that a first synchronization does not hold thousands in memory.
+    pub fn append_records(&mut self, records: impl IntoIterator<Item = AuditRecord>) -> Result<(), NodeError> {
+        let mut records = records.into_iter().peekable();
+        while records.peek().is_some() {
+            self.fill_segment(&mut records).map_err(describe_io_error("write in", &self.directory))?;
+        }
+        Ok(())
     }
 
-    fn write_chunk(&mut self, records: &[AuditRecord]) -> io::Result<()> {
+    fn fill_segment(&mut self, records: impl Iterator<Item = AuditRecord>) -> io::Result<()> {
         let mut number = match self.last_number.take() {
             Some(number) => number,
             None => self.list_numbers()?.pop().unwrap_or(0),
         };
-        let content: Vec<u8> = records.iter().map(encode_json_record).collect::<Vec<_>>().concat();
-        let mut file = File::options().create(true).append(true).open(self.get_path(number))?;
+        let file = File::options().create(true).append(true).open(self.get_path(number))?;
         let previous_bytes = file.metadata()?.len();
-        file.write_all(&content)?;
+        let (mut writer, mut size_bytes) = (BufWriter::new(&file), previous_bytes);
+        for line in records.map(|record| encode_json_record(&record)) {
+            writer.write_all(&line)?;
+            size_bytes += line.len() as u64;
+            if size_bytes >= SEGMENT_BYTES {
+                break;
+            }
+        }
+        writer.flush()?;
         file.sync_data()?;
         if previous_bytes == 0 {
             sync_parent_directory(&self.get_path(number))?;
         }
-        if previous_bytes + content.len() as u64 >= SEGMENT_BYTES {
+        if size_bytes >= SEGMENT_BYTES {
             number += 1;
             for expired_number in self.list_numbers()?.into_iter().filter(|other| other + MAX_SEGMENT_COUNT <= number) {
                 fs::remove_file(self.get_path(expired_number))?;
@@ -99,11 +108,11 @@ mod tests {
             file_name: None,
             detail: "x".repeat(detail_bytes as usize),
         };
-        Segments::new(directory.path().into()).append_records(&[build_record(1, 0)]).unwrap();
+        Segments::new(directory.path().into()).append_records([build_record(1, 0)]).unwrap();
         let mut segments = Segments::new(directory.path().into());
         fs::write(segments.get_path(MAX_SEGMENT_COUNT - 1), "\n{\"recorded_at\":2").unwrap();
         for record in [build_record(3, SEGMENT_BYTES), build_record(4, 0)] {
-            segments.append_records(&[record]).unwrap();
+            segments.append_records([record]).unwrap();
         }
         let (mut times, mut next_cursor) = (Vec::new(), Some(0));
         while let Some(cursor) = next_cursor {

@@ -126,11 +126,8 @@ impl Driver {
     }
 
     fn start_write(&mut self, batch: WriteBatch) {
-        let batch = DatabaseBatch {
-            inserted_entries: batch.inserted_entries.into_iter().map(|(id, bytes)| (*id.as_bytes(), bytes)).collect(),
-            deleted_entries: batch.deleted_entries.iter().map(|id| *id.as_bytes()).collect(),
-            local_records: batch.local_records,
-        };
+        let WriteBatch { inserted_entries, deleted_entries, local_records } = batch;
+        let batch = DatabaseBatch { inserted_entries, deleted_entries, local_records };
         let control = self.control.clone();
         self.writes.spawn(async move {
             let Err(error) = control.commit_batch(batch).await else { return Event::WriteCompleted };

@@ -137,15 +137,13 @@ fn insert_missing_entries(
     log: &mut Log,
     entries: Vec<VerifiedEntry>,
 ) -> Result<(), DatabaseError> {
-    let (mut batch, mut added_entries) = (DatabaseBatch::default(), Vec::new());
+    let mut batch = DatabaseBatch::default();
     for entry in entries {
         if let InsertOutcome::Applied(change) = log.insert(entry) {
-            added_entries.extend(change.added);
-            batch.deleted_entries.extend(change.dropped.iter().map(|entry| *entry.id().as_bytes()));
+            batch.inserted_entries.extend(change.added);
+            batch.deleted_entries.extend(change.dropped.iter().map(VerifiedEntry::id));
         }
     }
-    let retained_entries = added_entries.iter().filter(|entry| log.contains_entry(entry.id()));
-    batch.inserted_entries =
-        retained_entries.map(|entry| (*entry.id().as_bytes(), entry.as_bytes().to_vec())).collect();
+    batch.inserted_entries.retain(|entry| log.contains_entry(entry.id()));
     if batch.inserted_entries.is_empty() { Ok(()) } else { database.commit_batch(&batch) }
 }

@@ -67,8 +67,7 @@ pub fn import_device(
 ) -> Result<Enrollment, NodeError> {
     let mut setup = PendingSetup::begin(directory, network, &[])?;
     (setup.signing_key, setup.agreement_key) = (signing_key, agreement_key);
-    let inserted_entries = log.iter_entries().map(|entry| (*entry.id().as_bytes(), entry.as_bytes().to_vec()));
-    let batch = DatabaseBatch { inserted_entries: inserted_entries.collect(), ..DatabaseBatch::default() };
+    let batch = DatabaseBatch { inserted_entries: log.iter_entries().cloned().collect(), ..DatabaseBatch::default() };
     EntryDatabase::open(&directory.database_path())?.commit_batch(&batch)?;
     setup.commit(log)
 }

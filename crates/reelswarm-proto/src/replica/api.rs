@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
-use reelswarm_log::{DeviceInfo, EntryId, FileDescription, JoinRequest, Log, LogChange, RemovalTarget, TokenId};
+use reelswarm_log::{
+    DeviceInfo, EntryId, FileDescription, JoinRequest, Log, LogChange, RemovalTarget, TokenId, VerifiedEntry,
+};
 
 use super::{ReplicaError, VerificationJob, VerifiedBatch};
 
@@ -211,7 +213,7 @@ pub enum Action {
 /// One transaction. No entry ID or key occurs twice in it.
 #[derive(Clone, Debug, Default)]
 pub struct WriteBatch {
-    pub inserted_entries: Vec<(EntryId, Vec<u8>)>,
+    pub inserted_entries: Vec<VerifiedEntry>,
     pub deleted_entries: Vec<EntryId>,
     /// `None` deletes the key.
     pub local_records: Vec<(Vec<u8>, Option<Vec<u8>>)>,

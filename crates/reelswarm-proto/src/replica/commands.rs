@@ -67,7 +67,9 @@ impl Replica {
             Command::Admit { request, token_id, root_key } => attach_root_key(author, root_key.as_deref())
                 .admit_device_with_token(request, token_id, &mut self.rng)?,
             Command::Remove { target, root_key } => {
-                attach_root_key(author, root_key.as_deref()).remove_target(target)?
+                let author = attach_root_key(author, root_key.as_deref());
+                // Only removals leave entries to finalize, so doing it for the earlier ones at each bounds them.
+                [author.remove_target(target)?, author.finalize_removals()?].concat()
             }
             Command::RestoreShare { file_id, root_key } => {
                 attach_root_key(author, root_key.as_deref()).restore_share(file_id)?

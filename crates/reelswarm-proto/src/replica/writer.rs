@@ -101,7 +101,7 @@ impl Replica {
             transaction.entry_changes.remove(&entry.id());
         }
         let inserted_entries = transaction.entry_changes.values().flatten().chain(&transaction.authored_entries);
-        batch.inserted_entries.extend(inserted_entries.map(|entry| (entry.id(), entry.as_bytes().to_vec())));
+        batch.inserted_entries.extend(inserted_entries.cloned());
         batch
             .deleted_entries
             .extend(transaction.entry_changes.iter().filter_map(|(id, entry)| entry.is_none().then_some(id)));

@@ -11,14 +11,13 @@ use reelswarm_log::EntryId;
 use super::message::{MAX_ANNOUNCED_IDS, MAX_ENTRIES_PER_MESSAGE, ShortId, SyncMessage, read_payload};
 use super::neighbours::Neighbours;
 use super::peers::Peers;
+use super::rate_limit::{Rate, TokenBucket};
 use super::{EntryClass, EntryReader, EntrySummary, Outbox};
 
-/// Under sustained load announcements are batched for this long, because packet headers exceed their payload.
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
-/// The same while only background entries wait. In a storm of `seed` commands, announcements are most of the traffic.
-const BACKGROUND_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// Announcements that an idle device sends without delay.
-const ANNOUNCEMENT_BURST: u32 = 8;
+/// Rounds of announcements. Under sustained load they are batched, because packet headers exceed their payload.
+const ANNOUNCEMENT_RATE: Rate = Rate { burst_tokens: 8, tokens_per_second: 5 };
+/// Rounds with only background entries. In a storm of `seed` commands they are most of the traffic.
+const BACKGROUND_ANNOUNCEMENT_RATE: Rate = Rate { burst_tokens: 32, tokens_per_second: 1 };
 const PULL_TIMEOUT: Duration = Duration::from_millis(400);
 /// Missing entries that are tracked because one peer announced them first. Its further announcements are dropped.
 const MAX_PULLS_PER_PEER: usize = MAX_ANNOUNCED_IDS;
@@ -49,18 +48,8 @@ pub(super) struct Gossip {
     queued_announcements: Vec<Forward>,
     /// Whether `queued_announcements` has an entry of another class than `Background`.
     has_foreground_announcement: bool,
-    /// When each token bucket of announcements will be full again.
-    foreground_refill_time: Duration,
-    background_refill_time: Duration,
-}
-
-fn take_announcement_token(refill_time: &mut Duration, interval: Duration, now: Duration) -> bool {
-    let next_refill_time = now.max(*refill_time) + interval;
-    let has_token = next_refill_time <= now + interval * ANNOUNCEMENT_BURST;
-    if has_token {
-        *refill_time = next_refill_time;
-    }
-    has_token
+    foreground_bucket: TokenBucket,
+    background_bucket: TokenBucket,
 }
 
 pub(super) fn push_entries(peer: DeviceId, mut entry_ids: &[EntryId], reader: &impl EntryReader, outbox: &mut Outbox) {
@@ -141,11 +130,11 @@ impl Gossip {
     ) {
         let pushes = std::mem::take(&mut self.queued_pushes);
         let mut announcements = Vec::new();
-        let is_foreground_due = self.has_foreground_announcement
-            && take_announcement_token(&mut self.foreground_refill_time, ANNOUNCEMENT_INTERVAL, now);
+        let is_foreground_due =
+            self.has_foreground_announcement && self.foreground_bucket.take_tokens(ANNOUNCEMENT_RATE, 1, now);
         if is_foreground_due
             || (!self.queued_announcements.is_empty()
-                && take_announcement_token(&mut self.background_refill_time, BACKGROUND_ANNOUNCEMENT_INTERVAL, now))
+                && self.background_bucket.take_tokens(BACKGROUND_ANNOUNCEMENT_RATE, 1, now))
         {
             self.has_foreground_announcement = false;
             announcements = std::mem::take(&mut self.queued_announcements);

@@ -73,6 +73,8 @@ pub enum SyncMessage {
     Probe {
         summary: SetSummary,
         should_subscribe: bool,
+        /// The sender has enough other subscriptions, so a busy receiver may refuse this one.
+        has_other_links: bool,
     },
     ProbeReply {
         summary: SetSummary,

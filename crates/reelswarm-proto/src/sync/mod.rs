@@ -51,7 +51,7 @@ pub enum EntryClass {
     Membership,
     /// Flooded inside a site without a preceding announcement: `Offer`, `Abandon`, `Share`, `Grant` and `Retract`.
     Urgent,
-    /// Announced by ID and sent on request: `Holdings`, and entries of an unknown version.
+    /// Announced by ID and sent on request: `Holdings`, `Finalize`, and entries of an unknown version.
     Background,
 }
 
@@ -73,7 +73,7 @@ impl From<&VerifiedEntry> for EntrySummary {
             EntryKind::Offer | EntryKind::Abandon | EntryKind::Share | EntryKind::Grant | EntryKind::Retract => {
                 EntryClass::Urgent
             }
-            EntryKind::Holdings | EntryKind::Unknown => EntryClass::Background,
+            EntryKind::Holdings | EntryKind::Finalize | EntryKind::Unknown => EntryClass::Background,
         };
         Self { entry_id: entry.id(), author: entry.author(), class, size_bytes: entry.as_bytes().len() }
     }

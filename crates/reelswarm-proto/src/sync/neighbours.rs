@@ -20,6 +20,8 @@ const SITE_SUBSCRIPTION_COUNT: usize = 3;
 const MIN_SITE_SUBSCRIPTION_COUNT: usize = 2;
 /// Subscriptions that a device accepts. A refused device keeps searching, and each of its probes compares roots.
 const MAX_SUBSCRIBER_COUNT: usize = 12;
+/// The limit for subscribers that have other links. Gossip traffic is proportional to a device's number of neighbours.
+const PREFERRED_SUBSCRIBER_COUNT: usize = 5;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
 const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -76,9 +78,10 @@ impl Neighbours {
     }
 
     /// Creates or renews the subscription of `peer`, and returns false if there are too many subscribers.
-    pub fn accept_subscriber(&mut self, peer: DeviceId, now: Duration) -> bool {
-        let is_accepted =
-            self.subscriber_deadlines.len() < MAX_SUBSCRIBER_COUNT || self.subscriber_deadlines.contains_key(&peer);
+    pub fn accept_subscriber(&mut self, peer: DeviceId, has_other_links: bool, now: Duration) -> bool {
+        self.remove_subscriber(peer);
+        let max_count = if has_other_links { PREFERRED_SUBSCRIBER_COUNT } else { MAX_SUBSCRIBER_COUNT };
+        let is_accepted = self.subscriber_deadlines.len() < max_count;
         if is_accepted {
             self.subscriber_deadlines.insert(peer, now + SUBSCRIBER_TIMEOUT);
         }
@@ -116,8 +119,10 @@ impl Neighbours {
         now: Duration,
     ) {
         let should_subscribe = should_subscribe || self.is_subscribed_to(peer);
+        let other_count = self.subscriptions.iter().filter(|subscription| subscription.peer != peer).count();
+        let has_other_links = other_count >= MIN_SITE_SUBSCRIPTION_COUNT;
         self.probe_times.entry(peer).or_insert_with(|| {
-            outbox.send_message(peer, SyncMessage::Probe { summary, should_subscribe });
+            outbox.send_message(peer, SyncMessage::Probe { summary, should_subscribe, has_other_links });
             now
         });
     }
@@ -142,6 +147,7 @@ impl Neighbours {
             }
             Some(index) => {
                 self.subscriptions.remove(index);
+                self.reset_search_backoff();
             }
             None if is_subscribed => {
                 self.subscriptions.push(Subscription { peer, renewal_time });

@@ -11,39 +11,41 @@ pub(crate) struct Rate {
     pub tokens_per_second: u64,
 }
 
+#[derive(Default)]
+pub(crate) struct TokenBucket {
+    /// When the bucket will be full again.
+    refill_time: Duration,
+}
+
+impl TokenBucket {
+    /// Takes `token_count` tokens if the bucket has them, and returns whether it did.
+    pub fn take_tokens(&mut self, rate: Rate, token_count: u64, now: Duration) -> bool {
+        let get_refill_duration = |count: u64| Duration::from_micros(count * 1_000_000 / rate.tokens_per_second);
+        let refill_time = self.refill_time.max(now) + get_refill_duration(token_count);
+        let has_tokens = refill_time <= now + get_refill_duration(rate.burst_tokens);
+        if has_tokens {
+            self.refill_time = refill_time;
+        }
+        has_tokens
+    }
+}
+
 pub(crate) struct RateLimiter {
     pub rate: Rate,
-    /// When each bucket will be full again. A full bucket needs no record.
-    refill_times: BTreeMap<DeviceId, Duration>,
+    /// A full bucket needs no record.
+    buckets: BTreeMap<DeviceId, TokenBucket>,
 }
 
 impl RateLimiter {
     pub fn new(rate: Rate) -> Self {
-        Self { rate, refill_times: BTreeMap::new() }
+        Self { rate, buckets: BTreeMap::new() }
     }
 
-    pub fn has_tokens(&self, device: DeviceId, token_count: u64, now: Duration) -> bool {
-        self.get_refill_time(device, token_count, now) <= now + self.get_refill_duration(self.rate.burst_tokens)
-    }
-
-    /// Takes `token_count` tokens if the bucket of `device` has them, and returns whether it did.
     pub fn take_tokens(&mut self, device: DeviceId, token_count: u64, now: Duration) -> bool {
-        let has_tokens = self.has_tokens(device, token_count, now);
-        if has_tokens {
-            self.refill_times.insert(device, self.get_refill_time(device, token_count, now));
-        }
-        has_tokens
+        self.buckets.entry(device).or_default().take_tokens(self.rate, token_count, now)
     }
 
     pub fn remove_full_buckets(&mut self, now: Duration) {
-        self.refill_times.retain(|_, refill_time| *refill_time > now);
-    }
-
-    fn get_refill_time(&self, device: DeviceId, token_count: u64, now: Duration) -> Duration {
-        self.refill_times.get(&device).map_or(now, |&time| time.max(now)) + self.get_refill_duration(token_count)
-    }
-
-    fn get_refill_duration(&self, token_count: u64) -> Duration {
-        Duration::from_micros(token_count * 1_000_000 / self.rate.tokens_per_second)
+        self.buckets.retain(|_, bucket| bucket.refill_time > now);
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::EntryId;
 
-use super::message::{SyncMessage, read_payload};
+use super::message::{MAX_ENTRIES_PER_MESSAGE, SyncMessage, read_payload};
 use super::peers::{Peers, SiteId};
 use super::{EntryReader, Outbox};
 
@@ -17,7 +17,7 @@ const MAX_QUEUED_ENTRIES: usize = 4096;
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Allows for a TCP and a TLS handshake at a round trip of 100 ms. Doubles in each round.
 const SEARCH_TIMEOUT: Duration = Duration::from_millis(350);
-/// After this many rounds without a delivery, the queue of a site is left to reconciliation.
+/// After this many rounds without a delivery, the queue of a site is suspended.
 const MAX_SEARCH_ROUNDS: u32 = 4;
 /// Devices whose dials are raced in one round.
 const SEARCH_WIDTH: usize = 2;
@@ -35,11 +35,15 @@ struct SiteQueue {
     deadline: Option<Duration>,
     is_searching: bool,
     search_round: u32,
+    /// The queue has only entries whose delivery failed before. Another failure leaves them to reconciliation.
+    is_resumed: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Relay {
     queues: BTreeMap<SiteId, SiteQueue>,
+    /// The newest undelivered entries for each unreachable site, as many as fit in one message.
+    suspended_ids: BTreeMap<SiteId, Vec<EntryId>>,
     last_sequence: u32,
 }
 
@@ -54,7 +58,17 @@ impl Relay {
             if queue.entry_ids.len() < MAX_QUEUED_ENTRIES {
                 queue.entry_ids.push(entry_id);
                 queue.is_urgent |= is_urgent;
+                queue.is_resumed = false;
             }
+        }
+    }
+
+    /// Retries the suspended queues of the sites that pass `filter`. After a partition, reconciliation would take
+    /// seconds to carry their entries to every site.
+    pub fn resume_queues(&mut self, filter: impl Fn(SiteId) -> bool) {
+        for (site, entry_ids) in self.suspended_ids.extract_if(.., |site, _| filter(*site)) {
+            let resumed_queue = SiteQueue { is_urgent: true, is_resumed: true, ..SiteQueue::default() };
+            self.queues.entry(site).or_insert(resumed_queue).entry_ids.extend(entry_ids);
         }
     }
 
@@ -89,6 +103,11 @@ impl Relay {
                 return true;
             }
             if queue.search_round == MAX_SEARCH_ROUNDS {
+                if !queue.is_resumed {
+                    let entry_ids = self.suspended_ids.entry(site).or_default();
+                    entry_ids.append(&mut queue.entry_ids);
+                    entry_ids.drain(..entry_ids.len().saturating_sub(MAX_ENTRIES_PER_MESSAGE));
+                }
                 return false;
             }
             let width = if queue.is_urgent { URGENT_SEARCH_WIDTH } else { SEARCH_WIDTH };

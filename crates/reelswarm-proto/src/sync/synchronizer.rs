@@ -153,6 +153,7 @@ impl Synchronizer {
             EntryOrigin::Batch(batch_id) => {
                 let Some(batch) = self.verification.get_batch(batch_id) else { return };
                 source = Some(batch.peer);
+                self.relay.resume_queues(|site| self.peers.get_site(entry.author) == Some(site));
                 if batch.is_from_session {
                     should_push = false;
                     let session = self.reconciler.sessions.get_mut(&batch.peer);
@@ -267,7 +268,9 @@ impl Synchronizer {
     ) -> Result<(), ProtocolViolation> {
         let now = self.now;
         match message {
-            SyncMessage::Probe { summary, should_subscribe } => self.handle_probe(peer, summary, should_subscribe),
+            SyncMessage::Probe { summary, should_subscribe, has_other_links } => {
+                self.handle_probe(peer, summary, should_subscribe, has_other_links);
+            }
             SyncMessage::ProbeReply { summary, is_subscribed } => {
                 let is_neighbour = self.neighbours.is_neighbour(peer);
                 if self.neighbours.handle_reply(peer, is_subscribed, &mut self.peers, &mut self.outbox, now) {
@@ -329,12 +332,18 @@ impl Synchronizer {
         Ok(())
     }
 
-    fn handle_probe(&mut self, peer: DeviceId, peer_summary: SetSummary, should_subscribe: bool) {
+    fn handle_probe(
+        &mut self,
+        peer: DeviceId,
+        peer_summary: SetSummary,
+        should_subscribe: bool,
+        has_other_links: bool,
+    ) {
         // A request may have waited in a socket buffer during a suspension, so only replies end the syncing state.
         if self.state == SyncState::Ready {
             self.compare_roots(peer, peer_summary, self.neighbours.is_neighbour(peer));
         }
-        let is_subscribed = should_subscribe && self.neighbours.accept_subscriber(peer, self.now);
+        let is_subscribed = should_subscribe && self.neighbours.accept_subscriber(peer, has_other_links, self.now);
         let summary = self.summarize_set();
         self.outbox.send_message(peer, SyncMessage::ProbeReply { summary, is_subscribed });
         if !self.neighbours.has_subscriptions() && self.get_presence(peer) != Presence::Reachable {
@@ -426,6 +435,7 @@ impl Synchronizer {
     fn set_state(&mut self, state: SyncState) {
         self.ready_peer_deadline = None;
         if std::mem::replace(&mut self.state, state) != state && state == SyncState::Ready {
+            self.relay.resume_queues(|_| true);
             // Ready peers did not pull from this device while it was syncing.
             self.has_unannounced_entries = true;
             self.report_unannounced_entries();

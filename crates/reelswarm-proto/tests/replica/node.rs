@@ -55,9 +55,10 @@ impl Disk {
     }
 
     fn apply_batch(&mut self, batch: WriteBatch) {
-        for (entry_id, bytes) in batch.inserted_entries {
+        for entry in batch.inserted_entries {
+            let entry_id = entry.id();
             assert!(!batch.deleted_entries.contains(&entry_id), "entry {entry_id} occurs twice in one batch");
-            self.entries.insert(entry_id, VerifiedEntry::from_trusted_bytes(&bytes).unwrap());
+            self.entries.insert(entry_id, entry);
         }
         self.entries.retain(|entry_id, _| !batch.deleted_entries.contains(entry_id));
         for (key, value) in batch.local_records {

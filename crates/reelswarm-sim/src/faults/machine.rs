@@ -31,8 +31,7 @@ pub(super) struct Disk {
 impl Disk {
     /// Returns the inserted entries.
     pub fn apply_batch(&mut self, batch: WriteBatch) -> Vec<VerifiedEntry> {
-        let parse_entry = |bytes| VerifiedEntry::from_trusted_bytes(bytes).expect("a replica stores valid entries");
-        let entries: Vec<_> = batch.inserted_entries.iter().map(|(_, bytes)| parse_entry(bytes)).collect();
+        let entries = batch.inserted_entries;
         self.entries.retain(|entry_id, _| !batch.deleted_entries.contains(entry_id));
         self.entries.extend(entries.iter().map(|entry| (entry.id(), entry.clone())));
         for (key, value) in batch.local_records {

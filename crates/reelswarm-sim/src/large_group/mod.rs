@@ -39,7 +39,7 @@ pub struct LargeGroupOptions {
     #[arg(long, default_value_t = 36)]
     pub replica_count: usize,
     /// The simulated duration of each traffic measurement and of the partition.
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = 30)]
     pub phase_s: u32,
 }
 

@@ -153,7 +153,7 @@ impl ReplicaNode {
                 Action::FetchCopy(file_id) => outputs.push(Output::FetchCopy(file_id)),
                 Action::VerifyEntries(job) => report_event(Event::EntriesVerified(job.run(&mut self.rng))),
                 Action::Persist(batch) => {
-                    self.written_entries.extend(batch.inserted_entries.iter().map(|(entry_id, _)| entry_id));
+                    self.written_entries.extend(batch.inserted_entries.iter().map(VerifiedEntry::id));
                     batch.deleted_entries.iter().for_each(|entry_id| _ = self.written_entries.remove(entry_id));
                     report_event(Event::WriteCompleted);
                 }

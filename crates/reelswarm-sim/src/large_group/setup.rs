@@ -35,6 +35,7 @@ pub fn start_group(options: &LargeGroupOptions, rng: &mut StdRng) -> Result<(Net
         replacement_count: 0,
         week_length: 0,
         should_defer_signing: true,
+        is_root_key_offline: false,
         daemon_infos: (0..options.replica_count).map(describe_replica).collect(),
     };
     config.validate_counts()?;
@@ -48,12 +49,12 @@ pub fn start_group(options: &LargeGroupOptions, rng: &mut StdRng) -> Result<(Net
     let mut template = Synchronizer::new(network.hosts[0].device_id, StdRng::from_rng(rng), Duration::ZERO);
     base.iter_entries().for_each(|entry| template.insert_entry(entry.into(), EntryOrigin::Disk));
     let credentials = load_credentials(&base, &index.daemon_devices);
-    let peers: Vec<_> = base.iter_current_devices().collect();
-    for (device_index, device) in index.devices.iter().enumerate() {
-        let device_id = device.signing_key.device_id();
-        let mut synchronizer = Synchronizer::new(device_id, StdRng::from_rng(rng), Duration::ZERO);
+    let device_ids: Vec<_> = index.devices.iter().map(|device| device.signing_key.device_id()).collect();
+    let create_synchronizer = |&device_id| Synchronizer::new(device_id, StdRng::from_rng(rng), Duration::ZERO);
+    let mut synchronizers: Vec<_> = device_ids.iter().map(create_synchronizer).collect();
+    add_devices(&mut synchronizers, &base);
+    for (device_index, (device_id, mut synchronizer)) in device_ids.into_iter().zip(synchronizers).enumerate() {
         synchronizer.copy_entry_set(&template);
-        peers.iter().for_each(|peer| synchronizer.set_device(peer.device_id, peer.info.map(|info| &*info.site)));
         let log = LayeredLog { base: base.clone(), recent: credentials.clone() };
         let tick_time = Duration::from_micros(rng.random_range(0..250_000));
         network.add_host(
@@ -64,6 +65,22 @@ pub fn start_group(options: &LargeGroupOptions, rng: &mut StdRng) -> Result<(Net
         );
     }
     Ok((network, index.daemon_devices))
+}
+
+/// Runs on all cores, because 10,000 devices take 100 million calls.
+fn add_devices(synchronizers: &mut [Synchronizer], log: &Log) {
+    let devices: Vec<_> = log.iter_current_devices().collect();
+    let add_to_one = |synchronizer: &mut Synchronizer| {
+        devices
+            .iter()
+            .for_each(|device| synchronizer.set_device(device.device_id, device.info.map(|info| &*info.site)));
+    };
+    let chunk_length = synchronizers.len().div_ceil(std::thread::available_parallelism().map_or(1, usize::from));
+    std::thread::scope(|scope| {
+        for chunk in synchronizers.chunks_mut(chunk_length) {
+            scope.spawn(move || chunk.iter_mut().for_each(add_to_one));
+        }
+    });
 }
 
 pub fn start_replica(device: &DeviceSecrets, log: Log, rng: &mut StdRng, now: Duration) -> Result<Node> {

@@ -60,6 +60,9 @@ pub struct ReferenceConfig {
     /// removal, a week before the end and at the end. That skips nearly all entries that compaction would drop.
     #[arg(long = "defer-signing")]
     pub should_defer_signing: bool,
+    /// Removes devices without the root key, so that nothing of a removed device is finalized and compacted.
+    #[arg(long = "offline-root-key")]
+    pub is_root_key_offline: bool,
     /// Additional devices that share and hold nothing and are never replaced, for daemons to run as.
     #[arg(skip)]
     pub daemon_infos: Vec<DeviceInfo>,
@@ -91,6 +94,7 @@ impl Default for ReferenceConfig {
             replacement_count: 100,
             week_length: 750_000,
             should_defer_signing: false,
+            is_root_key_offline: false,
             daemon_infos: Vec::new(),
         }
     }
@@ -212,6 +216,7 @@ struct Generator<'a> {
     /// The files of each device whose retraction it has not signed yet.
     unsigned_retractions: Vec<Vec<FileId>>,
     should_defer_signing: bool,
+    has_root_key: bool,
     history_length: usize,
     visit_entry: &'a mut dyn FnMut(&VerifiedEntry),
     rng: StdRng,
@@ -242,6 +247,7 @@ impl<'a> Generator<'a> {
             files: Vec::new(),
             unsigned_retractions: vec![Vec::new(); config.device_count],
             should_defer_signing: config.should_defer_signing,
+            has_root_key: !config.is_root_key_offline,
             history_length: 0,
             visit_entry,
             rng,
@@ -440,6 +446,11 @@ impl<'a> Generator<'a> {
         let new_device = self.admit_sibling(device_index);
         let old_device = std::mem::replace(&mut self.index.devices[device_index], new_device);
         let target = RemovalTarget::Device(old_device.signing_key.device_id());
+        // As `remove` does on the device that has the root key.
+        let admin = Author::new(&self.index.log, &self.index.devices[ADMIN_INDEX].signing_key, &self.admin_keyring);
+        self.insert_entries(
+            if self.has_root_key { admin.with_root_key(&self.index.root_key) } else { admin }.finalize_removals(),
+        );
         self.publish(ADMIN_INDEX, |author, _| author.remove_target(target));
         self.publish(ADMIN_INDEX, |author, rng| author.rotate_epoch(rng));
         self.publish_device_info(device_index);
@@ -475,7 +486,7 @@ mod tests {
             replacement_count: 3,
             week_length: 200,
             should_defer_signing,
-            daemon_infos: Vec::new(),
+            ..ReferenceConfig::default()
         };
         let mut history = Vec::new();
         let ReferenceIndex { log, devices, week_old_entries, .. } =

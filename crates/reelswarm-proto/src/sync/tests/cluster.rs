@@ -67,6 +67,7 @@ pub struct Node {
 #[derive(Debug, Default)]
 pub struct Traffic {
     pub wire_bytes: usize,
+    pub announcement_count: usize,
     pub entry_copy_count: usize,
     pub cross_site_copy_count: usize,
 }
@@ -252,6 +253,7 @@ impl Cluster {
             SyncMessage::Entries { entries, .. } => entries.len(),
             _ => 0,
         };
+        self.traffic.announcement_count += usize::from(matches!(message, SyncMessage::Announce { .. }));
         self.traffic.entry_copy_count += copy_count;
         self.traffic.cross_site_copy_count += if is_cross_site { copy_count } else { 0 };
         self.schedule_event(open_time.max(self.now) + delay, receiver, Some((sender, message)));

@@ -50,6 +50,7 @@ fn check_large_group(node_count: usize) {
     let idle_rate = cluster.traffic.wire_bytes / node_count / 20;
     println!("idle: {idle_rate} B/s per node");
     assert!(idle_rate < 1000);
+    assert!(cluster.nodes.iter().all(|node| node.synchronizer.list_neighbours().len() <= 8));
     for is_third_frozen in [false, true] {
         for (index, node) in cluster.nodes.iter_mut().enumerate() {
             node.is_frozen = is_third_frozen && (index / SITE_COUNT).is_multiple_of(3);
@@ -179,4 +180,33 @@ fn bulk_load_takes_membership_first_and_resumes_with_another_peer() {
     assert!(cluster.is_converged());
     assert!(cluster.nodes[0].verified_entries[..1000].iter().all(|entry| entry.class == Membership));
     assert_eq!(cluster.traffic.entry_copy_count, ENTRY_COUNT);
+}
+
+#[test]
+fn author_relays_again_what_it_published_while_isolated() {
+    let mut cluster = start_cluster(60, SITE_COUNT);
+    cluster.is_blocked = |first, second| first == 0 || second == 0;
+    cluster.publish_entry(0, Urgent);
+    cluster.advance_seconds(20);
+    cluster.is_blocked = |_, _| false;
+    cluster.run_until(3, |cluster| cluster.get_state(0) == SyncState::Ready);
+    assert!(cluster.run_until(5, Cluster::is_converged) < Duration::from_millis(500));
+}
+
+#[test]
+fn sustained_background_entries_are_announced_in_batches() {
+    let mut cluster = start_cluster(30, 1);
+    for number in 0..120 {
+        if number == 60 {
+            cluster.traffic = Traffic::default();
+        }
+        cluster.publish_entry(number % 30, Background);
+        cluster.advance_clock(Duration::from_millis(333));
+    }
+    assert!(
+        cluster.traffic.announcement_count <= 30 * 6 * 20,
+        "expected one a second on each link: {:?}",
+        cluster.traffic
+    );
+    cluster.run_until(5, Cluster::is_converged);
 }

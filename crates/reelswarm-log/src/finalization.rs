@@ -1,0 +1,57 @@
+//! Folds `Finalize` entries, with which the root key lets the log compact what removed devices leave behind.
+//!
+//! An admin's removal and a sibling's retraction can both be voided later, so neither may drop an entry by itself.
+//! Nothing voids an entry of the root key. It only confirms: a retraction by another member stays without effect.
+
+use std::collections::HashSet;
+
+use reelswarm_crypto::DeviceId;
+
+use crate::payload::{Finalize, Payload};
+use crate::{EntryId, EntryKind, Log, LogChange, VerifiedEntry};
+
+#[derive(Clone, Default)]
+pub(crate) struct Finalizations {
+    pub device_ids: HashSet<DeviceId>,
+    pub retraction_ids: HashSet<EntryId>,
+    /// Stored retractions in `retraction_ids` that have not been applied, because their author is not known to be a
+    /// sibling of the sharing device.
+    unapplied_retractions: Vec<VerifiedEntry>,
+}
+
+impl Log {
+    pub(crate) fn add_finalization(&mut self, finalize: Finalize, change: &mut LogChange) {
+        for device_id in finalize.device_ids {
+            self.finalizations.device_ids.insert(device_id);
+            // The removal may not have arrived yet.
+            if self.is_current(device_id) {
+                self.holdings.set_indexed(device_id, false);
+                change.is_validity_changed = true;
+            }
+            change.dropped.extend(self.holdings.take_slots(device_id));
+        }
+        for entry_id in finalize.retraction_ids {
+            if self.finalizations.retraction_ids.insert(entry_id) {
+                self.finalizations.unapplied_retractions.extend(self.get_entry(entry_id).cloned());
+            }
+        }
+    }
+
+    /// Ends an insertion: applies the finalized retractions for which `change` has supplied the last missing entry.
+    pub(crate) fn apply_finalized_retractions(&mut self, change: &mut LogChange) {
+        use EntryKind::{Admit, Finalize, Retract};
+        let Finalizations { retraction_ids, unapplied_retractions, .. } = &mut self.finalizations;
+        if !change.added.iter().any(|entry| matches!(entry.kind(), Admit | Retract | Finalize)) {
+            return;
+        }
+        unapplied_retractions.extend(change.added.iter().filter(|entry| retraction_ids.contains(&entry.id())).cloned());
+        unapplied_retractions.retain(|entry| {
+            let Some(Payload::Retract(retract)) = entry.decode_payload() else { return false };
+            let is_sibling = self.membership.have_common_member(entry.author(), retract.device_id);
+            if is_sibling {
+                self.files.finalize_retraction(entry, &retract, change);
+            }
+            !is_sibling
+        });
+    }
+}
