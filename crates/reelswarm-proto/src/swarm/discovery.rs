@@ -164,7 +164,7 @@ impl Discovery {
         };
 
         let missing_neighbour_count = match self.last_announce_time {
-            None => INITIAL_NEIGHBOUR_COUNT,
+            None => tune!("NC", INITIAL_NEIGHBOUR_COUNT) as usize,
             Some(_) => {
                 MIN_NEIGHBOUR_COUNT.min(self.fetcher_count.saturating_sub(1) as usize).saturating_sub(neighbour_count)
             }

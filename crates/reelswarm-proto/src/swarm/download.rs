@@ -153,7 +153,12 @@ impl Exchange {
         let max_claim_count =
             self.download.max_buffered_count.saturating_sub(self.download.storing_pieces.len() as usize);
         let missing_count = self.layout.piece_count() - self.stored_pieces.len();
-        let remaining_seconds = f64::from(missing_count.max(1)) / self.download.window.get_rate(context.now);
+        let is_active = self.peers.iter().any(|peer| !peer.claims.is_empty());
+        let remaining_seconds = if is_active {
+            f64::from(missing_count) / self.download.window.get_rate(context.now)
+        } else {
+            f64::INFINITY
+        };
         for peer_index in peer_indexes {
             while load.total() < max_claim_count
                 && self.peers[peer_index].can_take_claim(remaining_seconds)

@@ -17,7 +17,7 @@ const MAX_HOLDER_COUNT: usize = 8;
 impl Exchange {
     pub fn select_piece(&self, sender: &Peer, suggested_index: Option<u32>, context: &mut Context<'_>) -> Option<u32> {
         // A piece that has entered the site is not imported again.
-        let is_import = !sender.is_mesh() && !self.download.is_mesh_stalled;
+        let is_import = !sender.is_same_site && !self.download.is_mesh_stalled;
         let is_reliable =
             |peer: &Peer| !peer.has_slow_uplink && peer.late_claims.is_empty() && !peer.has_late_upload(context.now);
         let neighbours: Vec<&Peer> =
@@ -43,7 +43,11 @@ impl Exchange {
             match self.peers.iter().filter(is_competitor).collect::<Vec<_>>().as_slice() {
                 [] => words.next().map(|(word_index, word)| word_index as u32 * 64 + word.trailing_zeros()),
                 peers => {
-                    let end_word_count = if sender.is_mesh() { END_WORD_COUNT } else { END_WORD_COUNT * STRIPE_COUNT };
+                    let end_word_count = if sender.is_mesh() {
+                        tune!("EW", END_WORD_COUNT) as usize
+                    } else {
+                        END_WORD_COUNT * STRIPE_COUNT
+                    };
                     select_rarest(words, end_word_count, peers, context.rng)
                 }
             }

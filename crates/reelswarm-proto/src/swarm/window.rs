@@ -102,7 +102,8 @@ impl Window {
             round_trip_time: SmoothedDuration::default(),
             claim_delay: Duration::ZERO,
             import_fraction: 1.0,
-            base_size: (BASE_WINDOW_BYTES / piece_bytes).max(tune!("BW", MIN_BASE_WINDOW_SIZE) as usize),
+            base_size: (tune!("BB", BASE_WINDOW_BYTES) as usize / piece_bytes)
+                .max(tune!("BW", MIN_BASE_WINDOW_SIZE) as usize),
             max_size: (MAX_WINDOW_BYTES / piece_bytes).min(MAX_WINDOW_PIECES / 2),
         }
     }
