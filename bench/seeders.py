@@ -5,6 +5,7 @@ import json
 import signal
 import statistics
 import sys
+import time
 from functools import partial
 from random import Random
 from typing import NamedTuple
@@ -42,6 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--trial-count", type=parse_count, default=5)
     parser.add_argument("--size-mb", type=float, default=16)
     parser.add_argument("--mbit-s", type=float, default=10, help="uplink of each seeder")
+    parser.add_argument("--recovery-s", type=float, default=0, help="time for which all seeders are up between trials")
     arguments = parser.parse_args()
     arguments.seeder_count = arguments.seeder_count or DEFAULT_SEEDER_COUNTS[arguments.scenario]
     if arguments.seeder_count < 2 or arguments.mbit_s <= 0 or not 0.1 <= arguments.size_mb <= 128:
@@ -144,6 +146,7 @@ class SeederBenchmark:
         trial = self._time_fetch(file)
         map_concurrently(lambda host: set_unavailable(host, False), unavailable)
         map_concurrently(self.cluster.wait_until_ready, self.cluster.hosts)
+        time.sleep(self.arguments.recovery_s)
         return trial
 
     def _time_fetch(self, file: SeededFile) -> Trial:

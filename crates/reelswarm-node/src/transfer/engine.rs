@@ -393,8 +393,8 @@ impl Engine {
             |engine: &Self| engine.files.values().filter(|file| file.get_phase() == Phase::Serving).count();
         if count_served_files(self) >= MAX_SERVED_FILE_COUNT {
             let served_files = self.files.values().filter(|file| file.get_phase() == Phase::Serving);
-            let idlest_file = served_files.map(|file| (file.get_idle_time(self.now), file.session.swarm_id)).max();
-            if let Some((_, swarm_id)) = idlest_file.filter(|(idle_time, _)| *idle_time >= min_idle_time) {
+            let oldest_file = served_files.map(|file| (file.get_idle_time(self.now), file.session.swarm_id)).max();
+            if let Some((_, swarm_id)) = oldest_file.filter(|(idle_time, _)| *idle_time >= min_idle_time) {
                 self.close_file(swarm_id, NodeError::other("the copy was closed"));
             }
         }
@@ -422,8 +422,12 @@ impl Engine {
         self.swarm.handle_tick(self.now);
         self.resize_caches();
         for file in self.files.values_mut() {
+            // Checkpoints become more frequent towards the end, since a fetch has to wait for the last one.
+            let layout = file.session.copy.layout();
+            let missing_count = layout.piece_count() - self.swarm.count_stored_pieces(file.session.swarm_id);
+            let max_unsynced_bytes = CHECKPOINT_BYTES.min(u64::from(missing_count) * layout.piece_bytes() as u64 / 4);
             let is_checkpoint_due =
-                |time| self.now > time + CHECKPOINT_INTERVAL || file.unsynced_bytes > CHECKPOINT_BYTES;
+                |time| self.now > time + CHECKPOINT_INTERVAL || file.unsynced_bytes > max_unsynced_bytes;
             if file.unsynced_bytes > 0 && file.checkpoint_time.is_some_and(is_checkpoint_due) {
                 file.start_checkpoint();
             }

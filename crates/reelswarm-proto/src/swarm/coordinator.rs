@@ -123,8 +123,7 @@ impl Coordinator {
 
     /// Spreads the stripes evenly over the fetchers that are not slow, moving as few as possible.
     fn assign_stripes(&mut self) {
-        let min_speed = self.fetchers.values().map(|fetcher| fetcher.speed).max().unwrap_or(0) * 10
-            / tune!("MSR", 10 * MAX_SPEED_RATIO) as u32;
+        let min_speed = self.fetchers.values().map(|fetcher| fetcher.speed).max().unwrap_or(0) / MAX_SPEED_RATIO;
         let has_fast_uplink = self.fetchers.values().any(|fetcher| fetcher.speed != SLOW_UPLINK_SPEED);
         let min_speed = if has_fast_uplink { min_speed.max(SLOW_UPLINK_SPEED + 1) } else { 0 };
         let is_eligible = |fetcher: &Fetcher| fetcher.speed == 0 || fetcher.speed >= min_speed;

@@ -157,14 +157,14 @@ impl Discovery {
         self.peak_speed = self.peak_speed.max(speed as u32);
         let speed = if exchange.upload.uplink.is_slow {
             SLOW_UPLINK_SPEED
-        } else if now < self.start_time + SPEED_MEASUREMENT_TIME.mul_f64(tune!("SM", 1)) {
+        } else if now < self.start_time + SPEED_MEASUREMENT_TIME {
             0
         } else {
             self.peak_speed.max(SLOW_UPLINK_SPEED + 1)
         };
 
         let missing_neighbour_count = match self.last_announce_time {
-            None => tune!("NC", INITIAL_NEIGHBOUR_COUNT) as usize,
+            None => INITIAL_NEIGHBOUR_COUNT,
             Some(_) => {
                 MIN_NEIGHBOUR_COUNT.min(self.fetcher_count.saturating_sub(1) as usize).saturating_sub(neighbour_count)
             }

@@ -20,6 +20,7 @@ const MIN_BUFFERED_COUNT: usize = 2;
 
 pub struct Download {
     pub window: Window,
+    /// The queueing delay that all peers' messages share.
     pub downlink_delay: SmoothedDuration,
     /// This file's share of the memory for pieces that are claimed or wait for the disk.
     pub max_buffered_count: usize,
@@ -86,7 +87,7 @@ impl Exchange {
                 let latency = (now - claim.time).min(self.download.get_claim_timeout(peer.is_mesh()));
                 self.download.claim_latencies[usize::from(peer.is_mesh())].add_sample(latency);
                 peer.claim_latency.add_sample(now - claim.time);
-                self.download.window.claim_delay = self.upload.uplink.delay.0.mul_f64(tune!("CD", 1));
+                self.download.window.claim_delay = self.upload.uplink.delay.0;
                 peer.late_latency = (!is_claimed).then(|| now - claim.time);
                 self.download.window.record_piece(peer.is_mesh(), peer.is_same_site, now);
                 self.download.is_mesh_stalled &= !peer.is_mesh();
@@ -132,7 +133,7 @@ impl Exchange {
     }
 
     /// Leaves an offer unanswered while the disk is behind or its sender has late claims. With a full
-    /// window, only a mesh neighbour is declined, since only it has other takers for its uplink.
+    /// window, only a mesh neighbour is declined, since only it has other receivers for its uplink.
     pub fn answer_offers(&mut self, context: &mut Context<'_>) {
         let mut peer_indexes: Vec<usize> =
             (0..self.peers.len()).filter(|index| !self.peers[*index].received_offers.is_empty()).collect();
@@ -145,14 +146,14 @@ impl Exchange {
         self.peers
             .iter()
             .for_each(|peer| load.add(peer.is_mesh(), peer.claims.len().saturating_sub(peer.is_source.into())));
-        let window_size = self.download.window.get_size(tune!("DG", 1), context.now);
+        let window_size = self.download.window.get_size(1.0, context.now);
         // Claims wait behind this device's uploads, so a smaller window than theirs would download less than it uploads.
         let mesh_window_size =
-            window_size.get_count(true).max(self.upload.window.get_size(1.0, context.now).get_count(true))
-                + tune!("DA", 0) as usize;
+            window_size.get_count(true).max(self.upload.window.get_size(1.0, context.now).get_count(true));
         let max_claim_count =
             self.download.max_buffered_count.saturating_sub(self.download.storing_pieces.len() as usize);
         let missing_count = self.layout.piece_count() - self.stored_pieces.len();
+        // A slow peer may be the only one that has a piece, so it is excluded only while others deliver.
         let is_active = self.peers.iter().any(|peer| !peer.claims.is_empty());
         let remaining_seconds = if is_active {
             f64::from(missing_count) / self.download.window.get_rate(context.now)

@@ -13,6 +13,7 @@ use super::download::Download;
 use super::message::{SwarmId, SwarmMessage, Update};
 use super::peer::Peer;
 use super::piece_set::{PieceRuns, PieceSet};
+use super::relay::Relay;
 use super::upload::Upload;
 use super::window::MAX_WINDOW_PIECES;
 
@@ -43,6 +44,7 @@ pub struct Exchange {
     pub stored_order: Vec<u32>,
     pub peers: Vec<Peer>,
     pub upload: Upload,
+    pub relay: Relay,
     pub download: Download,
     pub ban_end_times: BTreeMap<DeviceId, Duration>,
 }
@@ -58,6 +60,7 @@ impl Exchange {
             stored_order: Vec::new(),
             peers: Vec::new(),
             upload: Upload::new(layout),
+            relay: Relay::new(layout),
             download: Download::new(layout, now),
             ban_end_times: BTreeMap::new(),
         }
@@ -163,16 +166,16 @@ impl Exchange {
     pub fn record_peer_pieces(&mut self, peer_index: usize, new_pieces: &PieceRuns, now: Duration) {
         let peer = &mut self.peers[peer_index];
         peer.last_message_time = now;
+        // The first announcement lists what the peer had before.
         let is_progress = peer.is_mesh() && peer.pieces.len() > 0;
         for index in new_pieces.decode(self.layout.piece_count()) {
-            self.upload.uplink.neighbour_piece_count += u32::from(is_progress);
-            peer.pieces.insert(index);
+            self.upload.uplink.neighbour_piece_count += u64::from(peer.pieces.insert(index) && is_progress);
             peer.useful_pieces.remove(index);
             if self.is_source || !peer.is_same_site {
-                self.upload.unsent_pieces.remove(index);
+                self.relay.unsent_pieces.remove(index);
             }
             if !peer.is_same_site {
-                self.upload.unexported_pieces.remove(index);
+                self.relay.unexported_pieces.remove(index);
             }
         }
     }
@@ -237,7 +240,7 @@ impl Exchange {
 
     pub fn remove_peer(&mut self, peer_id: DeviceId) -> Option<Peer> {
         let peer = self.peers.swap_remove(self.find_peer(peer_id)?);
-        peer.sent_offers.iter().for_each(|offer| self.upload.restore_suggestion(offer.suggested_index, &peer.pieces));
+        peer.sent_offers.iter().for_each(|offer| self.relay.restore_suggestion(offer.suggested_index, &peer.pieces));
         self.release_claims(peer.claims.iter().map(|claim| claim.index));
         Some(peer)
     }

@@ -5,14 +5,6 @@
 //! drains [`Swarm::poll_action`] after every call. Messages between two devices must arrive in
 //! order, and any loss must be followed by [`Swarm::handle_disconnect`].
 
-macro_rules! tune {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default as f64, |text| text.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 mod coordinator;
 mod delay;
 mod discovery;
@@ -23,6 +15,7 @@ mod message;
 mod peer;
 mod piece_set;
 
+mod relay;
 mod rendezvous;
 mod selection;
 mod uplink;
@@ -144,40 +137,6 @@ impl<D: SwarmDirectory> Swarm<D> {
             coordinators: BTreeMap::new(),
             pending_opens: Vec::new(),
         }
-    }
-
-    pub fn debug(&self) -> String {
-        let now = self.environment.now;
-        self.files
-            .values()
-            .map(|f| {
-                let e = &f.exchange;
-                format!(
-                    "have {} dn {:.0}/{} up {:.0}/{} slow {} u{} imp {:02x} stall {} | {}",
-                    e.stored_pieces.len(),
-                    e.download.window.get_rate(now),
-                    e.download.window.get_size(1.0, now).get_count(false),
-                    e.upload.window.get_rate(now),
-                    e.upload.window.get_size(1.0, now).get_count(false),
-                    e.upload.uplink.is_slow as u8,
-                    e.upload.uplink.delay.0.as_millis(),
-                    e.download.import_stripes.0,
-                    e.download.is_mesh_stalled as u8,
-                    e.peers
-                        .iter()
-                        .filter(|p| p.claims.len() + p.late_claims.len() + p.sent_offers.len() + p.uploads.len() > 0)
-                        .map(|p| format!(
-                            "{}{}:c{}l{}o{} ",
-                            if p.is_mesh() { "m" } else { "r" },
-                            p.id.as_bytes()[0],
-                            p.claims.len(),
-                            p.late_claims.len(),
-                            p.sent_offers.len() + p.uploads.len()
-                        ))
-                        .collect::<String>()
-                )
-            })
-            .collect()
     }
 
     pub fn is_idle(&self) -> bool {

@@ -113,6 +113,12 @@ impl Peer {
         self.is_source && self.claims.is_empty()
     }
 
+    pub fn add_useful_piece(&mut self, index: u32) {
+        if self.interest.contains_piece(index) && !self.pieces.contains(index) {
+            self.useful_pieces.insert(index);
+        }
+    }
+
     pub fn take_update(
         &mut self,
         stored_order: &[u32],

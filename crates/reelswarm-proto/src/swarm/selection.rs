@@ -43,11 +43,7 @@ impl Exchange {
             match self.peers.iter().filter(is_competitor).collect::<Vec<_>>().as_slice() {
                 [] => words.next().map(|(word_index, word)| word_index as u32 * 64 + word.trailing_zeros()),
                 peers => {
-                    let end_word_count = if sender.is_mesh() {
-                        tune!("EW", END_WORD_COUNT) as usize
-                    } else {
-                        END_WORD_COUNT * STRIPE_COUNT
-                    };
+                    let end_word_count = if sender.is_mesh() { END_WORD_COUNT } else { END_WORD_COUNT * STRIPE_COUNT };
                     select_rarest(words, end_word_count, peers, context.rng)
                 }
             }

@@ -70,7 +70,7 @@ impl Load {
     /// The classes share the link, but either counts against only a part of the other's window, so neither starves.
     pub fn has_room(self, is_mesh: bool, window: Self) -> bool {
         let size = window.get_count(is_mesh) as f64;
-        let shared_size = size * if is_mesh { tune!("MS", SHARED_MESH_FRACTION) } else { SHARED_IMPORT_FRACTION };
+        let shared_size = size * if is_mesh { SHARED_MESH_FRACTION } else { SHARED_IMPORT_FRACTION };
         self.get_count(is_mesh) as f64 + shared_size.min(self.get_count(!is_mesh) as f64) < size
     }
 }
@@ -102,8 +102,7 @@ impl Window {
             round_trip_time: SmoothedDuration::default(),
             claim_delay: Duration::ZERO,
             import_fraction: 1.0,
-            base_size: (tune!("BB", BASE_WINDOW_BYTES) as usize / piece_bytes)
-                .max(tune!("BW", MIN_BASE_WINDOW_SIZE) as usize),
+            base_size: (BASE_WINDOW_BYTES / piece_bytes).max(MIN_BASE_WINDOW_SIZE),
             max_size: (MAX_WINDOW_BYTES / piece_bytes).min(MAX_WINDOW_PIECES / 2),
         }
     }
@@ -134,16 +133,12 @@ impl Window {
                 .max(self.peak_rate * queue_seconds)
                 .min(INITIAL_WINDOW_SIZE + self.peak_rate * MAX_QUEUE_SECONDS);
             let delayed_count = INITIAL_WINDOW_SIZE + rate * self.claim_delay.as_secs_f64();
-            let size = gain * queued_count.max(delayed_count)
-                + tune!("RG", ROUND_TRIP_GAIN) * rate * round_trip_time.as_secs_f64();
+            let size = gain * queued_count.max(delayed_count) + ROUND_TRIP_GAIN * rate * round_trip_time.as_secs_f64();
             (size as usize).min(self.max_size)
         };
         Load([
-            compute_size(
-                (tune!("IQ", IMPORT_QUEUE_SECONDS) * self.import_fraction).max(tune!("MQ", MESH_QUEUE_SECONDS)),
-                self.round_trip_time.0,
-            ),
-            compute_size(tune!("MQ", MESH_QUEUE_SECONDS), Duration::ZERO),
+            compute_size((IMPORT_QUEUE_SECONDS * self.import_fraction).max(MESH_QUEUE_SECONDS), self.round_trip_time.0),
+            compute_size(MESH_QUEUE_SECONDS, Duration::ZERO),
         ])
     }
 }

@@ -176,14 +176,6 @@ impl Simulation {
                 self.schedule.push(self.now + TICK_INTERVAL, (index, NodeEvent::Tick));
                 if self.transport.node_states[index] == NodeState::Awake {
                     node.swarm.handle_tick(self.now);
-                    if self.now.as_millis() % 2000 < 100 && std::env::var("ERR").is_ok() && node.finish_time.is_none() {
-                        eprintln!(
-                            "t{} n{index} s{} {}",
-                            self.now.as_secs(),
-                            self.transport.topology.node_sites[index],
-                            node.swarm.debug()
-                        );
-                    }
                 }
             }
             NodeEvent::SetState(state) => {
