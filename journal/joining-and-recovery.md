@@ -42,6 +42,30 @@ rebuilt.
 A wrong guess: that redb reports all damage as corruption. The end-to-end test truncates the file to 100 bytes, which
 gave an unexpected-end-of-file I/O error, and the daemon exited instead of rebuilding.
 
+## A restored inviter
+
+A backup from before a token's use made the token valid again. Options (reasoned):
+
+| Option | Outcome |
+|---|---|
+| Invalidate all tokens at each start | A reboot would cancel a bulk provisioning |
+| Let the fold void a second admission with one token | The fold has no order, so it could void the legitimate device |
+| Put the token's hash in `Admit`, and let the inviter look it up (chosen) | 33 bytes per admission. An inviter that has restarted and reached no peer has to refuse its older tokens |
+
+## A founder that forgot every peer
+
+A log with one device has nobody to reconcile with, and a new group must be `ready`. A founder whose database and contacts
+were lost therefore took its empty log for current, and its pinned copies became evictable. No local state separates the
+two cases. The device now returns to `syncing` when it learns of an admission that it did not just make, and until then
+keeps the copies of unknown files. A first peer that is itself stale had the same effect on any device, so a forgotten
+`Holdings` entry now restores its pins whenever it arrives.
+
+## Sleep
+
+Suspension was detected as a gap in the monotonic clock, and tested with SIGSTOP. That clock stops during system sleep,
+so a real laptop would never have noticed. A clock that counts sleep would also run down grace periods. Instead, the wall
+clock's lead over the monotonic one is added to the replica's clock, up to 20 s for each occurrence.
+
 ## Not built
 
 Listening on `0.0.0.0` without `advertise` is refused. Guessing the address from the default route picks the wrong

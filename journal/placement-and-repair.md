@@ -40,10 +40,14 @@ Placement first ranked a new site above another member. A sharer with a second d
 pins, and its removal left a saved file without a holder. A second member now ranks first, even if that puts both
 copies in one site. It stays a preference, because a sibling device is better than no replica, so `remove` also checks.
 
-## Duplicate pin IDs kept shares pending
+That check at first ignored a file with one pin, on the guess that it had never been saved. Removing both holders in turn
+then lost a saved file without `--force`. The exemption is gone.
 
-In fault seeds 1053 and 8618 a holder handed its pin over after it had sent the sharer a receipt. The stale receipt added
-no copy, but excluded the only candidate from placement. The sharer now queries the holders of a duplicate pin ID again,
-with exponential backoff. In seed 8502 two devices kept one pin ID permanently. The log listed three pins, so nobody
-repaired, and the only candidate was the sharer, which now pins a copy itself in that case. Still open: if every device
-has a pin and two of them permanently share an ID, a share that needs all of them stays pending.
+## A holder without its store
+
+A device whose store was disconnected kept answering pings, so its pins counted for ever. It now withdraws those copies
+after the shorter repair delay. Doing so at once would copy a whole store because of a loose cable.
+
+At a start, a store that is itself a mount point looks empty when it is unmounted. Requiring the store's marker file would
+also refuse a replacement disk, and device numbers change between boots. The daemon records the mount point instead, and
+refuses to start if the same path now belongs to an enclosing volume.

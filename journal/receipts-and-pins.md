@@ -26,6 +26,17 @@ without reading them, so a copy that was corrupted while partial got a receipt. 
 process, counts; any other is followed by a full read before a receipt. That flag at first survived a cancelled fetch, so
 pieces that were days old counted as verified. It now ends with the fetch, and at a deadline.
 
+Corruption within a verification's validity still got a receipt, and a releaser then deleted an intact copy.
+
+| Option (reasoned) | Result |
+|---|---|
+| Reread before every receipt | Adds a pass to the time to `saved`, 60 s on 510 s at 1 GB/s, and still misses what is corrupted behind the reader |
+| Reread before a takeover receipt | Chosen. No user waits for it, and only this receipt deletes a copy on the word of one device |
+| Compare the file's ctime with that at its verification | Chosen. The presence check already calls `stat`. It finds every later write through the file system, and no media fault |
+
+Writing the test showed another defect: the end of a fetch and the end of a reread were one event, so a second fetch of
+the same file could answer for a reread that was still running. They are two events now.
+
 ## Handover and surplus
 
 Repair after an absence leaves three pins when the holder returns. Never releasing one would add half to the storage of
@@ -37,9 +48,16 @@ every affected file.
 | Release when N holders of higher rank confirm | The first design, and wrong. B confirms to A, then hands over to low-ranked C. A confirms to C. Both release, and one pin is left |
 | A releasing device confirms to nobody | Chosen. Rank only avoids collisions. The argument is in docs/formats/durability.md |
 
-Confirmations are not simultaneous, so a pin that moves during a round could answer twice. Pins therefore have IDs that
-a successor inherits. A later rereading found that the sharer's own pin was exempt from that comparison, although a
-sharer with an empty disk can take over a pin that it has already counted. It is compared now.
+Confirmations are not simultaneous, so a pin that moves during a round could answer twice.
+
+| Option | Result |
+|---|---|
+| A successor inherits the pin's ID, and distinct IDs are counted | The first design. A lost takeover receipt or a restored releaser leaves one ID on two devices. They count once for the sharer but twice in the log, so nobody repairs, and the share stays pending (fault seeds 1053, 8618, 8502 and 2371) |
+| The same, with repeated queries of duplicates and a pin by the sharer | Built. It fixed three of the seeds, but not 2371, in which no device was left to take another pin |
+| A holder of a duplicate draws a new ID | Unsafe, by reasoning: a paused releaser has confirmed the old ID and still holds its takeover receipt, so it counts beside its successor and then releases |
+| Count devices, but only those that confirm one pin both before and after the nonce is drawn | Chosen. The counted pins all existed at one instant, so no ID is inherited and the duplicate handling is deleted. A short share takes one more round trip; a long one already had it |
+
+The wrong guess was that duplicates needed a better resolution. They were a product of the counting rule.
 
 ## Interrupted seals
 

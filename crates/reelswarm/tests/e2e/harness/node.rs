@@ -241,6 +241,8 @@ impl Drop for Node {
             eprintln!("--- daemon log of {}\n{}", self.name, tail.join("\n"));
         } else {
             assert!(!self.log.contains("panicked"), "the daemon of {} panicked:\n{}", self.name, self.log);
+            let unescaped_line = self.log.lines().find(|line| line.contains(char::is_control));
+            assert_eq!(unescaped_line, None, "the log of {} has a control character", self.name);
         }
     }
 }
