@@ -74,3 +74,9 @@ copies too, so a popular file can hide the loss of a pinned one.
 three from a wrong check. At `d496aba` they give one, seed 2371, a duplicate pin ID, which led to the counting rule of
 [receipts-and-pins.md](receipts-and-pins.md). At `514c61b` they give none (117 s on 32 cores). A change of the protocol
 changes every seed's schedule, so the scenario of seed 2371 is kept as a replica test.
+
+## The descriptor test
+
+It had been cut from 2,000 files to 400, on the guess that the product was too slow. At 2,000 it takes 29 CPU seconds in
+a debug build, with a flat profile whose largest entry is the kernel's disk submission (7%). On two cores shared with
+compilers it took 76 and 116 s, and passed without any change for speed.

@@ -89,3 +89,6 @@ Each bug was enabled alone, and the test beside it failed.
 | A pin is released when its successor is chosen | `two_holders_cannot_hand_over_to_one_successor` |
 | Receipts never expire | `old_receipt_of_a_lost_copy_does_not_save_a_share` |
 | Every fetch counts as a verification | `resumed_fetch_is_verified_before_its_receipt` |
+
+The tests of the later fixes were run once with all of those fixes disabled together, and each failed.
+`restored_releaser_and_its_successor_count_as_two_copies` fails with inherited pin IDs, at `ccd6be6`.
