@@ -209,6 +209,30 @@ fn directory_round_trips_in_any_write_order() {
 }
 
 #[test]
+fn files_are_written_while_another_thread_creates_them() {
+    const CHUNK_BYTES: usize = 1500;
+    let [frames, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    (1000..1200).for_each(|size| fs::write(frames.path().join(size.to_string()), generate_bytes(size)).unwrap());
+    let (source, path) = (Source::open(&frames).unwrap(), directory.path().join("out"));
+    let mut stream = vec![0; source.size_bytes() as usize];
+    source.read_at(0, &mut stream).unwrap();
+    let (stream, output) = (&stream, &StagedOutput::create(&path, source.kind(), source.size_bytes()).unwrap());
+    std::thread::scope(|scope| {
+        for first_index in 0..4 {
+            scope.spawn(move || {
+                for (index, chunk) in stream.chunks(CHUNK_BYTES).enumerate().skip(first_index).step_by(4) {
+                    while output.write_at((index * CHUNK_BYTES) as u64, chunk).unwrap() == WriteOutcome::Deferred {
+                        std::thread::yield_now();
+                    }
+                }
+            });
+        }
+    });
+    output.publish().unwrap();
+    assert!((1000..1200).all(|size| fs::read(path.join(size.to_string())).unwrap() == generate_bytes(size)));
+}
+
+#[test]
 fn invalid_listing_writes_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let outside = format!("{}/outside", directory.path().display());

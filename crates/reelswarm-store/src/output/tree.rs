@@ -1,7 +1,8 @@
 //! Unpacks a directory's packed stream directly into a staged tree, in any order once the listing is complete.
 //!
-//! Every entry is created exclusively before any content is written. A name that the volume considers equal to an
-//! earlier one therefore fails early, and no path can traverse a symbolic link. A file is open only during a write.
+//! Every entry is created exclusively as soon as the listing is complete, so a name that the volume considers equal to
+//! another fails early. Directories come first, so no path can traverse a symbolic link. Writes do not wait for the
+//! creation of other files, and a file is open only during a write.
 
 use std::fs::{self, File};
 use std::io;
@@ -29,6 +30,8 @@ struct CreatedEntries {
     listing: Listing,
     /// For each entry, whether it changed after its last flush.
     dirty_flags: Vec<AtomicBool>,
+    /// For each entry, whether it exists.
+    creation_flags: Vec<Mutex<bool>>,
 }
 
 impl StagedTree {
@@ -44,6 +47,7 @@ impl StagedTree {
         // While the listing is incomplete, `bytes` lies entirely inside it.
         let Some(created) = self.created.get() else { return Ok(WriteOutcome::Written) };
         for segment in created.listing.split_range(offset, bytes.len()) {
+            self.ensure_created(created, segment.entry_index)?;
             let entry = &created.listing.entries()[segment.entry_index];
             self.open_entry(entry, OFlags::WRONLY, Mode::empty())
                 .and_then(|file| platform::write_at(&file, segment.file_offset, &bytes[segment.buffer_range]))
@@ -98,26 +102,39 @@ impl StagedTree {
             && let Some(encoded_listing) = prefix.get(..listing::decode_header(header)?.0)
         {
             let listing = Listing::decode(encoded_listing)?;
-            self.create_entries(&listing)?;
-            let dirty_flags = listing.entries().iter().map(|_| AtomicBool::new(false)).collect();
-            self.created.get_or_init(|| CreatedEntries { listing, dirty_flags });
+            let created = self.create_directories(listing)?;
+            let created = self.created.get_or_init(|| created);
             *prefix = Vec::new();
+            drop(prefix);
+            (0..created.creation_flags.len()).try_for_each(|entry_index| self.ensure_created(created, entry_index))?;
         }
         Ok(WriteOutcome::Written)
     }
 
-    fn create_entries(&self, listing: &Listing) -> Result<()> {
+    fn create_directories(&self, listing: Listing) -> Result<CreatedEntries> {
         if listing.stream_bytes() != self.size_bytes {
             let reason = format!("it describes {} bytes, expected {}", listing.stream_bytes(), self.size_bytes);
             return Err(listing::build_error(reason));
         }
-        for (entry_index, entry) in listing.entries().iter().enumerate().skip(1) {
-            self.create_entry(entry, &listing.entries()[..entry_index])?;
+        let (entries, is_directory) = (listing.entries(), |entry: &Entry| entry.kind == EntryKind::Directory);
+        for entry in entries[1..].iter().filter(|entry| is_directory(entry)) {
+            self.create_entry(entry, entries)?;
+        }
+        let dirty_flags = entries.iter().map(|_| AtomicBool::new(false)).collect();
+        let creation_flags = entries.iter().map(is_directory).map(Mutex::new).collect();
+        Ok(CreatedEntries { listing, dirty_flags, creation_flags })
+    }
+
+    fn ensure_created(&self, created: &CreatedEntries, entry_index: usize) -> Result<()> {
+        let (entries, mut is_created) = (created.listing.entries(), created.creation_flags[entry_index].lock());
+        if !*is_created {
+            self.create_entry(&entries[entry_index], entries)?;
+            *is_created = true;
         }
         Ok(())
     }
 
-    pub(super) fn create_entry(&self, entry: &Entry, earlier_entries: &[Entry]) -> Result<()> {
+    pub(super) fn create_entry(&self, entry: &Entry, entries: &[Entry]) -> Result<()> {
         let path = entry.relative_path();
         let result = match &entry.kind {
             EntryKind::Directory => {
@@ -132,9 +149,12 @@ impl StagedTree {
         // The volume decides which names are equal, so the other name is found by inode and not by case folding.
         if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists)
             && let Some(inode) = self.get_inode(entry)
-            && let Some(first) = earlier_entries.iter().find(|earlier| self.get_inode(earlier) == Some(inode))
+            && let Some(other) =
+                entries.iter().find(|other| other.path != entry.path && self.get_inode(other) == Some(inode))
         {
-            return Err(StoreError::NameCollision { first: first.relative_path().to_owned(), second: path.to_owned() });
+            let names = if other.path < entry.path { [other, entry] } else { [entry, other] };
+            let [first, second] = names.map(|entry| entry.relative_path().to_owned());
+            return Err(StoreError::NameCollision { first, second });
         }
         result.add_context("create", path)
     }
