@@ -78,6 +78,15 @@ fn subtrees_combine_into_the_blake3_hash() {
 }
 
 #[test]
+fn lane_frames_match_specification_vectors() {
+    let (mut cipher, mut frames) = (LaneCipher::new([8; 32]), vec![[0; 21]; 16386]);
+    frames.iter_mut().for_each(|frame| cipher.seal_frame(&[7, 0, 0, 5], b"piece", frame));
+    for index in [0, 16385] {
+        assert_eq!(hex::encode(frames[index]), get_vector(&format!("lane_frame_{index}")));
+    }
+}
+
+#[test]
 fn piece_opens_only_with_its_index_and_content() {
     let cipher = PieceCipher::new(&create_share_keys().1);
     let mut sealed = [&b"frame"[..], &[0; 16]].concat();
