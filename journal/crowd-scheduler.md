@@ -94,12 +94,73 @@ A slow seeder that answered first took the whole initial window. Each source now
 seeders then deliver in 4.55 s instead of 5.14 s, against a bound of 4.46 s. At `small`, three runs beside nine seeder
 benchmarks gave p99 1.28 to 1.32, and three without them 1.16 to 1.19.
 
-## Open
+## Small packets
 
-- **The tail of `uneven`** is 1.5 to 4.7 times its bound, and one trial in several with a slow seeder is 53% longer.
-  Neither has been traced.
-- **Frozen fetchers.** An expired upload slot can go to another frozen peer, since idle peers rank first.
-- **A site link much slower than the node links.** With 10 Gbit/s nodes and 1 Gbit/s site links the simulator gave
-  1.39 / 2.08, and 1.95 / 2.05 at `small` with 3 Mbit/s site links. Importers with stale information take the same pieces
-  from the sharer's site. Letting its importers suggest each piece once cut the first p99 from 7.5.
-- The simulator needs packet loss before it can tune windows.
+With 32 KiB pieces, 266 real fetchers gave 1.143 / 1.171, and received 7.4% more bytes than the file, without most
+headers. A packet capture showed 15 data packets and 11 acknowledgements per piece, not 3 and 3: Linux sent a piece as
+one batch, and the token bucket split any batch above its burst into single packets. Writes of ten segments
+([cpu-per-piece.md](cpu-per-piece.md)) made 16 KiB pieces affordable. Both together gave 1.093 / 1.104, at 67 instead of
+92 CPU s/GB. In the simulator, which has no split batches, the smaller pieces alone gave 1.130 / 1.157 to 1.098 / 1.115.
+
+## Announcing a piece when it is claimed
+
+A hop takes an announcement, a claim and a piece, so announcing a piece while it is still on its way looked like it would
+halve the lag. It does not: everybody claims the newest piece, and the upload slots wait for it. Simulated with 32 KiB
+pieces, in commit `1a6a95a`:
+
+| Variant | `small` | 266 fetchers | 100 fetchers in one site |
+|---|---|---|---|
+| **Announce when stored** | 1.127 / 1.166 | 1.130 / 1.157 | 1.112 / 1.144 |
+| When claimed inside the site | 1.123 / 1.153 | 1.144 / 1.168 | 1.114 / 1.136 |
+| When claimed anywhere | 1.272 / 1.310 | 1.225 / 1.243 | |
+| Inside the site, with waiting uploads outside the window and a 40% larger download window | | | 1.200 / 1.249 |
+
+## The constants are on a plateau
+
+Simulated, 133 fetchers in one site, 16 KiB pieces, against 1.089 / 1.101: windows of 7, 8 and 10 pieces gave a p50 of
+1.095, 1.093 and 1.086; 6 or 12 initial neighbours a p99 of 1.098 and 1.121; a decline backoff of 0.3 or 1.5 no change.
+Without slot rotation the p50 is 1.074, but the p99 1.192.
+
+## Gigabit links
+
+All tuning had been at 3 to 6 Mbit/s, where the window is a constant number of pieces. At 1 Gbit/s it held 150 ms of
+traffic, against buffers of 20 ms. Once the simulator had loss ([crowd-simulator.md](crowd-simulator.md)), that showed.
+Simulated: 45 fetchers, three sites, 60 ms between them, 2.5 GB.
+
+| Change | p50 / p99 | Drops per piece |
+|---|---|---|
+| Every window holds 150 ms | 1.138 / 1.301 | 0.047 |
+| 50 ms | 1.160 / 1.207 | 0.028 |
+| 25 ms | 1.087 / 1.128 | 0.009 |
+| 25 ms in the mesh, and 150 ms for imports and sources, which one-to-one transfers need | 1.075 / 1.197 | 0.002 |
+| The mesh download window is at least the upload window (mean of two seeds) | 1.073 / 1.082 | 0.001 |
+
+The last row removes a deficit that would have grown with the file: claims wait behind a device's own uploads, so a
+window of 8 claims beside 11 uploads downloaded at 8/11 of the link, and its rate never justified a larger window.
+
+Real sockets at 400 Mbit/s without delay, 24 fetchers, did not confirm a gain: 1.071 / 1.081 and 1.064 / 1.078 with
+20 ms, and 1.054 / 1.064 in one run with 150 ms. The harm in the simulator is to flows with delay, which the testbed
+cannot add at that rate. A minimum of 9 pieces instead of 6 gave 1.061 / 1.068 against 1.081 / 1.089 for 35 GB, with
+three times the drops, and was not taken.
+
+## Slow and frozen seeders
+
+- **One trial in about sixteen with a slow seeder took 52% longer.** The guess was a slow piece at the end, and keeping
+  late peers out of the end did not help. The figure was 3/2: one of the three fast seeders was idle. The other two had
+  just fetched the file and still counted as neighbours, so nothing was "imported" from the third. That rule now applies
+  only to other sites.
+- **Keeping late peers out of the end** added a tail of 3 s to one run in ten, when such a peer had the only copy. They
+  are now excluded only while other claims are in flight.
+- **Frozen fetchers** delayed a new one by 5 to 8 s, because expired slots went to other frozen peers. One offer to every
+  peer, outside the window, brings that under 2 s.
+
+## A site link slower than the node links
+
+Simulated: 10 Gbit/s nodes, 1 Gbit/s site links, 19 fetchers, 2 GB. The p50 is 1.35 and the p99, which is in the sharer's
+own site with a bound of 1.7 s, 3.3. Dividing an importer's weight by its slots took these from 1.46 and 5.5. Reserving
+the site link for suggested pieces, and letting the source export from the end of the file, were not measured apart; with
+3 Mbit/s site links at `small` they took the p50 from 1.61 to 1.48 together. What remains there is overload: each importer
+has its own window, and together they exceed the site link's buffer several times. The next idea is a window per site,
+divided by the coordinator.
+
+[uneven-crowds.md](uneven-crowds.md) covers slow uplinks.
