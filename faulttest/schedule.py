@@ -21,6 +21,8 @@ FAULTS_PER_NODE_SECOND = 1 / 45
 MIN_FAULTS_PER_SECOND = 0.3
 # At the link rate, a crowd's file takes 3 to 5 s.
 CROWD_SIZE_RANGE = (18_000_000, 30_000_000)
+# Every third crowd has a file above 64 MiB, whose pieces travel on lanes instead of the primary connection.
+LARGE_CROWD_SIZE_RANGE = (68_000_000, 72_000_000)
 PEAK_TIMEOUT_S = 4.0
 MAX_PEAK_FAULT_DURATION_S = 3.0
 MAX_COPY_COUNT = 3
@@ -170,7 +172,7 @@ def _plan_crowd(
         offset_s=offset_s,
         sharer=sharer,
         file_name=f"cut-{index}.{'card' if is_directory else 'mxf'}",
-        size_bytes=rng.randint(*CROWD_SIZE_RANGE),
+        size_bytes=rng.randint(*(LARGE_CROWD_SIZE_RANGE if index % 3 == 1 else CROWD_SIZE_RANGE)),
         is_directory=is_directory,
         subscribers=rng.sample(nodes, len(nodes) // 2),
         peak_faults=[draw_fault(node) for node in victims],

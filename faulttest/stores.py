@@ -1,5 +1,6 @@
 """Reads and damages a data directory behind its daemon. Only this module knows the formats on disk."""
 
+import math
 import os
 import random
 import shutil
@@ -27,16 +28,16 @@ LOG_DAMAGE = b"FAULTTEST-DAMAGE"
 
 def hash_copy(node: Node, file_id: str, size_bytes: int) -> str | None:
     """Returns the hash of the header and piece data of a committed copy, or None if `node` has none."""
-    with node.volume.lock:
-        try:
-            content = (node.data_directory / STORE_DIRECTORY_NAME / f"{file_id}.copy").read_bytes()
-        except FileNotFoundError:
-            return None
     data_offset, log_offset = _compute_offsets(size_bytes)
-    log = content[log_offset:]
-    if not log[-COMMIT_FRAME_BYTES:].startswith(COMMIT_FRAME_PREFIX) or LOG_DAMAGE in log:
-        return None
-    return hash_bytes(content[:HEADER_BYTES] + content[data_offset : data_offset + size_bytes])
+    path = node.data_directory / STORE_DIRECTORY_NAME / f"{file_id}.copy"
+    with node.volume.lock, suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
+        file.seek(log_offset)
+        log = file.read()
+        if log[-COMMIT_FRAME_BYTES:].startswith(COMMIT_FRAME_PREFIX) and LOG_DAMAGE not in log:
+            descriptor = file.fileno()
+            data_hash = hash_bytes(os.pread(descriptor, size_bytes, data_offset))
+            return hash_bytes(os.pread(descriptor, HEADER_BYTES, 0) + data_hash.encode())
+    return None
 
 
 def measure_copies(node: Node) -> dict[str, int]:
@@ -95,8 +96,8 @@ def delete_rules_and_jobs(node: Node) -> None:
 
 
 def _compute_offsets(size_bytes: int) -> tuple[int, int]:
-    """Returns the offsets of the piece data and of the log. Files of up to 32 MiB have 16 KiB pieces."""
-    data_offset = 16 << 10
+    """Returns the offsets of the piece data and of the log. The first is the piece size, here for up to 4 GiB."""
+    data_offset = 1 << (max(16 << 10, min(4 * math.isqrt(size_bytes), size_bytes // 2048)) - 1).bit_length()
     return data_offset, ((data_offset + size_bytes) // LOG_ALIGNMENT_BYTES + 1) * LOG_ALIGNMENT_BYTES
 
 
