@@ -80,3 +80,6 @@ changes every seed's schedule, so the scenario of seed 2371 is kept as a replica
 It had been cut from 2,000 files to 400, on the guess that the product was too slow. At 2,000 it takes 29 CPU seconds in
 a debug build, with a flat profile whose largest entry is the kernel's disk submission (7%). On two cores shared with
 compilers it took 76 and 116 s, and passed without any change for speed.
+
+Beside a live peer, 2,000 shares that could not be saved used 31% of a core, because each was evaluated twice a second.
+With a 4 s tick while no request is in progress they use 16% (debug build, one run each, status polling included).

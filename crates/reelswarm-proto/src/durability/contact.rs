@@ -125,11 +125,14 @@ impl Contact {
         }
     }
 
+    pub fn is_polled(&self) -> bool {
+        self.is_replica() || self.is_awaiting_reply() || self.status == Some(HolderStatus::Verifying)
+    }
+
     /// Returns whether a request is due, and records it as sent.
     pub fn poll_request(&mut self, now: Duration) -> bool {
-        let is_polled = self.is_replica() || self.is_awaiting_reply() || self.status == Some(HolderStatus::Verifying);
-        let is_due =
-            std::mem::take(&mut self.needs_request) || (is_polled && now >= self.last_request_time + POLL_INTERVAL);
+        let is_due = std::mem::take(&mut self.needs_request)
+            || (self.is_polled() && now >= self.last_request_time + POLL_INTERVAL);
         if is_due {
             self.last_request_time = now;
             self.unanswered_since.get_or_insert(now);

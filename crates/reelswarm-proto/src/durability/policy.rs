@@ -9,6 +9,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileDescription, FileState};
 
 use super::collection::{Collection, Purpose, Tally};
+use super::contact::Contact;
 use super::placement::{Demand, compute_affinity};
 use super::{Context, Durability, DurabilityMessage, HolderStatus, MAX_COPY_COUNT, MIN_COPY_COUNT, Operation, Output};
 use crate::sync::SyncState;
@@ -16,6 +17,8 @@ use crate::sync::SyncState;
 /// Repairs, releases and resumed shares that run at once. It bounds the traffic that one lost device causes.
 const MAX_BACKGROUND_COLLECTIONS: usize = 8;
 const COLLECTION_TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// Applies while no request is in progress, so that thousands of shares that cannot be saved cost little CPU time.
+const IDLE_COLLECTION_TICK_INTERVAL: Duration = Duration::from_secs(4);
 /// A background collection that finds no replica for this long yields its slot.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
 /// The mean delay before a background collection is repeated. It also lets new pins reach the log.
@@ -296,7 +299,9 @@ impl Durability {
             self.mark_file(file_id);
         } else {
             collection.send_requests(&mut self.outputs, context.now);
-            self.timers.schedule_timer(file_id, context.now + COLLECTION_TICK_INTERVAL);
+            let is_polling = collection.contacts.values().any(Contact::is_polled);
+            let interval = if is_polling { COLLECTION_TICK_INTERVAL } else { IDLE_COLLECTION_TICK_INTERVAL };
+            self.timers.schedule_timer(file_id, context.now + interval);
         }
     }
 

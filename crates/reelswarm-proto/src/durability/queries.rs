@@ -109,7 +109,8 @@ impl Durability {
         file_id: FileId,
         context: Context,
     ) -> Option<(RecoverableFile, Vec<VerifiedEntry>)> {
-        let retention = self.copies.get(&file_id).filter(|copy| copy.is_complete)?.record.retention.as_ref()?;
+        // Reported damage may have been a transient read error, so only the recovery itself decides completeness.
+        let retention = self.copies.get(&file_id)?.record.retention.as_ref()?;
         // A sibling's retraction leaves the entries in the log.
         let mut entries = context.log.list_file_entries(file_id);
         entries.extend(retention.entries.iter().filter_map(|bytes| VerifiedEntry::from_trusted_bytes(bytes).ok()));

@@ -112,7 +112,7 @@ impl Durability {
         let is_own_pin_expected = is_offered && !tally.has_own_pin;
         let shortfall = compute_shortfall(&tally, required_copy_count - usize::from(is_own_pin_expected), context);
         if collection.iter_active_replicas(context.now).next().is_some() {
-            // Serving a replica rereads and checks this copy's pieces.
+            // Otherwise every long transfer would end with a reread. The replica checks each piece that it gets.
             self.extend_verification(file_id, context.now);
         }
         let is_sufficient =

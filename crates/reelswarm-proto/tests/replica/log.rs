@@ -180,3 +180,13 @@ fn pin_survives_a_lost_database_and_a_first_reconciliation_with_a_stale_peer() {
     cluster.wait_until_converged();
     cluster.wait_until(|cluster| cluster.list_pinners(file_id).contains(&3));
 }
+
+#[test]
+fn retracted_copy_stays_recoverable_after_a_read_error() {
+    let mut cluster = Cluster::new("abc", 11);
+    let (file_id, _) = cluster.save_file(0);
+    cluster.run_command(0, Command::Retract(file_id)).unwrap();
+    cluster.send_event(0, Event::CopyDamaged(file_id));
+    cluster.run_step();
+    assert!(cluster.get_replica(0).get_recovery(file_id).is_ok());
+}
