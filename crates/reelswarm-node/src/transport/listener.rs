@@ -24,6 +24,11 @@ const MAX_PENDING_CONNECTION_COUNT: usize = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
+    // The listener moves to this task's runtime, which outlives the one that created it.
+    let listener = match listener.into_std().and_then(TcpListener::from_std) {
+        Ok(listener) => listener,
+        Err(error) => return tracing::error!(%error, "cannot accept connections"),
+    };
     let mut pending_tasks = VecDeque::<JoinHandle<()>>::new();
     loop {
         let (socket, remote_address) = match listener.accept().await {

@@ -1,7 +1,7 @@
 //! Mutual TLS 1.3 between device keys.
 //!
 //! A *link* is everything that connects this device to one peer: a primary connection for messages
-//! and small pieces, and *lanes*, which are further connections that carry only large pieces.
+//! and small pieces, and *lanes*, which are further connections that carry only large pieces (see `lane`).
 //! Links are dialed on demand. Delivery is ordered per link and best effort: every loss of a
 //! message is followed by [`LinkEvent::Disconnected`].
 //!

@@ -89,8 +89,7 @@ impl StagedOutput {
         if let Content::File(file) = &content {
             platform::allocate_file(file, size_bytes).add_context("allocate", &path)?;
         }
-        let (written_ranges, has_sync_failed) = Default::default();
-        let writer = BulkWriter::new(size_bytes);
+        let (written_ranges, has_sync_failed, writer) = Default::default();
         Ok(Self { path, parent_directory, size_bytes, content, staging, written_ranges, has_sync_failed, writer })
     }
 

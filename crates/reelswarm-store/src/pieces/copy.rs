@@ -52,7 +52,7 @@ impl StoredCopy {
             is_invalid: AtomicBool::new(false),
             state: Mutex::new(state),
             write_finished: Condvar::new(),
-            writer: BulkWriter::new(format::get_log_offset(layout)),
+            writer: BulkWriter::default(),
             log_end: Mutex::new(log_end),
         })
     }

@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 pub(super) use libc::TCP_NOTSENT_LOWAT;
-use rustix::fs::{AtFlags, CWD, FallocateFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use rustix::io::Errno;
 
 // Values of `f_type`, from <linux/magic.h>.
@@ -35,37 +35,6 @@ pub(super) fn sync_volume(file: &File) -> io::Result<()> {
 /// On tmpfs, `fallocate` allocates every page, which would delay the first piece in proportion to the size.
 pub(super) fn should_preallocate(file: &File) -> io::Result<bool> {
     Ok(matches!(get_file_system_type(file)?, BTRFS_MAGIC | EXT4_MAGIC | XFS_MAGIC))
-}
-
-/// Backs a range of a tmpfs file with huge pages, which makes its first write about three times cheaper. Other file
-/// systems choose their page sizes themselves. `offset` and `length_bytes` are multiples of 2 MiB.
-#[allow(unsafe_code)]
-pub(crate) fn request_huge_pages(file: &File, offset: u64, length_bytes: usize) -> io::Result<()> {
-    const HUGE_PAGE_BYTES: usize = 2 << 20;
-    /// From <asm-generic/mman-common.h>, since Linux 6.1. The `libc` crate has it only for glibc.
-    const MADV_COLLAPSE: libc::c_int = 25;
-    if get_file_system_type(file)? != TMPFS_MAGIC {
-        return Err(Errno::NOTSUP.into());
-    }
-    // The kernel collapses only ranges that contain a page.
-    for page_offset in (offset..offset + length_bytes as u64).step_by(HUGE_PAGE_BYTES) {
-        rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, page_offset, 1)?;
-    }
-    let check_address = |address| super::check_status(if address == libc::MAP_FAILED { -1 } else { 0 });
-    let (reserved_bytes, reservation_flags) = (length_bytes + HUGE_PAGE_BYTES, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
-    // SAFETY: the file mapping replaces an aligned part of a reservation that only this function knows. Neither is
-    // accessed, and both are removed before it returns.
-    unsafe {
-        let reservation = libc::mmap(std::ptr::null_mut(), reserved_bytes, libc::PROT_NONE, reservation_flags, -1, 0);
-        check_address(reservation)?;
-        let start = reservation.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-        let flags = libc::MAP_SHARED | libc::MAP_FIXED;
-        let mapping = libc::mmap(start, length_bytes, libc::PROT_READ, flags, file.as_raw_fd(), offset as libc::off_t);
-        let result = check_address(mapping)
-            .and_then(|()| super::check_status(libc::madvise(start, length_bytes, MADV_COLLAPSE)));
-        libc::munmap(reservation, reserved_bytes);
-        result
-    }
 }
 
 pub(super) fn create_unnamed_file(directory: &Path) -> io::Result<File> {

@@ -27,10 +27,6 @@ pub(super) fn should_preallocate(_file: &File) -> io::Result<bool> {
     Ok(true)
 }
 
-pub(crate) fn request_huge_pages(_file: &File, _offset: u64, _length_bytes: usize) -> io::Result<()> {
-    Err(Errno::NOTSUP.into())
-}
-
 pub(super) fn create_unnamed_file(_directory: &Path) -> io::Result<File> {
     Err(Errno::NOTSUP.into())
 }

@@ -16,7 +16,7 @@ use rustix::fs::{CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
 use crate::error::{IoContext, Result, StoreError};
-pub(crate) use system::{has_lease_conflict, has_visible_writer, link_unnamed_file, request_huge_pages};
+pub(crate) use system::{has_lease_conflict, has_visible_writer, link_unnamed_file};
 
 /// In unit tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
 macro_rules! fail_if_injected {
