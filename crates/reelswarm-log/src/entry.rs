@@ -29,8 +29,8 @@ const ID_BYTES: usize = 32;
 const GROUP_OFFSET: usize = 1;
 const AUTHOR_OFFSET: usize = 33;
 const PAYLOAD_OFFSET: usize = 65;
-/// Follows the payload tag and the length of the file ID.
-const FILE_ID_OFFSET: usize = PAYLOAD_OFFSET + 2;
+/// Of the file ID or device ID that starts a payload, after the tag and its length.
+const LEADING_ID_OFFSET: usize = PAYLOAD_OFFSET + 2;
 const SIGNATURE_BYTES: usize = 64;
 
 /// The variants are in the order of the payload tags, which is also a good order for a bulk transfer.
@@ -166,7 +166,12 @@ impl VerifiedEntry {
     /// The file of an `Offer`, `Abandon`, `Share` or `Grant`.
     pub fn file_id(&self) -> Option<FileId> {
         let has_file = (EntryKind::Offer..=EntryKind::Grant).contains(&self.kind());
-        has_file.then(|| FileId::from_bytes(self.read_field(FILE_ID_OFFSET)))
+        has_file.then(|| FileId::from_bytes(self.read_field(LEADING_ID_OFFSET)))
+    }
+
+    /// Whether this is a `Retract` of its author's own files.
+    pub(crate) fn is_own_retraction(&self) -> bool {
+        self.kind() == EntryKind::Retract && self.read_field(LEADING_ID_OFFSET) == *self.author().as_bytes()
     }
 
     /// Reads the start of an `Offer` or `Share`, without decoding the manifest and the wraps.

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::ops::{Range, RangeBounds};
+use std::sync::OnceLock;
 
 use reelswarm_crypto::{DeviceId, FileId, ShareNumber};
 use serde::{Deserialize, Serialize};
@@ -53,15 +54,9 @@ impl fmt::Display for FileState {
 pub(crate) struct Retraction {
     pub entry: VerifiedEntry,
     pub ranges: ShareRanges,
-    /// Whether the root key has made this retraction by a sibling permanent.
-    pub is_finalized: bool,
 }
 
 impl Retraction {
-    fn covers_file(&self, file_id: FileId) -> bool {
-        self.ranges.contains_range(file_id.share_number().into())
-    }
-
     pub fn is_strict_superset(&self, ranges: &ShareRanges) -> bool {
         self.ranges.is_superset(ranges) && self.ranges != *ranges
     }
@@ -78,9 +73,12 @@ struct DeviceFiles {
     numbers: BTreeSet<(u64, u32, FileRef)>,
     /// Signed by the sharing device itself. No removal voids them.
     own_retractions: Vec<Retraction>,
-    /// Signed by other devices. Until it is finalized, one supersedes nothing: a removal could void it while naming its
-    /// subset as a survivor.
-    sibling_retractions: Vec<Retraction>,
+    /// Signed by siblings, and made permanent by the root key.
+    finalized_retractions: Vec<Retraction>,
+    /// All others. They supersede nothing: a removal could void one while naming its subset as a survivor.
+    voidable_retractions: Vec<Retraction>,
+    /// The union of the valid `voidable_retractions`. Any member can sign many, so no query of a file scans them.
+    hidden_ranges: OnceLock<ShareRanges>,
 }
 
 #[derive(Clone, Default)]
@@ -118,25 +116,35 @@ impl FileTable {
     }
 
     /// Returns `false` if the retraction is obsolete.
-    pub fn add_retraction(&mut self, entry: &VerifiedEntry, retract: Retract, change: &mut LogChange) -> bool {
+    pub fn add_retraction(
+        &mut self,
+        entry: &VerifiedEntry,
+        retract: Retract,
+        membership: &Membership,
+        change: &mut LogChange,
+    ) -> bool {
         let Retract { device_id, ranges } = retract;
-        let retraction = Retraction { entry: entry.clone(), ranges, is_finalized: false };
-        let (device, is_own) = (self.devices.entry(device_id).or_default(), entry.author() == device_id);
+        let retraction = Retraction { entry: entry.clone(), ranges };
+        let (device, is_own) = (self.devices.entry(device_id).or_default(), entry.is_own_retraction());
         let ranges = retraction.ranges.clone();
         if is_own {
             if device.own_retractions.iter().any(|other| other.supersedes(&retraction)) {
                 return false;
             }
             let own = device.own_retractions.extract_if(.., |other| retraction.supersedes(other));
-            let others = device.sibling_retractions.extract_if(.., |other| ranges.is_superset(&other.ranges));
+            let others = [&mut device.finalized_retractions, &mut device.voidable_retractions].into_iter();
+            let others = others.flat_map(|others| others.extract_if(.., |other| ranges.is_superset(&other.ranges)));
             change.dropped.extend(own.chain(others).map(|other| other.entry));
             device.own_retractions.push(retraction);
         } else if device.own_retractions.iter().any(|other| other.ranges.is_superset(&ranges))
-            || device.sibling_retractions.iter().any(|other| other.is_finalized && other.is_strict_superset(&ranges))
+            || device.finalized_retractions.iter().any(|other| other.is_strict_superset(&ranges))
         {
             return false;
         } else {
-            device.sibling_retractions.push(retraction);
+            device.voidable_retractions.push(retraction);
+            if membership.is_valid_for(entry, device_id) {
+                device.hidden_ranges.take();
+            }
         }
         self.retract_files(device_id, &ranges, is_own, change);
         true
@@ -144,12 +152,14 @@ impl FileTable {
 
     /// Makes the sibling's retraction in `entry` permanent, unless compaction has dropped it.
     pub fn finalize_retraction(&mut self, entry: &VerifiedEntry, retract: &Retract, change: &mut LogChange) {
-        let retractions = &mut self.devices.entry(retract.device_id).or_default().sibling_retractions;
-        let Some(retraction) = retractions.iter_mut().find(|other| other.entry == *entry) else { return };
-        retraction.is_finalized = true;
-        let retraction = retraction.clone();
-        let subsets = retractions.extract_if(.., |other| retraction.is_strict_superset(&other.ranges));
-        change.dropped.extend(subsets.map(|other| other.entry));
+        let DeviceFiles { finalized_retractions: finalized, voidable_retractions: voidable, .. } =
+            self.devices.entry(retract.device_id).or_default();
+        let Some(retraction) = voidable.extract_if(.., |other| other.entry == *entry).next() else { return };
+        for others in [&mut *finalized, voidable] {
+            let subsets = others.extract_if(.., |other| retraction.is_strict_superset(&other.ranges));
+            change.dropped.extend(subsets.map(|other| other.entry));
+        }
+        finalized.push(retraction);
         self.retract_files(retract.device_id, &retract.ranges, true, change);
     }
 
@@ -179,15 +189,47 @@ impl FileTable {
         self.devices.get(&device_id).map_or(&[], |device| &device.own_retractions)
     }
 
-    /// Returns the retractions that other devices signed for the files of `device_id`, in arrival order.
-    pub fn get_sibling_retractions(&self, device_id: DeviceId) -> &[Retraction] {
-        self.devices.get(&device_id).map_or(&[], |device| &device.sibling_retractions)
+    pub fn get_finalized_retractions(&self, device_id: DeviceId) -> &[Retraction] {
+        self.devices.get(&device_id).map_or(&[], |device| &device.finalized_retractions)
+    }
+
+    pub fn get_voidable_retractions(&self, device_id: DeviceId) -> &[Retraction] {
+        self.devices.get(&device_id).map_or(&[], |device| &device.voidable_retractions)
     }
 
     pub fn is_permanently_retracted(&self, file_id: FileId) -> bool {
         let Some(device) = self.devices.get(&file_id.device()) else { return false };
-        let finalized = device.sibling_retractions.iter().filter(|retraction| retraction.is_finalized);
-        device.own_retractions.iter().chain(finalized).any(|retraction| retraction.covers_file(file_id))
+        let range = file_id.share_number().into();
+        device
+            .own_retractions
+            .iter()
+            .chain(&device.finalized_retractions)
+            .any(|other| other.ranges.contains_range(range))
+    }
+
+    /// Must follow a change of the member of `device_id`.
+    pub fn invalidate_device(&mut self, device_id: DeviceId) {
+        self.devices.entry(device_id).and_modify(|device| _ = device.hidden_ranges.take());
+    }
+
+    /// Must follow a change that can void or restore entries.
+    pub fn invalidate_all_devices(&mut self) {
+        self.devices.values_mut().for_each(|device| _ = device.hidden_ranges.take());
+    }
+
+    fn is_hidden(&self, file_id: FileId, membership: &Membership) -> bool {
+        let Some(device) = self.devices.get(&file_id.device()) else { return false };
+        let hidden_ranges = device.hidden_ranges.get_or_init(|| {
+            let is_valid = |retraction: &&Retraction| membership.is_valid_for(&retraction.entry, file_id.device());
+            device
+                .voidable_retractions
+                .iter()
+                .filter(is_valid)
+                .flat_map(|other| other.ranges.as_slice())
+                .copied()
+                .collect()
+        });
+        hidden_ranges.contains_range(file_id.share_number().into())
     }
 
     /// Returns the entries of `file_id` by kind and entry ID.
@@ -249,11 +291,9 @@ impl FileTable {
         } else {
             (FileState::Unknown, None)
         };
-        let mut sibling_retractions = self.get_sibling_retractions(device_id).iter();
         // A permanent retraction would have dropped `entries`, so a scan of all files searches few ranges.
-        let is_retracted = (entries.is_empty() && self.is_permanently_retracted(file_id))
-            || sibling_retractions
-                .any(|other| other.covers_file(file_id) && membership.is_valid_for(&other.entry, device_id));
+        let is_retracted =
+            (entries.is_empty() && self.is_permanently_retracted(file_id)) || self.is_hidden(file_id, membership);
         (if is_retracted { FileState::Retracted } else { state }, entry)
     }
 }

@@ -133,6 +133,7 @@ impl Log {
             self.update_devices(change);
             if change.is_validity_changed {
                 self.shards = ShardCache::default();
+                self.files.invalidate_all_devices();
             }
             change.changed_files.iter().for_each(|file_id| self.shards.invalidate_file(*file_id));
             let held_files = changed_references.into_iter().flat_map(|file_ref| self.files.resolve_reference(file_ref));
@@ -217,8 +218,7 @@ impl Log {
                 }
             }
             Payload::Remove(removal) => {
-                self.membership.add_removal(entry.clone(), removal);
-                change.is_validity_changed = true;
+                change.is_validity_changed |= self.membership.add_removal(entry.clone(), removal)
             }
             Payload::Rekey(epoch) => self.epochs.add_epoch(entry, entry.author(), &epoch),
             Payload::DeviceInfo { version, info } => {
@@ -241,7 +241,7 @@ impl Log {
                     change,
                 );
             }
-            Payload::Retract(retract) => return self.files.add_retraction(entry, retract, change),
+            Payload::Retract(retract) => return self.files.add_retraction(entry, retract, &self.membership, change),
             Payload::Offer { file_id, .. }
             | Payload::Abandon { file_id }
             | Payload::Share { file_id, .. }
@@ -256,6 +256,7 @@ impl Log {
     /// Propagates the changes of membership to the tables that depend on it.
     fn update_devices(&mut self, change: &mut LogChange) {
         for device_id in self.membership.take_updated_devices() {
+            self.files.invalidate_device(device_id);
             let admission = self.membership.iter_admissions(device_id).next().expect("an updated device is known");
             let account = Account { member_id: admission.member_id, is_current: self.is_current(device_id) };
             if self.usage.assign_device(device_id, account, admission.role == Role::Admin) != account.is_current {

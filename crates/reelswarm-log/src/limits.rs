@@ -72,6 +72,10 @@ pub const AUTHORING_QUOTA_BYTES: u64 = 48 << 20;
 /// The additional cost of an admission by a regular device, which limits a member to about 750 devices.
 pub const ADMISSION_COST_BYTES: u64 = 64 << 10;
 
+/// The additional cost of retaining a retraction by the sharing device, with which the fold compares each of that
+/// device's shares and retractions. A correct device retains one for every 128 ranges.
+pub const OWN_RETRACTION_COST_BYTES: u64 = 4 << 10;
+
 /// Digits in the shortest file ID prefix. A shorter one could be a name, such as the date `250108`.
 pub const MIN_FILE_PREFIX_DIGITS: usize = 8;
 

@@ -98,11 +98,15 @@ impl Membership {
         new_devices
     }
 
+    /// Returns whether the removal is effective. Any member can sign one that is not, so that must cost little.
+    ///
     /// The usual removal, which names all of its target's admissions as survivors, needs no revalidation.
-    pub fn add_removal(&mut self, entry: VerifiedEntry, removal: Remove) {
+    pub fn add_removal(&mut self, entry: VerifiedEntry, removal: Remove) -> bool {
         let target = removal.target;
         self.removals.push((entry, removal));
-        self.apply_removal(self.removals.len() - 1);
+        if !self.apply_removal(self.removals.len() - 1) {
+            return false;
+        }
         let covered =
             self.admissions.iter().filter(|admission| admission.is_authorized && admission.is_covered_by(target));
         for device_id in covered.map(|admission| admission.device_id).collect::<Vec<_>>() {
@@ -112,6 +116,7 @@ impl Membership {
             self.needs_revalidation |= has_cascade || self.is_admin(device_id) || self.devices[&device_id].len() > 1;
             self.update_device(device_id);
         }
+        true
     }
 
     /// Recomputes validity from all entries if necessary, and returns whether it did. Must precede any query.
@@ -138,11 +143,11 @@ impl Membership {
         self.effective_removals.clear();
         let (by_root, by_others): (Vec<usize>, Vec<usize>) =
             (0..self.removals.len()).partition(|index| self.is_signed_by_root(&self.removals[*index].0));
-        by_root.into_iter().chain(by_others).for_each(|index| self.apply_removal(index));
+        by_root.into_iter().chain(by_others).for_each(|index| _ = self.apply_removal(index));
     }
 
-    /// Records the removal as effective if its author has authority over its target.
-    fn apply_removal(&mut self, index: usize) {
+    /// Records the removal as effective if its author has authority over its target, and returns whether it has.
+    fn apply_removal(&mut self, index: usize) -> bool {
         let (entry, removal) = &self.removals[index];
         let author = entry.author();
         let is_effective = self.is_signed_by_root(entry)
@@ -152,6 +157,7 @@ impl Membership {
         if is_effective {
             self.effective_removals.entry(removal.target).or_default().push(index);
         }
+        is_effective
     }
 
     /// Returns whether the admission changed from void to valid.

@@ -6,7 +6,10 @@ use std::collections::HashMap;
 
 use reelswarm_crypto::DeviceId;
 
-use crate::limits::{ADMISSION_COST_BYTES, MEMBER_QUOTA_BYTES, MIN_ENTRY_COST_BYTES, REMOVED_DEVICES_QUOTA_BYTES};
+use crate::limits::{
+    ADMISSION_COST_BYTES, MEMBER_QUOTA_BYTES, MIN_ENTRY_COST_BYTES, OWN_RETRACTION_COST_BYTES,
+    REMOVED_DEVICES_QUOTA_BYTES,
+};
 use crate::{EntryKind, MemberId, VerifiedEntry};
 
 /// The current devices of a member share one quota and its removed devices another, so that removing a flooding
@@ -71,6 +74,11 @@ pub(crate) fn get_entry_cost(entry: &VerifiedEntry) -> u64 {
     entry.as_bytes().len().max(MIN_ENTRY_COST_BYTES) as u64
 }
 
+/// Not part of a `Charge`, because each retraction of a burst replaces the previous one.
+fn get_retention_cost(entry: &VerifiedEntry) -> u64 {
+    if entry.is_own_retraction() { OWN_RETRACTION_COST_BYTES } else { 0 }
+}
+
 /// The root key has no account, and its entries are not counted.
 #[derive(Clone, Default)]
 pub(crate) struct UsageTable {
@@ -88,12 +96,17 @@ impl UsageTable {
     }
 
     pub fn add_entry(&mut self, entry: &VerifiedEntry) {
-        self.update_device(entry.author(), |usage| usage.add_entry(entry));
+        self.update_device(entry.author(), |usage| {
+            usage.add_entry(entry);
+            usage.content_bytes += get_retention_cost(entry);
+        });
     }
 
     /// Compaction drops no membership entry.
     pub fn remove_entry(&mut self, entry: &VerifiedEntry) {
-        self.update_device(entry.author(), |usage| usage.content_bytes -= get_entry_cost(entry));
+        self.update_device(entry.author(), |usage| {
+            usage.content_bytes -= get_entry_cost(entry) + get_retention_cost(entry)
+        });
     }
 
     fn update_device(&mut self, device_id: DeviceId, update: impl FnOnce(&mut DeviceUsage)) {

@@ -78,11 +78,13 @@ impl Author<'_> {
             self.log.files.get_own_retractions(device_id).iter().collect()
         } else {
             // A sibling's entry supersedes them only once it is finalized, so only one entry repeats each.
-            let retractions = self.log.files.get_sibling_retractions(device_id);
-            let is_repeated = |ranges| retractions.iter().any(|other| other.is_strict_superset(ranges));
-            retractions
+            let voidable = self.log.files.get_voidable_retractions(device_id);
+            let is_repeated = |ranges| voidable.iter().any(|other| other.is_strict_superset(ranges));
+            self.log
+                .files
+                .get_finalized_retractions(device_id)
                 .iter()
-                .filter(|retraction| retraction.is_finalized && !is_repeated(&retraction.ranges))
+                .filter(|other| !is_repeated(&other.ranges))
                 .collect()
         };
         candidates.sort_by_cached_key(|retraction| {

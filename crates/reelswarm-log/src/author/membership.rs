@@ -130,10 +130,9 @@ impl<'a> Author<'a> {
             // A device that only has a void admission can become current again.
             if membership.iter_removals(device_id).next().is_some() {
                 device_ids.extend((!finalizations.device_ids.contains(&device_id)).then_some(device_id));
-                let entries = files.get_sibling_retractions(device_id).iter().map(|retraction| &retraction.entry);
-                let entry_ids =
-                    entries.filter(|entry| membership.is_valid_for(entry, device_id)).map(VerifiedEntry::id);
-                retraction_ids.extend(entry_ids.filter(|entry_id| !finalizations.retraction_ids.contains(entry_id)));
+                let entries = files.get_voidable_retractions(device_id).iter().map(|retraction| &retraction.entry);
+                retraction_ids
+                    .extend(entries.filter(|entry| membership.is_valid_for(entry, device_id)).map(VerifiedEntry::id));
             }
         }
         let (mut device_ids, mut retraction_ids) = (device_ids.into_iter(), retraction_ids.into_iter());

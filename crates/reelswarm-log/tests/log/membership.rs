@@ -167,3 +167,29 @@ fn removal_names_entries_of_a_later_version_as_survivors() {
     let removal = group.remove_member(ADMIN, 1).unwrap()[0].decode_payload();
     assert!(matches!(removal, Some(Payload::Remove(removal)) if removal.survivors == [entry.id()]));
 }
+
+#[test]
+fn removal_without_authority_causes_no_revalidation() {
+    let mut group = Group::new(10, 2);
+    let target = RemovalTarget::Device(group.nodes[2].device_id);
+    let removal =
+        group.publish_unchecked(1, Payload::Remove(Remove { target, survivors: vec![], revoked_epochs: vec![] }));
+    assert!(
+        matches!(group.nodes[ADMIN].log.insert(removal), InsertOutcome::Applied(change) if !change.is_validity_changed)
+    );
+}
+
+#[test]
+fn usage_follows_the_retained_entries_of_the_current_devices() {
+    let mut group = Group::new(11, 1);
+    let get_used_bytes = |group: &mut Group, index| group.fold_history().get_used_bytes(group.get_member_id(index));
+    let file_ids = [group.share_file(1), group.share_file(1)];
+    assert_eq!([ADMIN, 1].map(|index| get_used_bytes(&mut group, index)), [0, 2 * MIN_ENTRY_COST_BYTES as u64]);
+    file_ids.into_iter().for_each(|file_id| _ = group.retract_file(1, file_id).unwrap());
+    assert_eq!(get_used_bytes(&mut group, 1), MIN_ENTRY_COST_BYTES as u64 + OWN_RETRACTION_COST_BYTES);
+    group.add_sibling(1).unwrap();
+    assert!(get_used_bytes(&mut group, 1) > ADMISSION_COST_BYTES);
+    group.sync_all();
+    group.remove_device(ADMIN, 1).unwrap();
+    assert_eq!(get_used_bytes(&mut group, 1), 0);
+}

@@ -24,6 +24,7 @@ use self::network::Network;
 use self::setup::{start_group, start_replica};
 use crate::reference::{DeviceSecrets, SITE_COUNT, load_credentials};
 
+const FILE_BYTES: u64 = 1 << 30;
 /// The rate of both storms: 10,000 events an hour.
 const STORM_INTERVAL: Duration = Duration::from_millis(360);
 
@@ -52,6 +53,8 @@ pub struct LargeGroupReport {
     propagation_s: Vec<f64>,
     saved_s: Vec<f64>,
     seed_storm_kb_s: [f64; 3],
+    /// From the last command of that storm to the last entry that it caused.
+    seed_storm_tail_s: f64,
     sleep_storm_kb_s: [f64; 3],
     /// From the end of a partition of all sites to equal entry sets.
     heal_s: f64,
@@ -95,7 +98,8 @@ pub fn simulate_large_group(options: &LargeGroupOptions) -> Result<LargeGroupRep
         scenario.wait_until_saved(sharer, file_id)?;
         report.saved_s.push(scenario.save_file(sharer)?);
     }
-    report.seed_storm_kb_s = scenario.run_seed_storm()?;
+    report.seed_storm_kb_s = scenario.run_seed_storm();
+    report.seed_storm_tail_s = scenario.wait_until_idle()?;
     report.sleep_storm_kb_s = scenario.run_sleep_storm()?;
     scenario.send_forged_entries()?;
     report.heal_s = scenario.heal_partition()?;
@@ -115,7 +119,7 @@ impl Scenario {
     fn share_file(&mut self, sharer: usize) -> FileId {
         let (name, kind, tags) = ("cut.mov".to_owned(), ShareKind::File, Vec::new());
         let description =
-            FileDescription { name, size_bytes: 1 << 30, kind, tags, copy_count: 2, shared_at_unix_seconds: 0 };
+            FileDescription { name, size_bytes: FILE_BYTES, kind, tags, copy_count: 2, shared_at_unix_seconds: 0 };
         self.run_command(sharer, Command::BeginShare(description));
         let Some(CommandOutput::ShareBegun { file_id, ref file_key }) = self.network.get_replica(sharer).last_output
         else {
@@ -200,25 +204,41 @@ impl Scenario {
             .map(|percent| (sizes[(sizes.len() * percent).div_ceil(100) - 1] as f64 / duration_s).round() / 1e3)
     }
 
-    fn run_seed_storm(&mut self) -> Result<[f64; 3]> {
+    fn run_seed_storm(&mut self) -> [f64; 3] {
         /// A file is unseeded this many pairs of commands later, which is too late to be coalesced.
         const SEEDING_PAIR_COUNT: usize = 3;
         let mut seedings = std::collections::VecDeque::new();
-        let traffic = self.measure_traffic(|scenario, number| {
+        self.measure_traffic(|scenario, number| {
             if number.is_multiple_of(2) {
                 let file_id = *scenario.saved_files.choose(&mut scenario.rng).expect("a share was saved");
                 let seeder = number / 2 % scenario.replica_keys.len();
+                // As in the daemon, the command follows the fetch, so that the announcement is not delayed.
+                scenario.run_command(seeder, Command::ReserveSpace { file_id, size_bytes: FILE_BYTES });
+                scenario.network.finish_fetch(seeder, file_id);
                 scenario.run_command(seeder, Command::Seed(file_id));
+                scenario.network.update_replica(seeder, |node, _| node.replica.release_lease(file_id));
                 seedings.push_back((seeder, file_id));
             } else if seedings.len() > SEEDING_PAIR_COUNT
                 && let Some((seeder, file_id)) = seedings.pop_front()
             {
                 scenario.run_command(seeder, Command::Unseed(file_id));
             }
-        });
-        // The handovers of unseeded pins end in this time.
-        self.network.advance_clock(self.phase_duration);
-        self.wait_until_converged().map(|_| traffic)
+        })
+    }
+
+    /// Waits for three phases without a new entry, which exceeds the longest delay of a `Holdings` entry. Returns the
+    /// seconds until the last entry.
+    fn wait_until_idle(&mut self) -> Result<f64> {
+        let (start_time, mut change_time) = (self.network.now, self.network.now);
+        while self.network.now < change_time + 3 * self.phase_duration {
+            ensure!(change_time < start_time + 10 * self.phase_duration, "entries keep appearing without commands");
+            let previous_root = self.network.hosts[0].node.synchronizer().get_root();
+            self.network.advance_clock(Duration::from_secs(1));
+            if self.network.hosts[0].node.synchronizer().get_root() != previous_root {
+                change_time = self.network.now;
+            }
+        }
+        self.wait_until_converged().map(|_| (change_time - start_time).as_secs_f64())
     }
 
     /// Also checks I5.

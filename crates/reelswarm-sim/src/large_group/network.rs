@@ -146,7 +146,7 @@ impl Network {
         }
     }
 
-    fn finish_fetch(&mut self, host_index: usize, file_id: FileId) {
+    pub fn finish_fetch(&mut self, host_index: usize, file_id: FileId) {
         let is_source = |(index, node): (usize, &ReplicaNode)| {
             node.copies.contains(&file_id) && node.replica.may_serve(file_id) && self.is_connected(host_index, index)
         };
