@@ -12,14 +12,19 @@ use crate::{EntryId, EntryKind, Log, LogChange, VerifiedEntry};
 
 #[derive(Clone, Default)]
 pub(crate) struct Finalizations {
-    pub device_ids: HashSet<DeviceId>,
-    pub retraction_ids: HashSet<EntryId>,
+    device_ids: HashSet<DeviceId>,
+    retraction_ids: HashSet<EntryId>,
     /// Stored retractions in `retraction_ids` that have not been applied, because their author is not known to be a
     /// sibling of the sharing device.
     unapplied_retractions: Vec<VerifiedEntry>,
 }
 
 impl Log {
+    /// A finalized device is current if its removal has not arrived or was voided, but it can never hold a file.
+    pub fn is_finalized(&self, device_id: DeviceId) -> bool {
+        self.finalizations.device_ids.contains(&device_id)
+    }
+
     pub(crate) fn add_finalization(&mut self, finalize: Finalize, change: &mut LogChange) {
         for device_id in finalize.device_ids {
             self.finalizations.device_ids.insert(device_id);

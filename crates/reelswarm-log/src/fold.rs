@@ -233,7 +233,7 @@ impl Log {
                 }
                 return true;
             }
-            Payload::Holdings(_) if self.finalizations.device_ids.contains(&entry.author()) => return false,
+            Payload::Holdings(_) if self.is_finalized(entry.author()) => return false,
             Payload::Holdings(holdings) => {
                 let is_indexed = self.is_current(entry.author());
                 return record_write(

@@ -122,14 +122,14 @@ impl<'a> Author<'a> {
     /// Returns no entry without the group's root key.
     pub fn finalize_removals(&self) -> AuthorResult {
         let Ok(root_key) = self.select_admin_key(true) else { return Ok(Vec::new()) };
-        let Log { membership, files, finalizations, .. } = self.log;
+        let Log { membership, files, .. } = self.log;
         let (mut device_ids, mut retraction_ids) = (Vec::new(), Vec::new());
         for device_id in
             membership.iter_devices().filter(|(_, is_current)| !is_current).map(|(admission, _)| admission.device_id)
         {
             // A device that only has a void admission can become current again.
             if membership.iter_removals(device_id).next().is_some() {
-                device_ids.extend((!finalizations.device_ids.contains(&device_id)).then_some(device_id));
+                device_ids.extend((!self.log.is_finalized(device_id)).then_some(device_id));
                 let entries = files.get_voidable_retractions(device_id).iter().map(|retraction| &retraction.entry);
                 retraction_ids
                     .extend(entries.filter(|entry| membership.is_valid_for(entry, device_id)).map(VerifiedEntry::id));

@@ -41,7 +41,10 @@ impl<'a> Author<'a> {
     }
 
     fn require_current(&self) -> Result<Device<'a>, AuthorError> {
-        self.log.get_device(self.device_id()).filter(|device| device.is_current).ok_or(AuthorError::NotCurrent)
+        let device = self.log.get_device(self.device_id());
+        device
+            .filter(|device| device.is_current && !self.log.is_finalized(device.device_id))
+            .ok_or(AuthorError::NotCurrent)
     }
 
     /// Keeps a correct member well below the quota at which other devices would refuse its entries.

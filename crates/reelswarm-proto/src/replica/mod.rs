@@ -259,13 +259,14 @@ impl Replica {
         let sync_state = self.get_sync_state();
         self.core.has_reconciled |= sync_state == SyncState::Ready;
         self.registers.expire_conflicts(self.core.now);
-        let refusal = if !self.core.has_reconciled || !self.core.log.is_current(self.core.device_id) {
-            Some(Refusal::Syncing)
-        } else if self.writer.get_error().is_some() {
-            Some(Refusal::WriteFailure)
-        } else {
-            self.is_clone_detected().then_some(Refusal::Cloned)
-        };
+        let refusal =
+            if !self.core.has_reconciled || !self.core.log.is_current(self.core.device_id) || self.is_removed() {
+                Some(Refusal::Syncing)
+            } else if self.writer.get_error().is_some() {
+                Some(Refusal::WriteFailure)
+            } else {
+                self.is_clone_detected().then_some(Refusal::Cloned)
+            };
         if (sync_state, refusal) != (self.reported_sync_state, self.core.refusal) {
             (self.reported_sync_state, self.core.refusal) = (sync_state, refusal);
             self.durability.mark_all_files(&self.core.log);

@@ -34,7 +34,7 @@ impl Replica {
     }
 
     pub fn is_removed(&self) -> bool {
-        self.core.log.is_removed(self.core.device_id)
+        self.core.log.is_removed(self.core.device_id) || self.core.log.is_finalized(self.core.device_id)
     }
 
     /// Whether another running process has this device's keys.

@@ -27,6 +27,7 @@ pub struct Cluster {
     pub now: Duration,
     pub rng: StdRng,
     pub group_id: GroupId,
+    pub root_key: SigningKey,
     pub loss_probability: f64,
     /// The sender's index and the contents of every message.
     pub sent_messages: Vec<(usize, ControlMessage)>,
@@ -54,7 +55,8 @@ impl Cluster {
         let info = DeviceInfo { site: sites[..1].into(), ..DeviceInfo::default() };
         let nodes = vec![Node::new(identity, info, Disk::with_entries(entries))];
         let (now, loss_probability, sent_messages, command_count) = Default::default();
-        let mut cluster = Self { nodes, now, rng, group_id, loss_probability, sent_messages, rng_seed, command_count };
+        let mut cluster =
+            Self { nodes, now, rng, group_id, root_key, loss_probability, sent_messages, rng_seed, command_count };
         cluster.start_node(0);
         for site in sites.chars().skip(1) {
             cluster.add_member(&site.to_string());

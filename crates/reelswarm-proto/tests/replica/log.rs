@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reelswarm_log::{EntryKind, FileState, Holding, Payload};
+use reelswarm_log::{EntryKind, FileState, Finalize, Holding, Payload, sign_entry};
 use reelswarm_proto::replica::{Command, ErrorClass, Event};
 use reelswarm_proto::sync::SyncState;
 
@@ -189,4 +189,17 @@ fn retracted_copy_stays_recoverable_after_a_read_error() {
     cluster.send_event(0, Event::CopyDamaged(file_id));
     cluster.run_step();
     assert!(cluster.get_replica(0).get_recovery(file_id).is_ok());
+}
+
+#[test]
+fn finalized_device_without_a_removal_confirms_no_copy() {
+    let mut cluster = Cluster::new("abc", 1);
+    let finalize = Finalize { device_ids: vec![cluster.get_device_id(2)], retraction_ids: Vec::new() };
+    let entry = sign_entry(&cluster.root_key, cluster.group_id, &Payload::Finalize(finalize)).unwrap();
+    cluster.send_event(0, Event::EntriesReceived(vec![entry.as_bytes().to_vec()]));
+    cluster.wait_until(|cluster| cluster.get_replica(2).is_removed());
+    let file_id = cluster.share_file(0);
+    cluster.advance_clock(Duration::from_secs(5));
+    cluster.assert_pending(0, file_id, "member");
+    assert_eq!(cluster.list_pinners(file_id), [0, 1]);
 }
