@@ -146,9 +146,11 @@ three times the drops, and was not taken.
 ## Slow and frozen seeders
 
 - **One trial in about sixteen with a slow seeder took 52% longer.** The guess was a slow piece at the end, and keeping
-  late peers out of the end did not help. The figure was 3/2: one of the three fast seeders was idle. The other two had
-  just fetched the file and still counted as neighbours, so nothing was "imported" from the third. That rule now applies
-  only to other sites.
+  late peers out of the end did not help. The figure was 3/2: one of the three fast seeders was idle. Seeders that had
+  just fetched the file still counted as neighbours. The second guess was that nothing was "imported" from the third; that
+  rule now applies only to other sites, but the slow trials remained. A message trace showed the cause: two neighbours
+  held the whole window, and the third was declined every time. A neighbour with three claims fewer than another is no
+  longer declined.
 - **Keeping late peers out of the end** added a tail of 3 s to one run in ten, when such a peer had the only copy. They
   are now excluded only while other claims are in flight.
 - **Frozen fetchers** delayed a new one by 5 to 8 s, because expired slots went to other frozen peers. One offer to every

@@ -17,6 +17,7 @@ const MIN_CLAIM_TIMEOUT: Duration = Duration::from_millis(250);
 const INITIAL_CLAIM_LATENCY: Duration = Duration::from_millis(400);
 
 const MIN_BUFFERED_COUNT: usize = 2;
+const MAX_CLAIM_IMBALANCE: usize = 2;
 
 pub struct Download {
     pub window: Window,
@@ -169,10 +170,11 @@ impl Exchange {
                 && let Some(suggested_index) = self.peers[peer_index].received_offers.pop_front()
             {
                 let selected_index = self.select_piece(&self.peers[peer_index], suggested_index, context);
+                let is_busy = load.get_count(true) >= mesh_window_size && self.has_fair_share(&self.peers[peer_index]);
                 let peer = &mut self.peers[peer_index];
                 let answer = match selected_index {
                     None => Answer::NothingNeeded,
-                    Some(_) if peer.is_mesh() && load.get_count(true) >= mesh_window_size => Answer::Busy,
+                    Some(_) if is_busy => Answer::Busy,
                     Some(index) => {
                         load.add(peer.is_mesh(), 1);
                         if suggested_index == Some(index) {
@@ -189,6 +191,16 @@ impl Exchange {
                 peer.pending_update.answers.push(answer);
             }
         }
+    }
+
+    /// Returns whether `peer` is a mesh neighbour with about as many claims as any other. One with far fewer
+    /// is not declined, or the first neighbours would keep the whole window and leave its uplink idle.
+    fn has_fair_share(&self, peer: &Peer) -> bool {
+        peer.is_mesh()
+            && self
+                .peers
+                .iter()
+                .all(|other| !other.is_mesh() || other.claims.len() <= peer.claims.len() + MAX_CLAIM_IMBALANCE)
     }
 
     pub fn expire_claims(&mut self, now: Duration) {

@@ -77,15 +77,15 @@ fn sender_of_an_invalid_piece_gets_no_further_claim_and_the_fetch_completes() {
 }
 
 #[test]
-fn seeder_is_used_beside_a_neighbour_that_has_just_finished() {
-    let (finished_fetcher, fetcher) = (1, 2);
+fn every_uplink_is_used_when_neighbours_have_just_finished() {
+    let (holder_count, fetcher) = (4, 4);
     for seed in 0..SEED_COUNT {
-        let mut network = Network::new(seed, &[0; 3], 2, 4 * UPLOAD_BYTES_PER_SECOND);
-        network.start_fetch(finished_fetcher);
-        network.run_until(|network| network.is_complete(finished_fetcher));
+        let mut network = Network::new(seed, &[0; 5], holder_count, 16 * UPLOAD_BYTES_PER_SECOND);
+        (1..holder_count).for_each(|neighbour| network.start_fetch(neighbour));
+        network.run_until(|network| (1..holder_count).all(|neighbour| network.is_complete(neighbour)));
         network.advance_clock(Duration::from_secs(5));
         network.start_fetch(fetcher);
         let duration = network.run_until(|network| network.is_complete(fetcher));
-        assert!(duration < Duration::from_millis(2200), "seed={seed} duration={duration:?}");
+        assert!(duration < Duration::from_millis(4400), "seed={seed} duration={duration:?}");
     }
 }
