@@ -11,7 +11,8 @@ Except where a figure is marked as measured, the options were compared by reason
 | Pass each `LogChange` along with the notification, except holdings and device information | Chosen. An offer costs each subscription one lookup. The audit record uses the same feed |
 
 A subscription still scans once after the first catch-up, after a removal, and when it falls 1,024 events behind. That
-covers entries that were stored just before a crash, so the feed itself need not be durable.
+covers entries that were stored just before a crash, so the feed itself need not be durable. The scan takes the replica
+lock for 256 files at a time; it used to hold it for all 50,000.
 
 ## What counts as new
 
@@ -29,11 +30,29 @@ would then count as new.
 |---|---|
 | File system events (`notify`) | Not built. Network volumes miss events, so it would need polling as well |
 | A quiet period alone | Shares a stalled render |
-| Polling, a quiet period and a search for writers (`/proc` on Linux, `lsof` on macOS) | Chosen. The macOS path has not been run |
+| A search for writers (`/proc` on Linux, `lsof` on macOS) | Kept, but blind to other users' processes, such as Samba. The macOS path has not been run |
+| A read lease on Linux | Added. It sees every local writer, but needs the file's owner, so it cannot replace the search. Its signal had to change from SIGIO, which would kill the daemon. macOS reserves leases for Apple's processes |
+| The structure of QuickTime and MP4 files | Added. It also covers writers on other machines, and crashed ones. Tried with ffmpeg: a stopped export was shared only after it finished, a killed one never. MXF is not built, since a valid file may lack its footer |
+| Three times the longest interval between a directory's new files | Added. It cannot help before the second frame |
 
-A writer on another machine, or a renderer between two frames, that pauses for longer than the quiet period cannot be told
-from a finished one. The fingerprint that prevents a second share omits ctimes and `.DS_Store`, so that a change of
+A renderer whose next frame is later than both limits cannot be told from a finished one.
+The fingerprint that prevents a second share omits ctimes and `.DS_Store`, so that a change of
 permissions or a look in Finder does not send 60 GB to every subscriber again.
+
+## Jobs that fail or stall
+
+A subscription records a file as handled when its job exists, so a job that failed on an unmounted volume lost the cut.
+Recreating the job from the subscription would undo a user's cancellation. Instead the job stays queued and backs off, from
+the duration of its attempt, so that a failure after 60 GB is not repeated every minute. Jobs of `fetch --no-wait` still
+fail, because a script may rely on that state being final.
+
+64 jobs without a live seeder filled every slot for good. Stopping a job as soon as it stalls would notice a returning
+seeder late and repeat its decryption. Stalled jobs now rotate only when there are more than 64, and stay marked as stalled
+across attempts, since otherwise each restart of a high-priority one would preempt a working transfer.
+
+`--mhl` in a job is a second step, recorded after the publication: the manifest changes a directory, whose digest could
+then not be checked after a crash. The first version took any stored job with a digest for one that awaits its manifest;
+an existing crash test caught that.
 
 ## Audit record
 

@@ -22,6 +22,8 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod tls;
+#[cfg(test)]
+mod vector_tests;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;

@@ -9,6 +9,7 @@ mod clock_faults;
 mod command_line;
 mod directories;
 mod fetch_faults;
+mod formats;
 mod harness;
 mod jobs;
 mod membership;

@@ -1,0 +1,115 @@
+//! The data directory of a released version stays usable. `fixtures/write-data-directory` describes its content.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::harness::{Node, RunningCommand, Workspace, collect_field, get_string, list_files_recursively};
+
+const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-0.1.0.tar.gz");
+
+fn replace_text(path: &Path, old_text: &str, new_text: &str) {
+    let text = fs::read_to_string(path).unwrap();
+    assert!(text.contains(old_text), "{path:?} lacks {old_text:?}");
+    fs::write(path, text.replace(old_text, new_text)).unwrap();
+}
+
+/// Returns the archived device, with a free port and with the outputs of its jobs in `workspace`.
+fn extract_device(workspace: &Workspace) -> Node {
+    let mut command = Command::new("tar");
+    command.args(["-xzf", ARCHIVE_PATH]).current_dir(workspace.get_path(""));
+    RunningCommand::spawn(&mut command).wait_for_exit().expect_text();
+    let node = workspace.create_node("ana");
+    replace_text(&node.data_directory.join("config.toml"), "127.0.0.1:17401", &node.get_listen_address().to_string());
+    for path in list_files_recursively(&node.data_directory.join("jobs")) {
+        replace_text(&path, "/tmp/reelswarm-fixture/", workspace.get_path("").to_str().unwrap());
+    }
+    node
+}
+
+fn find_file(node: &Node, directory: &str, extension: &str) -> PathBuf {
+    let mut paths = list_files_recursively(&node.data_directory.join(directory)).into_iter();
+    paths.find(|path| path.extension() == Some(extension.as_ref())).unwrap()
+}
+
+#[test]
+fn released_directory_is_opened_and_fetched_from() {
+    let workspace = Workspace::new();
+    let mut ana = extract_device(&workspace);
+    ana.start_daemon();
+    let names = ["card", "cut.mov", "dailies.mov", "export.mov"];
+    assert_eq!(collect_field(&ana.run_json(&["list"])["files"], "name"), names);
+    assert_eq!(collect_field(&ana.run_json(&["members"])["members"], "name"), ["ana"]);
+    assert_eq!(ana.run_json(&["status", "cut.mov"])["state"], "saved");
+    let audit = ana.run_json(&["audit"]);
+    for action in ["invite", "admit", "share", "reshare", "retract", "fetch", "remove"] {
+        assert!(collect_field(&audit["records"], "action").contains(&action), "{action}");
+    }
+    ana.fetch_file("dailies.mov", "local.mov").expect_json();
+    ana.run_json(&["recover", "retracted.mov", "--output", "recovered.mov"]);
+    ana.run_json(&["jobs", "resume", "2"]);
+    ana.wait_for_json(&["jobs"], |reply| collect_field(&reply["jobs"], "state") == ["completed"; 2]);
+    assert_eq!(workspace.list_directory("ascmhl").len(), 2);
+
+    let dev = workspace.add_node("dev", &ana, &["dev", "--admin"]);
+    let laptop = workspace.add_node("laptop", &ana, &["--device"]);
+    laptop.fetch_file("cut.mov", "remote.mov").expect_json();
+    laptop.fetch_file("card", "remote").expect_json();
+    dev.fetch_file("cut.mov", "refused.mov").expect_failure(5, "reshare");
+    for (actual, expected) in [
+        ("local.mov", "dailies.mov"),
+        ("recovered.mov", "retracted.mov"),
+        ("remote.mov", "cut.mov"),
+        ("remote/clip.r3d", "card/clip.r3d"),
+    ] {
+        workspace.assert_equal_files(actual, expected);
+    }
+    workspace.assert_empty_directory("remote/empty");
+}
+
+#[test]
+fn released_rules_keep_their_ids_and_repeat_nothing() {
+    let workspace = Workspace::new();
+    let mut ana = extract_device(&workspace);
+    ana.start_daemon();
+    ["incoming", "outgoing"].into_iter().for_each(|name| workspace.create_directory(name));
+    // The archived rules name absent directories, so rules in the workspace get their states.
+    let rules = [
+        ("subscriptions", ["subscribe", "incoming", "--tag=dailies"]),
+        ("watches", ["watch", "outgoing", "--quiet-period=1"]),
+    ];
+    let state_paths = rules.map(|(kind, arguments)| {
+        let statuses = [ana.run_json(&[kind])["rules"][0].take(), ana.run_json(&arguments)];
+        statuses.map(|status| ana.data_directory.join(kind).join(get_string(&status, "rule_id") + ".state"))
+    });
+    ana.stop_daemon();
+    state_paths.into_iter().for_each(|[archived_path, new_path]| fs::rename(archived_path, new_path).unwrap());
+    fs::rename(workspace.get_path("exports"), workspace.get_path("outgoing")).unwrap();
+    workspace.write_source("outgoing/z.mov", 100);
+    ana.start_daemon();
+    let dev = workspace.add_node("dev", &ana, &["dev"]);
+    dev.publish_file(&["cut.mov", "--name", "new.mov", "--tag", "dailies"]);
+
+    let names = ["card", "cut.mov", "dailies.mov", "export.mov", "new.mov", "z.mov"];
+    ana.wait_for_json(&["list"], |reply| collect_field(&reply["files"], "name") == names);
+    ana.wait_for_json(&["jobs"], |reply| {
+        collect_field(&reply["jobs"], "state") == ["completed", "failed", "completed"]
+    });
+    assert_eq!(workspace.list_directory("incoming"), ["new.mov"]);
+}
+
+#[test]
+fn json_records_of_a_later_version_are_refused() {
+    let workspace = Workspace::new();
+    let mut ana = extract_device(&workspace);
+    let (current, later, expected) = ("\"format_version\":1", "\"format_version\":2", "format version 2, expected 1");
+    for directory in ["jobs", "subscriptions", "watches"] {
+        let path = find_file(&ana, directory, "json");
+        replace_text(&path, current, later);
+        ana.run_command(&["daemon"]).expect_failure(1, expected);
+        replace_text(&path, later, current);
+    }
+    replace_text(&find_file(&ana, "audit", "jsonl"), current, later);
+    ana.start_daemon();
+    ana.run_command(&["audit"]).expect_failure(1, expected);
+}
