@@ -119,7 +119,16 @@ pieces, in commit `1a6a95a`:
 
 Simulated, 133 fetchers in one site, 16 KiB pieces, against 1.089 / 1.101: windows of 7, 8 and 10 pieces gave a p50 of
 1.095, 1.093 and 1.086; 6 or 12 initial neighbours a p99 of 1.098 and 1.121; a decline backoff of 0.3 or 1.5 no change.
-Without slot rotation the p50 is 1.074, but the p99 1.192.
+Only slot rotation matters: without it the p50 is 1.074, but the p99 1.192. With 266 fetchers, mean of two seeds:
+
+| A slot moves after a piece | p50 / p99 |
+|---|---|
+| With a chance of 2%, 1%, 0.5% | 1.098 / 1.114, 1.094 / 1.119, 1.091 / 1.124 |
+| With 3%, if an idle neighbour lacks 3 times as many pieces | 1.091 / 1.107 |
+| **With 10%, at 5 times** | 1.089 / 1.109 |
+| With 30%, at 8 times | 1.087 / 1.113 |
+
+A peer with several slots still loses one with a chance of 2%, so that a newcomer is served.
 
 ## Gigabit links
 

@@ -24,8 +24,11 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 const DECLINE_BACKOFF: f64 = 0.7;
 /// A source's queue delays nobody, and any idle time of its uplink delays everybody.
 const SOURCE_WINDOW_GAIN: f64 = 1.2;
-/// The chance that a slot moves to the best-ranked peer after a piece, so that a new peer gets slots.
+/// The chance that one of a peer's several slots moves to the best-ranked peer after a piece.
 const ROTATION_PROBABILITY: f64 = 0.02;
+/// The chance for any slot, while a neighbour without one lacks `LAG_FACTOR` times as many pieces.
+const LAG_ROTATION_PROBABILITY: f64 = 0.1;
+const LAG_FACTOR: usize = 5;
 /// These two favour the peers that can pass a piece on.
 const SLOW_UPLINK_ROTATION_PROBABILITY: f64 = 0.3;
 const SLOW_UPLINK_SLOT_COST: usize = 3;
@@ -200,6 +203,23 @@ impl Exchange {
         )
     }
 
+    /// A slot that moves is usually declined a few times, which idles the links, so it moves only for a reason.
+    fn compute_rotation_probability(&self, peer: &Peer) -> f64 {
+        let min_lag = LAG_FACTOR * peer.count_unoffered_pieces().saturating_sub(1);
+        let is_lagging = |other: &Peer| {
+            other.is_mesh() && other.count_upload_slots() == 0 && other.count_unoffered_pieces() >= min_lag
+        };
+        if peer.has_slow_uplink {
+            SLOW_UPLINK_ROTATION_PROBABILITY
+        } else if self.peers.iter().any(is_lagging) {
+            LAG_ROTATION_PROBABILITY
+        } else if peer.count_upload_slots() > 0 {
+            ROTATION_PROBABILITY
+        } else {
+            0.0
+        }
+    }
+
     fn send_piece(&mut self, peer_index: usize, index: u32, context: &mut Context<'_>) {
         let now = context.now;
         // A decline can overtake the announcement in a piece's header, and then covers too much.
@@ -208,6 +228,7 @@ impl Exchange {
         }
         let (load, window_size) = self.measure_upload_window(now);
         let is_mesh = self.is_mesh_upload(&self.peers[peer_index]);
+        let rotation_probability = self.compute_rotation_probability(&self.peers[peer_index]);
         if !is_mesh {
             self.relay.unsent_pieces.remove(index);
         }
@@ -216,8 +237,6 @@ impl Exchange {
         peer.needs_relay |= !self.download.first_copies.contains(index);
         // The offer in a piece's header cannot suggest a piece.
         let is_suggesting = self.is_source || self.relay.unsent_pieces.len() > 0 || self.relay.is_exporting(now);
-        let rotation_probability =
-            if peer.has_slow_uplink { SLOW_UPLINK_ROTATION_PROBABILITY } else { ROTATION_PROBABILITY };
         let is_offer = (is_mesh || !is_suggesting)
             && load.has_room(is_mesh, window_size)
             && peer.count_unoffered_pieces() > 0
