@@ -12,7 +12,7 @@ envelope with a version: a damaged line is skipped, and another version is an er
 ## Test vectors
 
 Vectors that the implementation prints prove only that it has not changed. The wire vectors and the stored copy were
-therefore encoded by a separate Python program, which is not committed. Every encoding matched at the first run.
+therefore encoded by a separate Python program, which is not committed. No encoding needed a correction.
 
 The archived data directory has one current device, because a restored log with other devices would make the test dial
 ports that it does not own. Its two other members are removed, which also puts removals and rekeys in the log. Rule IDs

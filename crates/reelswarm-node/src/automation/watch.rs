@@ -60,12 +60,13 @@ struct Observation {
 impl Observation {
     fn new(fingerprint: Result<Fingerprint, NodeError>, previous: Option<&Self>, now: Instant) -> Self {
         let count_files = |result: &Result<Fingerprint, _>| result.as_ref().map_or(0, |value| value.file_count);
-        let frame_interval = previous.map_or(Duration::ZERO, |previous| match now - previous.change_time {
-            interval if interval > MAX_FRAME_INTERVAL => Duration::ZERO,
-            interval if count_files(&fingerprint) > count_files(&previous.fingerprint) => {
-                interval.max(previous.frame_interval)
-            }
-            _ => previous.frame_interval,
+        let previous = previous.filter(|previous| now - previous.change_time <= MAX_FRAME_INTERVAL);
+        let frame_interval = previous.map_or(Duration::ZERO, |previous| {
+            let added_count = count_files(&fingerprint).saturating_sub(count_files(&previous.fingerprint));
+            (now - previous.change_time)
+                .checked_div(added_count as u32)
+                .unwrap_or_default()
+                .max(previous.frame_interval)
         });
         Self { fingerprint, change_time: now, frame_interval, wait_start_time: now, failure_count: 0, error: None }
     }
@@ -272,6 +273,7 @@ mod tests {
     fn wait_follows_the_longest_frame_interval() {
         assert_eq!(compute_share_time(&[(0, 1), (5, 100), (10, 200)]), 40);
         assert_eq!(compute_share_time(&[(0, 0), (100, 1), (120, 2)]), 420);
+        assert_eq!(compute_share_time(&[(0, 0), (300, 100)]), 330);
         assert_eq!(compute_share_time(&[(0, 1), (100, 1)]), 130);
         assert_eq!(compute_share_time(&[(0, 1), (100, 2), (5000, 3)]), 5030);
     }
