@@ -40,7 +40,11 @@ def main() -> int:
     bounds_s = compute_fetcher_bounds(plan.sites, hosts[plan.sharer], fetchers, scale.size_bytes)
 
     timeout_s = TIMEOUT_RATIO * max(bounds_s.values())
-    request = dataclasses.asdict(plan) | {"seed": arguments.seed, "size_bytes": scale.size_bytes, "timeout_s": timeout_s}
+    request = dataclasses.asdict(plan) | {
+        "seed": arguments.seed,
+        "size_bytes": scale.size_bytes,
+        "timeout_s": timeout_s,
+    }
     result = json.loads(subprocess.check_output([arguments.simulator, "crowd"], input=json.dumps(request), text=True))
 
     durations_s = {}
