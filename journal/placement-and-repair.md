@@ -15,7 +15,9 @@ must be replaced without a storm every evening. The figures are simulated time f
 
 A frozen replica cost 6.4 s until `saved`, and one at 10 kB/s 20.8 s. A stall cannot be told from a slow source, so the
 stalled replica with the most bytes keeps running beside its replacement. Two of the six probes go to a gossip neighbour
-and a random device, since all the best-ranked candidates are behind the same WAN link.
+and a random device, since all the best-ranked candidates are behind the same WAN link. With 3 of 2,000 devices running,
+that found one live device per batch, and a 1 MB share took 1.0 to 1.3 s to be saved on real daemons, once 19 s. A batch
+now has two devices that are known to be running.
 
 ## Repair
 

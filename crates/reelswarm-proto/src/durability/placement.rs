@@ -12,10 +12,12 @@ use reelswarm_log::MemberId;
 use super::collection::Collection;
 use super::contact::Contact;
 use super::{Context, DurabilityMessage, HolderStatus, Operation, Output};
+use crate::sync::Presence;
 
-/// The best-ranked candidates of one probe batch. A gossip neighbour and a random device join them, which covers a
-/// partition that hides every preferred site.
+/// The best-ranked candidates of one probe batch. A random device joins them.
 const PREFERRED_PROBE_COUNT: usize = 4;
+/// Further devices of a batch that are known to be running, in case no preferred one is. A save needs two members.
+const LIVE_PROBE_COUNT: usize = 2;
 /// The interval between probe batches is a quarter of the search's age, within these bounds.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
@@ -210,9 +212,11 @@ impl Collection {
         });
         let preferred_count = (PREFERRED_PROBE_COUNT + missing_count.saturating_sub(1)).min(candidates.len());
         let (preferred, others) = candidates.split_at(preferred_count);
-        let mut neighbours = context.synchronizer.list_neighbours();
-        neighbours.retain(|device_id| others.contains(device_id));
-        for &device_id in preferred.iter().chain(neighbours.choose(rng)).chain(others.choose(rng)) {
+        let (neighbours, mut live_devices) = (context.synchronizer.list_neighbours(), others.to_vec());
+        live_devices.retain(|device_id| {
+            neighbours.contains(device_id) || context.synchronizer.get_presence(*device_id) == Presence::Reachable
+        });
+        for &device_id in preferred.iter().chain(live_devices.sample(rng, LIVE_PROBE_COUNT)).chain(others.choose(rng)) {
             self.contacts.entry(device_id).or_insert_with(|| Contact::new(now)).needs_request = true;
         }
         self.prune_contacts();

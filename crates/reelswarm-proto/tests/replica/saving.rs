@@ -292,3 +292,14 @@ fn saved_share_accounts_for_each_pin_once() {
         }
     }
 }
+
+#[test]
+fn first_probe_batch_saves_a_share_when_only_two_other_devices_run() {
+    let mut cluster = Cluster::new("aaabbbbbbbcccccc", 18);
+    (3..cluster.nodes.len()).for_each(|index| cluster.stop_node(index));
+    cluster.advance_clock(TIMEOUT);
+    for _ in 0..4 {
+        let file_id = cluster.share_file(0);
+        assert!(cluster.wait_until_saved(0, file_id) < Duration::from_secs(1));
+    }
+}
