@@ -46,4 +46,33 @@ An idle node sends 398 B/s. In a group of 150 it sends 912 B/s, because smaller 
 The first version waited for a sample's 4 s timeout before it sampled faster. It now samples again when a reply is 1 s late.
 That change also alters the random draws, so part of the difference may be noise.
 
-Not measured: real daemons, announce storms, and the first seconds after many neighbours freeze at once.
+## Storms on real daemons
+
+10,000 `seed` and `unseed` commands an hour on 1,000 daemons cost 7.9 kB/s at p99. I suspected the nodes that ran the commands. Splitting
+the traffic by role showed that nodes with no role had nearly the same p99, which pointed at the number of neighbours: up to 15, against a mean of 6.
+
+| Change, one run each unless stated | p50 | p99 | Max, kB/s | An `unseed` to 99% |
+|---|---|---|---|---|
+| Before | 2.7 | 7.9 | 8.8 | 0.13 to 0.21 s |
+| Batch announcements of `Holdings` for 1 s after a burst of 8 | 1.9 | 5.8 | 7.4 | 0.16 to **1.85 s** |
+| A burst of 32; at most 5 subscribers that have other links (three runs) | 2.4 | 3.9 | 4.4 | 0.16 to 0.44 s |
+
+A burst of 8 was used up by two shares and their handovers, which are no storm. A burst of 32 lasts 18 s in a storm, so the benchmark's
+warm-up grew from 2 to 20 s for the last row. The first seconds of a storm cost more than that row shows: p99 is 5.2 kB/s over the first 30 s in the simulator.
+
+One figure got worse. The slowest of 300 returning nodes needs 2.1 to 3.1 s to an identical index, against 0.41 s in the one earlier run. The
+holdings of the 500 preceding shares are probably still spreading in batches then; I did not isolate it.
+
+## Healing depended on luck
+
+The subscriber limit changed the random draws, and the test that heals one isolated node among 150 exceeded its 5 s. Its author had given up relaying,
+so its entry reached each other site only when a sample happened to cross. The author now keeps those entries, and relays them again when it becomes
+ready or hears from that site.
+
+| Simulated convergence after a partition of | Before | After |
+|---|---|---|
+| One node of 150 | Over 5 s | 0.87 s |
+| One node of 1,000 | 2.95 s | 0.54 s |
+| Four nodes of 1,000 | 2.50 s | 4.79 s |
+
+The last two rows also differ by the subscriber limit, with one seed each. Four nodes that stay ready among themselves still wait for a sample.

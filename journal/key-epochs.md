@@ -57,6 +57,19 @@ within about three years. I had not expected `Admit` to matter: a device collect
 and passes them all to its successor. Not tried: a third tree level, short references to recipients, passing on only the epochs
 that live files need, and keeping old epochs on disk only.
 
+## A deeper tree
+
+Subgroups of 64 cost 64 direct wraps and one epoch wrap for every subgroup at each removal. `Rekey`s now form a tree of degree 16. It is
+built by joining the smallest reusable subtrees first, so no device stores its shape. The format did not change. No other degree was tried.
+
+| 2,000 devices and 1,000 replacements, one generated history | Subgroups of 64 | Degree 16 |
+|---|---|---|
+| `Rekey` | 16.6 MB | 6.1 MB |
+| `Admit` and `Remove` | 7.0 MB | 3.9 MB |
+
+A replacement now costs about 8 kB, or 3 MB a year at 400 a year. That is still not a bound. An old epoch cannot be dropped, because a
+laptop may return with a share that is wrapped under it.
+
 ## Limits
 
 - A sharer that has not seen a removal wraps for the removed device. No design that shares during a partition avoids that.

@@ -75,7 +75,9 @@ Two guesses were wrong. I expected the digest to take about 5 ms without a cache
 is probably cache misses, which I did not profile. I also expected a full revalidation for each removal to be harmless, since removals
 are rare. A joining node replays all of them, which made it quadratic.
 
-## What still grows
+## What still grew
+
+[finalization.md](finalization.md) and [flood-limits.md](flood-limits.md) later addressed all but the first item.
 
 - `Admit`, `Remove` and `Rekey` are never dropped: see [key-epochs.md](key-epochs.md).
 - A file that is retracted after its device was removed keeps its `Share` and the sibling's `Retract`, about 640 bytes.

@@ -63,10 +63,49 @@ because each share of a removed device is looked up in that removal's survivors;
 In the `seed` and `unseed` storm on 1,000 daemons the median node sends 2.7 kB/s, but p99 is 7.9 kB/s against a target of 5. The run does not say which
 nodes those are. Candidates are the 45 nodes that ran the commands and dialed other sites, the holders of the files, and the nodes with most subscribers.
 
-## Not changed
+## Second round
 
-| Finding | Why it stays |
-|---|---|
-| A rejoin peaks at 34.5 MB RSS against 23 MB after a restart. With `MALLOC_ARENA_MAX=1` it peaks at 28.6 MB, so half of the excess is memory that glibc does not reuse across threads | One arena would also serialize the allocation of piece buffers, and that cost was not measured |
-| Admissions in ID order can overflow the pool for unknown authors | It was seen with 2,000 replacements, and cost a second delivery of 8% of the entries. The session repeats its traversal by itself |
-| A full list is built in memory, about 17 MB of JSON for 50,000 files (computed) | It is transient, and pages avoid it. Streaming the reply is the next step |
+Generating the tenfold index took 13 minutes, mostly to sign shares, retractions and holdings that compaction then dropped. Instead of
+spreading that over cores, `--defer-signing` signs a device's state only before its removal, a week before the end and at the end. It
+takes 97 s, and 26 s for the reference history. The retained shares, holdings and retractions are within 3% of the table above.
+
+Medians; each cell is the reference history, then the tenfold one. The builds did not run alternately, and the changes within a step
+were not measured separately. From step 1 on, file sizes are read before the daemon stops.
+
+| | Before | Step 1 | Step 2 | Step 3 |
+|---|---|---|---|---|
+| Retained MB | 47; 91 | 46; 79 | ; 79 | 44; 56 |
+| Restart, s | 0.73; 1.58 | 0.65; 1.22 | ; 1.17 | 0.67; 0.83 |
+| RSS after a restart, MB | 109; 192 | 97; 154 | ; 156 | 96; 117 |
+| RSS after starting empty | 141; 227 | 132; 191 | ; 167 | 106; 126 |
+| RSS after a rejoin | 163; 251 | 135; 191 | ; 179 | 121; 142 |
+| RSS added by full listings | 43; 62 | 3; 2 | ; 3 | 3; 3 |
+| File sizes after starting empty, MB | 163; 604 | 114; 221 | ; 221 | 114; 114 |
+| A page of 100 files, ms | 57; 243 | 30; 32 | ; 27 | 25; 25 |
+
+| Step | Change | Aimed at |
+|---|---|---|
+| 1 | A [key tree](key-epochs.md#a-deeper-tree) | Retained bytes |
+| 1 | No second copy of each entry ID and file ID; no holder rows for removed devices | RSS after a restart |
+| 1 | The driver runs on the thread that loaded the log, and copies each entry there, so glibc reuses the memory of compacted ones | RSS after a rejoin |
+| 1 | Long listings are streamed | RSS of listings |
+| 1 | File states are cached with the digest's shards | The page |
+| 1 | The database appends entries under sequence numbers | File sizes |
+| 2 | Database writes share the entries instead of copying them; audit records are encoded one at a time | RSS during a catch-up |
+| 3 | [Finalization](finalization.md) | The tenfold history |
+
+**The audit record was the wrong suspect for the 604 MB.** Its 20 MB explain the step from 143 to 163 MB. redb's source shows that it doubles
+its file when it runs out of pages, and 604 is twice 292 plus those 20. With random keys, each transaction of a bulk load copies most
+pages. The file still grows by doubling, so its length can be up to twice what it uses: 294 MB long and 183 MB allocated in one case.
+
+A daemon that starts empty now takes 4.3 s for 48.6 MB, of which the link needs 3.9 s. Signature checks are the largest item in a profile of the catch-ups.
+The next step for memory would be to keep signatures and group IDs on disk only, about 9 MB (computed).
+
+## 10,000 devices
+
+A log of that size has 420 MB of entries, so 10,000 replicas do not fit any machine. Their ID tries alone would take 300 GB. The trie is now
+copied on write, and 36 devices run the whole replica. Each device still has its own device list.
+
+The first full run failed its check that sleeping writes no entry. The scenario had sent `Seed` before the fetch, unlike the daemon, and such
+a copy is announced up to 80 s later in a large group, so entries of the previous phase were probably still appearing. The same mistake made
+the storm look five times cheaper. The scenario now fetches first and waits for 90 s without an entry; the last one comes 4 s after the storm.
