@@ -28,7 +28,7 @@ reference index, and the rate equals the gossip limit.
   Disconnecting it would also end the transfers of a correct member that shares thousands of files at once.
 - Removed devices have an account of their own. Otherwise one stolen laptop would lock its member out for good.
 - The pool for unknown authors evicts from the peer that occupies most of it, and grew from 4 to 16 MiB. The membership entries of the
-  tenfold history are 10 MB. A joiner there received 11 MB more than it retained before, and 4.7 MB more now, with other changes in between.
+  tenfold history are 10 MB. A longer one can still overflow it, which costs a second delivery.
 - Few bytes can cost much CPU time. Any member can sign retractions of another's files, and each query of such a file scanned them all. Any
   member's `Remove` invalidated every cache. Both were found by reading, and neither was timed.
 

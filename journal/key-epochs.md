@@ -67,7 +67,7 @@ built by joining the smallest reusable subtrees first, so no device stores its s
 | `Rekey` | 16.6 MB | 6.1 MB |
 | `Admit` and `Remove` | 7.0 MB | 3.9 MB |
 
-A replacement now costs about 8 kB, or 3 MB a year at 400 a year. That is still not a bound. An old epoch cannot be dropped, because a
+A replacement now costs about 9 kB with its `Finalize`, or under 4 MB a year at 400 a year. That is still not a bound. An old epoch cannot be dropped, because a
 laptop may return with a share that is wrapped under it.
 
 ## Limits

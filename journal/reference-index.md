@@ -74,14 +74,14 @@ were not measured separately. From step 1 on, file sizes are read before the dae
 
 | | Before | Step 1 | Step 2 | Step 3 |
 |---|---|---|---|---|
-| Retained MB | 47; 91 | 46; 79 | ; 79 | 44; 56 |
-| Restart, s | 0.73; 1.58 | 0.65; 1.22 | ; 1.17 | 0.67; 0.83 |
-| RSS after a restart, MB | 109; 192 | 97; 154 | ; 156 | 96; 117 |
-| RSS after starting empty | 141; 227 | 132; 191 | ; 167 | 106; 126 |
-| RSS after a rejoin | 163; 251 | 135; 191 | ; 179 | 121; 142 |
-| RSS added by full listings | 43; 62 | 3; 2 | ; 3 | 3; 3 |
-| File sizes after starting empty, MB | 163; 604 | 114; 221 | ; 221 | 114; 114 |
-| A page of 100 files, ms | 57; 243 | 30; 32 | ; 27 | 25; 25 |
+| Retained MB | 47; 91 | 46; 79 | n/a; 79 | 44; 56 |
+| Restart, s | 0.73; 1.58 | 0.65; 1.22 | n/a; 1.17 | 0.67; 0.83 |
+| RSS after a restart, MB | 109; 192 | 97; 154 | n/a; 156 | 96; 117 |
+| RSS after starting empty | 141; 227 | 132; 191 | n/a; 167 | 106; 126 |
+| RSS after a rejoin | 163; 251 | 135; 191 | n/a; 179 | 121; 142 |
+| RSS added by full listings | 43; 62 | 3; 2 | n/a; 3 | 3; 3 |
+| File sizes after starting empty, MB | 163; 604 | 114; 221 | n/a; 221 | 114; 114 |
+| A page of 100 files, ms | 57; 243 | 30; 32 | n/a; 27 | 25; 25 |
 
 | Step | Change | Aimed at |
 |---|---|---|
