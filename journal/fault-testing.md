@@ -72,7 +72,7 @@ copies too, so a popular file can hide the loss of a pinned one.
 
 10,000 simulator seeds gave 10 violations at `7002056`: seven from product bugs that stalled a share, a repair or a fetch, and
 three from a wrong check. At `d496aba` they give one, seed 2371, a duplicate pin ID, which led to the counting rule of
-[receipts-and-pins.md](receipts-and-pins.md). At `514c61b` they give none (117 s on 32 cores). A change of the protocol
+[receipts-and-pins.md](receipts-and-pins.md). At `514c61b` and at `583c8ba` they give none. A change of the protocol
 changes every seed's schedule, so the scenario of seed 2371 is kept as a replica test.
 
 ## The descriptor test
