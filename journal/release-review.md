@@ -1,0 +1,74 @@
+# Review before the first release
+
+## Problem
+
+After a release, the stored formats have to last, and tests find only the faults that their authors imagined. So a model
+that did not write the code reviewed it. This is not an external audit.
+
+## Method
+
+The review was by reading only. It built nothing and reproduced no finding; the authors of the fixes wrote the tests.
+
+1. At `ccd6be6`: the cryptography, the log, the state machines, the store, the transport, the control plane, jobs,
+   rules and the web page's guard, against the promises and invariants.
+2. The structure: duplicates, dead code, import cycles and vocabulary.
+3. Every change to the daemon and its libraries up to `583c8ba`, and the lines that were removed or changed in existing
+   tests and in the fault test's checker.
+4. The manual, against the code.
+
+Not read: the command line crate, the web page's scripts, the MHL writer, the benchmarks, the crowd and large-group
+simulators, and most new tests. The clock behind `Instant` and the socket options of `socket2` were checked against
+documentation or source. Other statements about libraries and system calls rest on the reviewer's knowledge of them.
+
+## Findings
+
+| Severity | Finding | Outcome |
+|---|---|---|
+| High | `Instant` does not count sleep, so only SIGSTOP triggered the suspension logic. A woken laptop stayed `ready` with an old index, and could wrap a key for a removed device | Fixed: a jump of the wall clock adds a bounded step. No test puts a machine to sleep |
+| High | `remove` checked only files with two pins, so removing both holders in quick succession lost a saved file | Fixed: any last copy needs `--force` |
+| High | A holder whose store volume failed still answered pings, and counted as a pin indefinitely | Fixed: it withdraws its copies |
+| High | A hexadecimal name was also an ID prefix. Among 50,000 files, some ID starts with the card name `A001` with probability 53%, so `fetch A001` was ambiguous or fetched another file | Fixed: a name takes precedence, and a prefix needs 8 digits |
+| Medium | After the loss of the database, a stale first peer made a device drop its pins without a handover | Fixed |
+| Medium | A transient read error discarded a piece's metadata permanently | Fixed: repair and `recover` reread it |
+| Medium | One unreadable copy kept the daemon from starting | Fixed |
+| Medium | A subscription lost a file if its volume was not mounted yet | Fixed: its jobs are retried |
+| Medium | The metrics port accepted unlimited connections | Fixed |
+| Medium | One peer could take every coordinator slot and pending open | Fixed: an eighth each. Swarm messages still have no rate limit |
+| Medium, format | The handshake had no version negotiation | Fixed |
+| Medium, format | An unknown swarm message closed the link | Fixed: it is ignored |
+| Medium, format | A removal by this version would have voided the target's entries of a later version | Fixed |
+| Medium, in new code | A finalized device whose removal was voided could accept pins that it could never announce | Fixed: it acts as removed. Others still count it as current and wrap keys for it, until it is removed again |
+| Low | A used token worked again after the inviter's disk was restored | Fixed, unless the inviter's first peer lacks the admission too |
+| Low | An `Offer` and its `Share` could differ in size or kind | Fixed: the fetch fails |
+| Low | 64 stalled jobs blocked the queue | Fixed: they rotate |
+| Low, in a fix | `recover` refused a copy before it reached the new reread | Fixed |
+| Low | macOS lacked `TCP_NOTSENT_LOWAT`; the piece size's constants read as tunable | Fixed |
+| Low | Nobody can retract or reshare a removed member's files, so their pins are permanent | Open, by design; documented |
+| Low | With a rate limit, a received message waits behind small pieces | Open |
+| Low | The swarm engine takes the replica's lock on the event loop, so a long query delays transfers | Open |
+| Low, in new code | Any stall of the event loop over 3 s closes all links, not only a suspension | Open |
+| Low | A write through an existing memory mapping may change no timestamp, so sealing can miss it | Open; documented |
+
+No fault was found in the cryptographic constructions, the key cover, the lane framing, the confirmation of pins or the
+web page's guard.
+
+Dead functions and most duplicated helpers were removed. `durability` and `replica` still import each other, as do `audit`
+and `control`. Names and prefixes are still resolved in two places, with minimums of 8 and 6 digits.
+
+## Tests
+
+No existing test was weakened. Two that had been weakened earlier were restored: the bound with frozen fetchers, and the
+2,000 files under a descriptor limit. The tests of floods, rekeying, takeover receipts and the connection limit were
+replaced along with their mechanisms, and are as strict. The fault test now passes `--force` to `remove`. Its new directory
+fetches have one exemption: staging may remain on a node whose store was destroyed.
+
+## What the tests had missed
+
+Each high finding lay where a test substitutes something for reality: SIGSTOP for sleep, a restart for a failing volume, one
+removal in each round for several, and a few files for 50,000.
+
+## Suggestions that were not followed
+
+- **A finalized device should never be current.** That would void the admissions that it signed whenever its `Remove` has
+  not arrived.
+- **Read a clock that counts sleep.** The bounded step detects sleep too, and keeps sleep from consuming a grace period.
