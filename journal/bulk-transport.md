@@ -63,10 +63,11 @@ Unchecked's holder reported nothing, and the fetcher stopped using it at 73 of 8
 
 ## Choice
 
-Lanes keep TLS. Sendfile saves 1.1 to 2.1 CPU seconds per GB over both ends. For a fetcher that also uploads at line
+Lanes stay encrypted. Sendfile saves 1.1 to 2.1 CPU seconds per GB over both ends. For a fetcher that also uploads at line
 rate, that computes to at most a quarter of a core on 1 GbE, where the link is the limit, and 1.3 to 2.5 cores on 10 GbE.
 It gives up the guarantee in [the threat model](../docs/security.md) that nobody on the network obtains pieces.
 
 Two passes of AES-GCM at 12 GB/s explain only about 0.2 s/GB of the saving. The rest is probably copies and system calls
 for 16 KiB records; it was not profiled. Larger socket reads and writes under TLS, or kernel TLS on Linux, might recover
-part of it with no loss of privacy. This comparison tried neither.
+part of it with no loss of privacy. This comparison tried neither. Lanes later moved to one AES-GCM record for each frame,
+which keeps every entry of the TLS column above: see [data-path.md](data-path.md).

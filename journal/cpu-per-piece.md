@@ -49,4 +49,4 @@ cores, and 6.5 s on two. [`docs/performance.md`](../docs/performance.md) has the
 which show no gain: that profile came from a host whose first touch of a page was slow.
 [fetcher-storage.md](fetcher-storage.md) and [bulk-transport.md](bulk-transport.md) are the other two attempts.
 
-Next ideas: serve a fresh piece from memory without reading and hashing it again; reuse piece buffers; kernel TLS.
+[data-path.md](data-path.md) continues this work.
