@@ -15,7 +15,9 @@ and the API can share any readable file with the whole group. The build must nee
 | The token in the fragment, then session storage and a header | Chosen |
 | The URL as the argument of `open` or `xdg-open` | Rejected. Other users can read arguments. A single-use code would still leave a race |
 | A redirect file with mode 0600 | Chosen. A sandboxed browser may be unable to read it, so the address is also printed |
-| Unbounded connections | Rejected. A local user could exhaust the daemon's descriptors. With a limit of 64, only the page can be blocked |
+| Unbounded connections | Rejected. A local user could exhaust the daemon's descriptors |
+| 64 connections, and further ones wait | Built first, and replaced: 64 idle connections blocked the page |
+| 64 connections, and a further one replaces the longest idle | Chosen, also for the metrics. Only a request with the token can stay pending |
 
 ## Rendering and updates (reasoned, not measured)
 
@@ -38,7 +40,7 @@ in flight; keystrokes during it become one further request, so there is no debou
 considered and not built: it needs the whole list again after each of 300 shares an hour, and a second implementation of
 case and Unicode folding.
 
-Measured with `tests/browser/measure_search.py`: one run of 72 keystrokes per row, on 2 cores under other load. The load
+Measured with a script that `bench.interfaces` has replaced: one run of 72 keystrokes per row, on 2 cores under other load. The load
 differs, so the rows do not compare versions, and no idle machine was measured.
 
 | Build | Load average | Keystroke to frame, median | Maximum | Request alone, median |
@@ -48,3 +50,20 @@ differs, so the rows do not compare versions, and no idle machine was measured.
 | Release, after it | 6 | 111 ms | 293 ms | 82 ms |
 
 The request dominates; the medians differ by about 30 ms in release builds. The list had 21 row elements.
+
+## The slowest features
+
+`bench.interfaces` on 8 cores of an idle machine found two gaps.
+
+| Gap | Cause | Change | Before | After |
+|---|---|---|---|---|
+| `delivery` on the reference index, command line | It waited for all six candidate coordinators of every site | Stop at each site's best-ranked answer, and at a failed dial | 2,027 and 2,034 ms (a third run failed to start) | 24 to 32 ms |
+| The same in the page | The same | That, and showing the index's counts first; not measured separately | 2,055 and 2,059 ms | 63 to 74 ms |
+| A 1 MB share shown as saved, group of three | The poll once a second | Five extra polls within 400 ms of a command | About 690 ms; the API took 22 | 78 ms (61 to 104), on 2 cores and a later build |
+
+The absent devices of the benchmark fail a dial at once. A sleeping laptop answers nothing, so the command still takes 2 s
+when one ranks first at its site. Taking any candidate's answer after a short wait was rejected: a device that is not the
+coordinator answers 0, which would be a wrong count.
+
+The next gap was a share on the reference index: saved after about 1 s, and once in 15 trials after 19 s. Since each batch
+of placement probes includes two running devices (583c8ba), it takes 56 ms on 2 cores.
