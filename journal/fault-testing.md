@@ -60,6 +60,50 @@ copies too, so a popular file can hide the loss of a pinned one.
 - The first version restarted a device after its clone was gone, on the guess that it would otherwise never issue
   receipts again. The product promises to recover by itself, so the restart was removed.
 
+## Directories, jobs, crowds and storage commands
+
+The first workload had single files, foreground fetches, one admin and one device per member. Ten checks were added for
+the rest. The new clients and faults have their own random generators: the earlier faults of seed 1 are unchanged, which
+was compared for 40 rounds. A round takes longer, so 30 minutes now hold 24 rounds.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Comparing directories | The tool builds the packed stream from the specification, for the source and for the output. `b3sum` of it must equal `digest` | Comparing file contents alone misses times, links and empty directories |
+| The lifetime of a subscription | One round | A rule that an old disk restores legitimately fetches files again, so "exactly once" could not be checked |
+| The peak of a crowd | Poll `transfers` on the machines that will fail, and record their progress | A fixed delay gives no evidence that anything was interrupted |
+| Which machines fail at the peak | Those with no other fault in that interval | Random ones would wait for, or delay, the scheduled faults |
+
+| Code | Daemons | Seed | Duration | Faults | Saved shares | Slowest convergence | Result on 16 cores |
+|---|---|---|---|---|---|---|---|
+| `ccd6be6` | 36 | 1 | 678 s | 404 | 1,144 | 6.0 s | Passed |
+| Near `7a000ac` | 36; 10 | 2; 3 | 675; 524 s | 404; 169 | 1,115; 512 | 9.3; 4.2 s | Both passed, side by side |
+| `c007782` | 36; 12 | 4; 5 | 431; 567 s | 223; 175 | 680; 650 | 11.1; 3.7 s | Both passed, side by side |
+
+Mistakes in the extension:
+
+- The first trial interrupted no fetcher: the only victim had an 8 MB quota, which the file exceeded. `crowds` reported
+  that. Victims now have space for the file.
+- Crowds started up to 19 s late. Python wrote the source to `b3sum` through a pipe in 4 KiB blocks, each waiting for the
+  interpreter lock. It now passes a memory file.
+- Until `c007782`, no run had a file above 64 MiB. Smaller files never use lanes, which carry every real cut, so all
+  earlier runs missed that path. Every third crowd now has about 70 MB.
+- The exemption for "quota" in an error also matched the message of a full volume. It now needs "exceeds the quota".
+
+Two existing parts changed, and a model that had not written them checked both. `remove` has `--force`, because the
+product now refuses to remove the only holder of a pending share. A staging directory may remain on a machine whose store
+was destroyed, because the store has the record from which it would be removed.
+
+With `fsync` disabled as above, a run of one round and one power loss lost an acknowledged job, which `queued_jobs`
+reported. A run of two rounds failed seven older checks and was interrupted before it reached the jobs. The other new
+checks have failed only on synthetic histories.
+
+Two defects of the job queue were found in logs and by reading. No run has triggered them, and `583c8ba` has both:
+
+- A job's result that cannot be written on a full disk is not written later. If the user deletes that output, the next
+  start fetches it again.
+- If the daemon crashes between publishing an output and recording that, `jobs cancel` just after the restart can report
+  the job as cancelled although its output exists.
+
 ## Long runs
 
 36 daemons on 32 cores, seed 1.
@@ -69,6 +113,11 @@ copies too, so a popular file can hide the loss of a pinned one.
 | `e274db2` | 877 s | 621 | 1,527 | 186 s | 5.9 s | Stopped before its final verification, with no violation until then |
 | `7002056` | 1,950 s | 1,266 | 3,233 | 195 s | 5.3 s | Passed, with 408 power losses |
 | `d496aba` | 962 s | 636 | 1,577 | 188 s | 5.5 s | Passed |
+
+The extended workload passed on `583c8ba`; [its figures](../faulttest/README.md#result) include a slowest convergence that
+is more than three times as long. In that round no daemon was `ready` at the heal, and the crowd's file was a large
+one. File counts were equal from 2.5 s on, but index digests differed until 18 s. The likely cause is that resumed fetches
+kept changing the seeder lists; the history does not separate that from propagation.
 
 10,000 simulator seeds gave 10 violations at `7002056`: seven from product bugs that stalled a share, a repair or a fetch, and
 three from a wrong check. At `d496aba` they give one, seed 2371, a duplicate pin ID, which led to the counting rule of
