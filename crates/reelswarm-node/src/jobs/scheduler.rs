@@ -47,6 +47,8 @@ pub(crate) struct Scheduler<F> {
     activities: BTreeMap<JobId, Activity>,
     /// Jobs that this process created and has never started, so they cannot have published an output.
     unattempted_jobs: BTreeSet<JobId>,
+    /// Jobs whose result is not on disk yet, so that a restart would attempt them again.
+    unrecorded_jobs: BTreeSet<JobId>,
 }
 
 impl<F: Fetcher> Scheduler<F> {
@@ -61,6 +63,7 @@ impl<F: Fetcher> Scheduler<F> {
             attempts: BTreeMap::new(),
             activities: BTreeMap::new(),
             unattempted_jobs: BTreeSet::new(),
+            unrecorded_jobs: BTreeSet::new(),
         })
     }
 
@@ -75,8 +78,9 @@ impl<F: Fetcher> Scheduler<F> {
                     None => return,
                 },
                 (job_id, result) = wait_for_attempt(&mut self.attempts) => self.record_result(job_id, result).await,
-                () = tokio::time::sleep(STALL_CHECK_INTERVAL), if has_waiting_jobs => {}
+                () = tokio::time::sleep(STALL_CHECK_INTERVAL), if has_waiting_jobs || !self.unrecorded_jobs.is_empty() => {}
             }
+            self.write_unrecorded_results().await;
             self.prune_finished_jobs().await;
         }
     }
@@ -139,6 +143,11 @@ impl<F: Fetcher> Scheduler<F> {
                     "job {job_id} cannot be stopped: only its manifest remains to be written"
                 )));
             }
+            (JobAction::Pause | JobAction::Cancel, JobState::Queued) if self.may_have_published(&job).await => {
+                return Err(NodeError::other(format!(
+                    "job {job_id} cannot be stopped: its output already exists and remains to be verified"
+                )));
+            }
             (JobAction::Pause, _) => job.state = JobState::Paused,
             (JobAction::Resume, _) => job.state = JobState::Queued,
             (JobAction::Cancel, _) => job.state = JobState::Cancelled,
@@ -149,6 +158,11 @@ impl<F: Fetcher> Scheduler<F> {
             self.activities.remove(&job_id);
         }
         self.commit_job(job).await
+    }
+
+    /// A crash can separate the publication of an output from the record of it.
+    async fn may_have_published(&self, job: &Job) -> bool {
+        !self.unattempted_jobs.contains(&job.job_id) && tokio::fs::symlink_metadata(&*job.path).await.is_ok()
     }
 
     async fn commit_job(&mut self, job: Job) -> Result<Job, NodeError> {
@@ -185,9 +199,21 @@ impl<F: Fetcher> Scheduler<F> {
                 }
             }
         }
-        // If this write fails, the next start retries the job and finds any output that it published.
+
         if let Err(error) = self.storage.write_job(job).await {
             tracing::warn!(%job_id, %error, "cannot record the result of a job");
+            self.unrecorded_jobs.insert(job_id);
+        }
+    }
+
+    async fn write_unrecorded_results(&mut self) {
+        while let Some(job_id) = self.unrecorded_jobs.first() {
+            if let Some(job) = self.jobs.get(job_id)
+                && self.storage.write_job(job).await.is_err()
+            {
+                return;
+            }
+            self.unrecorded_jobs.pop_first();
         }
     }
 

@@ -186,3 +186,34 @@ async fn job_that_is_stopped_during_publication_is_completed() {
         fixture.wait_for_states(&[Completed]).await;
     }
 }
+
+#[tokio::test]
+async fn result_is_recorded_once_its_file_can_be_written_again() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    let job = fixture.create_job("output", 0).await.unwrap();
+    let [jobs_directory, moved_directory] = ["jobs", "moved"].map(|name| fixture.directory.path().join(name));
+    fs::rename(&jobs_directory, &moved_directory).unwrap();
+    fixture.mode.send_replace(FetchMode::Completing);
+    fixture.wait_for_states(&[Completed]).await;
+    fs::rename(&moved_directory, &jobs_directory).unwrap();
+    // The scheduler retries the write between two commands.
+    fixture.wait_for_states(&[Completed]).await;
+    fixture.wait_for_states(&[Completed]).await;
+    fs::remove_file(&*job.path).unwrap();
+    let fixture = fixture.restart_queue(FetchMode::Completing).await;
+    fixture.wait_for_states(&[Completed]).await;
+    assert!(!job.path.exists());
+}
+
+#[tokio::test]
+async fn job_whose_output_was_published_before_a_crash_cannot_be_stopped() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    let job = fixture.create_job("output", 0).await.unwrap();
+    fs::write(&*job.path, CONTENT).unwrap();
+    let fixture = fixture.restart_queue(FetchMode::Progressing).await;
+    for action in [JobAction::Pause, JobAction::Cancel] {
+        assert!(fixture.queue.update_job(job.job_id, action).await.unwrap_err().message.contains("already exists"));
+    }
+    fixture.mode.send_replace(FetchMode::Completing);
+    fixture.wait_for_states(&[Completed]).await;
+}
