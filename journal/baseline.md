@@ -27,3 +27,22 @@ Alternate runs on an otherwise idle 32-core host.
 
 The baseline's 16 KiB pieces give the better p99, although its runs exceed the 85% of host CPU at which a run counts. The
 later 32 KiB pieces use 23% less CPU. One to one, the ranges overlap.
+
+## Against the release
+
+Alternate runs on one host for the crowds (`583c8ba`), and on another, with much CPU steal, for 2 GB (`dc10087`).
+
+| Work | `baseline` | Release |
+|---|---|---|
+| `small`, p99 | 1.270, 1.201, 1.628 | 1.154, 1.154, 1.160 |
+| `large`, p50 | 1.153, 1.152, 1.155 | 1.099, 1.098, 1.098 |
+| `large`, p99 | 1.159, 1.157, 1.159 | 1.118, 1.116, 1.117 |
+| `large`, CPU s/GB | 119, 114, 118 | 61, 61, 57 |
+| `large`, host CPU | 97%, 94%, 96% | 55%, 56%, 53% |
+| 2 GB on 2 cores | 9.5, 12.0, 9.0 s | 6.9, 5.9, 7.1 s |
+| 2 GB on 8 cores | 2.4, 4.4, 3.2 s | 5.2, 1.9, 2.1 s |
+| 2 GB on 32 cores | 1.8, 4.7, 3.0 s | 4.7, 1.3, 1.2 s |
+
+The peak hour did not improve. At `7002056` its median fetch took 20 s (14 to 48) and its median share was saved after
+21 s (20 to 22); the release has 47 s (19 to 52) and 34 s (27 to 46). The runs were not alternate, and the cause is not
+isolated.

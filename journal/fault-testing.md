@@ -97,7 +97,7 @@ With `fsync` disabled as above, a run of one round and one power loss lost an ac
 reported. A run of two rounds failed seven older checks and was interrupted before it reached the jobs. The other new
 checks have failed only on synthetic histories.
 
-Two defects of the job queue were found in logs and by reading. No run has triggered them, and `583c8ba` has both:
+Two defects of the job queue were found in logs and by reading. No run has triggered them, and `dc10087` fixes both:
 
 - A job's result that cannot be written on a full disk is not written later. If the user deletes that output, the next
   start fetches it again.
