@@ -113,8 +113,10 @@ Two defects of the job queue were found in logs and by reading. No run has trigg
 | `e274db2` | 877 s | 621 | 1,527 | 186 s | 5.9 s | Stopped before its final verification, with no violation until then |
 | `7002056` | 1,950 s | 1,266 | 3,233 | 195 s | 5.3 s | Passed, with 408 power losses |
 | `d496aba` | 962 s | 636 | 1,577 | 188 s | 5.5 s | Passed |
+| `583c8ba` | 1,993 s | 1,211 | 2,952 | Over 180 s | 19.5 s | Passed, with the extended workload |
+| `dc10087` | 1,896 s | 929 | 1,862 | 188 s | 14.4 s | Passed |
 
-The extended workload passed on `583c8ba`; [its figures](../faulttest/README.md#result) include a slowest convergence that
+On `583c8ba`, the extended workload had a slowest convergence that
 is more than three times as long. In that round no daemon was `ready` at the heal, and the crowd's file was a large
 one. File counts were equal from 2.5 s on, but index digests differed until 18 s. The likely cause is that resumed fetches
 kept changing the seeder lists; the history does not separate that from propagation.
