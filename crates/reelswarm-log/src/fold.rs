@@ -62,7 +62,7 @@ pub struct Log {
     needs_upgrade: bool,
     pub(crate) membership: Membership,
     pub(crate) epochs: EpochGraph,
-    /// The number of `Admit`, `Remove` and `Rekey` entries, which identifies the inputs of a key cover.
+    /// The number of `Admit`, `Remove`, `Rekey` and `Finalize` entries, which identifies the inputs of a key cover.
     pub(crate) membership_version: u64,
     pub(crate) files: FileTable,
     pub(crate) holdings: HoldingsTable,
@@ -97,7 +97,7 @@ impl Log {
     pub fn load(group_id: GroupId, entries: impl IntoIterator<Item = VerifiedEntry>) -> Self {
         let mut log = Self::new(group_id);
         let (membership_entries, mut other_entries): (Vec<_>, Vec<_>) =
-            entries.into_iter().partition(|entry| entry.kind().is_membership());
+            entries.into_iter().partition(|entry| entry.kind().is_membership() || entry.kind() == EntryKind::Finalize);
         log.entries.reserve(membership_entries.len() + other_entries.len());
         let fold_entry = |log: &mut Self, entry| _ = log.fold_entry((entry, None), |_, _| true, &mut Vec::new());
         membership_entries.into_iter().for_each(|entry| fold_entry(&mut log, entry));
@@ -227,12 +227,8 @@ impl Log {
                 change.changed_devices.push(entry.author());
                 return record_write(write_register(&mut self.device_infos, entry.author(), register), change);
             }
-            Payload::Finalize(finalize) => {
-                if self.root_id() == Some(entry.author()) {
-                    self.add_finalization(finalize, change);
-                }
-                return true;
-            }
+            Payload::Finalize(_) if self.root_id() != Some(entry.author()) => return true,
+            Payload::Finalize(finalize) => self.add_finalization(entry, finalize, change),
             Payload::Holdings(_) if self.is_finalized(entry.author()) => return false,
             Payload::Holdings(holdings) => {
                 let is_indexed = self.is_current(entry.author());

@@ -46,7 +46,7 @@ pub const MAX_SURVIVORS: usize = 4096;
 /// Ranges in one `Retract`. Retracting one more file republishes at most this many, about 1.4 kB.
 pub const MAX_RETRACT_RANGES: usize = 128;
 
-/// Devices, and likewise retractions, named by one `Finalize`.
+/// Devices, and likewise entries, named by one `Finalize`.
 pub const MAX_FINALIZED_IDS: usize = 2048;
 
 /// Files in one `Holdings` slot, so that one `seed` command costs at most about 550 bytes.
@@ -80,3 +80,8 @@ pub const OWN_RETRACTION_COST_BYTES: u64 = 4 << 10;
 pub const MIN_FILE_PREFIX_DIGITS: usize = 8;
 
 const _: () = assert!(MAX_ENTRY_BYTES as u64 <= MAX_POSTPONED_BYTES && AUTHORING_QUOTA_BYTES < MEMBER_QUOTA_BYTES);
+
+/// Every file has at least this many pinned copies, whatever its entry asks for.
+pub const MIN_COPY_COUNT: u8 = 2;
+/// Bounds the storage that one share can claim from the group.
+pub const MAX_COPY_COUNT: u8 = 16;

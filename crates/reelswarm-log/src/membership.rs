@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use reelswarm_crypto::{AgreementPublicKey, DeviceId};
 
 use crate::payload::{Invitation, JoinRequest, RemovalTarget, Remove, Role};
-use crate::{EntryId, MemberId, VerifiedEntry};
+use crate::{EntryId, EntryKind, MemberId, VerifiedEntry};
 
 #[derive(Clone)]
 pub(crate) struct Admission {
@@ -43,6 +43,8 @@ pub(crate) struct Membership {
     removals: Vec<(VerifiedEntry, Remove)>,
     /// Indexes of the removals whose author has authority over the target.
     effective_removals: HashMap<RemovalTarget, Vec<usize>>,
+    /// The `Finalize` with the lowest ID that names each finalized entry, which may not have arrived.
+    finalizers: HashMap<EntryId, VerifiedEntry>,
     /// Whether an entry has arrived that can change the validity of earlier entries.
     needs_revalidation: bool,
     /// Devices whose member, role or validity may have changed since the last `take_updated_devices`.
@@ -119,6 +121,31 @@ impl Membership {
         true
     }
 
+    /// Records that the root key's `finalizer` names `entry_id`, and returns whether it is the first to do so.
+    /// `stored_entry` is that entry, if it has arrived.
+    pub fn finalize_entry(
+        &mut self,
+        entry_id: EntryId,
+        stored_entry: Option<&VerifiedEntry>,
+        finalizer: &VerifiedEntry,
+    ) -> bool {
+        let is_first = !self.is_finalized(entry_id);
+        self.needs_revalidation |= is_first
+            && stored_entry.is_some_and(|entry| entry.kind() == EntryKind::Remove && self.is_voided_removal(entry));
+        if self.get_finalizer(entry_id).is_none_or(|other| finalizer.id() < other.id()) {
+            self.finalizers.insert(entry_id, finalizer.clone());
+        }
+        is_first
+    }
+
+    pub fn get_finalizer(&self, entry_id: EntryId) -> Option<&VerifiedEntry> {
+        self.finalizers.get(&entry_id)
+    }
+
+    pub fn is_finalized(&self, entry_id: EntryId) -> bool {
+        self.finalizers.contains_key(&entry_id)
+    }
+
     /// Recomputes validity from all entries if necessary, and returns whether it did. Must precede any query.
     pub fn revalidate_entries(&mut self) -> bool {
         if !std::mem::take(&mut self.needs_revalidation) {
@@ -153,11 +180,16 @@ impl Membership {
         let is_effective = self.is_signed_by_root(entry)
             || (self.is_admin(author)
                 && !self.requires_root(removal.target)
-                && (!self.is_targeted(author, MemberId::from_founder(author)) || self.is_survivor(entry)));
+                && (!self.is_voided_removal(entry) || self.is_finalized(entry.id())));
         if is_effective {
             self.effective_removals.entry(removal.target).or_default().push(index);
         }
         is_effective
+    }
+
+    /// Returns whether the admin that signed the removal in `entry` was removed without keeping it.
+    fn is_voided_removal(&self, entry: &VerifiedEntry) -> bool {
+        self.is_targeted(entry.author(), MemberId::from_founder(entry.author())) && !self.is_survivor(entry)
     }
 
     /// Returns whether the admission changed from void to valid.

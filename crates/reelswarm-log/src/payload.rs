@@ -270,8 +270,8 @@ pub struct Holdings {
 pub struct Finalize {
     /// Removed devices whose holdings never count again.
     pub device_ids: Vec<DeviceId>,
-    /// Retractions by siblings that become permanent.
-    pub retraction_ids: Vec<EntryId>,
+    /// Removals by admins and retractions by siblings, which no removal of their authors voids any more.
+    pub entry_ids: Vec<EntryId>,
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {

@@ -135,7 +135,8 @@ impl Log {
     }
 
     /// Returns the entries that, added to the admission chain of `device_id`, decide whether it is current: the
-    /// removals of the devices in that chain, and the same for the authors of those removals.
+    /// removals of the devices in that chain with their `Finalize` entries, and the same for the authors of those
+    /// removals.
     pub fn list_removal_proof(&self, device_id: DeviceId) -> Vec<VerifiedEntry> {
         let mut entries = Vec::new();
         for admission in self.membership.list_ancestry(device_id) {
@@ -143,6 +144,7 @@ impl Log {
                 // Only the root admits and removes the author of a removal, so one level suffices.
                 entries.extend(self.list_admission_chain(removal.author()));
                 entries.extend(self.membership.iter_removals(removal.author()).map(|(entry, _)| entry.clone()));
+                entries.extend(self.membership.get_finalizer(removal.id()).cloned());
                 entries.push(removal.clone());
             }
         }

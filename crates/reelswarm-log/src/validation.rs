@@ -58,7 +58,7 @@ impl Payload {
             Self::Grant { wraps, .. } => wraps.validate(MAX_EPOCH_WRAPS, MAX_DIRECT_WRAPS),
             Self::Finalize(finalize) => {
                 check_length("finalized device list", finalize.device_ids.len(), 0..=MAX_FINALIZED_IDS)?;
-                check_length("finalized retraction list", finalize.retraction_ids.len(), 0..=MAX_FINALIZED_IDS)
+                check_length("finalized entry list", finalize.entry_ids.len(), 0..=MAX_FINALIZED_IDS)
             }
             Self::Holdings(holdings) => {
                 check_length("holdings slot", holdings.files.len(), 0..=MAX_SLOT_FILES)?;
@@ -122,7 +122,7 @@ impl FileDescription {
     pub fn validate(&self) -> Result<(), EntryError> {
         check_length("file name", self.name.len(), 1..=MAX_FILE_NAME_BYTES)?;
         check_field(self.size_bytes <= MAX_FILE_BYTES, "file size", "it must not exceed 2 TiB")?;
-        check_field(self.copy_count >= 2, "copy count", "it must be at least 2")?;
+        check_field(self.copy_count >= MIN_COPY_COUNT, "copy count", "it must be at least 2")?;
         check_length("tag list", self.tags.len(), 0..=MAX_TAGS)?;
         self.tags.iter().try_for_each(|tag| check_label("tag", tag))
     }

@@ -118,27 +118,31 @@ impl<'a> Author<'a> {
             .collect()
     }
 
-    /// Lets every log drop the holdings of the removed devices, and their shares that a sibling has validly retracted.
-    /// Returns no entry without the group's root key.
+    /// Makes the effective removals permanent, so that every log can drop the holdings of the removed devices, and their
+    /// shares that a sibling has validly retracted. Returns no entry without the group's root key.
     pub fn finalize_removals(&self) -> AuthorResult {
         let Ok(root_key) = self.select_admin_key(true) else { return Ok(Vec::new()) };
         let Log { membership, files, .. } = self.log;
-        let (mut device_ids, mut retraction_ids) = (Vec::new(), Vec::new());
+        let (mut device_ids, mut entry_ids) = (Vec::new(), BTreeSet::new());
         for device_id in
             membership.iter_devices().filter(|(_, is_current)| !is_current).map(|(admission, _)| admission.device_id)
         {
             // A device that only has a void admission can become current again.
             if membership.iter_removals(device_id).next().is_some() {
                 device_ids.extend((!self.log.is_finalized(device_id)).then_some(device_id));
+                let removals = membership.iter_removals(device_id).map(|(entry, _)| entry);
+                let removal_ids =
+                    removals.filter(|entry| entry.author() != root_key.device_id()).map(VerifiedEntry::id);
+                entry_ids.extend(removal_ids.filter(|entry_id| !membership.is_finalized(*entry_id)));
                 let entries = files.get_voidable_retractions(device_id).iter().map(|retraction| &retraction.entry);
-                retraction_ids
+                entry_ids
                     .extend(entries.filter(|entry| membership.is_valid_for(entry, device_id)).map(VerifiedEntry::id));
             }
         }
-        let (mut device_ids, mut retraction_ids) = (device_ids.into_iter(), retraction_ids.into_iter());
+        let (mut device_ids, mut entry_ids) = (device_ids.into_iter(), entry_ids.into_iter());
         let payloads = std::iter::repeat_with(|| Finalize {
             device_ids: device_ids.by_ref().take(MAX_FINALIZED_IDS).collect(),
-            retraction_ids: retraction_ids.by_ref().take(MAX_FINALIZED_IDS).collect(),
+            entry_ids: entry_ids.by_ref().take(MAX_FINALIZED_IDS).collect(),
         });
         payloads
             .take_while(|finalize| *finalize != Finalize::default())

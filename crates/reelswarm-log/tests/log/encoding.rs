@@ -188,8 +188,7 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
     ];
     let entries = payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap());
     let mut entries: Vec<_> = [genesis, admit].into_iter().chain(entries).collect();
-    let finalize =
-        Finalize { device_ids: vec![device_id], retraction_ids: vec![entries[EntryKind::Retract as usize].id()] };
+    let finalize = Finalize { device_ids: vec![device_id], entry_ids: vec![entries[EntryKind::Retract as usize].id()] };
     entries.push(sign_entry(&root_key, group_id, &Payload::Finalize(finalize)).unwrap());
     entries
 }

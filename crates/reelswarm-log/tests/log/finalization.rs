@@ -4,6 +4,7 @@ use rand::RngExt;
 use reelswarm_log::*;
 
 use crate::history::{choose_node, generate_history, run_honest_step};
+use crate::keys::assert_recipients;
 use crate::naive_fold::compute_expected_index;
 use crate::support::{ADMIN, Group, SEEDED, count_entries, insert_each};
 
@@ -47,9 +48,9 @@ fn only_the_root_key_finalizes_and_only_a_retraction_of_the_sharer() {
         ranges: [file_id.share_number().into()].into_iter().collect(),
     });
     let [void_id, foreign_id] = [sibling, ADMIN].map(|index| group.publish_unchecked(index, retraction.clone()).id());
-    let finalize = Finalize { device_ids: vec![file_id.device()], retraction_ids: vec![void_id] };
+    let finalize = Finalize { device_ids: vec![file_id.device()], entry_ids: vec![void_id] };
     group.publish_unchecked(ADMIN, Payload::Finalize(finalize));
-    finalize_unchecked(&mut group, Finalize { device_ids: Vec::new(), retraction_ids: vec![foreign_id] });
+    finalize_unchecked(&mut group, Finalize { device_ids: Vec::new(), entry_ids: vec![foreign_id] });
     let log = group.fold_history();
     assert_eq!((log.get_file_state(file_id), log.list_seeders(file_id).len()), (FileState::Live, 1));
 
@@ -57,6 +58,36 @@ fn only_the_root_key_finalizes_and_only_a_retraction_of_the_sharer() {
     group.remove_device(ADMIN, 1).unwrap();
     group.publish(ADMIN, |author, _| author.finalize_removals()).unwrap();
     assert_eq!(group.fold_history().get_file_state(file_id), FileState::Live);
+}
+
+#[test]
+fn finalized_removal_outlives_a_concurrent_removal_of_its_author() {
+    let mut group = Group::new(3, 2);
+    let (removed, sharer) = (1, 2);
+    let second_admin = group.add_member(ADMIN, Role::Admin).unwrap();
+    let successor = group.add_sibling(removed).unwrap();
+    let earlier_id = group.share_file(removed);
+    group.sync_all();
+    group.remove_device(second_admin, removed).unwrap();
+    group.sync_node(ADMIN, second_admin);
+    // A second holder of the root key has not seen that removal, and voids it.
+    let (root_key, target) = (group.root_key.clone(), RemovalTarget::Member(group.get_member_id(second_admin)));
+    group.publish(sharer, |author, _| author.with_root_key(&root_key).remove_target(target)).unwrap();
+    group.sync_node(sharer, second_admin);
+    let node = &group.nodes[sharer];
+    assert!(node.log.is_current(group.nodes[removed].device_id));
+    // Caches a key cover that includes `removed`.
+    node.keyring.count_uncovered_devices(&node.log);
+
+    group.publish(ADMIN, |author, _| author.finalize_removals()).unwrap();
+    group.sync_all();
+    let later_id = group.share_file(sharer);
+    assert_recipients(&mut group, later_id, &[removed, second_admin]);
+    let (log, removed_id) = (group.fold_history(), group.nodes[removed].device_id);
+    assert!(log.is_removed(removed_id) && log.is_current(group.nodes[successor].device_id));
+    assert_eq!(log.get_file_state(earlier_id), FileState::Live);
+    let proof = [log.list_admission_chain(removed_id), log.list_removal_proof(removed_id)].concat();
+    assert!(Log::load(group.group_id, proof).is_removed(removed_id));
 }
 
 #[test]
@@ -74,9 +105,9 @@ fn finalized_histories_equal_the_naive_fold_in_any_order() {
             let share_count = count_entries(&insert_each(group.group_id, &group.history), EntryKind::Share);
             let device_ids =
                 group.nodes.iter().map(|node| node.device_id).filter(|_| group.rng.random_bool(0.1)).collect();
-            let retraction_ids =
+            let entry_ids =
                 group.history.iter().map(VerifiedEntry::id).filter(|_| group.rng.random_bool(0.5)).collect();
-            finalize_unchecked(&mut group, Finalize { device_ids, retraction_ids });
+            finalize_unchecked(&mut group, Finalize { device_ids, entry_ids });
             group.publish(ADMIN, |author, _| author.finalize_removals()).unwrap();
             dropped_share_count +=
                 share_count - count_entries(&insert_each(group.group_id, &group.history), EntryKind::Share);

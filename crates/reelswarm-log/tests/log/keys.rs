@@ -48,7 +48,7 @@ fn count_latest_wraps(group: &Group) -> (usize, usize) {
 }
 
 /// Checks that the nodes in `excluded` cannot derive the key of `file_id`, and that all others can.
-fn assert_recipients(group: &mut Group, file_id: FileId, excluded: &[usize]) {
+pub fn assert_recipients(group: &mut Group, file_id: FileId, excluded: &[usize]) {
     group.sync_all();
     for (index, node) in group.nodes.iter().enumerate() {
         assert_eq!(node.has_file_key(file_id), !excluded.contains(&index), "node {index}");

@@ -72,8 +72,12 @@ impl NaiveFold {
                     (self.get_member_id(device_id) == Some(member_id), member_id.founder())
                 }
             };
-            let has_admin_authority =
-                || self.is_admin(*author) && !self.is_admin(principal) && self.is_valid(*entry_id, *author);
+            let is_finalized = || self.is_finalized(|finalize| finalize.entry_ids.contains(entry_id));
+            let has_admin_authority = || {
+                self.is_admin(*author)
+                    && !self.is_admin(principal)
+                    && (self.is_valid(*entry_id, *author) || is_finalized())
+            };
             if is_covered && (*author == self.root_id || has_admin_authority()) {
                 removals.push(removal);
             }
@@ -136,7 +140,7 @@ impl NaiveFold {
                         range.run_id == number.run_id && (range.first..=range.last).contains(&number.counter)
                     });
                     let is_finalized = || {
-                        self.is_finalized(|finalize| finalize.retraction_ids.contains(&entry_id))
+                        self.is_finalized(|finalize| finalize.entry_ids.contains(&entry_id))
                             && self.get_member_id(author) == self.get_member_id(number.device)
                     };
                     is_retracted |=

@@ -47,11 +47,11 @@ impl EntryReader for Log {
 /// Selects how an entry is propagated. It must be a function of the entry alone, the same in every software version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EntryClass {
-    /// Reconciled before all other entries: `Genesis`, `Admit`, `Remove`, `Rekey` and `DeviceInfo`.
+    /// Reconciled before all other entries: `Genesis`, `Admit`, `Remove`, `Rekey`, `DeviceInfo` and `Finalize`.
     Membership,
     /// Flooded inside a site without a preceding announcement: `Offer`, `Abandon`, `Share`, `Grant` and `Retract`.
     Urgent,
-    /// Announced by ID and sent on request: `Holdings`, `Finalize`, and entries of an unknown version.
+    /// Announced by ID and sent on request: `Holdings`, and entries of an unknown version.
     Background,
 }
 
@@ -67,13 +67,16 @@ pub struct EntrySummary {
 impl From<&VerifiedEntry> for EntrySummary {
     fn from(entry: &VerifiedEntry) -> Self {
         let class = match entry.kind() {
-            EntryKind::Genesis | EntryKind::Admit | EntryKind::Remove | EntryKind::Rekey | EntryKind::DeviceInfo => {
-                EntryClass::Membership
-            }
+            EntryKind::Genesis
+            | EntryKind::Admit
+            | EntryKind::Remove
+            | EntryKind::Rekey
+            | EntryKind::DeviceInfo
+            | EntryKind::Finalize => EntryClass::Membership,
             EntryKind::Offer | EntryKind::Abandon | EntryKind::Share | EntryKind::Grant | EntryKind::Retract => {
                 EntryClass::Urgent
             }
-            EntryKind::Holdings | EntryKind::Finalize | EntryKind::Unknown => EntryClass::Background,
+            EntryKind::Holdings | EntryKind::Unknown => EntryClass::Background,
         };
         Self { entry_id: entry.id(), author: entry.author(), class, size_bytes: entry.as_bytes().len() }
     }

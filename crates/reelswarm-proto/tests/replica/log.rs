@@ -194,7 +194,7 @@ fn retracted_copy_stays_recoverable_after_a_read_error() {
 #[test]
 fn finalized_device_without_a_removal_confirms_no_copy() {
     let mut cluster = Cluster::new("abc", 1);
-    let finalize = Finalize { device_ids: vec![cluster.get_device_id(2)], retraction_ids: Vec::new() };
+    let finalize = Finalize { device_ids: vec![cluster.get_device_id(2)], entry_ids: Vec::new() };
     let entry = sign_entry(&cluster.root_key, cluster.group_id, &Payload::Finalize(finalize)).unwrap();
     cluster.send_event(0, Event::EntriesReceived(vec![entry.as_bytes().to_vec()]));
     cluster.wait_until(|cluster| cluster.get_replica(2).is_removed());
