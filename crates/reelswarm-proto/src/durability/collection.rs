@@ -12,7 +12,7 @@ use reelswarm_log::{Log, MemberId};
 
 use super::contact::Contact;
 use super::placement::Search;
-use super::{Context, DurabilityMessage, HolderStatus, Nonce, Output, PinId, Receipt, ReceiptScope};
+use super::{Context, DurabilityMessage, HolderStatus, Nonce, Operation, Output, PinId, Receipt, ReceiptScope};
 
 /// Receipts decide only while their nonce is at most this old. A holder that confirmed its copy long ago, while the
 /// share lacked something else, may have lost it since.
@@ -26,6 +26,12 @@ pub(super) enum Purpose {
     Release,
     /// Ends this device's pin if enough others exist.
     ReleaseSurplus,
+}
+
+impl Purpose {
+    pub fn is_release(self) -> bool {
+        matches!(self, Self::Release | Self::ReleaseSurplus)
+    }
 }
 
 /// The sum of a collection's receipts.
@@ -194,11 +200,12 @@ impl Collection {
     }
 
     pub fn send_requests(&mut self, outputs: &mut Vec<Output>, now: Duration) {
-        let &mut Self { file_id, nonce, size_bytes, .. } = self;
+        let &mut Self { file_id, nonce, size_bytes, purpose, .. } = self;
         for (&peer, contact) in &mut self.contacts {
             if contact.poll_request(now) {
-                let request = DurabilityMessage::Request { file_id, nonce, size_bytes, operation: contact.operation };
-                outputs.push(Output::Send(peer, request));
+                let needs_reread = purpose.is_release() && !contact.is_replica() && !contact.has_confirmed_pin;
+                let operation = if needs_reread { Operation::Reread } else { contact.operation };
+                outputs.push(Output::Send(peer, DurabilityMessage::Request { file_id, nonce, size_bytes, operation }));
             }
         }
     }

@@ -15,10 +15,12 @@ const MIN_PROGRESS_BYTES: u64 = 256 << 10;
 const MIN_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
 
 pub(super) struct Contact {
-    /// Any other operation than `Query` makes the device a replica of this collection.
+    /// An operation that requests a pin makes the device a replica of this collection.
     pub operation: Operation,
     /// The log or an earlier receipt says that the device has a pin.
     pub is_holder: bool,
+    /// The device has sent a receipt for a pin during this collection.
+    pub has_confirmed_pin: bool,
     pub is_unreachable: bool,
     pub status: Option<HolderStatus>,
     pub claim: Option<Claim>,
@@ -41,6 +43,7 @@ impl Contact {
         Self {
             operation: Operation::Query,
             is_holder: false,
+            has_confirmed_pin: false,
             is_unreachable: false,
             status: None,
             claim: None,
@@ -61,7 +64,7 @@ impl Contact {
     }
 
     pub fn is_replica(&self) -> bool {
-        self.operation != Operation::Query
+        self.operation.requests_pin()
     }
 
     pub fn is_awaiting_reply(&self) -> bool {
@@ -107,6 +110,7 @@ impl Contact {
         }
         (self.status, self.claim, self.is_fresh) = (Some(status), claim, true);
         (self.is_unreachable, self.unanswered_since, self.last_reply_time) = (false, None, now);
+        self.has_confirmed_pin |= self.get_pin_id().is_some();
         self.is_holder |= self.get_pin_id().is_some();
         // A replica that restarts is syncing for a moment, and then resumes with the pieces that it has.
         let is_refused = matches!(status, HolderStatus::Refused(refusal) if refusal != Refusal::Syncing);

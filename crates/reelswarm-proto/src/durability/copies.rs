@@ -9,7 +9,7 @@ use reelswarm_log::{EntryKind, FileState, Holding, Log, VerifiedEntry};
 use super::records::{CopyRecord, Pin, RecordKey, Retention};
 use super::verification::{Verification, compute_max_fetch_duration};
 use super::{Context, Durability, Nonce, Output, PinId, Refusal};
-use crate::replica::{Action, ReplicaError};
+use crate::error::ReplicaError;
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(10);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
@@ -21,7 +21,8 @@ pub(super) struct CopyState {
     /// Changed only through [`Durability::update_record`].
     pub record: CopyRecord,
     pub is_complete: bool,
-    pub is_verifying: bool,
+    /// When the running reread began.
+    reread_start_time: Option<Duration>,
     pub lease_count: u32,
     /// The copy was found without a record. The log tells after reconciliation whether it was pinned.
     pub is_unrecorded: bool,
@@ -45,6 +46,10 @@ impl CopyState {
 
     pub fn without_record(size_bytes: u64) -> Self {
         Self { is_unrecorded: true, ..Self::new(CopyRecord { size_bytes, ..CopyRecord::default() }) }
+    }
+
+    pub fn is_verifying(&self) -> bool {
+        self.reread_start_time.is_some()
     }
 
     pub fn is_pinned(&self) -> bool {
@@ -125,7 +130,7 @@ impl Durability {
     pub fn handle_copy_completed(&mut self, file_id: FileId, should_seed: bool, context: Context) {
         let Some(size_bytes) = self.get_size(file_id, context.log) else {
             // Compaction leaves no description of a retracted file.
-            self.outputs.push(Output::Act(Action::DeleteCopy(file_id)));
+            self.outputs.push(Output::DeleteCopy(file_id));
             return;
         };
         // A report about an unknown copy may have crossed its deletion, so it does not count as a verification.
@@ -142,7 +147,7 @@ impl Durability {
         }
         if is_repaired_pin {
             // The fetch replaced only the pieces that were known to be damaged.
-            self.ensure_verified(file_id, context.now);
+            self.ensure_verified(file_id, None, context.now);
         }
         if should_seed {
             self.set_seeded(file_id, true);
@@ -150,8 +155,10 @@ impl Durability {
     }
 
     pub fn handle_copy_verified(&mut self, file_id: FileId, now: Duration) {
-        if let Some(copy) = self.copies.get(&file_id).filter(|copy| copy.is_verifying) {
-            self.set_integrity(file_id, true, Some(Verification::new(copy.verification, copy.record.size_bytes, now)));
+        if let Some(copy) = self.copies.get(&file_id).filter(|copy| copy.is_verifying()) {
+            let mut verification = Verification::new(copy.verification, copy.record.size_bytes, now);
+            verification.reread_start_time = copy.reread_start_time;
+            self.set_integrity(file_id, true, Some(verification));
         }
     }
 
@@ -168,7 +175,7 @@ impl Durability {
             self.has_visible_change |= copy.is_complete != is_complete;
             copy.is_complete = is_complete;
             copy.verification = verification;
-            (copy.is_verifying, copy.is_checking_presence) = (false, false);
+            (copy.reread_start_time, copy.is_checking_presence) = (None, false);
             (copy.first_fetch_deadline, copy.presence_time) = (None, None);
             copy.is_provisional &= !is_complete;
             self.mark_file(file_id);
@@ -190,17 +197,27 @@ impl Durability {
     }
 
     /// Returns whether the copy was verified recently and is in the store now. If not, starts the missing check.
-    pub(super) fn ensure_verified(&mut self, file_id: FileId, now: Duration) -> bool {
+    /// With `min_reread_time`, only a reread that began at or after that time counts.
+    pub(super) fn ensure_verified(
+        &mut self,
+        file_id: FileId,
+        min_reread_time: Option<Duration>,
+        now: Duration,
+    ) -> bool {
         let Some(copy) = self.copies.get_mut(&file_id).filter(|copy| copy.is_complete) else { return false };
-        let (is_running, action) = if !copy.verification.is_some_and(|verification| verification.is_valid(now)) {
-            (&mut copy.is_verifying, Action::VerifyCopy(file_id))
-        } else if copy.presence_time != Some(now) {
-            (&mut copy.is_checking_presence, Action::CheckCopyPresence(file_id))
-        } else {
-            return true;
-        };
-        if !std::mem::replace(is_running, true) {
-            self.outputs.push(Output::Act(action));
+        let verification = copy.verification.filter(|verification| verification.is_valid(now));
+        if verification.is_some_and(|verification| verification.reread_start_time >= min_reread_time) {
+            let is_present = copy.presence_time == Some(now);
+            if !is_present && !std::mem::replace(&mut copy.is_checking_presence, true) {
+                self.outputs.push(Output::CheckCopyPresence(file_id));
+            }
+            return is_present;
+        }
+        if let Some(time) = verification.and_then(Verification::get_next_reread_time).filter(|&time| now < time) {
+            self.timers.schedule_timer(file_id, time);
+        } else if copy.reread_start_time.is_none() {
+            copy.reread_start_time = Some(now);
+            self.outputs.push(Output::VerifyCopy(file_id));
         }
         false
     }
@@ -213,14 +230,8 @@ impl Durability {
     }
 
     pub fn handle_copy_modified(&mut self, file_id: FileId) {
-        self.copies.entry(file_id).and_modify(|copy| copy.is_checking_presence = false);
-        self.discard_verification(file_id);
+        self.copies.entry(file_id).and_modify(|copy| (copy.is_checking_presence, copy.verification) = (false, None));
         self.mark_file(file_id);
-    }
-
-    /// Makes the next receipt wait for a read of the whole copy, even if a first fetch is running.
-    pub(super) fn discard_verification(&mut self, file_id: FileId) {
-        self.copies.entry(file_id).and_modify(|copy| (copy.verification, copy.first_fetch_deadline) = (None, None));
     }
 
     pub(super) fn extend_verification(&mut self, file_id: FileId, now: Duration) {
@@ -307,13 +318,13 @@ impl Durability {
             && (copy.record.is_seeded || copy.is_pinned() || self.requests.has_accepted_request(file_id));
         if !is_needed {
             if self.fetches.remove(&file_id).is_some() {
-                self.outputs.push(Output::Act(Action::CancelFetch(file_id)));
+                self.outputs.push(Output::CancelFetch(file_id));
             }
         } else if now < copy.fetch_retry_time {
             self.timers.schedule_timer(file_id, copy.fetch_retry_time);
         } else {
             self.fetches.entry(file_id).or_insert_with(|| {
-                self.outputs.push(Output::Act(Action::FetchCopy(file_id)));
+                self.outputs.push(Output::FetchCopy(file_id));
                 0
             });
         }
@@ -328,7 +339,7 @@ impl Durability {
     pub(super) fn is_evictable(&self, file_id: FileId, copy: &CopyState) -> bool {
         !(copy.is_pinned()
             || copy.is_unrecorded
-            || copy.is_verifying
+            || copy.is_verifying()
             || copy.lease_count > 0
             || self.fetches.contains_key(&file_id)
             || self.requests.has_accepted_request(file_id))
@@ -356,7 +367,7 @@ impl Durability {
         }
         self.mark_record(RecordKey::Copy(file_id));
         self.mark_file(file_id);
-        self.outputs.push(Output::Act(Action::DeleteCopy(file_id)));
+        self.outputs.push(Output::DeleteCopy(file_id));
         copy.record.size_bytes
     }
 

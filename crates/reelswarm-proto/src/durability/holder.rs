@@ -32,11 +32,18 @@ pub(super) struct OpenRequest {
     operation: Operation,
     /// Space is allocated, and the copy will be pinned when it is complete.
     is_accepted: bool,
+    /// When the peer first asked for `operation`.
+    arrival_time: Duration,
     renewal_time: Duration,
     last_answer: Option<(Discriminant<HolderStatus>, Option<Claim>)>,
 }
 
 impl OpenRequest {
+    /// Returns the earliest start of a reread that supports a receipt, or `None` if any valid verification does.
+    fn get_min_reread_time(&self) -> Option<Duration> {
+        self.operation.requires_reread().then_some(self.arrival_time)
+    }
+
     fn get_expiry_time(&self) -> Duration {
         self.renewal_time + if self.is_accepted { ACCEPTED_REQUEST_LIFETIME } else { REQUEST_LIFETIME }
     }
@@ -63,9 +70,18 @@ impl RequestTable {
         let has_capacity = self.request_counts.get(&peer).is_none_or(|&count| count < MAX_REQUESTS_PER_PEER)
             && (self.has_file(file_id) || self.requests.len() < MAX_REQUESTED_FILES);
         if has_capacity {
-            let is_accepted = previous.is_some_and(|previous| previous.is_accepted && previous.operation == operation);
-            let request =
-                OpenRequest { nonce, size_bytes, operation, is_accepted, renewal_time: now, last_answer: None };
+            let repeated = previous.filter(|previous| previous.operation == operation);
+            let (is_accepted, arrival_time) =
+                repeated.map_or((false, now), |request| (request.is_accepted, request.arrival_time));
+            let request = OpenRequest {
+                nonce,
+                size_bytes,
+                operation,
+                is_accepted,
+                arrival_time,
+                renewal_time: now,
+                last_answer: None,
+            };
             self.requests.entry(file_id).or_default().insert(peer, request);
             *self.request_counts.entry(peer).or_default() += 1;
         }
@@ -130,7 +146,7 @@ impl Durability {
                 self.requests.remove_request(file_id, peer);
                 continue;
             }
-            let is_accepted = request.operation != Operation::Query
+            let is_accepted = request.operation.requests_pin()
                 && matches!(state, FileState::Offered | FileState::Live)
                 && self.copies.get(&file_id).is_none_or(|copy| copy.get_complete_pin_id().is_none())
                 && self.find_refusal(file_id, &request, context).is_none();
@@ -144,11 +160,9 @@ impl Durability {
                 copy.expect("`find_refusal` has checked the space").is_provisional = true;
             }
             let is_takeover = request.operation == Operation::Takeover;
-            if is_takeover && !request.is_accepted {
-                // The releaser deletes an intact copy on this receipt, and no user waits for it.
-                self.discard_verification(file_id);
-            }
-            if context.log.has_dependencies(file_id) && self.ensure_verified(file_id, context.now) {
+            if context.log.has_dependencies(file_id)
+                && self.ensure_verified(file_id, request.get_min_reread_time(), context.now)
+            {
                 self.create_pin(file_id, is_takeover.then_some((peer, request.nonce)));
             }
         }
@@ -223,7 +237,11 @@ impl Durability {
         } else if self.is_collecting_for_release(file_id) {
             HolderStatus::Refused(Refusal::Releasing)
         } else if copy.is_some_and(|copy| copy.get_complete_pin_id().is_some()) {
-            if self.ensure_verified(file_id, context.now) { HolderStatus::Pinned } else { HolderStatus::Verifying }
+            if self.ensure_verified(file_id, request.get_min_reread_time(), context.now) {
+                HolderStatus::Pinned
+            } else {
+                HolderStatus::Verifying
+            }
         } else if let Some(refusal) = self.find_refusal(file_id, request, context) {
             HolderStatus::Refused(refusal)
         } else if !self.requests.has_accepted_request(file_id) && !copy.is_some_and(|copy| copy.is_pinned()) {

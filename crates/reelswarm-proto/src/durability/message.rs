@@ -47,6 +47,19 @@ pub enum Operation {
     Store,
     /// Like `Store`, but the new pin succeeds the sender's pin.
     Takeover,
+    /// Like `Query`, but the sender may release its pin on the answer.
+    Reread,
+}
+
+impl Operation {
+    pub(super) fn requests_pin(self) -> bool {
+        matches!(self, Self::Store | Self::Takeover)
+    }
+
+    /// Whether the sender may delete an intact copy on the receipt. No user waits for it, so it can await a reread.
+    pub(super) fn requires_reread(self) -> bool {
+        matches!(self, Self::Takeover | Self::Reread)
+    }
 }
 
 /// Guides placement. Unlike a [`Receipt`], it never counts toward durability.

@@ -13,6 +13,7 @@ mod collection;
 mod contact;
 mod copies;
 mod holder;
+mod inputs;
 mod message;
 mod placement;
 mod policy;
@@ -34,6 +35,7 @@ use reelswarm_log::{EntryKind, Keyring, Log, LogChange, Payload, VerifiedEntry};
 use self::absence::AbsenceMonitor;
 use self::copies::CopyState;
 use self::holder::RequestTable;
+pub use self::inputs::{Settings, StoredCopyInfo, StoredState};
 pub use self::message::{
     Claim, DurabilityMessage, HolderStatus, Nonce, Operation, PinId, Receipt, ReceiptScope, Refusal,
 };
@@ -44,13 +46,8 @@ pub use self::status::{
     CopyLocation, FileDurability, LocalCopy, RecoverableFile, ShareState, ShareStatus, StorageStatus,
 };
 use self::timers::TimerSet;
-use crate::replica::{Action, ReplicaError, Settings, StoredState};
+use crate::error::ReplicaError;
 use crate::sync::{SyncState, Synchronizer};
-
-/// Every file has at least this many pinned copies, whatever its entry asks for.
-pub const MIN_COPY_COUNT: u8 = 2;
-/// Bounds the storage that one share can claim from the group.
-pub const MAX_COPY_COUNT: u8 = 16;
 
 /// Bounds on the interval between writes of the uptime. A restart extends the timers by at most one interval.
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -85,8 +82,13 @@ impl<'a> Context<'a> {
     }
 }
 
+/// The variants about a copy become the replica's actions of the same names.
 pub(crate) enum Output {
-    Act(Action),
+    FetchCopy(FileId),
+    CancelFetch(FileId),
+    DeleteCopy(FileId),
+    VerifyCopy(FileId),
+    CheckCopyPresence(FileId),
     Send(DeviceId, DurabilityMessage),
     /// Must be sent only after every change so far is durable, and dropped if that write fails.
     SendAfterWrite(DeviceId, DurabilityMessage),
@@ -115,7 +117,7 @@ pub(crate) struct Durability {
 
     is_draining: bool,
     copies: BTreeMap<FileId, CopyState>,
-    /// Completed bytes of each outstanding [`Action::FetchCopy`].
+    /// Completed bytes of each outstanding [`Output::FetchCopy`].
     fetches: BTreeMap<FileId, u64>,
     used_bytes: u64,
     free_bytes: u64,

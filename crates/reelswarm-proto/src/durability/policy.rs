@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use rand::RngExt;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileDescription, FileState};
+use reelswarm_log::{FileDescription, FileState, MAX_COPY_COUNT, MIN_COPY_COUNT};
 
 use super::collection::{Collection, Purpose, Tally};
 use super::contact::Contact;
 use super::placement::{Demand, compute_affinity};
-use super::{Context, Durability, DurabilityMessage, HolderStatus, MAX_COPY_COUNT, MIN_COPY_COUNT, Operation, Output};
+use super::{Context, Durability, DurabilityMessage, HolderStatus, Operation, Output};
 use crate::sync::SyncState;
 
 /// Repairs, releases and resumed shares that run at once. It bounds the traffic that one lost device causes.
@@ -92,8 +92,7 @@ impl Durability {
     }
 
     pub(super) fn is_collecting_for_release(&self, file_id: FileId) -> bool {
-        self.get_collection(file_id)
-            .is_some_and(|collection| matches!(collection.purpose, Purpose::Release | Purpose::ReleaseSurplus))
+        self.get_collection(file_id).is_some_and(|collection| collection.purpose.is_release())
     }
 
     pub(super) fn advance_plan(&mut self, file_id: FileId, state: FileState, context: Context) {

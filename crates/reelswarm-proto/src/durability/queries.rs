@@ -5,7 +5,7 @@ use reelswarm_log::{EntryKind, File, FileState, Log, VerifiedEntry};
 
 use super::policy::get_required_copy_count;
 use super::{Context, CopyLocation, Durability, FileDurability, LocalCopy, RecoverableFile, StorageStatus};
-use crate::replica::ReplicaError;
+use crate::error::ReplicaError;
 
 impl Durability {
     /// A damaged copy is still served: two damaged holders may have every piece between them.

@@ -8,7 +8,7 @@ use reelswarm_crypto::{FileId, MAX_FILE_BYTES};
 
 use super::Durability;
 use super::copies::CopyState;
-use crate::replica::ReplicaError;
+use crate::error::ReplicaError;
 
 impl Durability {
     pub fn set_free_bytes(&mut self, free_bytes: u64) {

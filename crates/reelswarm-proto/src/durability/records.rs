@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::message::{Nonce, PinId};
-use crate::replica::ReplicaError;
+use crate::error::ReplicaError;
 
 const KEY_PREFIX: &[u8] = b"replica/";
 

@@ -120,7 +120,7 @@ impl Durability {
         if !is_offered
             && context.refusal != Some(Refusal::WriteFailure)
             && let Some(confirmed) = collection.confirm_receipts(is_sufficient, &mut self.rng, context)
-            && (!confirmed.has_own_pin || self.ensure_verified(file_id, context.now))
+            && (!confirmed.has_own_pin || self.ensure_verified(file_id, None, context.now))
         {
             self.set_share_record(file_id, ShareRecord::Saved);
             let (device_ids, expiry_time) = (confirmed.pinning_devices, context.now + ANNOUNCEMENT_TIMEOUT);

@@ -6,11 +6,15 @@ const MIN_VALIDITY: Duration = Duration::from_secs(5);
 /// Caps the validity for a large copy. Only [`Verification::new`] after a recent expiry and
 /// [`Verification::extend_validity`] exceed it.
 const VALIDITY_CAP: Duration = Duration::from_mins(5);
-/// Bounds the sustained rate at which requests can make this device reread one copy.
+/// Bounds the sustained rate at which expiry makes this device reread one copy.
 const REVERIFICATION_BYTES_PER_SECOND: u64 = 10_000_000;
+/// Separates the rereads of one copy that requests demand despite a valid verification.
+const MIN_REREAD_INTERVAL: Duration = MIN_VALIDITY;
 
 #[derive(Clone, Copy)]
 pub(super) struct Verification {
+    /// `None` for a seal or a fetch, which hash the pieces before they reach the disk.
+    pub reread_start_time: Option<Duration>,
     end_time: Duration,
     validity: Duration,
 }
@@ -21,7 +25,13 @@ impl Verification {
     pub fn new(previous: Option<Self>, size_bytes: u64, now: Duration) -> Self {
         let max_validity = compute_max_validity(size_bytes);
         let recent = previous.filter(|previous| now <= previous.end_time + 2 * max_validity);
-        Self { end_time: now, validity: recent.map_or(VALIDITY_CAP, |recent| 2 * recent.validity).min(max_validity) }
+        let validity = recent.map_or(VALIDITY_CAP, |recent| 2 * recent.validity).min(max_validity);
+        Self { reread_start_time: None, end_time: now, validity }
+    }
+
+    /// Returns `None` unless this verification was a reread.
+    pub fn get_next_reread_time(self) -> Option<Duration> {
+        self.reread_start_time.map(|_| self.end_time + MIN_REREAD_INTERVAL)
     }
 
     pub fn is_valid(self, now: Duration) -> bool {

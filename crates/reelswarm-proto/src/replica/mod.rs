@@ -9,7 +9,6 @@
 mod api;
 mod commands;
 mod entries;
-mod error;
 mod maintenance;
 mod message;
 mod queries;
@@ -24,21 +23,20 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use reelswarm_crypto::{DeviceId, FileId, ShareNumber, SigningKey};
 use reelswarm_log::{Author, Keyring, Log, LogChange};
+pub use reelswarm_log::{MAX_COPY_COUNT, MIN_COPY_COUNT};
 
-pub use self::api::{
-    Action, Command, CommandId, CommandOutput, Event, Identity, Settings, StoredCopyInfo, StoredState, WriteBatch,
-};
+pub use self::api::{Action, Command, CommandId, CommandOutput, Event, Identity, WriteBatch};
 pub use self::entries::{VerificationJob, VerifiedBatch};
-pub use self::error::{ErrorClass, ReplicaError};
 use self::maintenance::Maintenance;
 pub use self::message::ControlMessage;
 use self::registers::RegisterPublisher;
 use self::writer::Writer;
 use crate::durability::{Context, Durability, Output, Refusal};
 pub use crate::durability::{
-    CopyLocation, FileDurability, LocalCopy, MAX_COPY_COUNT, MIN_COPY_COUNT, RecoverableFile, ShareState, ShareStatus,
-    StorageStatus,
+    CopyLocation, FileDurability, LocalCopy, RecoverableFile, Settings, ShareState, ShareStatus, StorageStatus,
+    StoredCopyInfo, StoredState,
 };
+pub use crate::error::{ErrorClass, ReplicaError};
 use crate::sync::rate_limit::{Rate, RateLimiter};
 use crate::sync::{EntryOrigin, SyncAction, SyncState, Synchronizer};
 
@@ -278,7 +276,11 @@ impl Replica {
         self.durability.evaluate_files(self.core.get_context());
         for output in self.durability.take_outputs() {
             match output {
-                Output::Act(action) => self.actions.push_back(action),
+                Output::FetchCopy(file_id) => self.actions.push_back(Action::FetchCopy(file_id)),
+                Output::CancelFetch(file_id) => self.actions.push_back(Action::CancelFetch(file_id)),
+                Output::DeleteCopy(file_id) => self.actions.push_back(Action::DeleteCopy(file_id)),
+                Output::VerifyCopy(file_id) => self.actions.push_back(Action::VerifyCopy(file_id)),
+                Output::CheckCopyPresence(file_id) => self.actions.push_back(Action::CheckCopyPresence(file_id)),
                 Output::Send(peer, message) => self.send_message(peer, &ControlMessage::Durability(message)),
                 Output::SendAfterWrite(peer, message) => {
                     self.writer.defer_message(peer, ControlMessage::Durability(message))

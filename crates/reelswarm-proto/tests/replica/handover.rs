@@ -118,6 +118,56 @@ fn successor_rereads_a_copy_that_was_corrupted_during_or_just_after_its_fetch() 
     }
 }
 
+/// Returns the arrival of a request from node 0.
+fn build_request(cluster: &Cluster, file_id: FileId, operation: Operation) -> Event {
+    let request = DurabilityMessage::Request { file_id, nonce: Nonce([0; 16]), size_bytes: FILE_BYTES, operation };
+    Event::Message { peer: cluster.get_device_id(0), bytes: ControlMessage::Durability(request).to_bytes() }
+}
+
+#[test]
+fn reread_that_began_before_a_takeover_request_does_not_answer_it() {
+    let mut cluster = Cluster::new("abc", 7);
+    let (file_id, replica) = cluster.save_file(0);
+    let successor = 3 - replica;
+    cluster.seed_file(successor, file_id);
+    cluster.advance_clock(TIMEOUT);
+    cluster.send_event(successor, build_request(&cluster, file_id, Operation::Store));
+    cluster.wait_until(|cluster| cluster.nodes[successor].successful_verification_count == 1);
+    // The reader has passed the piece that fails, and reports its result in the next step.
+    cluster.nodes[successor].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
+    let (request, now) = (build_request(&cluster, file_id, Operation::Takeover), cluster.now + STEP / 2);
+    cluster.get_process(successor).replica.handle_event(request, now);
+    cluster.wait_until(|cluster| cluster.get_replica(successor).get_local_copy(file_id).unwrap().is_pinned);
+    assert!(cluster.nodes[successor].disk.has_intact_copy(file_id));
+}
+
+#[test]
+fn surplus_pin_is_not_released_against_a_copy_that_fails_within_its_verifications_validity() {
+    let mut cluster = Cluster::new("abc", 8);
+    // A verification of this size is valid for 205 s.
+    let file_id = cluster.begin_share(0, 2_000_000_000, 2);
+    cluster.finish_share(0, file_id);
+    cluster.wait_until_saved(0, file_id);
+    let third_holder = 3 - cluster.list_pinners(file_id)[1];
+    cluster.send_event(third_holder, build_request(&cluster, file_id, Operation::Store));
+    cluster.wait_until(|cluster| cluster.get_replica(0).log().list_pinners(file_id).len() == 3);
+    cluster.nodes[third_holder].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
+    cluster.submit_command(0, Command::Unseed(file_id));
+    assert_two_pins_remain(&mut cluster, file_id, 3 * TIMEOUT);
+    assert_eq!(cluster.list_pinners(file_id), [1, 2]);
+}
+
+#[test]
+fn requests_cause_at_most_one_reread_of_a_copy_in_five_seconds() {
+    let mut cluster = Cluster::new("abc", 9);
+    let (file_id, replica) = cluster.save_file(0);
+    for _ in 0..Duration::from_secs(14).as_millis() / STEP.as_millis() {
+        cluster.send_event(replica, build_request(&cluster, file_id, Operation::Reread));
+        cluster.run_step();
+    }
+    assert_eq!(cluster.nodes[replica].successful_verification_count, 3);
+}
+
 #[test]
 fn end_of_a_concurrent_fetch_does_not_replace_the_successors_reread() {
     let mut cluster = Cluster::new("abc", 6);
@@ -125,15 +175,9 @@ fn end_of_a_concurrent_fetch_does_not_replace_the_successors_reread() {
     let successor = 3 - replica;
     cluster.seed_file(successor, file_id);
     cluster.nodes[successor].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
-    let request = DurabilityMessage::Request {
-        file_id,
-        nonce: Nonce([0; 16]),
-        size_bytes: FILE_BYTES,
-        operation: Operation::Takeover,
-    };
-    let (peer, bytes, now) = (cluster.get_device_id(0), ControlMessage::Durability(request).to_bytes(), cluster.now);
+    let (request, now) = (build_request(&cluster, file_id, Operation::Takeover), cluster.now);
     let replica = &mut cluster.get_process(successor).replica;
-    replica.handle_event(Event::Message { peer, bytes }, now);
+    replica.handle_event(request, now);
     replica.handle_event(Event::CopyCompleted { file_id, should_seed: true }, now);
     replica.handle_event(Event::CopyPresent(file_id), now);
     assert!(!replica.get_local_copy(file_id).unwrap().is_pinned);

@@ -1,9 +1,7 @@
-//! Errors of commands, queries and startup.
+//! Errors of a replica's commands, queries and startup.
 
 use reelswarm_crypto::{FileId, MAX_FILE_BYTES};
-use reelswarm_log::{AuthorError, FileState};
-
-use crate::durability::{MAX_COPY_COUNT, MIN_COPY_COUNT};
+use reelswarm_log::{AuthorError, FileState, MAX_COPY_COUNT, MIN_COPY_COUNT};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReplicaError {

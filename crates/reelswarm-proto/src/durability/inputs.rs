@@ -1,0 +1,52 @@
+//! The settings and the stored state from which a replica starts.
+
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::Log;
+
+/// Local storage policy. The site and the storage role come from the device's `DeviceInfo`.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Upper bound on the total size of stored copies. `None` leaves only the bound of the volume.
+    pub quota_bytes: Option<u64>,
+    /// Replicas are refused if they would leave less free space than this on the store's volume.
+    pub min_free_bytes: u64,
+    /// Daemon uptime for which a pinned copy outlives the retraction of its file.
+    pub grace_period: Duration,
+    /// Daemon uptime for which a workstation may be unreachable before its pinned copies are replaced.
+    pub absence_delay: Duration,
+    /// The same for a device with the storage role. The lower of the two delays applies to it.
+    pub storage_absence_delay: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            quota_bytes: None,
+            min_free_bytes: 16 << 20,
+            grace_period: Duration::from_hours(7 * 24),
+            absence_delay: Duration::from_hours(72),
+            storage_absence_delay: Duration::from_hours(1),
+        }
+    }
+}
+
+/// The contents of the data directory at start.
+pub struct StoredState {
+    /// The log, loaded with every stored entry.
+    pub log: Log,
+    /// The local key-value table. Keys without the prefix `replica/` are ignored.
+    pub local_records: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Every copy in the piece store.
+    pub copies: Vec<StoredCopyInfo>,
+    /// Free space on the piece store's volume.
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct StoredCopyInfo {
+    pub file_id: FileId,
+    pub size_bytes: u64,
+    pub is_committed: bool,
+}
