@@ -52,6 +52,19 @@ A backup from before a token's use made the token valid again. Options (reasoned
 | Let the fold void a second admission with one token | The fold has no order, so it could void the legitimate device |
 | Put the token's hash in `Admit`, and let the inviter look it up (chosen) | 33 bytes per admission. An inviter that has restarted and reached no peer has to refuse its older tokens |
 
+The lookup fails if the inviter's first peer is as stale as the backup. Further options (reasoned):
+
+| Option | Outcome |
+|---|---|
+| Ask a majority of the devices | The admission would have to reach a majority too, and most laptops may be asleep |
+| The fold prefers the admission with the earlier timestamp | A stolen inviter could backdate one and void any device that it ever admitted |
+| The inviter removes the second device once it sees both | Only admins can remove, and the device already has keys |
+| An empty file for each unused token, whose ctime the record stores (chosen) | The token's use deletes the file, and no program can restore a ctime. It also covers a copied directory, and a restore of only the database |
+
+I had taken "a node cannot know that its disk is old" to rule out a local check. It does for the rollback of a whole
+volume, where the lookup remains the only defence and nothing short of consensus is complete. But backup tools restore
+files. The cost is that such a restore also ends the unused tokens, and that an invitation takes four more syncs.
+
 ## A founder that forgot every peer
 
 A log with one device has nobody to reconcile with, and a new group must be `ready`. A founder whose database and contacts

@@ -37,6 +37,21 @@ Corruption within a verification's validity still got a receipt, and a releaser 
 Writing the test showed another defect: the end of a fetch and the end of a reread were one event, so a second fetch of
 the same file could answer for a reread that was still running. They are two events now.
 
+That reread had three holes, all found by reading.
+
+| Hole | Change |
+|---|---|
+| It followed the fetch at once, so it read the page cache and never the drive | Every reread and scrub first evicts the copy: `posix_fadvise` on Linux, `msync(MS_INVALIDATE)` on macOS as in vmtouch. The macOS call has never run |
+| A reread that was already running could answer the request | The request's arrival time is a lower bound on the reread's start |
+| I had assumed that only a takeover deletes a copy. A surplus release does too, on verifications up to 100 minutes old for 60 GB | A releaser asks with `Reread`, under the same bound |
+
+The releaser sends `Reread` only until a device has confirmed its pin. Sending it whenever the last reply lacks a pin
+looked simpler, but two slow holders could then outlast each other's validity forever (reasoned).
+
+No protocol closes the rest: a sector can fail just after it was read, and the drive's own cache can answer the read.
+`saved` still accepts a seal or a first fetch, since a read from the drive would add a pass to every share. It needs two
+independent faults to lose such a file before the next scrub.
+
 ## Handover and surplus
 
 Repair after an absence leaves three pins when the holder returns. Never releasing one would add half to the storage of

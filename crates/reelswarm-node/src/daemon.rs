@@ -12,9 +12,8 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::api::{self, ApiContext};
-use crate::audit::{flush_audit_log, run_audit_writer};
 use crate::config::Config;
-use crate::control::{Control, run_driver};
+use crate::control::{Control, run_audit_writer, run_driver};
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::identity::DeviceIdentity;
@@ -100,7 +99,7 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
         tokio::join!(
             transfers.checkpoint_copies(),
             update_contacts(&control, directory),
-            flush_audit_log(&control),
+            control.flush_audit_log(),
             driver
         )
         .0

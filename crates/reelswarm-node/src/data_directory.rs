@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use reelswarm_store::{allow_missing, sync_open_directory};
 use tempfile::NamedTempFile;
 
 use crate::error::{ErrorKind, NodeError};
@@ -66,6 +67,10 @@ impl DataDirectory {
         self.0.join("store-volume")
     }
 
+    pub(crate) fn tokens_path(&self) -> PathBuf {
+        self.0.join("tokens")
+    }
+
     pub(crate) fn database_path(&self) -> PathBuf {
         self.0.join("entries.redb")
     }
@@ -116,11 +121,7 @@ pub(crate) fn create_private_file(path: &Path, content: &[u8]) -> io::Result<()>
 
 /// Returns the content of `path`, or `None` if it does not exist.
 pub(crate) fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, NodeError> {
-    match fs::read(path) {
-        Ok(content) => Ok(Some(content)),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(describe_io_error("read", path)(error)),
-    }
+    allow_missing(fs::read(path)).map_err(describe_io_error("read", path))
 }
 
 fn stage_private_file(path: &Path, content: &[u8]) -> io::Result<NamedTempFile> {
@@ -132,7 +133,7 @@ fn stage_private_file(path: &Path, content: &[u8]) -> io::Result<NamedTempFile> 
 }
 
 pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    File::open(get_parent_directory(path))?.sync_all()
+    sync_open_directory(&File::open(get_parent_directory(path))?)
 }
 
 fn get_parent_directory(path: &Path) -> &Path {

@@ -22,8 +22,10 @@ mod maintenance;
 mod record;
 pub mod setup;
 mod store_volume;
+mod token_marker;
 pub mod transfer;
 pub mod transport;
+mod wall_clock;
 
 pub use daemon::run_daemon;
 pub use data_directory::DataDirectory;

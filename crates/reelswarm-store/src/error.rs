@@ -96,7 +96,7 @@ impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
 }
 
 /// Maps the errors of a path that does not exist to `None`.
-pub(crate) fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Ok(None),
         result => result.map(Some),

@@ -17,12 +17,12 @@ mod test_support;
 
 pub use buffer::PooledBuffer;
 pub use database::{DATABASE_FORMAT_VERSION, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
-pub use error::StoreError;
+pub use error::{StoreError, allow_missing};
 pub use export::{ExportState, inspect_export};
 pub use fingerprint::{Fingerprint, compute_fingerprint};
 pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};
 pub use mhl::write_mhl_manifest;
 pub use output::{StagedOutput, WriteOutcome};
 pub use pieces::{CopySummary, PieceStore, StoredCopy, estimate_copy_bytes};
-pub use platform::{limit_unsent_bytes, set_receive_threshold, sync_directory};
+pub use platform::{limit_unsent_bytes, set_receive_threshold, sync_directory, sync_open_directory};
 pub use source::Source;

@@ -5,26 +5,21 @@
 mod entries;
 mod segments;
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::LogChange;
+use reelswarm_proto::replica::Replica;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use self::entries::{build_record, describe_change};
 use self::segments::Segments;
-use crate::blocking::run_blocking;
-use crate::control::{Control, get_unix_seconds};
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
+use crate::wall_clock::get_unix_seconds;
 
 /// Events that wait for the disk: several times a first synchronization. The excess is reported as a gap.
 const MAX_PENDING_EVENT_COUNT: usize = 250_000;
-/// Events share one sync per this interval. A crash loses those that are still waiting.
-const WRITE_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -69,12 +64,12 @@ pub(crate) struct AuditLog {
     pending: Mutex<PendingEvents>,
     has_events: Notify,
     /// Locked on blocking threads only.
-    segments: Arc<Mutex<Segments>>,
+    segments: Mutex<Segments>,
 }
 
 impl AuditLog {
     pub fn new(directory: &DataDirectory) -> Self {
-        let segments = Arc::new(Mutex::new(Segments::new(directory.path().join("audit"))));
+        let segments = Mutex::new(Segments::new(directory.path().join("audit")));
         Self { pending: Mutex::default(), has_events: Notify::new(), segments }
     }
 
@@ -94,51 +89,36 @@ impl AuditLog {
         pending.events.truncate(MAX_PENDING_EVENT_COUNT);
         self.has_events.notify_one();
     }
-}
 
-pub(crate) async fn run_audit_writer(control: Control) {
-    loop {
-        control.audit_log().has_events.notified().await;
-        tokio::time::sleep(WRITE_DELAY).await;
-        flush_audit_log(&control).await;
+    pub async fn wait_for_events(&self) {
+        self.has_events.notified().await;
     }
-}
 
-pub(crate) async fn flush_audit_log(control: &Control) {
-    let control = control.clone();
-    if let Err(error) = run_blocking(move || write_pending_events(&control)).await {
-        tracing::warn!(%error, "cannot write the audit record");
-    }
-}
-
-fn write_pending_events(control: &Control) -> Result<(), NodeError> {
-    let audit_log = control.audit_log();
-    let mut segments = audit_log.segments.lock();
-    let PendingEvents { mut events, lost_count } = std::mem::take(&mut *audit_log.pending.lock());
-    let unwritten_count = events.len() + lost_count;
-    if lost_count > 0 {
-        let detail = format!("up to {lost_count} events were not recorded");
-        events.push((get_unix_seconds(), Event::Local { action: AuditAction::Gap, file_id: None, detail }));
-    }
-    let records = events.into_iter().flat_map(|(recorded_at, event)| {
-        let replica = control.lock_replica();
-        match event {
-            Event::LogChange(change) => describe_change(replica.log(), &change, recorded_at),
-            Event::Local { action, file_id, detail } => {
-                let record = build_record(replica.log(), recorded_at, action, control.device_id(), file_id);
-                vec![AuditRecord { detail, ..record }]
-            }
+    /// Blocks on the disk. Locks `replica` once for each event, to look up its names.
+    pub fn write_pending_events(&self, replica: &Mutex<Replica>) -> Result<(), NodeError> {
+        let mut segments = self.segments.lock();
+        let PendingEvents { mut events, lost_count } = std::mem::take(&mut *self.pending.lock());
+        let unwritten_count = events.len() + lost_count;
+        if lost_count > 0 {
+            let detail = format!("up to {lost_count} events were not recorded");
+            events.push((get_unix_seconds(), Event::Local { action: AuditAction::Gap, file_id: None, detail }));
         }
-    });
-    segments.append_records(records).inspect_err(|_| audit_log.pending.lock().lost_count += unwritten_count)
-}
+        let records = events.into_iter().flat_map(|(recorded_at, event)| {
+            let replica = replica.lock();
+            match event {
+                Event::LogChange(change) => describe_change(replica.log(), &change, recorded_at),
+                Event::Local { action, file_id, detail } => {
+                    let record = build_record(replica.log(), recorded_at, action, replica.device_id(), file_id);
+                    vec![AuditRecord { detail, ..record }]
+                }
+            }
+        });
+        segments.append_records(records).inspect_err(|_| self.pending.lock().lost_count += unwritten_count)
+    }
 
-/// Returns the records of the first segment whose number is at least `cursor`, and the cursor of the next segment.
-pub(crate) async fn read_audit_page(
-    control: &Control,
-    cursor: u64,
-) -> Result<(Vec<AuditRecord>, Option<u64>), NodeError> {
-    flush_audit_log(control).await;
-    let segments = control.audit_log().segments.clone();
-    run_blocking(move || segments.lock().read_page(cursor)).await
+    /// Returns the records of the first segment whose number is at least `cursor`, and the cursor of the next segment.
+    /// Blocks on the disk.
+    pub fn read_page(&self, cursor: u64) -> Result<(Vec<AuditRecord>, Option<u64>), NodeError> {
+        self.segments.lock().read_page(cursor)
+    }
 }

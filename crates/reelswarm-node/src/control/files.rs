@@ -8,12 +8,12 @@ use reelswarm_crypto::{DeviceId, Digest, FileId, FileKey, SealedDigest, ShareKin
 use reelswarm_log::{File, FileDescription, FileState, Log, ResolveError};
 use reelswarm_proto::replica::{self, Command, CommandOutput, ReplicaError};
 use tokio::time::timeout;
-use unicode_normalization::UnicodeNormalization;
 
-use super::selector::{CandidateKind, select_candidate};
-use super::{AtRiskFile, Control, SeederSummary, ShareState, ShareStatus, get_unix_seconds};
+use super::selector::{CandidateKind, list_spellings, select_candidate};
+use super::{AtRiskFile, Control, SeederSummary, ShareState, ShareStatus};
 use crate::error::{ErrorKind, NodeError};
 use crate::guest::GuestMessage;
+use crate::wall_clock::get_unix_seconds;
 
 /// Covers a TCP and a TLS handshake between any two sites.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -97,11 +97,7 @@ impl Control {
     /// Resolves a full file ID in any state, or the name or ID prefix of one listed or offered file.
     pub fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
         let mut result = self.lock_replica().log().resolve_file(selector);
-        // `list` appends a slash to a directory, and a keyboard composes the accents that macOS stores decomposed.
-        let name = selector.strip_suffix('/').unwrap_or(selector);
-        let mut spellings = vec![selector.to_owned(), name.to_owned(), name.nfc().collect(), name.nfd().collect()];
-        spellings.dedup();
-        for spelling in &spellings[1..] {
+        for spelling in &list_spellings(selector)[1..] {
             if let Err(ResolveError::Unknown(_)) = result {
                 result = self.lock_replica().log().resolve_file(spelling);
             }

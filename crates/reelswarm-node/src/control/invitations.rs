@@ -8,11 +8,14 @@ use reelswarm_log::{JoinRequest, Role, TokenId};
 use reelswarm_store::{DatabaseBatch, LocalRecord};
 use serde::{Deserialize, Serialize};
 
-use super::{Control, Invitation, Invitee, get_unix_seconds};
+use super::{Control, Invitation, Invitee};
 use crate::audit::AuditAction;
+use crate::blocking::run_blocking;
 use crate::error::{ErrorKind, NodeError};
 use crate::guest::{Token, TokenSecret};
 use crate::record::Record;
+use crate::token_marker::{ChangeTime, TokenMarker};
+use crate::wall_clock::get_unix_seconds;
 
 pub const DEFAULT_INVITATION_LIFETIME: Duration = Duration::from_hours(7 * 24);
 const MAX_INVITATION_LIFETIME_DAYS: u64 = 365;
@@ -20,13 +23,13 @@ const MAX_INVITATION_LIFETIME_DAYS: u64 = 365;
 const MAX_INVITATION_COUNT: usize = 10_000;
 const KEY_PREFIX: &[u8] = b"invitation/";
 
-type TokenKey = Vec<u8>;
-
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct InvitationRecord {
     expires_at: u64,
     /// The only device that may still present the token, to repeat a join whose reply it lost.
     redeemed_by: Option<DeviceId>,
+    /// The ctime with which the token's [`TokenMarker`] was created.
+    marker_time: ChangeTime,
     #[serde(skip)]
     is_from_this_run: bool,
 }
@@ -35,39 +38,49 @@ impl Record for InvitationRecord {
     const TYPE_NAME: &'static str = "invitation";
 }
 
-/// Each modifying method returns the batch that makes its change durable.
 #[derive(Default)]
-pub(super) struct InvitationTable(HashMap<TokenKey, InvitationRecord>);
+pub(super) struct InvitationTable(HashMap<TokenId, InvitationRecord>);
 
 impl InvitationTable {
     pub fn load(local_records: &[LocalRecord]) -> Self {
-        let records = local_records.iter().filter(|(key, _)| key.starts_with(KEY_PREFIX));
-        Self(records.filter_map(|(key, value)| Some((key.clone(), InvitationRecord::decode(value).ok()?))).collect())
+        let decode_record = |(key, value): &LocalRecord| {
+            let token_id = TokenId::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
+            Some((token_id, InvitationRecord::decode(value).ok()?))
+        };
+        Self(local_records.iter().filter_map(decode_record).collect())
     }
 
-    fn add_token(&mut self, key: TokenKey, expires_at: u64, now: u64) -> Result<DatabaseBatch, NodeError> {
+    /// Returns the spent token that `record` replaces in a full table.
+    fn add_token(
+        &mut self,
+        token_id: TokenId,
+        record: InvitationRecord,
+        now: u64,
+    ) -> Result<Option<TokenId>, NodeError> {
         // Spent tokens only serve retries and precise errors, so they stay until their space is needed.
-        let mut batch = DatabaseBatch::default();
+        let mut replaced_id = None;
         if self.0.len() >= MAX_INVITATION_COUNT {
             let spent_records =
                 self.0.iter().filter(|(_, record)| record.redeemed_by.is_some() || now > record.expires_at);
-            let Some((oldest_key, _)) = spent_records.min_by_key(|(_, record)| record.expires_at) else {
+            let Some((&oldest_id, _)) = spent_records.min_by_key(|(_, record)| record.expires_at) else {
                 return Err(NodeError::other(format!(
                     "this device has {MAX_INVITATION_COUNT} unused invitations; wait until some are used or expire"
                 )));
             };
-            let oldest_key = oldest_key.clone();
-            self.0.remove(&oldest_key);
-            batch.local_records.push((oldest_key, None));
+            self.0.remove(&oldest_id);
+            replaced_id = Some(oldest_id);
         }
-        let record = InvitationRecord { expires_at, redeemed_by: None, is_from_this_run: true };
-        self.0.insert(key.clone(), record);
-        batch.local_records.push((key, Some(record.encode())));
-        Ok(batch)
+        self.0.insert(token_id, record);
+        Ok(replaced_id)
     }
 
-    fn check_token(&mut self, key: &TokenKey, joiner: DeviceId, now: u64) -> Result<&mut InvitationRecord, NodeError> {
-        Err(refuse_token(match self.0.get_mut(key) {
+    fn check_token(
+        &mut self,
+        token_id: TokenId,
+        joiner: DeviceId,
+        now: u64,
+    ) -> Result<&mut InvitationRecord, NodeError> {
+        Err(refuse_token(match self.0.get_mut(&token_id) {
             None => "is unknown to the inviting device",
             Some(record) if record.redeemed_by.is_some_and(|device_id| device_id != joiner) => "was already used",
             Some(record) if now > record.expires_at => "has expired",
@@ -75,10 +88,29 @@ impl InvitationTable {
         }))
     }
 
-    fn redeem_token(&mut self, key: TokenKey, joiner: DeviceId, now: u64) -> Result<DatabaseBatch, NodeError> {
-        let record = self.check_token(&key, joiner, now)?;
+    /// `marker_time` is the present ctime of the token's marker.
+    fn redeem_token(
+        &mut self,
+        token_id: TokenId,
+        joiner: DeviceId,
+        marker_time: Option<ChangeTime>,
+        now: u64,
+    ) -> Result<(), NodeError> {
+        let record = self.check_token(token_id, joiner, now)?;
+        if !record.is_from_this_run && record.redeemed_by.is_none() && marker_time != Some(record.marker_time) {
+            return Err(refuse_token(
+                "may have been used, because the inviting device's data directory was restored or copied since",
+            ));
+        }
         record.redeemed_by = Some(joiner);
-        Ok(DatabaseBatch { local_records: vec![(key, Some(record.encode()))], ..DatabaseBatch::default() })
+        Ok(())
+    }
+
+    /// Returns the batch that makes the records of `token_ids`, or their absence, durable.
+    fn build_batch(&self, token_ids: impl IntoIterator<Item = TokenId>) -> DatabaseBatch {
+        let encode_record =
+            |token_id: TokenId| ([KEY_PREFIX, token_id.as_bytes()].concat(), self.0.get(&token_id).map(Record::encode));
+        DatabaseBatch { local_records: token_ids.into_iter().map(encode_record).collect(), ..DatabaseBatch::default() }
     }
 }
 
@@ -90,10 +122,6 @@ fn refuse_token(reason: &str) -> NodeError {
 fn compute_token_id(secret: &TokenSecret, invitation: &reelswarm_log::Invitation) -> TokenId {
     let material = postcard::to_stdvec(&(secret, invitation)).expect("postcard encodes every invitation");
     TokenId::from_bytes(blake3::derive_key("reelswarm v1 token key", &material))
-}
-
-fn build_token_key(token_id: TokenId) -> TokenKey {
-    [KEY_PREFIX, token_id.as_bytes()].concat()
 }
 
 impl Control {
@@ -127,14 +155,32 @@ impl Control {
 
         let (secret, now) = (rand::random(), get_unix_seconds());
         let expires_at = now + lifetime.as_secs();
-        let key = build_token_key(compute_token_id(&secret, &invitation));
-        let batch = self.0.invitations.lock().add_token(key, expires_at, now)?;
-        self.commit_batch(batch).await?;
+        self.store_token(compute_token_id(&secret, &invitation), expires_at, now).await?;
         self.audit_log().record_action(AuditAction::Invite, None, audit_detail);
         let inviter_addresses = self.0.device_info.addresses.clone();
         let token =
             Token { group_id: self.0.group_id, inviter: self.device_id(), inviter_addresses, invitation, secret };
         Ok(Invitation { token: token.encode_text(), expires_at })
+    }
+
+    async fn store_token(&self, token_id: TokenId, expires_at: u64, now: u64) -> Result<(), NodeError> {
+        let marker_time = self.access_marker(token_id, TokenMarker::create_file).await?;
+        let record = InvitationRecord { expires_at, redeemed_by: None, marker_time, is_from_this_run: true };
+        let result = self.0.invitations.lock().add_token(token_id, record, now);
+        if let Some(obsolete_id) = *result.as_ref().unwrap_or(&Some(token_id)) {
+            self.access_marker(obsolete_id, TokenMarker::delete_file).await?;
+        }
+        let batch = self.0.invitations.lock().build_batch(result?.into_iter().chain([token_id]));
+        self.commit_batch(batch).await
+    }
+
+    async fn access_marker<T: Send + 'static>(
+        &self,
+        token_id: TokenId,
+        access: fn(&TokenMarker) -> Result<T, NodeError>,
+    ) -> Result<T, NodeError> {
+        let marker = TokenMarker::new(&self.0.directory, token_id);
+        run_blocking(move || access(&marker)).await
     }
 
     /// A device that is already admitted needs no token, so it can repeat its join after the token has expired.
@@ -147,18 +193,22 @@ impl Control {
         if self.lock_replica().log().is_current(request.device_id) {
             return Ok(token_id);
         }
-        let (key, joiner, now) = (build_token_key(token_id), request.device_id, get_unix_seconds());
+        let (joiner, now) = (request.device_id, get_unix_seconds());
         // An invalid token neither waits nor causes a scan of the log.
-        let is_from_this_run = self.0.invitations.lock().check_token(&key, joiner, now)?.is_from_this_run;
+        let is_from_this_run = self.0.invitations.lock().check_token(token_id, joiner, now)?.is_from_this_run;
         self.wait_until_synced().await;
         if !is_from_this_run {
             self.check_logged_redeemer(token_id, joiner)?;
         }
-        let batch = self.0.invitations.lock().redeem_token(key, joiner, now)?;
-        self.commit_batch(batch).await.map(|()| token_id)
+        let marker_time = self.access_marker(token_id, TokenMarker::find_change_time).await?;
+        self.0.invitations.lock().redeem_token(token_id, joiner, marker_time, now)?;
+        let batch = self.0.invitations.lock().build_batch([token_id]);
+        // In the other order, a crash would leave an unused token without its marker.
+        self.commit_batch(batch).await?;
+        self.access_marker(token_id, TokenMarker::delete_file).await.map(|()| token_id)
     }
 
-    /// A record that was loaded from disk may come from a backup that precedes the token's use.
+    /// The rollback of a whole volume to a snapshot restores the record and also the marker's ctime.
     fn check_logged_redeemer(&self, token_id: TokenId, joiner: DeviceId) -> Result<(), NodeError> {
         let replica = self.lock_replica();
         match replica.log().find_token_redeemer(token_id) {
@@ -176,30 +226,41 @@ impl Control {
 mod tests {
     use super::*;
 
-    fn build_key(number: usize) -> TokenKey {
-        [KEY_PREFIX, &number.to_le_bytes()].concat()
+    const MARKER_TIME: ChangeTime = (10, 20);
+
+    fn build_id(number: usize) -> TokenId {
+        TokenId::from_bytes(blake3::hash(&number.to_le_bytes()).into())
+    }
+
+    fn build_record(expires_at: u64) -> InvitationRecord {
+        InvitationRecord { expires_at, redeemed_by: None, marker_time: MARKER_TIME, is_from_this_run: true }
     }
 
     #[test]
     fn redeemed_token_stays_bound_to_its_joiner_after_a_restart() {
         let [joiner, other_device] = [1, 2].map(|byte| DeviceId::from_bytes([byte; 32]));
-        let mut table = InvitationTable::default();
-        table.add_token(build_key(0), 100, 0).unwrap();
-        let (key, value) = table.redeem_token(build_key(0), joiner, 50).unwrap().local_records.remove(0);
+        let (mut table, token_id) = (InvitationTable::default(), build_id(0));
+        table.add_token(token_id, build_record(100), 0).unwrap();
+        table.redeem_token(token_id, joiner, Some(MARKER_TIME), 50).unwrap();
+        let (key, value) = table.build_batch([token_id]).local_records.remove(0);
         let mut table = InvitationTable::load(&[(key, value.unwrap())]);
-        assert!(table.redeem_token(build_key(0), other_device, 60).unwrap_err().message.contains("already used"));
-        assert!(table.redeem_token(build_key(0), joiner, 60).is_ok());
-        assert!(table.redeem_token(build_key(0), joiner, 101).unwrap_err().message.contains("expired"));
+        assert!(table.redeem_token(token_id, other_device, None, 60).unwrap_err().message.contains("already used"));
+        assert!(table.redeem_token(token_id, joiner, None, 60).is_ok());
+        assert!(table.redeem_token(token_id, joiner, None, 101).unwrap_err().message.contains("expired"));
     }
 
     #[test]
     fn full_table_replaces_only_spent_tokens() {
         let mut table = InvitationTable::default();
         for number in 0..MAX_INVITATION_COUNT {
-            table.add_token(build_key(number), 100 + number as u64, 0).unwrap();
+            table.add_token(build_id(number), build_record(100 + number as u64), 0).unwrap();
         }
-        assert!(table.add_token(build_key(usize::MAX), 500, 100).is_err());
-        assert_eq!(table.add_token(build_key(usize::MAX), 500, 101).unwrap().local_records[0], (build_key(0), None));
+        assert!(table.add_token(build_id(usize::MAX), build_record(500), 100).is_err());
+        let replaced_id = table.add_token(build_id(usize::MAX), build_record(500), 101).unwrap();
+        assert_eq!(
+            table.build_batch(replaced_id).local_records,
+            [([KEY_PREFIX, build_id(0).as_bytes()].concat(), None)]
+        );
         assert_eq!(table.0.len(), MAX_INVITATION_COUNT);
     }
 

@@ -4,6 +4,7 @@
 //! query it or hand it an input. Only the driver executes the resulting actions, so they take effect in order.
 
 mod admission;
+mod audit_writer;
 mod clock;
 mod copies;
 mod driver;
@@ -23,7 +24,7 @@ mod views;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
@@ -33,6 +34,7 @@ use reelswarm_proto::sync::{Presence, SyncState};
 use reelswarm_store::{DatabaseBatch, EntryDatabase, PieceStore};
 use tokio::sync::{Notify, broadcast, oneshot, watch};
 
+pub(crate) use self::audit_writer::run_audit_writer;
 use self::clock::ReplicaClock;
 pub(crate) use self::driver::run_driver;
 pub(crate) use self::events::IndexEvent;
@@ -223,9 +225,4 @@ fn get_node_state(replica: &Replica) -> NodeState {
         SyncState::Ready => NodeState::Ready,
         SyncState::Isolated => NodeState::Isolated,
     }
-}
-
-/// The wall clock, for labels and local schedules. Nothing in the index depends on it.
-pub(crate) fn get_unix_seconds() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

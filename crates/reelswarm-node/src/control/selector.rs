@@ -1,6 +1,9 @@
 //! Resolves what a user typed to one member, device or file.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
+
+use unicode_normalization::UnicodeNormalization;
 
 use crate::error::{ErrorKind, NodeError};
 
@@ -15,23 +18,32 @@ pub(super) struct CandidateKind {
 /// A shorter prefix could be a mistyped name such as "ed" or "abe", and select another candidate by its ID.
 const MIN_PREFIX_LENGTH: usize = 6;
 
-/// Returns the only candidate that is named `selector`, or if none is, the only one whose ID starts with it.
+/// Returns the names that `selector` can stand for, best first. A listing appends a slash to a directory, and a keyboard
+/// composes the accents that macOS stores decomposed.
+pub(super) fn list_spellings(selector: &str) -> Vec<String> {
+    let name = selector.strip_suffix('/').unwrap_or(selector);
+    let mut spellings = vec![selector.to_owned(), name.to_owned(), name.nfc().collect(), name.nfd().collect()];
+    spellings.dedup();
+    spellings
+}
+
+/// Returns the only candidate with the best spelling of `selector`, or else the only one whose ID starts with it.
 pub(super) fn select_candidate<'a, Id: Copy + Display>(
     candidates: impl IntoIterator<Item = (Id, Option<&'a str>)>,
     selector: &str,
     kind: &CandidateKind,
 ) -> Result<Id, NodeError> {
-    let prefix = selector.to_ascii_lowercase();
-    let (mut named_ids, mut prefixed_ids) = (Vec::new(), Vec::new());
+    let (prefix, spellings) = (selector.to_ascii_lowercase(), list_spellings(selector));
+    let mut ids_by_rank = BTreeMap::<usize, Vec<Id>>::new();
     for (id, name) in candidates {
-        if name == Some(selector) {
-            named_ids.push(id);
-        } else if prefix.len() >= MIN_PREFIX_LENGTH && id.to_string().starts_with(&prefix) {
-            prefixed_ids.push(id);
+        let has_prefix = prefix.len() >= MIN_PREFIX_LENGTH && id.to_string().starts_with(&prefix);
+        let name_rank = spellings.iter().position(|spelling| name == Some(spelling));
+        if let Some(rank) = name_rank.or(has_prefix.then_some(spellings.len())) {
+            ids_by_rank.entry(rank).or_default().push(id);
         }
     }
     let CandidateKind { noun, list_command, error_kind } = kind;
-    let problem = match if named_ids.is_empty() { &prefixed_ids[..] } else { &named_ids[..] } {
+    let problem = match &ids_by_rank.into_values().next().unwrap_or_default()[..] {
         [id] => return Ok(*id),
         [] => format!("no {noun} matches {selector:?}"),
         ids => format!("{} {noun}s match {selector:?}", ids.len()),
@@ -55,5 +67,13 @@ mod tests {
         assert!(select("123").unwrap_err().starts_with("no member matches"));
         assert!(select("ana").unwrap_err().starts_with("2 members match"));
         assert!(select("ed0011").unwrap_err().starts_with("2 members match"));
+    }
+
+    #[test]
+    fn final_slash_and_normalization_are_ignored_unless_a_name_matches_exactly() {
+        let kind = CandidateKind { noun: "file", list_command: "voided", error_kind: ErrorKind::Other };
+        let candidates = [(1, Some("A001")), (2, Some("e\u{301}")), (3, Some("a\u{301}")), (4, Some("\u{e1}"))];
+        let select = |selector| select_candidate(candidates, selector, &kind).unwrap();
+        assert_eq!(["A001/", "\u{e9}", "a\u{301}", "\u{e1}"].map(select), [1, 2, 3, 4]);
     }
 }

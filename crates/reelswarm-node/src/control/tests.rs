@@ -1,16 +1,27 @@
 //! The control plane without a network: entries are handed to it in a chosen order.
 
+use std::fs;
+use std::pin::pin;
+
+use futures_util::{FutureExt, TryFutureExt};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use reelswarm_crypto::{AgreementKey, FileKey, ShareKind, ShareNumber};
-use reelswarm_log::{Author, FileDescription, JoinRequest, Keyring, Log, RemovalTarget, VerifiedEntry, create_group};
+use reelswarm_crypto::{
+    AgreementKey, FileKey, PieceCipher, PieceLayout, ShareKind, ShareNumber, SignedHash, hash_piece,
+};
+use reelswarm_log::{
+    Author, FileDescription, JoinRequest, Keyring, Log, Manifest, RemovalTarget, VerifiedEntry, create_group,
+};
 use tempfile::TempDir;
+use tokio::net::TcpListener;
 
 use super::admission::MAX_PRESENTED_ENTRY_COUNT;
 use super::*;
 use crate::config::Config;
 use crate::identity::DeviceIdentity;
 use crate::setup::{NetworkOptions, import_device};
+use crate::transfer::{PreparedOutput, TransferContext, Transfers};
+use crate::transport::{RateLimits, Transport};
 
 /// An admin that exists only as a log and its keys.
 struct Admin {
@@ -54,10 +65,68 @@ impl Admin {
     fn offer_file(&mut self, counter: usize) -> (FileId, Vec<VerifiedEntry>) {
         let (file_key, device) = (FileKey::generate(&mut self.rng), self.signing_key.device_id());
         let file_id = file_key.compute_file_id(ShareNumber { device, run_id: 0, counter: counter.try_into().unwrap() });
-        let (name, kind) = ("cut.mov".into(), ShareKind::File);
-        let description =
-            FileDescription { name, size_bytes: 1, kind, tags: Vec::new(), copy_count: 2, shared_at_unix_seconds: 0 };
+        let description = describe_file(1, ShareKind::File);
         (file_id, self.author_entries(|author, rng| author.offer_file(file_id, &file_key, description, rng).unwrap()))
+    }
+}
+
+fn describe_file(size_bytes: u64, kind: ShareKind) -> FileDescription {
+    FileDescription {
+        name: "cut.mov".into(),
+        size_bytes,
+        kind,
+        tags: Vec::new(),
+        copy_count: 2,
+        shared_at_unix_seconds: 0,
+    }
+}
+
+/// Runs the driver until the sender is dropped. The log has no address of a peer, so the transport dials nobody.
+async fn start_transfers(control: &Control) -> (Transfers, oneshot::Sender<()>) {
+    let (listener, signing_key) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), control.0.signing_key.clone());
+    let (transport, events) =
+        Transport::start(listener, &signing_key, Arc::new(control.clone()), RateLimits::default());
+    let store = control.store().clone();
+    let context = TransferContext { signing_key, transport: transport.clone(), control: control.clone(), store };
+    let (transfers, (stop_sender, stop_signal)) = (Transfers::start(context, events.swarm), oneshot::channel());
+    tokio::spawn(run_driver(control.clone(), transport, transfers.clone(), events.control, events.guests, stop_signal));
+    (transfers, stop_sender)
+}
+
+#[tokio::test]
+async fn fetch_from_an_offer_fails_if_the_share_has_another_size_or_kind() {
+    for (size_bytes, kind) in [(1, ShareKind::File), (2, ShareKind::File), (1, ShareKind::Directory)] {
+        let mut admin = Admin::new();
+        let (root, control) = admin.admit_member();
+        let (transfers, _stop_sender) = start_transfers(&control).await;
+        let (file_id, offer) = admin.offer_file(0);
+        control.receive_entries(offer.into_iter().collect());
+
+        // The only piece is stored beforehand, so the fetch lacks nothing but the `Share`.
+        let (file_key, layout) = (control.unwrap_file_key(file_id).unwrap().unwrap(), PieceLayout::new(1).unwrap());
+        let mut piece = vec![b'x'; layout.ciphertext_len(0)];
+        PieceCipher::new(&file_key).seal_piece(0, &mut piece);
+        let signed_hash = SignedHash::sign(&admin.signing_key, file_id, layout, 0, hash_piece(&piece));
+        let copy = control.store().create_copy(file_id, layout).unwrap();
+        copy.write_piece(0, &piece, signed_hash).unwrap();
+        let output_path = root.path().join("output");
+        let mut fetch = pin!(transfers.prepare_output(file_id, output_path.clone()));
+        assert!(fetch.as_mut().now_or_never().is_none());
+
+        let sealed_digest = file_key.seal_digest(blake3::hash(b"x").into());
+        let (description, manifest) =
+            (describe_file(size_bytes, kind), Manifest { root: copy.compute_manifest_root(), sealed_digest });
+        let share = admin
+            .author_entries(|author, rng| author.share_file(file_id, &file_key, description, manifest, rng).unwrap());
+        control.receive_entries(share.into_iter().collect());
+        let result = fetch.and_then(PreparedOutput::publish).await;
+        if (size_bytes, kind) == (1, ShareKind::File) {
+            result.unwrap();
+            assert_eq!(fs::read(output_path).unwrap(), b"x");
+        } else {
+            assert!(result.unwrap_err().message.contains("differs from its offer"));
+            assert!(!output_path.exists());
+        }
     }
 }
 

@@ -12,9 +12,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{list_complete_copies, report_unexpected_damage};
 use crate::blocking::run_blocking;
 use crate::config::Config;
-use crate::control::{Control, ScrubReport, get_unix_seconds};
+use crate::control::{Control, ScrubReport};
 use crate::error::NodeError;
 use crate::record::Record;
+use crate::wall_clock::get_unix_seconds;
 
 /// Read by one blocking call, between which the rate limit and cancellation apply.
 const CHUNK_BYTES: usize = 4 << 20;
@@ -137,7 +138,7 @@ pub(crate) async fn verify_copy(
     let store = store.clone();
     let Some(copy) = run_blocking(move || store.open_copy(file_id)).await? else { return Ok(CopyCondition::Damaged) };
     let (layout, metadata_copy) = (copy.layout(), copy.clone());
-    let mut is_intact = run_blocking(move || check_intact(metadata_copy.verify_metadata())).await?;
+    let mut is_intact = run_blocking(move || start_verification(&metadata_copy)).await?;
     let chunk_piece_count = CHUNK_BYTES.div_ceil(layout.piece_bytes());
     for first_index in (0..layout.piece_count()).step_by(chunk_piece_count) {
         let piece_indexes = first_index..layout.piece_count().min(first_index + chunk_piece_count as u32);
@@ -151,6 +152,14 @@ pub(crate) async fn verify_copy(
     Ok(if is_intact && copy.is_committed() { CopyCondition::Intact } else { CopyCondition::Damaged })
 }
 
+/// Returns whether the metadata is intact. A failed eviction says nothing about the copy, so the pieces are still read.
+fn start_verification(copy: &StoredCopy) -> Result<bool, StoreError> {
+    if let Err(error) = copy.evict_cached_pages() {
+        tracing::warn!(%error, "the verification may read the page cache instead of the drive");
+    }
+    check_intact(copy.verify_metadata())
+}
+
 fn verify_pieces(copy: &StoredCopy, mut piece_indexes: Range<u32>) -> Result<bool, StoreError> {
     piece_indexes.try_fold(true, |is_intact, index| Ok(is_intact & check_intact(copy.read_piece(index))?))
 }
@@ -160,5 +169,36 @@ fn check_intact<T>(result: Result<T, StoreError>) -> Result<bool, StoreError> {
     match result {
         Err(error) if error.is_damage() => Ok(false),
         result => result.map(|_| true),
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use reelswarm_crypto::{PieceLayout, Signature, SignedHash, hash_piece};
+
+    use super::*;
+
+    /// Returns the bytes that this process has read from block devices.
+    fn count_read_bytes() -> u64 {
+        let counters = std::fs::read_to_string("/proc/self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
+    }
+
+    #[tokio::test]
+    #[ignore = "needs /var/tmp on a block device"]
+    async fn verification_of_a_copy_that_was_just_written_reads_the_drive() {
+        let directory = tempfile::tempdir_in("/var/tmp").unwrap();
+        let store = Arc::new(PieceStore::open(directory.path().join("store")).unwrap());
+        let (file_id, layout) = (FileId::from_bytes([1; FileId::LENGTH]), PieceLayout::new(4 << 20).unwrap());
+        let copy = store.create_copy(file_id, layout).unwrap();
+        for index in 0..layout.piece_count() {
+            let piece = vec![7; layout.ciphertext_len(index)];
+            let signed_hash = SignedHash { hash: hash_piece(&piece), signature: Signature::from_bytes([0; 64]) };
+            copy.write_piece(index, &piece, signed_hash).unwrap();
+        }
+        copy.commit(copy.compute_manifest_root()).unwrap();
+        let initial_bytes = count_read_bytes();
+        assert_eq!(verify_copy(&store, file_id, None).await.unwrap(), CopyCondition::Intact);
+        assert!(count_read_bytes() - initial_bytes >= layout.size_bytes());
     }
 }

@@ -5,7 +5,9 @@ use std::{fs, io};
 
 use reelswarm_crypto::SigningKey;
 
-use crate::data_directory::{DataDirectory, create_private_file, describe_io_error, replace_private_file};
+use crate::data_directory::{
+    DataDirectory, create_private_file, describe_io_error, replace_private_file, sync_parent_directory,
+};
 use crate::error::{ErrorKind, NodeError};
 use crate::identity::{DeviceIdentity, encode_root_key, read_root_key};
 
@@ -27,7 +29,9 @@ pub fn back_up_root_key(
         _ => describe_io_error("write", output_path)(error),
     })?;
     if should_delete_original {
-        fs::remove_file(&key_path).map_err(describe_io_error("delete", &key_path))?;
+        fs::remove_file(&key_path)
+            .and_then(|()| sync_parent_directory(&key_path))
+            .map_err(describe_io_error("delete", &key_path))?;
     }
     Ok(())
 }

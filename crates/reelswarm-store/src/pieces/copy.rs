@@ -167,6 +167,14 @@ impl StoredCopy {
         result
     }
 
+    /// Makes the next reads of the synced pieces come from the drive instead of the page cache.
+    pub fn evict_cached_pages(&self) -> Result<()> {
+        // Through a read-only descriptor, no system can change the file's ctime.
+        File::open(&self.path)
+            .and_then(|file| platform::evict_cached_pages(&file))
+            .add_context("evict the cache of", &self.path)
+    }
+
     /// Reads the header and the log again, to detect damage to metadata that this handle has cached.
     /// A scrub is this call and [`Self::read_piece`] for each piece.
     pub fn verify_metadata(&self) -> Result<()> {

@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 pub(super) use libc::TCP_NOTSENT_LOWAT;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags};
 use rustix::io::Errno;
 
 // Values of `f_type`, from <linux/magic.h>.
@@ -35,6 +35,11 @@ pub(super) fn sync_volume(file: &File) -> io::Result<()> {
 /// On tmpfs, `fallocate` allocates every page, which would delay the first piece in proportion to the size.
 pub(super) fn should_preallocate(file: &File) -> io::Result<bool> {
     Ok(matches!(get_file_system_type(file)?, BTRFS_MAGIC | EXT4_MAGIC | XFS_MAGIC))
+}
+
+/// Drops the clean pages of `file` from the page cache.
+pub(crate) fn evict_cached_pages(file: &File) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
 pub(super) fn create_unnamed_file(directory: &Path) -> io::Result<File> {

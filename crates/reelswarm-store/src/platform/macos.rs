@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::Path;
 
 use rustix::io::Errno;
@@ -25,6 +26,22 @@ pub(super) fn sync_volume(_file: &File) -> io::Result<()> {
 /// `rustix::fs::fallocate` is `F_PREALLOCATE` followed by `ftruncate`.
 pub(super) fn should_preallocate(_file: &File) -> io::Result<bool> {
     Ok(true)
+}
+
+/// Drops the pages of `file` from the page cache. macOS lacks `posix_fadvise`, and `F_NOCACHE` still reads cached pages.
+#[allow(unsafe_code)]
+pub(crate) fn evict_cached_pages(file: &File) -> io::Result<()> {
+    let size_bytes = file.metadata()?.len() as usize;
+    // SAFETY: the kernel chooses the address, and the mapping is never dereferenced.
+    unsafe {
+        let address =
+            libc::mmap(std::ptr::null_mut(), size_bytes, libc::PROT_READ, libc::MAP_SHARED, file.as_raw_fd(), 0);
+        if address == libc::MAP_FAILED {
+            return Err(io::Error::last_os_error());
+        }
+        let result = super::check_status(libc::msync(address, size_bytes, libc::MS_SYNC | libc::MS_INVALIDATE));
+        result.and(super::check_status(libc::munmap(address, size_bytes)))
+    }
 }
 
 pub(super) fn create_unnamed_file(_directory: &Path) -> io::Result<File> {

@@ -16,7 +16,7 @@ use rustix::fs::{CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
 use crate::error::{IoContext, Result, StoreError};
-pub(crate) use system::{has_lease_conflict, has_visible_writer, link_unnamed_file};
+pub(crate) use system::{evict_cached_pages, has_lease_conflict, has_visible_writer, link_unnamed_file};
 
 /// In unit tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
 macro_rules! fail_if_injected {
@@ -57,10 +57,15 @@ pub(crate) fn flush_file(file: &File) -> io::Result<()> {
     Ok(rustix::io::retry_on_intr(|| rustix::fs::fsync(file))?)
 }
 
-/// Makes the entries of `directory` durable. Network file systems that reject this update entries synchronously.
+/// Makes the entries of `directory` durable.
 pub fn sync_directory(directory: &Path) -> Result<()> {
     let handle = File::open(directory).add_context("open directory", directory)?;
-    allow_unsupported(sync_file(&handle)).map(drop).add_context("sync directory", directory)
+    sync_open_directory(&handle).add_context("sync directory", directory)
+}
+
+/// Network file systems that reject the sync of a directory update its entries synchronously.
+pub fn sync_open_directory(handle: &File) -> io::Result<()> {
+    allow_unsupported(sync_file(handle)).map(drop)
 }
 
 /// Makes every file on the volume of `file` durable with one call. May be unsupported.

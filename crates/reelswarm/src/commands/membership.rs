@@ -64,7 +64,8 @@ pub async fn remove_member(session: &Session, arguments: RemoveArguments) -> Com
         Some(device) => format!("device {device:?}"),
         None => format!("member {:?}", member.as_deref().unwrap_or_default()),
     };
-    confirm_action(&format!("Permanently remove {target} from the group?"), yes)?;
+    let consequence = "Nobody can retract or reshare the files of a member that has no device left.";
+    confirm_action(&format!("{consequence} Permanently remove {target} from the group?"), yes)?;
     session.print_reply(RemoveMember { member, device, is_forced: force }, |_| format!("Removed {target}.")).await
 }
 

@@ -1,5 +1,9 @@
 //! Admissions and removals while devices are stopped or separated. Stopping one side at a time stands for a partition.
 
+use std::fs;
+
+use rustix::process::Signal;
+
 use crate::harness::{Node, Workspace, collect_field, copy_directory, wait_for_equal_indexes};
 
 fn list_member_names(node: &Node) -> Vec<String> {
@@ -165,17 +169,44 @@ fn later_device_of_a_member_fetches_and_retracts_its_earlier_share() {
 }
 
 #[test]
-fn restored_inviter_refuses_a_used_token_and_accepts_an_unused_one() {
+fn restored_inviter_refuses_a_used_token_although_its_only_peer_lacks_the_admission() {
+    let workspace = Workspace::new();
+    let [mut admin, mut bob] = workspace.start_group(["admin", "bob"]);
+    let token = admin.create_token(&["--device"]);
+    let [laptop, other] = ["laptop", "other"].map(|name| workspace.create_node(name));
+    admin.back_up_device();
+    wait_for_equal_indexes(&[&admin, &bob]);
+    bob.stop_daemon();
+    laptop.join_group(&token).expect_json();
+    admin.stop_daemon();
+
+    bob.start_daemon();
+    admin.restore_device();
+    assert_eq!(wait_for_equal_indexes(&[&admin, &bob])["device_count"], 2);
+    other.join_group(&token).expect_failure(5, "restored");
+    other.join_group(&admin.create_token(&["--device"])).expect_json();
+}
+
+#[test]
+fn inviter_on_a_rolled_back_volume_refuses_a_used_token_and_accepts_an_unused_one() {
     let workspace = Workspace::new();
     let [mut admin, mut bob] = workspace.start_group(["admin", "bob"]);
     let [used_token, unused_token] = [(); 2].map(|()| admin.create_token(&["--device"]));
     let [laptop, other] = ["laptop", "other"].map(|name| workspace.create_node(name));
-    admin.back_up_device();
+    // Like a snapshot of the volume, the rename of a directory keeps the ctimes of its files.
+    let snapshot_path = workspace.get_path("snapshot");
+    workspace.create_directory("snapshot");
+    fs::rename(admin.data_directory.join("tokens"), snapshot_path.join("tokens")).unwrap();
+    admin.signal_daemon(Signal::STOP);
+    copy_directory(&admin.data_directory, &snapshot_path);
+    admin.signal_daemon(Signal::CONT);
     laptop.join_group(&used_token).expect_json();
     wait_for_equal_indexes(&[&admin, &bob]);
     [&mut admin, &mut bob].into_iter().for_each(Node::stop_daemon);
 
-    admin.restore_device();
+    fs::remove_dir_all(&admin.data_directory).unwrap();
+    fs::rename(snapshot_path, &admin.data_directory).unwrap();
+    admin.start_daemon();
     other.join_group(&used_token).expect_failure(1, "cannot check that the token is unused");
     bob.start_daemon();
     assert_eq!(wait_for_equal_indexes(&[&admin, &bob])["device_count"], 3);

@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use crate::harness::{Workspace, collect_field, get_string};
+use crate::harness::{Workspace, collect_field, get_string, wait_for_equal_indexes};
 
 #[test]
 fn token_works_once_before_it_expires_and_tolerates_whitespace() {
@@ -47,6 +47,30 @@ fn admin_removes_one_device_and_then_its_member() {
     assert_eq!(collect_field(&admin.run_json(&["members"])["members"], "name"), ["admin"]);
     bob.wait_for_json(&["status"], |status| status["is_removed"] == true);
     bob.run_command(&["share", "cut.mov"]).expect_failure(5, "removed");
+}
+
+#[test]
+fn archive_device_reshares_and_retracts_the_files_of_an_editor_who_has_left() {
+    let workspace = Workspace::new();
+    let [admin, bob, carol] = workspace.start_group(["admin", "bob", "carol"]);
+    for name in ["kept.mov", "obsolete.mov"] {
+        workspace.write_source(name, 1000);
+        bob.save_file(name);
+    }
+    let archive = workspace.add_node("archive", &bob, &["--device"]);
+    admin.wait_for_json(&["status"], |status| status["device_count"] == 4);
+    admin.wait_for_json(&["at-risk"], |reply| collect_field(&reply["files"], "name").is_empty());
+    admin.run_json(&["remove", "--device", &get_string(&bob.run_json(&["status"]), "device_id")]);
+    let dave = workspace.add_node("dave", &admin, &["dave"]);
+    wait_for_equal_indexes(&[&admin, &archive, &dave]);
+    dave.fetch_file("kept.mov", "output").expect_failure(5, "reshare");
+
+    archive.run_json(&["reshare", "kept.mov"]);
+    archive.run_json(&["retract", "obsolete.mov"]);
+    assert_eq!(wait_for_equal_indexes(&[&admin, &archive, &carol, &dave])["file_count"], 1);
+    dave.wait_for_json(&["audit"], |reply| collect_field(&reply["records"], "action").contains(&"reshare"));
+    dave.fetch_file("kept.mov", "output").expect_json();
+    workspace.assert_equal_files("output", "kept.mov");
 }
 
 #[test]

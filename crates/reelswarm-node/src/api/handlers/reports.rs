@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use crate::api::Services;
 use crate::api::messages::{AuditPage, Delivery, GetDelivery, GetMetrics, ListAuditRecords, Metrics, SiteDelivery};
 use crate::api::metrics::render_metrics;
-use crate::audit::read_audit_page;
 use crate::error::NodeError;
 
 pub async fn get_delivery(services: &Services, request: GetDelivery) -> Result<Delivery, NodeError> {
@@ -24,7 +23,7 @@ pub async fn get_delivery(services: &Services, request: GetDelivery) -> Result<D
 }
 
 pub async fn list_audit_records(services: &Services, request: ListAuditRecords) -> Result<AuditPage, NodeError> {
-    let (mut records, next_cursor) = read_audit_page(&services.control, request.cursor).await?;
+    let (mut records, next_cursor) = services.control.read_audit_page(request.cursor).await?;
     records.retain(|record| record.recorded_at >= request.min_recorded_at);
     Ok(AuditPage { records, next_cursor })
 }
