@@ -7,7 +7,7 @@ use std::path::Path;
 use roxmltree::{Document, Node, ParsingOptions};
 
 use super::hashing::HashFormat;
-use super::{CHAIN_FILE_NAME, HISTORY_DIRECTORY_NAME, build_error};
+use super::{CHAIN_FILE_NAME, HISTORY_DIRECTORY_NAME, MANIFEST_SUFFIX, build_error};
 use crate::error::{IoContext, Result};
 use crate::source::open_for_reading;
 
@@ -31,21 +31,33 @@ pub(super) struct History {
     pub original_hashes: BTreeMap<String, (HashFormat, String)>,
     /// The gitignore patterns of the latest generation that has any.
     pub ignore_patterns: Vec<String>,
+    /// The manifests of nested histories that the latest generation refers to.
+    pub nested_manifest_paths: Vec<String>,
 }
 
 impl Default for History {
     fn default() -> Self {
         let ignore_patterns = vec![".DS_Store".into(), HISTORY_DIRECTORY_NAME.into()];
-        Self { generations: BTreeMap::new(), original_hashes: BTreeMap::new(), ignore_patterns }
+        Self {
+            generations: BTreeMap::new(),
+            original_hashes: BTreeMap::new(),
+            ignore_patterns,
+            nested_manifest_paths: Vec::new(),
+        }
     }
 }
 
 impl History {
-    /// Checks each manifest against the chain file. Returns an empty history if there is no chain file.
+    /// Checks each manifest against the chain file. Returns an empty history if there are neither.
     pub fn load(history_directory: &Path) -> Result<Self> {
         let (mut history, mut remaining_bytes) = (Self::default(), MAX_HISTORY_BYTES);
         let chain_path = history_directory.join(CHAIN_FILE_NAME);
         if !chain_path.try_exists().add_context("inspect", &chain_path)? {
+            let mut entries = std::fs::read_dir(history_directory).into_iter().flatten().flatten();
+            if entries.any(|entry| entry.file_name().to_string_lossy().ends_with(MANIFEST_SUFFIX)) {
+                let reason = format!("it has manifests but no {CHAIN_FILE_NAME}; move it away to start a new history");
+                return Err(build_error(history_directory, reason));
+            }
             return Ok(history);
         }
         let chain = read_document(&chain_path, &mut remaining_bytes)?;
@@ -70,6 +82,9 @@ impl History {
             1..=MAX_IGNORE_PATTERN_COUNT => self.ignore_patterns = patterns,
             _ => return Err(format!("it has over {MAX_IGNORE_PATTERN_COUNT} ignore patterns")),
         }
+        let references = document.descendants().filter(|node| node.has_tag_name("hashlistreference"));
+        self.nested_manifest_paths =
+            references.filter_map(|node| get_child_text(node, "path").map(String::from)).collect();
         for node in document.descendants().filter(|node| node.has_tag_name("hash")) {
             let path = get_child_text(node, "path").ok_or("a hash element has no path")?;
             let renamed_hash = get_child_text(node, "previousPath").and_then(|path| self.original_hashes.remove(path));

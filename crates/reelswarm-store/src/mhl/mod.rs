@@ -25,6 +25,7 @@ use crate::platform;
 use crate::source::scan_tree;
 
 const HISTORY_DIRECTORY_NAME: &str = "ascmhl";
+const MANIFEST_SUFFIX: &str = ".mhl";
 const CHAIN_FILE_NAME: &str = "ascmhl_chain.xml";
 /// Leaves room for the sequence number and the date in a 255-byte manifest name.
 const MAX_ROOT_NAME_BYTES: usize = 200;
@@ -32,13 +33,13 @@ const MAX_ROOT_NAME_BYTES: usize = 200;
 /// Hashes `output_path`, records the result in a new manifest and returns the path of that manifest.
 ///
 /// The history is in `output_path/ascmhl` for a directory, and in `ascmhl` beside a file. A file that the history
-/// already lists is verified in its original hash format; if it differs or is missing, that history is not changed
+/// already lists is verified in its original hash format; if it differs or is missing, no history is changed
 /// and the result is an error. Histories in subdirectories get a generation too.
 pub fn write_mhl_manifest(output_path: &Path) -> Result<PathBuf> {
     let path = fs::canonicalize(output_path).add_context("open", output_path)?;
     let (root, reference) = match path.parent().zip(path.file_name()) {
         Some((parent, name)) if path.is_file() => {
-            (parent, write_generation(parent, &[convert_path(parent, name.as_ref())?], Scope::SingleFile)?)
+            (parent, write_generations(parent, &[convert_path(parent, name.as_ref())?], Scope::SingleFile)?)
         }
         _ => {
             let entries = scan_tree(&path, |_| ())?;
@@ -48,7 +49,7 @@ pub fn write_mhl_manifest(output_path: &Path) -> Result<PathBuf> {
                 .filter(|relative_path| path.join(relative_path).is_file())
                 .map(|relative_path| convert_path(&path, relative_path))
                 .collect::<Result<Vec<_>>>()?;
-            (path.as_path(), write_generation(&path, &file_paths, Scope::WholeTree)?)
+            (path.as_path(), write_generations(&path, &file_paths, Scope::WholeTree)?)
         }
     };
     Ok(root.join(reference.path))
@@ -60,18 +61,36 @@ enum Scope {
     WholeTree,
 }
 
-/// `file_paths` and the returned path are relative to `root`.
-fn write_generation(root: &Path, file_paths: &[&str], scope: Scope) -> Result<ManifestReference> {
-    let history_directory = root.join(HISTORY_DIRECTORY_NAME);
-    let _lock = lock_history(&history_directory).add_context("lock", &history_directory)?;
-    let history = History::load(&history_directory)?;
-    let ignore_rules = IgnoreRules::new(&history.ignore_patterns);
+/// The checked content of the next generation of one history, and of the histories below it.
+struct Generation<'a> {
+    root: PathBuf,
+    history: History,
+    records: Vec<FileRecord<'a>>,
+    /// With the prefix of each, relative to `root`.
+    nested: Vec<(&'a str, Generation<'a>)>,
+}
 
+/// `file_paths` and the returned path are relative to `root`.
+fn write_generations(root: &Path, file_paths: &[&str], scope: Scope) -> Result<ManifestReference> {
+    // Excludes other fetches into the same directory, which would drop a generation.
+    let lock = File::open(root).add_context("open", root)?;
+    platform::allow_unsupported(lock.lock()).add_context("lock", root)?;
+    append_manifest(check_files(root.to_owned(), file_paths, scope)?)
+}
+
+/// Writes nothing.
+fn check_files<'a>(root: PathBuf, file_paths: &[&'a str], scope: Scope) -> Result<Generation<'a>> {
+    let mut history = History::load(&root.join(HISTORY_DIRECTORY_NAME))?;
+    let ignore_rules = IgnoreRules::new(&history.ignore_patterns);
     if scope == Scope::WholeTree {
         let present_paths: BTreeSet<_> = file_paths.iter().copied().collect();
-        let is_missing = |path: &&String| !present_paths.contains(path.as_str()) && !ignore_rules.is_ignored(path);
-        if let Some(path) = history.original_hashes.keys().find(is_missing) {
-            return Err(build_error(root, format!("{path:?} is in the existing manifest but not in the share")));
+        let media_paths = history.original_hashes.keys().filter(|path| !ignore_rules.is_ignored(path));
+        let manifest_paths = history.nested_manifest_paths.iter().filter(|path| {
+            // A history directory is always ignored, so the test uses a path beside it.
+            !ignore_rules.is_ignored(&path.replace(&format!("/{HISTORY_DIRECTORY_NAME}/"), "/"))
+        });
+        if let Some(path) = media_paths.chain(manifest_paths).find(|path| !present_paths.contains(path.as_str())) {
+            return Err(build_error(&root, format!("{path:?} is in the existing manifest but not in the share")));
         }
     }
     let mut path_groups = group_by_history(file_paths);
@@ -79,29 +98,30 @@ fn write_generation(root: &Path, file_paths: &[&str], scope: Scope) -> Result<Ma
     let records = own_paths
         .into_iter()
         .filter(|path| !ignore_rules.is_ignored(path))
-        .map(|path| hash_file(root, path, &history))
+        .map(|path| hash_file(&root, path, &history))
         .collect::<Result<Vec<_>>>()?;
-    let mut nested_manifests = Vec::new();
-    for (prefix, nested_paths) in path_groups {
-        let reference = write_generation(&root.join(prefix), &nested_paths, scope)?;
-        nested_manifests.push(ManifestReference { path: format!("{prefix}{}", reference.path), ..reference });
+    if scope == Scope::SingleFile && records.is_empty() {
+        return Err(build_error(&root, "its ignore patterns match the output; fetch to another name"));
     }
-    append_manifest(root, history, &records, &nested_manifests)
-}
-
-/// Creates `history_directory` and excludes other fetches into the same directory, which would drop a generation.
-fn lock_history(history_directory: &Path) -> std::io::Result<File> {
-    fs::create_dir(history_directory).or_else(|error| if history_directory.is_dir() { Ok(()) } else { Err(error) })?;
-    let handle = File::open(history_directory)?;
-    platform::allow_unsupported(handle.lock())?;
-    Ok(handle)
+    // Every history of the tree stays in memory until the last file is checked.
+    history.original_hashes.clear();
+    history.nested_manifest_paths = Vec::new();
+    let nested =
+        path_groups.into_iter().map(|(prefix, paths)| Ok((prefix, check_files(root.join(prefix), &paths, scope)?)));
+    Ok(Generation { nested: nested.collect::<Result<_>>()?, root, history, records })
 }
 
 /// Groups `file_paths` by the outermost subdirectory that has its own history, and strips that prefix from them.
 /// The prefix ends with a slash, or is empty for the remaining files.
 fn group_by_history<'a>(file_paths: &[&'a str]) -> BTreeMap<&'a str, Vec<&'a str>> {
-    let chain_suffix = format!("{HISTORY_DIRECTORY_NAME}/{CHAIN_FILE_NAME}");
-    let history_prefixes: BTreeSet<_> = file_paths.iter().filter_map(|path| path.strip_suffix(&chain_suffix)).collect();
+    let history_suffix = format!("/{HISTORY_DIRECTORY_NAME}");
+    let directories = file_paths.iter().filter_map(|path| path.rsplit_once('/'));
+    let history_prefixes: BTreeSet<_> = directories
+        .filter(|(directory, name)| {
+            directory.ends_with(&history_suffix) && (*name == CHAIN_FILE_NAME || name.ends_with(MANIFEST_SUFFIX))
+        })
+        .filter_map(|(directory, _)| directory.strip_suffix(HISTORY_DIRECTORY_NAME))
+        .collect();
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for path in file_paths {
         let mut prefixes = path.match_indices('/').map(|(index, _)| &path[..=index]);
@@ -127,33 +147,48 @@ fn hash_file<'a>(root: &Path, path: &'a str, history: &History) -> Result<FileRe
     Ok(FileRecord { path, size_bytes, modified_seconds, format, hash, is_verified: original.is_some() })
 }
 
-fn append_manifest(
-    root: &Path,
-    mut history: History,
-    records: &[FileRecord],
-    nested_manifests: &[ManifestReference],
-) -> Result<ManifestReference> {
+fn append_manifest(generation: Generation) -> Result<ManifestReference> {
+    let Generation { ref root, mut history, records, nested } = generation;
+    let mut nested_manifests = Vec::new();
+    for (prefix, generation) in nested {
+        let reference = append_manifest(generation)?;
+        nested_manifests.push(ManifestReference { path: format!("{prefix}{}", reference.path), ..reference });
+    }
     let creation_date = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let host_name = hostname::get().add_context("get the host name for", root)?;
     let manifest = xml::format_manifest(
         &creation_date,
         &host_name.to_string_lossy(),
         &history.ignore_patterns,
-        records,
-        nested_manifests,
+        &records,
+        &nested_manifests,
     );
     let c4_hash = HashFormat::C4.compute_hash(manifest.as_bytes()).add_context("hash the manifest of", root)?;
 
     let sequence_number = history.generations.keys().next_back().map_or(1, |last| last + 1);
     let root_name = convert_path(root, root.file_name().unwrap_or_default().as_ref())?;
     let root_name = &root_name[..root_name.floor_char_boundary(MAX_ROOT_NAME_BYTES)];
-    let name = format!("{sequence_number:04}_{root_name}_{}.mhl", creation_date.replace('T', "_").replace(':', ""));
+    let name = format!(
+        "{sequence_number:04}_{root_name}_{}{MANIFEST_SUFFIX}",
+        creation_date.replace('T', "_").replace(':', "")
+    );
     history.generations.insert(sequence_number, ManifestReference { path: name.clone(), c4_hash: c4_hash.clone() });
 
     // The manifest is durable first, so the chain never lists a missing file.
     let history_directory = root.join(HISTORY_DIRECTORY_NAME);
+    if !history_directory.is_dir() {
+        fs::create_dir(&history_directory).add_context("create", &history_directory)?;
+    }
+    if history.generations.len() == 1 {
+        // After a crash, a manifest without a chain file would make every retry fail.
+        write_atomically(&history_directory, CHAIN_FILE_NAME, &xml::format_chain(&BTreeMap::new()))?;
+    }
     write_atomically(&history_directory, &name, &manifest)?;
-    write_atomically(&history_directory, CHAIN_FILE_NAME, &xml::format_chain(&history.generations))?;
+    platform::sync_directory(&history_directory)
+        .and_then(|()| write_atomically(&history_directory, CHAIN_FILE_NAME, &xml::format_chain(&history.generations)))
+        // A retry would add a second manifest with this sequence number.
+        .inspect_err(|_| drop(fs::remove_file(history_directory.join(&name))))?;
+    platform::sync_directory(&history_directory)?;
     platform::sync_directory(root)?;
     Ok(ManifestReference { path: format!("{HISTORY_DIRECTORY_NAME}/{name}"), c4_hash })
 }
@@ -167,8 +202,7 @@ fn write_atomically(directory: &Path, name: &str, content: &str) -> Result<()> {
         .and_then(|()| platform::sync_file(file.as_file()))
         .add_context("write", &path)?;
     let result = if name == CHAIN_FILE_NAME { file.persist(&path) } else { file.persist_noclobber(&path) };
-    result.add_context("create", &path)?;
-    platform::sync_directory(directory)
+    result.map(drop).add_context("create", &path)
 }
 
 fn convert_path<'a>(root: &Path, path: &'a Path) -> Result<&'a str> {

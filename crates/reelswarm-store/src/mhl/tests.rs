@@ -41,6 +41,27 @@ fn second_generation_verifies_the_first() {
 }
 
 #[test]
+fn damaged_nested_history_is_an_error_and_no_history_changes() {
+    let changes: [fn(&Path) -> std::io::Result<()>; 3] = [
+        |card| fs::write(card.join("a.mov"), "changed"),
+        |card| fs::remove_file(card.join("ascmhl").join(CHAIN_FILE_NAME)),
+        |card| fs::remove_dir_all(card),
+    ];
+    for apply_change in changes {
+        let day = create_card();
+        let [intact_card, card] = ["A001", "clips"].map(|name| day.path().join(name));
+        fs::create_dir(&intact_card).unwrap();
+        for path in [&intact_card, &card, day.path()] {
+            write_mhl_manifest(path).unwrap();
+        }
+        apply_change(&card).unwrap();
+        let expected = scan_tree(day.path(), |_| ()).unwrap();
+        assert_error!(write_mhl_manifest(day.path()), MhlFailed);
+        assert_eq!(scan_tree(day.path(), |_| ()).unwrap(), expected);
+    }
+}
+
+#[test]
 fn concurrent_single_files_share_one_history() {
     let directory = tempfile::tempdir().unwrap();
     std::thread::scope(|scope| {
