@@ -49,6 +49,8 @@ pub(crate) struct Scheduler<F> {
     unattempted_jobs: BTreeSet<JobId>,
     /// Jobs whose result is not on disk yet, so that a restart would attempt them again.
     unrecorded_jobs: BTreeSet<JobId>,
+    /// When each job last changed in this process. Pruning starts with the least recent.
+    change_times: BTreeMap<JobId, Instant>,
 }
 
 impl<F: Fetcher> Scheduler<F> {
@@ -64,6 +66,7 @@ impl<F: Fetcher> Scheduler<F> {
             activities: BTreeMap::new(),
             unattempted_jobs: BTreeSet::new(),
             unrecorded_jobs: BTreeSet::new(),
+            change_times: BTreeMap::new(),
         })
     }
 
@@ -145,7 +148,9 @@ impl<F: Fetcher> Scheduler<F> {
             }
             (JobAction::Pause | JobAction::Cancel, JobState::Queued) if self.may_have_published(&job).await => {
                 return Err(NodeError::other(format!(
-                    "job {job_id} cannot be stopped: its output already exists and remains to be verified"
+                    "job {job_id} cannot be stopped: its output already exists and remains to be verified; \
+                     if {:?} is another file, move it away first",
+                    &*job.path
                 )));
             }
             (JobAction::Pause, _) => job.state = JobState::Paused,
@@ -168,12 +173,14 @@ impl<F: Fetcher> Scheduler<F> {
     async fn commit_job(&mut self, job: Job) -> Result<Job, NodeError> {
         self.storage.write_job(&job).await?;
         let description = self.describe_job(&job);
+        self.change_times.insert(job.job_id, Instant::now());
         self.jobs.insert(job.job_id, job);
         Ok(description)
     }
 
     async fn record_result(&mut self, job_id: JobId, result: AttemptResult) {
         self.attempts.remove(&job_id);
+        self.change_times.insert(job_id, Instant::now());
         let alternative_path = self.jobs[&job_id].alternative_path.clone();
         let alternative_path = alternative_path.filter(|path| self.check_path_unclaimed(path).is_ok());
         let job = self.jobs.get_mut(&job_id).expect("a job with an attempt is unfinished, so it was not pruned");
@@ -221,10 +228,12 @@ impl<F: Fetcher> Scheduler<F> {
         let finished_jobs = self
             .jobs
             .values()
-            .rev()
             .filter(|job| job.state.is_finished() && (job.should_retry || job.state != JobState::Failed));
-        let expired_ids: Vec<JobId> = finished_jobs.skip(MAX_FINISHED_JOBS).map(|job| job.job_id).collect();
-        for job_id in expired_ids {
+        let (mut job_ids, newest_id) =
+            (Vec::from_iter(finished_jobs.map(|job| job.job_id)), self.jobs.keys().next_back());
+        job_ids.sort_by_key(|job_id| (Some(job_id) == newest_id, self.change_times.get(job_id)));
+        for job_id in job_ids.into_iter().rev().skip(MAX_FINISHED_JOBS) {
+            self.change_times.remove(&job_id);
             self.jobs.remove(&job_id);
             self.unattempted_jobs.remove(&job_id);
             self.storage.delete_job(job_id).await;

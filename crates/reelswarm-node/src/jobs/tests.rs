@@ -167,6 +167,8 @@ async fn oldest_finished_jobs_are_pruned() {
     let fixture = fixture.restart_queue(FetchMode::Progressing).await;
     fixture.wait_for_states(&[&[Running][..], &[Cancelled; MAX_FINISHED_JOBS]].concat()).await;
     assert!(!jobs_directory.join("2.json").exists());
+    fixture.mode.send_replace(FetchMode::Completing);
+    fixture.wait_for_states(&[&[Completed][..], &[Cancelled; MAX_FINISHED_JOBS - 1]].concat()).await;
 }
 
 #[tokio::test]
