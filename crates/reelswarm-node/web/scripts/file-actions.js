@@ -42,7 +42,7 @@ export function openShareDialog() {
 export function openFetchDialog(file) {
   const picker = createPathPicker({ label: "Output directory" });
   // Another member chose the name. It must not leave the directory or create a hidden file such as a shell profile.
-  const value = replaceControlCharacters(file.name).replace(/^\.|\//g, "_");
+  const value = replaceControlCharacters(file.name).replace(/^\.|[\\/]/g, "_");
   const nameInput = createInput({ value, required: true, pattern: "[^\\/]+", title: "A name without a slash" });
   const manifestInput = createInput({ type: "checkbox" });
 

@@ -20,6 +20,8 @@ export function showError(message) {
 
 function appendNotification(element) {
   [...container.children].find((other) => other.textContent === element.textContent)?.remove();
-  if (container.childElementCount === MAX_NOTIFICATION_COUNT) container.firstChild.remove();
+  if (container.childElementCount === MAX_NOTIFICATION_COUNT) {
+    (container.querySelector(":scope > :not(.failure)") ?? container.firstChild).remove();
+  }
   return container.appendChild(element);
 }

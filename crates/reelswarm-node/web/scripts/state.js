@@ -68,7 +68,10 @@ export function invalidateIndex() {
 
 export function trackShare(file_id, name) {
   if (state.shares.some((share) => share.file_id === file_id)) return;
-  state.shares = [{ file_id, name, state: "pending" }, ...state.shares].slice(0, MAX_TRACKED_SHARE_COUNT);
+  // Drops the oldest saved share. If there is none, the index is -1, which drops the oldest share.
+  const index = state.shares.findLastIndex((share) => share.state === "saved");
+  const shares = state.shares.toSpliced(index, state.shares.length < MAX_TRACKED_SHARE_COUNT ? 0 : 1);
+  state.shares = [{ file_id, name, state: "pending" }, ...shares];
 }
 
 export function untrackShare(fileId) {

@@ -1,8 +1,9 @@
 //! A temporary group of daemon processes on the loopback interface.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -36,7 +37,11 @@ pub struct DemoGroup {
 
 impl DemoGroup {
     pub async fn start(node_count: usize) -> Result<Self, NodeError> {
-        let root_directory = TempDir::with_prefix("reelswarm-demo-")
+        // The directory holds plaintext copies of the user's file.
+        let root_directory = tempfile::Builder::new()
+            .prefix("reelswarm-demo-")
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir()
             .map_err(|error| NodeError::from_io("cannot create a temporary directory", error))?;
         let mut group = Self { nodes: Vec::new(), root_directory };
         for node_index in 0..node_count {
@@ -134,4 +139,15 @@ fn spawn_daemon(directory: &DataDirectory, log_path: &Path) -> io::Result<Child>
         .stderr(File::create(log_path)?)
         .process_group(0)
         .spawn()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn root_directory_is_private() {
+        let group = DemoGroup::start(0).await.unwrap();
+        assert_eq!(group.root_directory.path().metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    }
 }

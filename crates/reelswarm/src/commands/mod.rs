@@ -72,7 +72,7 @@ async fn run_with_timeout(session: &Session, command: ClientCommand) -> CommandR
     };
     let result = dispatch_command(session, command);
     let Some(Seconds(timeout)) = timeout else { return result.await };
-    let message = "timed out without a reply from the daemon; check that its process is not suspended";
+    let message = "timed out without a reply from the daemon, which may still complete the command; check that it is not suspended";
     tokio::time::timeout(timeout + REPLY_GRACE_PERIOD, result)
         .await
         .map_err(|_| NodeError::new(ErrorKind::Timeout, message))?

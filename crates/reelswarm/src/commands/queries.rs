@@ -6,7 +6,9 @@ use reelswarm_node::control::{FileSummary, NodeStatus};
 use super::CommandResult;
 use crate::arguments::ListArguments;
 use crate::output::table::{render_fields, render_table};
-use crate::output::text::{abbreviate_id, format_age, format_count, format_size, format_variant, get_unix_seconds};
+use crate::output::text::{
+    abbreviate_id, format_count, format_size, format_timestamp, format_variant, get_unix_seconds,
+};
 use crate::output::{Format, print_encoded_json};
 use crate::session::Session;
 
@@ -68,7 +70,7 @@ pub fn render_files(files: &[FileSummary], empty_text: &str) -> String {
             file.name.clone() + if file.is_directory { "/" } else { "" },
             if file.is_conflicted { "conflicted".to_owned() } else { format_size(file.size_bytes) },
             file.sharer.clone(),
-            format_age(file.shared_at),
+            format_timestamp(file.shared_at),
             file.tags.join(", "),
         ]
     });

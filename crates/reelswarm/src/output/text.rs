@@ -61,13 +61,6 @@ pub fn format_duration(seconds: u64) -> String {
     HumanDuration(Duration::from_secs(seconds)).to_string()
 }
 
-pub fn format_age(unix_seconds: u64) -> String {
-    match get_unix_seconds().saturating_sub(unix_seconds) {
-        0..60 => "just now".to_owned(),
-        age_seconds => format!("{} ago", format_duration(age_seconds)),
-    }
-}
-
 /// Formats RFC 3339 in UTC.
 pub fn format_timestamp(unix_seconds: u64) -> String {
     let time = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.min(MAX_TIMESTAMP_SECONDS));

@@ -38,6 +38,8 @@ fn wrong_and_stepping_clocks_change_no_list_and_end_no_grace_period() {
     let shared_at = bob.run_json(&["list"])["files"][0]["shared_at"].as_i64().unwrap();
     let true_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
     assert!(shared_at > true_time + YEAR_SECONDS - DAY_SECONDS, "libfaketime has no effect");
+    let share_time = SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(shared_at as u64);
+    assert!(bob.run_text(&["list"]).contains(&humantime::format_rfc3339_seconds(share_time).to_string()));
 
     carol.run_json(&["seed", &file_id]);
     for step_seconds in [2, DAY_SECONDS, YEAR_SECONDS] {
