@@ -22,6 +22,7 @@ use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
 use crate::store_volume::check_store_volume;
 
+const FORMAT_VERSION: i64 = 1;
 /// Follows the keys that `init` and `join` set. Every line is a comment, so the defaults stay in the code.
 const TEMPLATE: &str = include_str!("template.toml");
 
@@ -37,6 +38,8 @@ pub enum StorageRole {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// A file without it has version 1.
+    format_version: Option<i64>,
     #[serde(deserialize_with = "deserialize_site")]
     pub site: String,
     #[serde(deserialize_with = "address::deserialize_listen_address")]
@@ -98,11 +101,21 @@ impl Config {
     pub fn load(directory: &DataDirectory) -> Result<Self, NodeError> {
         let path = directory.config_path();
         let text = fs::read_to_string(&path).map_err(describe_io_error("read", &path))?;
-        let config: Self = toml::from_str(&text)
-            .map_err(|error| NodeError::other(format!("{}: {}", path.display(), describe_error(&text, &error))))?;
+        let config =
+            Self::parse_text(&text).map_err(|reason| NodeError::other(format!("{}: {reason}", path.display())))?;
         check_distinct_rules(&config.subscriptions)?;
         check_distinct_rules(&config.watches)?;
         check_directories(&config.subscriptions, &config.watches).map(|()| config)
+    }
+
+    fn parse_text(text: &str) -> Result<Self, String> {
+        // The version is checked first, since a later one would otherwise be reported as an unknown key.
+        match text.parse::<toml::Table>().ok().and_then(|table| table.get("format_version")?.as_integer()) {
+            None | Some(FORMAT_VERSION) => toml::from_str(text).map_err(|error| describe_error(text, &error)),
+            Some(version) => {
+                Err(format!("it has format version {version}, expected {FORMAT_VERSION}; upgrade reelswarm"))
+            }
+        }
     }
 
     /// Returns the text of a new configuration file and its parsed form.

@@ -6,7 +6,7 @@ use super::*;
 
 fn parse_config(extra_lines: &str) -> Result<Config, String> {
     let text = format!("site = \"london\"\nlisten = \"127.0.0.1:7400\"\n{extra_lines}");
-    toml::from_str(&text).map_err(|error| describe_error(&text, &error))
+    Config::parse_text(&text)
 }
 
 fn uncomment_template() -> String {

@@ -72,6 +72,7 @@ impl PieceStore {
         if !directory.join(MARKER_FILE_NAME).exists() {
             return Err(StoreError::StoreUnavailable { path: directory.to_owned() });
         }
+        check_store_version(&directory.join(MARKER_FILE_NAME))?;
         let directory = fs::canonicalize(directory).add_context("resolve", directory)?;
         let parent = directory.parent().unwrap_or(&directory);
         let is_mount_point = read_identity(parent)?.0 != read_identity(&directory)?.0;
@@ -264,6 +265,14 @@ fn initialize_store(directory: &Path) -> Result<()> {
     }
     let marker_path = directory.join(MARKER_FILE_NAME);
     open_private_file(&marker_path, true).map(drop).add_context("create", &marker_path)
+}
+
+/// The marker of version 1 is empty. That of a later layout has its decimal version, and other content is damage.
+fn check_store_version(marker_path: &Path) -> Result<()> {
+    match String::from_utf8_lossy(&fs::read(marker_path).add_context("read", marker_path)?).trim().parse() {
+        Ok(version @ 2..) => Err(StoreError::UnsupportedVersion { path: marker_path.to_owned(), version }),
+        _ => Ok(()),
+    }
 }
 
 /// Whether `error`, from opening a file, concerns that file and not the resources of this process.

@@ -2,9 +2,8 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
-use crate::harness::{Node, RunningCommand, Workspace, collect_field, get_string, list_files_recursively};
+use crate::harness::{Node, Workspace, collect_field, get_string, list_files_recursively};
 
 const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-0.1.0.tar.gz");
 
@@ -16,9 +15,7 @@ fn replace_text(path: &Path, old_text: &str, new_text: &str) {
 
 /// Returns the archived device, with a free port and with the outputs of its jobs in `workspace`.
 fn extract_device(workspace: &Workspace) -> Node {
-    let mut command = Command::new("tar");
-    command.args(["-xzf", ARCHIVE_PATH]).current_dir(workspace.get_path(""));
-    RunningCommand::spawn(&mut command).wait_for_exit().expect_text();
+    workspace.extract_archive(ARCHIVE_PATH);
     let node = workspace.create_node("ana");
     replace_text(&node.data_directory.join("config.toml"), "127.0.0.1:17401", &node.get_listen_address().to_string());
     for path in list_files_recursively(&node.data_directory.join("jobs")) {
@@ -112,4 +109,15 @@ fn json_records_of_a_later_version_are_refused() {
     replace_text(&find_file(&ana, "audit", "jsonl"), current, later);
     ana.start_daemon();
     ana.run_command(&["audit"]).expect_failure(1, expected);
+}
+
+#[test]
+fn configuration_and_store_of_a_later_version_are_refused() {
+    let workspace = Workspace::new();
+    let mut ana = extract_device(&workspace);
+    ana.set_config("added_key = true\nformat_version = 2");
+    ana.run_command(&["daemon"]).expect_failure(1, "format version 2, expected 1");
+    ana.set_config("format_version = 1");
+    fs::write(ana.data_directory.join("store/reelswarm-store"), "2\n").unwrap();
+    ana.run_command(&["daemon"]).expect_failure(1, "format version 2, which");
 }

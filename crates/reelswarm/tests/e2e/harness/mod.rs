@@ -79,6 +79,11 @@ impl Workspace {
         fs::write(self.get_path(name), content).unwrap();
     }
 
+    pub fn extract_archive(&self, archive_path: &str) {
+        let mut command = std::process::Command::new("tar");
+        RunningCommand::spawn(command.args(["-xzf", archive_path]).current_dir(&self.0)).wait_for_exit().expect_text();
+    }
+
     pub fn read_file(&self, name: impl AsRef<Path>) -> Vec<u8> {
         fs::read(self.get_path(name)).unwrap()
     }
