@@ -7,6 +7,7 @@
 mod directory;
 mod engine;
 mod fetch;
+mod fetcher_count;
 mod piece_cache;
 mod piece_io;
 mod plaintext;
@@ -17,14 +18,12 @@ mod session;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{Digest, FileId, SigningKey};
 use reelswarm_store::PieceStore;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
 
 use self::engine::{Engine, EngineEvent, EngineSender};
 pub use self::fetch::PreparedOutput;
@@ -36,8 +35,6 @@ use crate::transport::{SwarmEvent, Transport, spawn_on_event_loop};
 /// Threads that seal or store the pieces of one file. Eight exceed 25 Gbit/s, also for a directory of small files.
 static WORKER_COUNT: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8));
-
-const FETCHER_COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct TransferContext {
     pub signing_key: Arc<SigningKey>,
@@ -103,26 +100,6 @@ impl Transfers {
 
     pub fn list_progress(&self) -> Vec<TransferProgress> {
         self.progress.lock().values().cloned().collect()
-    }
-
-    /// Asks the coordinator of every site how many devices are fetching the file. A site that does not answer has 0.
-    pub async fn count_fetchers(&self, file_id: FileId) -> BTreeMap<String, u32> {
-        let (control, (reply, replies)) = (&self.context.control, oneshot::channel());
-        let _ = self.engine.send(EngineEvent::CountFetchers(file_id.into(), reply));
-        let (own_count, replies) = replies.await.unwrap_or_default();
-        let (mut counts, deadline) = (BTreeMap::new(), Instant::now() + FETCHER_COUNT_TIMEOUT);
-        // The best-ranked device that answers is the coordinator, so a sleeping device below it causes no wait.
-        for (device_id, reply) in replies {
-            let site = control.get_site(device_id).unwrap_or_default();
-            if !counts.contains_key(&site)
-                && let Ok(Ok(count)) = timeout_at(deadline, reply).await
-            {
-                counts.insert(site, count);
-            }
-        }
-        let own_site_count = counts.entry(control.get_site(control.device_id()).unwrap_or_default()).or_default();
-        *own_site_count = own_count.max(*own_site_count);
-        counts
     }
 
     /// Makes the pieces fetched so far durable. Call it before the daemon stops.
