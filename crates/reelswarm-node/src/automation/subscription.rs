@@ -225,3 +225,22 @@ async fn load_handled_ids(context: &RuleContext) -> Result<BTreeSet<FileId>, Nod
     }
     Ok(file_ids)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::tests::Admin;
+
+    #[tokio::test]
+    async fn scan_covers_every_batch_and_applies_the_filters() {
+        let mut admin = Admin::new();
+        let (_root, control) = admin.admit_member();
+        let expected = BTreeSet::from_iter(admin.deliver_offers(&control, SCAN_BATCH_LENGTH + 1));
+        let build_rule = |pattern| -> Subscription {
+            serde_json::from_value(serde_json::json!({ "directory": "/incoming", "pattern": pattern })).unwrap()
+        };
+        assert_eq!(build_rule("*.mov").scan_index(&control, is_fetchable).await, Ok(expected));
+        assert_eq!(build_rule("*.wav").scan_index(&control, is_fetchable).await, Ok(BTreeSet::new()));
+        assert_eq!(build_rule("*.mov").scan_index(&control, FileState::is_listed).await, Ok(BTreeSet::new()));
+    }
+}

@@ -18,7 +18,7 @@ mod selector;
 mod startup;
 mod storage;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod views;
 
 use std::collections::{HashMap, VecDeque};

@@ -24,7 +24,7 @@ use crate::transfer::{PreparedOutput, TransferContext, Transfers};
 use crate::transport::{RateLimits, Transport};
 
 /// An admin that exists only as a log and its keys.
-struct Admin {
+pub struct Admin {
     log: Log,
     signing_key: SigningKey,
     keyring: Keyring,
@@ -32,7 +32,7 @@ struct Admin {
 }
 
 impl Admin {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut rng = StdRng::seed_from_u64(1);
         let [root_key, signing_key] = [(); 2].map(|()| SigningKey::generate(&mut rng));
         let keyring = Keyring::new(signing_key.device_id(), AgreementKey::generate(&mut rng));
@@ -46,7 +46,7 @@ impl Admin {
         entries
     }
 
-    fn admit_member(&mut self) -> (TempDir, Control) {
+    pub fn admit_member(&mut self) -> (TempDir, Control) {
         let (signing_key, agreement_key) = (SigningKey::generate(&mut self.rng), AgreementKey::generate(&mut self.rng));
         let invitation = reelswarm_log::Invitation::Member { name: "member".into(), role: Role::Regular };
         let (group_id, inviter) = (self.log.group_id(), self.signing_key.device_id());
@@ -60,6 +60,12 @@ impl Admin {
         import_device(&directory, signing_key, agreement_key, &self.log, &network).unwrap();
         let (identity, config) = (DeviceIdentity::load(&directory).unwrap(), Config::load(&directory).unwrap());
         (root, Control::open(&directory, &identity, &config).unwrap().0)
+    }
+
+    pub fn deliver_offers(&mut self, control: &Control, file_count: usize) -> Vec<FileId> {
+        let (file_ids, offers): (_, Vec<_>) = (0..file_count).map(|counter| self.offer_file(counter)).unzip();
+        offers.into_iter().for_each(|offer| control.receive_entries(offer.into_iter().collect()));
+        file_ids
     }
 
     fn offer_file(&mut self, counter: usize) -> (FileId, Vec<VerifiedEntry>) {
