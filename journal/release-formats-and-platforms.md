@@ -7,7 +7,9 @@ field, or a downgrade, would have dropped queued jobs silently and then reused t
 encoding was the other option, but it cannot be appended to and an admin cannot read it. They are now JSON lines in an
 envelope with a version: a damaged line is skipped, and another version is an error.
 
-`config.toml`, `setup-seed`, the store's empty marker and its temporary `.path` files have no version of their own.
+`config.toml` is copied between machines and a store can be on a volume of its own, so the version of `identity` does not
+cover them. For both, no stated version means 1 and a later one is refused, which changed no existing file. The `.path` files
+belong to the store's version. `setup-seed` needs none: it is 32 random bytes that exist only during one command.
 
 ## Test vectors
 
@@ -32,6 +34,15 @@ cargo check --workspace --all-targets --target aarch64-apple-darwin \
 
 It found no error. Reading found two: `TCP_NOTSENT_LOWAT`, on which short queues depend, was compiled out because `socket2`
 lacks it on macOS, and a resumed job synced its directory without the fallback for SMB volumes.
+
+A debug build was then linked with `cargo-zigbuild` 0.25 and `ziglang` 0.17 from PyPI, which has stubs of the system
+library and needs no Apple SDK. It took under 5 minutes of CPU, including the C code, and gave a Mach-O executable with no
+undefined symbol:
+
+```sh
+cargo zigbuild --locked -p reelswarm --target aarch64-apple-darwin --profile link \
+  --config 'profile.link.inherits="dev"' --config 'profile.link.package."*".opt-level=0'
+```
 
 ## The configuration file
 
