@@ -47,7 +47,7 @@ documentation or source. Other statements about libraries and system calls rest 
 | Low | With a rate limit, a received message waits behind small pieces | Open |
 | Low | The swarm engine takes the replica's lock on the event loop, so a long query delays transfers | Open |
 | Low, in new code | Any stall of the event loop over 3 s closes all links, not only a suspension | Open |
-| Low | A write through an existing memory mapping may change no timestamp, so sealing can miss it | Open; documented |
+| Low | A write through an existing memory mapping may change no timestamp, so sealing can miss it | Fixed by a [second read](sources-and-outputs.md#writes-that-advance-no-timestamp) |
 
 No fault was found in the cryptographic constructions, the key cover, the lane framing, the confirmation of pins or the
 web page's guard.

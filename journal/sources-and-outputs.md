@@ -8,8 +8,31 @@ The size and mtime miss a rewrite with a restored mtime. A second hashing pass c
 all the slack of the main job. The ctime cannot be restored and costs one `fstat` for each read, so it was chosen. Two
 writes in one clock tick can share a ctime, so opening a source waits until its ctime is 20 ms old (2 s without fractions).
 
-A `chmod` or a new extended attribute also fails the share. Three cases can go undetected: stores to already dirty
-pages of a shared mapping, one `write` call that began before the share, and a volume without a true ctime, such as exFAT.
+A `chmod` or a new extended attribute also fails the share.
+
+## Writes that advance no timestamp
+
+The ctime misses stores to already dirty pages of a shared mapping, and a `write` call that began before the share.
+Tried on Linux 6.18, with a mapping whose descriptor was closed:
+
+| Before the store | ctime advances on ext4 | On tmpfs |
+|---|---|---|
+| Nothing; also with `msync` or `munmap` afterwards | No | No |
+| `sync_file_range` or `fdatasync` through a read-only descriptor | Yes | No |
+| A new mapping, whose first access is the store | Yes | Yes |
+| A new mapping, and a load from the page | Yes | No |
+
+A read lease was refused on both for as long as the mapping existed.
+
+| Option | Result |
+|---|---|
+| Write the whole source back before the first `fstat` | Rejected: a fresh export has gigabytes of dirty pages, which would delay the first piece |
+| Fail the share if the lease is refused | Rejected: it fails a finished file that a program has left open |
+| Read the source twice, but only if the lease is refused | Chosen. It needs no help from the file system, and a source without a writer costs four system calls per opened file |
+| Write back each range just before reading it | Chosen where leases are unavailable, as for another user's file |
+
+macOS has neither call. There `lsof` runs in the background at the start and again at the end, and a writer or any mapping
+causes the second read. That path has not been run.
 
 ## Publishing
 

@@ -32,12 +32,31 @@ would then count as new.
 | A quiet period alone | Shares a stalled render |
 | A search for writers (`/proc` on Linux, `lsof` on macOS) | Kept, but blind to other users' processes, such as Samba. The macOS path has not been run |
 | A read lease on Linux | Added. It sees every local writer, but needs the file's owner, so it cannot replace the search. Its signal had to change from SIGIO, which would kill the daemon. macOS reserves leases for Apple's processes |
-| The structure of QuickTime and MP4 files | Added. It also covers writers on other machines, and crashed ones. Tried with ffmpeg: a stopped export was shared only after it finished, a killed one never. MXF is not built, since a valid file may lack its footer |
+| The structure of QuickTime and MP4 files | Added. It also covers writers on other machines, and crashed ones. Tried with ffmpeg: a stopped export was shared only after it finished, a killed one never |
+| The structure of more formats, and gaps in frame numbers | Added. A valid file may lack its trailer, which first kept MXF out. Holding such a file with a visible reason costs one command, whereas sharing half a cut misleads a crowd |
+| `libproc` instead of `lsof` on macOS | Not built. `lsof` reports what `libproc` does, and without a Mac the unsafe code could not be run |
 | Three times the longest interval between a directory's new files | Added. It cannot help before the second frame |
 
-A renderer whose next frame is later than both limits cannot be told from a finished one.
+Of 11 kinds of export during which ffmpeg was killed, all are held, and 22 finished files pass. The status of an MXF
+header turned out to be useless: ffmpeg leaves it open in a finished file that it wrote to a pipe. Only the footer counts.
+No file from an editing application or a camera was available.
+
 The fingerprint that prevents a second share omits ctimes and `.DS_Store`, so that a change of
 permissions or a look in Finder does not send 60 GB to every subscriber again.
+
+## A share that was premature after all
+
+A renderer whose next frame is later than both limits cannot be told from a finished one.
+
+| Option | Result |
+|---|---|
+| Keep both shares | The first design. The name is then ambiguous, and the partial share looks like a version |
+| Retract whenever the source changes | Loses yesterday's finished cut when today's is exported over it |
+| Retract as soon as the source has only grown | Discards saved data while its only other copy is the source |
+| Retract once a `saved` later share contains every byte of it | Chosen. The premature share stays listed until then |
+
+The comparison reads the two stored copies and not the source, which the user may delete after `saved`. It stops at the
+first difference, so a new export usually costs one piece of each.
 
 ## Jobs that fail or stall
 

@@ -10,7 +10,7 @@ use crate::error::{IoContext, Result};
 use crate::source::scan_tree;
 
 /// Finder writes this file when a user only looks at a directory.
-const FINDER_METADATA_NAME: &str = ".DS_Store";
+pub(crate) const FINDER_METADATA_NAME: &str = ".DS_Store";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fingerprint {

@@ -2,6 +2,7 @@
 
 mod buffer;
 mod bulk_writer;
+mod continuation;
 mod database;
 mod error;
 mod export;
@@ -14,11 +15,13 @@ mod platform;
 mod source;
 #[cfg(test)]
 mod test_support;
+mod writers;
 
 pub use buffer::PooledBuffer;
+pub use continuation::{PlaintextReader, is_continuation};
 pub use database::{DATABASE_FORMAT_VERSION, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
 pub use error::{StoreError, allow_missing};
-pub use export::{ExportState, inspect_export};
+pub use export::{ExportState, has_temporary_name, inspect_export};
 pub use fingerprint::{Fingerprint, compute_fingerprint};
 pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};
 pub use mhl::write_mhl_manifest;

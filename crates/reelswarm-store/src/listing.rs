@@ -104,6 +104,11 @@ impl Listing {
         self.offsets[self.entries.len()]
     }
 
+    /// Returns the stream offsets of the content of an entry.
+    pub fn get_content_range(&self, entry_index: usize) -> Range<u64> {
+        self.offsets[entry_index]..self.offsets[entry_index + 1]
+    }
+
     /// Returns the non-empty file segments of the `length` bytes at stream offset `offset`.
     pub fn split_range(&self, offset: u64, length: usize) -> impl Iterator<Item = Segment> {
         let range_end = offset + length as u64;

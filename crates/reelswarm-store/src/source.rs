@@ -9,11 +9,12 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use reelswarm_crypto::{PieceLayout, ShareKind};
+use reelswarm_crypto::{PieceLayout, ShareKind, SubtreeHash, hash_plaintext_piece};
 use rustix::fs::{Mode, OFlags};
 
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
 use crate::listing::{Entry, EntryKind, Listing, MAX_DIRECTORY_ENTRY_COUNT, encode_listing};
+use crate::writers::{SourceFile, WriterDetector};
 
 /// Twice the longest kernel tick. Two writes within one tick can get the same ctime.
 const FINE_TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
@@ -24,11 +25,12 @@ const COARSE_TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
 pub struct Source {
     path: PathBuf,
     content: Content,
+    writers: WriterDetector,
 }
 
 enum Content {
     File {
-        file: File,
+        file: SourceFile,
         version: FileVersion,
     },
     /// `versions` has one element for each entry of `listing`. No descriptor stays open between reads.
@@ -66,16 +68,18 @@ impl Source {
         let path = fs::canonicalize(&path).add_context("open", path.as_ref())?;
         // Check the type before opening: opening a device can have side effects.
         let metadata = fs::metadata(&path).add_context("inspect", &path)?;
+        let writers = WriterDetector::new(&path);
         let content = if read_entry_kind(&path, &metadata)? == EntryKind::Directory {
             pack_directory(&path)?
         } else {
-            Content::File { file: open_for_reading(&path).add_context("open", &path)?, version: (&metadata).into() }
+            let file = open_for_reading(&path).and_then(|file| writers.inspect_file(file));
+            Content::File { file: file.add_context("open", &path)?, version: (&metadata).into() }
         };
         wait_for_timestamp_tick(match &content {
             Content::File { version, .. } => std::slice::from_ref(version),
             Content::Directory { versions, .. } => versions,
         });
-        let source = Self { path, content };
+        let source = Self { path, content, writers };
         PieceLayout::new(source.size_bytes())?;
         Ok(source)
     }
@@ -107,7 +111,8 @@ impl Source {
                 listing.split_range(offset, buffer.len()).try_for_each(|segment| {
                     let path = self.path.join(listing.entries()[segment.entry_index].relative_path());
                     let version = &versions[segment.entry_index];
-                    let file = open_for_reading(&path).or_else(|error| {
+                    let file = open_for_reading(&path).and_then(|file| self.writers.inspect_file(file));
+                    let file = file.or_else(|error| {
                         check_version(fs::symlink_metadata(&path), &path, version)?;
                         Err(error).add_context("open", &path)
                     })?;
@@ -115,6 +120,23 @@ impl Source {
                 })
             }
         }
+    }
+
+    /// Reads the source again if a process was able to write to it without advancing a timestamp, and fails unless its
+    /// pieces have the `expected` hashes. Call it after the last read.
+    pub fn verify_content(&self, layout: PieceLayout, expected: &[SubtreeHash]) -> Result<()> {
+        if !self.writers.has_found_writer(&self.path) {
+            return Ok(());
+        }
+        let mut buffer = vec![0; layout.piece_bytes()];
+        for (index, expected) in (0..).zip(expected) {
+            let plaintext = &mut buffer[..layout.plaintext_len(index)];
+            self.read_at(layout.plaintext_offset(index), plaintext)?;
+            if hash_plaintext_piece(layout, index, plaintext) != *expected {
+                return Err(StoreError::SourceChanged { path: self.path.clone() });
+            }
+        }
+        Ok(())
     }
 
     /// Fails if anything was modified, replaced, added or removed since [`Self::open`]. Call it after the last read.
@@ -137,10 +159,10 @@ pub(crate) fn open_for_reading(path: &Path) -> io::Result<File> {
     Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
 }
 
-fn read_unchanged(file: &File, path: &Path, version: &FileVersion, offset: u64, buffer: &mut [u8]) -> Result<()> {
-    let result = file.read_exact_at(buffer, offset);
+fn read_unchanged(file: &SourceFile, path: &Path, version: &FileVersion, offset: u64, buffer: &mut [u8]) -> Result<()> {
+    let result = file.prepare_read(offset, buffer.len()).and_then(|()| file.handle.read_exact_at(buffer, offset));
     // A write updates the ctime before the data, so a check after the read covers the bytes that were read.
-    check_version(file.metadata(), path, version)?;
+    check_version(file.handle.metadata(), path, version)?;
     result.add_context("read", path)
 }
 

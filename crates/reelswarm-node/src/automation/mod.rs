@@ -6,6 +6,7 @@ mod output_name;
 mod rules;
 mod subscription;
 mod table;
+mod versions;
 mod watch;
 
 use std::sync::Arc;

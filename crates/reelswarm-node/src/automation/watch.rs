@@ -10,11 +10,12 @@ use std::{fs, io};
 
 use reelswarm_crypto::{Digest, FileId};
 use reelswarm_log::FileState;
-use reelswarm_store::{ExportState, Fingerprint, compute_fingerprint, inspect_export};
+use reelswarm_store::{ExportState, Fingerprint, compute_fingerprint, has_temporary_name, inspect_export};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::table::{Rule, RuleContext, write_record};
+use super::versions::ShareVersions;
 use super::{Environment, Label, Watch};
 use crate::blocking::run_blocking;
 use crate::control::{Control, ShareState};
@@ -36,8 +37,8 @@ const MAX_FRAME_INTERVAL: Duration = Duration::from_secs(600);
 const MAX_BACKOFF_EXPONENT: u32 = 7;
 /// Versions that have left the directory are remembered up to this count, so that a remounted volume is not shared again.
 const MAX_ABSENT_VERSION_COUNT: usize = 10_000;
-/// Programs rename files with these suffixes when they have finished.
-const TEMPORARY_SUFFIXES: [&str; 6] = [".tmp", ".part", ".partial", ".crdownload", ".download", "~"];
+/// The error of a rule names at most this many of the items that it cannot share.
+const MAX_REPORTED_ITEM_COUNT: usize = 5;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct WatchState {
@@ -45,6 +46,8 @@ pub(crate) struct WatchState {
     handled_versions: BTreeSet<Digest>,
     /// The share whose outcome is not recorded yet.
     sealing: Option<(Digest, FileId)>,
+    #[serde(default)]
+    shares: ShareVersions,
 }
 
 struct Observation {
@@ -93,7 +96,12 @@ impl Rule for Watch {
         let mut state = WatchState::default();
         if !self.include_existing {
             for path in self.list_items().await? {
-                state.handled_versions.extend(inspect_item(&path).await.map(|fingerprint| fingerprint.content));
+                match inspect_item(&path).await {
+                    Ok(fingerprint) => drop(state.handled_versions.insert(fingerprint.content)),
+                    Err(_) if matches!(tokio::fs::try_exists(&path).await, Ok(false)) => {}
+                    // The item would count as new, and be shared as soon as it is readable.
+                    Err(error) => return Err(error),
+                }
             }
         }
         Ok(state)
@@ -107,6 +115,9 @@ impl Rule for Watch {
         loop {
             let should_rescan = Instant::now() >= rescan_time;
             let file_count = watcher.poll_items(should_rescan).await?;
+            if watcher.state.shares.retract_premature_shares(&context.environment.control).await? {
+                watcher.save_state().await?;
+            }
             if should_rescan {
                 rescan_time = Instant::now() + RESCAN_DELAY_PER_FILE.mul_f64(file_count as f64);
             }
@@ -132,7 +143,9 @@ impl Watch {
         let name = entry.file_name().to_string_lossy().to_ascii_lowercase();
         entry.file_type().is_ok_and(|file_type| file_type.is_file() || file_type.is_dir())
             && !name.starts_with('.')
-            && !TEMPORARY_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+            && name != "lost+found"
+            && !name.ends_with('~')
+            && !has_temporary_name(name.as_ref())
             && self.pattern.as_ref().is_none_or(|pattern| pattern.is_match(&name))
     }
 }
@@ -160,17 +173,27 @@ impl Watcher<'_> {
             };
             self.observations.insert(path, observation);
         }
-        self.context.set_error(self.observations.iter().find_map(|(path, observation)| {
-            observation.error.as_ref().map(|error| format!("cannot share {path:?}: {error}"))
-        }));
+        self.context.set_error(self.describe_errors());
         let fingerprints = self.observations.values().flat_map(|observation| &observation.fingerprint);
         let (versions, file_counts): (BTreeSet<_>, Vec<_>) =
             fingerprints.map(|fingerprint| (fingerprint.content, fingerprint.file_count)).collect();
         // The mount point of a disconnected volume is an empty directory.
         if !versions.is_empty() && self.state.handled_versions.len() > versions.len() + MAX_ABSENT_VERSION_COUNT {
             self.state.handled_versions.retain(|version| versions.contains(version));
+            self.state.shares.retain_names(|name| self.observations.contains_key(&self.rule.directory.join(name)));
         }
         Ok(file_counts.iter().sum())
+    }
+
+    fn describe_errors(&self) -> Option<String> {
+        let mut errors = self.observations.iter().filter_map(|(path, observation)| {
+            observation.error.as_ref().map(|error| format!("cannot share {path:?}: {error}"))
+        });
+        let mut descriptions: Vec<_> = errors.by_ref().take(MAX_REPORTED_ITEM_COUNT).collect();
+        if let omitted_count @ 1.. = errors.count() {
+            descriptions.push(format!("{omitted_count} more"));
+        }
+        (!descriptions.is_empty()).then(|| descriptions.join(" | "))
     }
 
     fn is_handled(&self, observation: &Observation) -> bool {
@@ -187,38 +210,42 @@ impl Watcher<'_> {
         if self.is_handled(&observation) || !observation.is_due(self.rule.quiet_period, Instant::now()) {
             return Ok(observation);
         }
-        observation.error = match self.start_share(path, observation.fingerprint.clone()).await {
-            Ok(()) => self.record_outcome().await?,
-            Err(error) => Some(error),
+        let result = self.start_share(path, observation.fingerprint.clone()).await;
+        let failure = match &result {
+            Ok(_) => self.record_outcome().await?,
+            Err(error) => Some(error.clone()),
         };
-        observation.failure_count += u32::from(observation.error.is_some());
+        observation.failure_count += u32::from(failure.is_some());
+        observation.error = failure.or(result.ok().flatten());
         observation.wait_start_time = Instant::now();
         Ok(observation)
     }
 
-    /// Does nothing if the item is empty or has a writer.
-    async fn start_share(&mut self, path: &Path, fingerprint: Result<Fingerprint, NodeError>) -> Result<(), NodeError> {
+    /// Does nothing if the item is empty or has a writer. A writer is returned as a reason to wait, which causes no
+    /// backoff: closing a file does not change its fingerprint.
+    async fn start_share(
+        &mut self,
+        path: &Path,
+        fingerprint: Result<Fingerprint, NodeError>,
+    ) -> Result<Option<NodeError>, NodeError> {
         let (fingerprint, item_path) = (fingerprint?, path.to_owned());
         if fingerprint.size_bytes == 0 {
-            return Ok(());
+            return Ok(None);
         }
         match run_blocking(move || inspect_export(&item_path)).await? {
             // A writer may write and close during the search for writers, so the fingerprint is compared after it.
             ExportState::Finished if inspect_item(path).await? == fingerprint => {}
-            ExportState::Finished | ExportState::OpenForWriting => return Ok(()),
-            ExportState::IncompleteMovie(movie_path) => {
-                let name = movie_path.file_name().unwrap_or_default();
-                return Err(NodeError::other(format!(
-                    "the movie {name:?} is incomplete; let its export finish, or use `reelswarm share` to share it as it is"
-                )));
-            }
+            ExportState::Finished => return Ok(None),
+            ExportState::OpenForWriting => return Ok(Some(NodeError::other("a program has it open for writing"))),
+            ExportState::IncompleteFile(path) => return Err(describe_defect(&path, "is incomplete or not finalized")),
+            ExportState::MissingFrame(path) => return Err(describe_defect(&path, "is missing from its sequence")),
         }
         let tags = self.rule.tags.iter().map(Label::to_string).collect();
         let copy_count = reelswarm_proto::replica::MIN_COPY_COUNT;
         let options = ShareOptions { path: path.to_owned(), name: None, tags, copy_count };
         let file_id = self.context.environment.transfers.start_share(options).await?;
         self.state.sealing = Some((fingerprint.content, file_id));
-        Ok(())
+        Ok(None)
     }
 
     /// Waits until the share in `state.sealing` is sealed or has failed, and returns the cause of a failure.
@@ -229,6 +256,7 @@ impl Watcher<'_> {
         let error = control.wait_until(|| poll_sealing(control, file_id)).await.err();
         if error.is_none() {
             self.state.handled_versions.insert(version);
+            self.state.shares.add_share(control, file_id);
         }
         self.state.sealing = None;
         self.save_state().await.map(|()| error)
@@ -237,6 +265,13 @@ impl Watcher<'_> {
     async fn save_state(&self) -> Result<(), NodeError> {
         write_record(self.context.state_path.clone(), &self.state).await
     }
+}
+
+fn describe_defect(path: &Path, defect: &str) -> NodeError {
+    let name = path.file_name().unwrap_or_default();
+    NodeError::other(format!(
+        "{name:?} {defect}; let the export finish, or move it elsewhere and use `reelswarm share` to share it as it is"
+    ))
 }
 
 /// Returns `None` during sealing. A retraction counts as success, so that the watch does not undo it.

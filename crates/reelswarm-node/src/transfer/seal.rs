@@ -78,6 +78,7 @@ impl Transfers {
         sealer.next_index.store(layout.piece_count(), Ordering::Relaxed);
         result?;
         let (manifest_root, digest) = run_blocking(move || {
+            sealer.source.verify_content(layout, &sealer.subtree_hashes.lock())?;
             sealer.source.verify_unchanged()?;
             let manifest_root = copy.compute_manifest_root();
             copy.commit(manifest_root)

@@ -4,10 +4,13 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 pub(super) use libc::TCP_NOTSENT_LOWAT;
 use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags};
 use rustix::io::Errno;
+
+use super::LeaseOutcome;
 
 // Values of `f_type`, from <linux/magic.h>.
 const BTRFS_MAGIC: u32 = 0x9123_683e;
@@ -65,12 +68,14 @@ pub(crate) fn has_visible_writer(path: &Path) -> io::Result<bool> {
 }
 
 /// The kernel refuses a read lease while anything can write to `file`: also a process of another user, such as a file
-/// server, or a memory mapping. Returns false if leases are unavailable, as for a file that another user owns.
+/// server, or a memory mapping. Leases are unavailable for a file that another user owns.
+///
+/// Two threads must not probe one descriptor: the end of a lease resets its signal.
 #[allow(unsafe_code)]
-pub(crate) fn has_lease_conflict(file: &File) -> io::Result<bool> {
+pub(crate) fn probe_lease(file: &File) -> io::Result<LeaseOutcome> {
     // These clients also refuse a lease whenever their server has not delegated the file.
     if matches!(get_file_system_type(file)?, CIFS_MAGIC | NFS_MAGIC | SMB2_MAGIC) {
-        return Ok(false);
+        return Ok(LeaseOutcome::Unavailable);
     }
     // SAFETY: each command below takes an integer and accesses no memory of this process.
     let call_fcntl =
@@ -78,9 +83,25 @@ pub(crate) fn has_lease_conflict(file: &File) -> io::Result<bool> {
     // A writer that arrives during the lease causes a signal. SIGIO, the default, terminates; SIGURG is ignored.
     call_fcntl(F_SETSIG, libc::SIGURG)?;
     match call_fcntl(libc::F_SETLEASE, libc::F_RDLCK) {
-        Ok(()) => call_fcntl(libc::F_SETLEASE, libc::F_UNLCK).map(|()| false),
-        Err(error) => Ok(error.kind() == io::ErrorKind::WouldBlock),
+        Ok(()) => call_fcntl(libc::F_SETLEASE, libc::F_UNLCK).map(|()| LeaseOutcome::Granted),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(LeaseOutcome::Refused),
+        Err(_) => Ok(LeaseOutcome::Unavailable),
     }
+}
+
+/// Starts the write-back of a range, which write-protects its pages in every mapping. The fault of the next store then
+/// advances the ctime.
+#[allow(unsafe_code)]
+pub(crate) fn protect_dirty_pages(file: &File, offset: u64, length: usize) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+    // SAFETY: the call takes only integers.
+    let status = unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags) };
+    super::allow_unsupported(super::check_status(status)).map(drop)
+}
+
+/// Finds nothing: [`probe_lease`] and [`protect_dirty_pages`] cover mappings.
+pub(crate) fn start_mapping_search(_path: &Path) -> Arc<OnceLock<bool>> {
+    Arc::new(false.into())
 }
 
 fn get_descriptor_path(file: &File) -> PathBuf {

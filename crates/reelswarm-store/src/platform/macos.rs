@@ -4,8 +4,11 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
+use std::sync::{Arc, OnceLock};
 
 use rustix::io::Errno;
+
+use super::LeaseOutcome;
 
 /// From <netinet/tcp.h>. The `libc` crate lacks it.
 pub(super) const TCP_NOTSENT_LOWAT: libc::c_int = 0x201;
@@ -52,15 +55,33 @@ pub(crate) fn link_unnamed_file(_file: &File, _destination: &Path) -> io::Result
     Err(Errno::NOTSUP.into())
 }
 
-/// `lsof -F a` prints the line `aw` or `au` for a descriptor with write access. Its exit status is also 1 if it finds
-/// no descriptor, so only the output counts.
+/// `lsof` prints the field `aw` or `au` for a descriptor with write access.
 pub(crate) fn has_visible_writer(path: &Path) -> io::Result<bool> {
+    has_lsof_field(path, &[b"aw", b"au"])
+}
+
+/// Determines in the background whether a process has a file of `path` open for writing or mapped. `lsof` prints
+/// `ftxt` for a mapping, whatever its protection. A failed search counts as a match.
+pub(crate) fn start_mapping_search(path: &Path) -> Arc<OnceLock<bool>> {
+    let (path, result) = (path.to_owned(), Arc::new(OnceLock::new()));
+    let thread_result = result.clone();
+    std::thread::spawn(move || thread_result.set(has_lsof_field(&path, &[b"aw", b"au", b"ftxt"]).unwrap_or(true)));
+    result
+}
+
+/// The exit status of `lsof` is also 1 if it finds no descriptor, so only the output counts.
+fn has_lsof_field(path: &Path, fields: &[&[u8]]) -> io::Result<bool> {
     let selector = if path.is_dir() { "+D" } else { "--" };
-    let output = std::process::Command::new("/usr/sbin/lsof").args(["-w", "-F", "a", selector]).arg(path).output()?;
-    Ok(output.stdout.split(|byte| *byte == b'\n').any(|line| matches!(line, b"aw" | b"au")))
+    let output = std::process::Command::new("/usr/sbin/lsof").args(["-w", "-F", "af", selector]).arg(path).output()?;
+    Ok(output.stdout.split(|byte| *byte == b'\n').any(|line| fields.contains(&line)))
 }
 
 /// macOS grants leases only to processes with a private entitlement.
-pub(crate) fn has_lease_conflict(_file: &File) -> io::Result<bool> {
-    Ok(false)
+pub(crate) fn probe_lease(_file: &File) -> io::Result<LeaseOutcome> {
+    Ok(LeaseOutcome::Unavailable)
+}
+
+/// Does nothing: macOS has no such call, and [`start_mapping_search`] covers mappings.
+pub(crate) fn protect_dirty_pages(_file: &File, _offset: u64, _length: usize) -> io::Result<()> {
+    Ok(())
 }

@@ -16,7 +16,19 @@ use rustix::fs::{CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
 use crate::error::{IoContext, Result, StoreError};
-pub(crate) use system::{evict_cached_pages, has_lease_conflict, has_visible_writer, link_unnamed_file};
+pub(crate) use system::{
+    evict_cached_pages, has_visible_writer, link_unnamed_file, probe_lease, protect_dirty_pages, start_mapping_search,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(target_os = "macos", allow(dead_code))]
+pub(crate) enum LeaseOutcome {
+    /// Nothing on this machine can write to the file without opening it first.
+    Granted,
+    /// The file is open or mapped for writing.
+    Refused,
+    Unavailable,
+}
 
 /// In unit tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
 macro_rules! fail_if_injected {

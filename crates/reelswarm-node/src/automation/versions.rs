@@ -1,0 +1,71 @@
+//! Retracts a share of a watch that turns out to be the start of a longer export.
+//!
+//! Invariant: a share is retracted only after a `saved` share has been found to contain every byte of it.
+
+use std::collections::BTreeMap;
+
+use reelswarm_crypto::FileId;
+use reelswarm_store::{PlaintextReader, is_continuation};
+use serde::{Deserialize, Serialize};
+
+use crate::blocking::run_blocking;
+use crate::control::{Control, FileLookup, ShareState};
+use crate::error::NodeError;
+
+/// For each name, the shares that have not been compared with their successors, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ShareVersions(BTreeMap<String, Vec<FileId>>);
+
+impl ShareVersions {
+    pub fn add_share(&mut self, control: &Control, file_id: FileId) {
+        if let FileLookup::Shared(info) = control.get_file(file_id) {
+            self.0.entry(info.name).or_default().push(file_id);
+        }
+    }
+
+    pub fn retain_names(&mut self, is_present: impl Fn(&str) -> bool) {
+        self.0.retain(|name, file_ids| file_ids.len() > 1 || is_present(name));
+    }
+
+    /// Compares each share with its successor once that is saved. Returns whether `self` has changed.
+    pub async fn retract_premature_shares(&mut self, control: &Control) -> Result<bool, NodeError> {
+        let mut has_changed = false;
+        for file_ids in self.0.values_mut() {
+            while let [earlier_id, later_id, ..] = file_ids[..] {
+                if matches!(control.get_file(later_id), FileLookup::Withdrawn | FileLookup::Conflicted) {
+                    file_ids.remove(1);
+                } else if control.get_share_status(later_id).is_ok_and(|status| status.state == ShareState::Saved) {
+                    if is_premature(control, earlier_id, later_id).await? {
+                        control.retract_file(earlier_id).await?;
+                        tracing::info!(%earlier_id, %later_id, "a watch retracted a share whose export had continued");
+                    }
+                    file_ids.remove(0);
+                } else {
+                    break;
+                }
+                has_changed = true;
+            }
+        }
+        Ok(has_changed)
+    }
+}
+
+/// Reads this device's copies, since the source may have changed again. Returns false if one is missing or damaged.
+async fn is_premature(control: &Control, earlier_id: FileId, later_id: FileId) -> Result<bool, NodeError> {
+    let kind = match [earlier_id, later_id].map(|file_id| control.get_file(file_id)) {
+        [FileLookup::Shared(earlier), FileLookup::Shared(later)] if earlier.kind == later.kind => later.kind,
+        _ => return Ok(false),
+    };
+    let (keys, store) =
+        (control.unwrap_file_key(earlier_id)?.zip(control.unwrap_file_key(later_id)?), control.store().clone());
+    run_blocking(move || {
+        let copies = store.open_copy(earlier_id)?.zip(store.open_copy(later_id)?);
+        let Some(((earlier, later), (earlier_key, later_key))) = copies.zip(keys) else { return Ok(false) };
+        let (earlier, later) = (PlaintextReader::new(&earlier, &earlier_key), PlaintextReader::new(&later, &later_key));
+        match is_continuation(kind, earlier, later) {
+            Err(error) if error.is_damage() => Ok(false),
+            result => result,
+        }
+    })
+    .await
+}

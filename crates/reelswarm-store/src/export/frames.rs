@@ -1,0 +1,108 @@
+//! Whether an image has all the data that its header announces, or its trailer.
+
+use std::io;
+
+use super::reader::{MAX_ELEMENT_COUNT, MediaReader};
+
+/// Ends JPEG and JPEG 2000 data, whose entropy coders never produce it.
+const END_MARKER: &[u8] = b"\xff\xd9";
+
+/// DPX and Cineon, with the file's size at `field_offset`. All ones mean that the size is undefined.
+pub(super) fn has_declared_size(reader: MediaReader, field_offset: u64) -> io::Result<bool> {
+    let declared_bytes = reader.read_integer(field_offset, 4)?;
+    Ok(declared_bytes <= reader.size_bytes || declared_bytes == u32::MAX.into())
+}
+
+pub(super) fn is_complete_png(reader: MediaReader) -> io::Result<bool> {
+    Ok(reader.find_trailer(b"IEND\xae\x42\x60\x82", 0)?.is_some())
+}
+
+pub(super) fn is_complete_jpeg_2000(reader: MediaReader) -> io::Result<bool> {
+    Ok(reader.find_trailer(END_MARKER, 0)?.is_some())
+}
+
+/// Skips the segments before the scan, since a thumbnail in them has an end marker of its own.
+pub(super) fn is_complete_jpeg(reader: MediaReader) -> io::Result<bool> {
+    let mut offset = 2;
+    for _ in 0..MAX_ELEMENT_COUNT {
+        if !matches!(reader.read_array(offset)?, [0xff, 0xc0..=0xcf | 0xdb..=0xfe]) {
+            break;
+        }
+        offset = reader.skip_bytes(offset + 2, reader.read_integer(offset + 2, 2)?)?;
+    }
+    Ok(reader.find_trailer(END_MARKER, offset)?.is_some())
+}
+
+/// TIFF and DNG: the first image file directory and its last strip or tile. A writer may put either one last.
+pub(super) fn is_complete_tiff(reader: MediaReader) -> io::Result<bool> {
+    const OFFSET_TAGS: [u64; 2] = [273, 324];
+    const BYTE_COUNT_TAGS: [u64; 2] = [279, 325];
+    const SHORT_TYPE: u64 = 3;
+    let directory_offset = reader.read_integer(4, 4)?;
+    if directory_offset == 0 {
+        return Ok(false);
+    }
+    let (entry_count, mut data_end) = (reader.read_integer(directory_offset, 2)?, 0);
+    reader.skip_bytes(directory_offset, 2 + 12 * entry_count + 4)?;
+    for entry in (0..entry_count).map(|index| directory_offset + 2 + 12 * index) {
+        let tag = reader.read_integer(entry, 2)?;
+        if OFFSET_TAGS.contains(&tag) || BYTE_COUNT_TAGS.contains(&tag) {
+            let value_bytes = if reader.read_integer(entry + 2, 2)? == SHORT_TYPE { 2 } else { 4 };
+            let array_bytes = value_bytes * reader.read_integer(entry + 4, 4)?.max(1);
+            let array_offset = if array_bytes <= 4 { entry + 8 } else { reader.read_integer(entry + 8, 4)? };
+            data_end += reader.read_integer(array_offset + array_bytes - value_bytes, value_bytes)?;
+        }
+    }
+    Ok(entry_count > 0 && data_end <= reader.size_bytes)
+}
+
+/// OpenEXR. The offset table follows the headers, and is zero until the writer closes the file.
+pub(super) fn is_complete_exr(reader: MediaReader) -> io::Result<bool> {
+    const TILED_FLAG: u64 = 0x200;
+    const DEEP_FLAG: u64 = 0x800;
+    const MULTIPART_FLAG: u64 = 0x1000;
+    let flags = reader.read_integer(4, 4)?;
+    let (is_multipart, mut has_tiles, mut offset) = (flags & MULTIPART_FLAG != 0, false, 8);
+    for _ in 0..MAX_ELEMENT_COUNT {
+        // An attribute has a name, a type name, a size and a value. An empty name ends a header.
+        let type_offset = skip_exr_name(reader, offset)?;
+        if type_offset > offset + 1 {
+            has_tiles |= reader.read_array(offset)? == *b"tiles\0";
+            let size_offset = skip_exr_name(reader, type_offset)?;
+            offset = reader.skip_bytes(size_offset + 4, reader.read_integer(size_offset, 4)?)?;
+        } else if is_multipart && reader.read_array(type_offset)? != [0] {
+            offset = type_offset;
+        } else {
+            offset = type_offset + u64::from(is_multipart);
+            break;
+        }
+    }
+    // The table ends where the first chunk starts.
+    let (mut first_chunk, mut last_chunk) = (u64::MAX, 0);
+    for entry in (offset..).step_by(8).take(MAX_ELEMENT_COUNT) {
+        if entry >= first_chunk {
+            break;
+        }
+        let chunk = reader.read_integer(entry, 8)?;
+        (first_chunk, last_chunk) = (first_chunk.min(chunk), last_chunk.max(chunk));
+    }
+    if first_chunk == 0 || last_chunk >= reader.size_bytes {
+        return Ok(false);
+    } else if flags & DEEP_FLAG != 0 || (is_multipart && has_tiles) {
+        // The layout of the last chunk depends on its part, so the table has to suffice.
+        return Ok(true);
+    }
+    let coordinate_bytes = if flags & TILED_FLAG == 0 { 4 } else { 16 };
+    let size_offset = last_chunk + 4 * u64::from(is_multipart) + coordinate_bytes;
+    reader.skip_bytes(size_offset + 4, reader.read_integer(size_offset, 4)?).map(|_| true)
+}
+
+/// Returns the offset after a name of at most 255 bytes and its terminator. At least 8 bytes follow every name.
+fn skip_exr_name(reader: MediaReader, offset: u64) -> io::Result<u64> {
+    for block_offset in (offset..offset + 256).step_by(8) {
+        if let Some(index) = reader.read_array::<8>(block_offset)?.iter().position(|byte| *byte == 0) {
+            return Ok(block_offset + index as u64 + 1);
+        }
+    }
+    Err(io::ErrorKind::UnexpectedEof.into())
+}

@@ -1,0 +1,106 @@
+//! Detects an export that has stopped changing but is not finished.
+
+mod containers;
+mod frames;
+mod reader;
+mod sequence;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use self::reader::MediaReader;
+use crate::error::{IoContext, Result};
+use crate::platform::{self, LeaseOutcome};
+use crate::source::{open_for_reading, scan_tree};
+
+/// Programs rename files with these extensions when they have finished.
+const TEMPORARY_EXTENSIONS: &[&str] = &["tmp", "part", "partial", "crdownload", "download"];
+const CONTAINER_EXTENSIONS: &[&str] = &["aif", "aiff", "avi", "m4a", "m4v", "mkv", "mov", "mp4", "mxf", "wav", "webm"];
+const FRAME_EXTENSIONS: &[&str] =
+    &["ari", "cin", "dng", "dpx", "exr", "j2c", "j2k", "jp2", "jpeg", "jpg", "png", "tga", "tif", "tiff"];
+/// The playlists of HLS and DASH.
+const PLAYLIST_EXTENSIONS: &[&str] = &["m3u8", "mpd"];
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum ExportState {
+    Finished,
+    OpenForWriting,
+    /// This file is truncated, is a placeholder, or lacks what its format has last. Its writer is not visible, or has
+    /// failed.
+    IncompleteFile(PathBuf),
+    /// Frames before and after this path exist.
+    MissingFrame(PathBuf),
+}
+
+pub fn has_temporary_name(path: &Path) -> bool {
+    has_extension(path, TEMPORARY_EXTENSIONS)
+}
+
+/// Inspects the file `path`, or every file below the directory `path`.
+pub fn inspect_export(path: &Path) -> Result<ExportState> {
+    let root = fs::canonicalize(path).add_context("open", path)?;
+    if platform::has_visible_writer(&root).add_context("list the writers of", path)? {
+        return Ok(ExportState::OpenForWriting);
+    }
+    let file_paths = list_regular_files(root)?;
+    if let Some(frame_path) = sequence::find_missing_frame(&file_paths) {
+        return Ok(ExportState::MissingFrame(frame_path));
+    }
+    let has_playlist = file_paths.iter().any(|path| has_extension(path, PLAYLIST_EXTENSIONS));
+    for file_path in file_paths {
+        let file = open_for_reading(&file_path).add_context("open", &file_path)?;
+        if platform::probe_lease(&file).add_context("test for writers of", &file_path)? == LeaseOutcome::Refused {
+            return Ok(ExportState::OpenForWriting);
+        } else if !is_complete_file(&file, &file_path, has_playlist).add_context("read", &file_path)? {
+            return Ok(ExportState::IncompleteFile(file_path));
+        }
+    }
+    Ok(ExportState::Finished)
+}
+
+fn list_regular_files(root: PathBuf) -> Result<Vec<PathBuf>> {
+    if !root.is_dir() {
+        return Ok(vec![root]);
+    }
+    let entries = scan_tree(&root, Metadata::is_file)?.into_iter().filter(|(_, is_file)| *is_file);
+    Ok(entries.map(|(entry, _)| root.join(entry.relative_path())).collect())
+}
+
+/// The signature selects the format. A file of an unknown format counts as complete.
+fn is_complete_file(file: &File, path: &Path, has_playlist: bool) -> io::Result<bool> {
+    let reader = MediaReader::new(file)?;
+    let signature = reader.read_signature()?;
+    let [first_word, second_word, third_word, _] = signature.as_chunks::<4>().0 else {
+        unreachable!("it has 16 bytes")
+    };
+    let result = match (first_word, second_word, third_word) {
+        _ if has_temporary_name(path) => Ok(false),
+        // A renderer reserves a frame with an empty file, and some writers fill in the header last.
+        _ if signature == [0; 16] => {
+            Ok(!has_extension(path, CONTAINER_EXTENSIONS) && !has_extension(path, FRAME_EXTENSIONS))
+        }
+        _ if signature.starts_with(containers::MXF_HEADER_KEY) => containers::is_complete_mxf(reader),
+        ([0, 0, ..], b"ftyp" | b"wide", _) => containers::is_complete_movie(reader, has_playlist),
+        (b"RIFF" | b"RF64" | b"BW64", _, b"WAVE" | b"AVI ") => containers::is_complete_iff(reader.to_little_endian()),
+        (b"FORM", _, b"AIFF" | b"AIFC") => containers::is_complete_iff(reader),
+        (b"\x1a\x45\xdf\xa3", ..) => containers::is_complete_matroska(reader),
+        (b"SDPX", ..) => frames::has_declared_size(reader, 16),
+        (b"XPDS", ..) => frames::has_declared_size(reader.to_little_endian(), 16),
+        (b"\x80\x2a\x5f\xd7", ..) => frames::has_declared_size(reader, 20),
+        (b"v/1\x01", ..) => frames::is_complete_exr(reader.to_little_endian()),
+        (b"MM\0*", ..) => frames::is_complete_tiff(reader),
+        (b"II*\0", ..) => frames::is_complete_tiff(reader.to_little_endian()),
+        (b"\x89PNG", ..) => frames::is_complete_png(reader),
+        ([0xff, 0xd8, 0xff, 0xc0..=0xfe], ..) => frames::is_complete_jpeg(reader),
+        (b"\xff\x4f\xff\x51", ..) | (b"\0\0\0\x0c", b"jP  ", _) => frames::is_complete_jpeg_2000(reader),
+        _ => Ok(true),
+    };
+    result.or_else(|error| if error.kind() == io::ErrorKind::UnexpectedEof { Ok(false) } else { Err(error) })
+}
+
+fn has_extension(path: &Path, extensions: &[&str]) -> bool {
+    path.extension().is_some_and(|actual| extensions.iter().any(|expected| actual.eq_ignore_ascii_case(expected)))
+}

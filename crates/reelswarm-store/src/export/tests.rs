@@ -1,0 +1,170 @@
+use std::os::unix::fs::FileExt;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::*;
+use crate::test_support::{list_names, mutate_bytes};
+
+const MEDIA_ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/media.tar.gz");
+
+fn encode_box(box_type: &str, payload_bytes: u32) -> Vec<u8> {
+    [&(8 + payload_bytes).to_be_bytes(), box_type.as_bytes(), &vec![7; payload_bytes as usize]].concat()
+}
+
+fn is_incomplete(content: &[u8]) -> bool {
+    let file = tempfile::tempfile().unwrap();
+    file.write_all_at(content, 0).unwrap();
+    !is_complete_file(&file, Path::new("export"), false).unwrap()
+}
+
+/// Returns the names and contents of the files that ffmpeg wrote. `state` is `finished` or `killed`.
+fn load_samples(state: &str) -> Vec<(String, Vec<u8>)> {
+    let directory = tempfile::tempdir().unwrap();
+    let status =
+        std::process::Command::new("tar").args(["-xzf", MEDIA_ARCHIVE_PATH, state]).current_dir(&directory).status();
+    assert!(status.unwrap().success());
+    let path = directory.path().join(state);
+    list_names(&path).into_iter().map(|name| (name.display().to_string(), fs::read(path.join(name)).unwrap())).collect()
+}
+
+#[test]
+fn finished_exports_are_complete_and_interrupted_ones_are_not() {
+    for (state, expected_count) in [("finished", 22), ("killed", 11)] {
+        let samples = load_samples(state);
+        assert_eq!(samples.len(), expected_count);
+        for (name, content) in samples {
+            assert_eq!(is_incomplete(&content), state == "killed", "{state}/{name}");
+        }
+    }
+}
+
+#[test]
+fn partial_copies_are_incomplete() {
+    for (name, content) in load_samples("finished") {
+        for length in (32..content.len()).step_by(content.len() / 50).chain([content.len() - 2]) {
+            assert!(is_incomplete(&content[..length]), "{name} with {length} of {} bytes", content.len());
+        }
+    }
+}
+
+#[test]
+fn damaged_headers_cause_no_panic_or_error() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for (name, content) in load_samples("finished") {
+        let (header, remainder) = content.split_at(100);
+        let mutations = (0..100).map(|_| [&mutate_bytes(header, &mut rng), remainder].concat());
+        assert!(mutations.filter(|content| is_incomplete(content)).count() < 100, "{name}");
+    }
+}
+
+#[test]
+fn unusual_but_finished_forms_are_complete() {
+    let samples = std::collections::BTreeMap::from_iter(load_samples("finished"));
+    for (name, trailer) in [
+        ("pcm.wav", &b"ID3\x04 and its frames"[..]),
+        ("pcm.wav", b"LIST\x04\0\0\0INFO"),
+        ("op1a.mxf", &[0; 500]),
+        ("frame.jpg", &[0; 40_000]),
+    ] {
+        assert!(!is_incomplete(&[&samples[name], trailer].concat()), "{name}");
+    }
+    // The last field of the optional random index pack is its length.
+    let streamed = &samples["streamed.mxf"];
+    let index_bytes = u32::from_be_bytes(*streamed.last_chunk().unwrap()) as usize;
+    assert!(!is_incomplete(&streamed[..streamed.len() - index_bytes]));
+}
+
+#[test]
+fn placeholders_and_preallocated_files_are_incomplete() {
+    let movie = [encode_box("ftyp", 12), encode_box("moov", 12), b"\0\0\0\0mdat".to_vec()].concat();
+    for (name, content, size_bytes, expected) in [
+        ("shot.0001.EXR", &b""[..], 0, false),
+        ("shot.0001.exr.tmp", b"frame", 5, false),
+        ("cut.mxf", b"", 1 << 20, false),
+        ("cut.mov", &movie, 16 << 20, false),
+        ("mix.wav", b"RIFF\x0c\0\0\0WAVEdata", 20, false),
+        ("mix.wav", b"RIFF\x0c\0\0\0WAVEdata", 1000, false),
+        ("notes.txt", b"", 0, true),
+    ] {
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(content, 0).and_then(|()| file.set_len(size_bytes)).unwrap();
+        assert_eq!(is_complete_file(&file, Path::new(name), false).unwrap(), expected, "{name}");
+    }
+}
+
+#[test]
+fn fragmented_movie_needs_no_trailer_beside_a_playlist() {
+    let file = tempfile::tempfile().unwrap();
+    file.write_all_at(b"\0\0\0\x08ftyp\0\0\0\x10moov\0\0\0\x08mvex", 0).unwrap();
+    for has_playlist in [false, true] {
+        assert_eq!(is_complete_file(&file, Path::new("init.mp4"), has_playlist).unwrap(), has_playlist);
+    }
+}
+
+#[test]
+fn gaps_count_only_in_frame_sequences() {
+    for (names, expected) in [
+        ("a/s.0098.exr a/s.0099.exr a/s.0101.exr", Some("a/s.0100.exr")),
+        ("s1.DPX s3.DPX s7.DPX", Some("s5.DPX")),
+        ("s10.dpx s8.dpx s9.dpx", None),
+        ("s1.dpx s3.dpx s5.dpx", None),
+        ("a/s1.dpx a/s2.dpx b/s7.dpx a/t9.dpx a/s5.png", None),
+        ("still100.png still250.png still900.png", None),
+        ("take1.mov take2.mov take4.mov", None),
+        ("DCIM/1.jpg DCIM/2.jpg DCIM/4.jpg", None),
+        ("._s1.dpx ._s2.dpx ._s4.dpx", None),
+    ] {
+        let paths: Vec<_> = names.split(' ').map(PathBuf::from).collect();
+        assert_eq!(sequence::find_missing_frame(&paths), expected.map(PathBuf::from), "{names}");
+    }
+}
+
+#[test]
+fn movie_is_incomplete_until_it_has_its_index_and_media_data() {
+    let [header, media, index] = ["ftyp", "mdat", "moov"].map(|box_type| encode_box(box_type, 12));
+    let large_media = [&[0, 0, 0, 1][..], b"mdat", &20_u64.to_be_bytes(), b"data"].concat();
+    for (boxes, min_length) in
+        [([&header, &media, &index], 8), ([&header, &large_media, &index], 8), ([&header, &index, &media], 48)]
+    {
+        let movie = boxes.map(Vec::as_slice).concat();
+        assert!((min_length..movie.len()).all(|length| is_incomplete(&movie[..length])));
+        for trailer in [&b""[..], &[0; 3], &[0; 100], b"metadata of the camera"] {
+            assert!(!is_incomplete(&[&movie, trailer].concat()));
+        }
+    }
+    assert!(is_incomplete(&[&header[..], &[0; 4], b"mdat", &index].concat()));
+    assert!([&b""[..], b"The wide shot", &[0; 100]].into_iter().all(|content| !is_incomplete(content)));
+}
+
+/// A descriptor in a socket's queue is in no process's table, like that of another user or of the NFS server.
+#[test]
+#[cfg(target_os = "linux")]
+fn writer_without_a_visible_descriptor_is_detected() {
+    use std::os::fd::AsFd;
+
+    use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+
+    let (writer, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+    let (sender, _receiver) = std::os::unix::net::UnixStream::pair().unwrap();
+    let (descriptors, mut space) = ([writer.as_fd()], [std::mem::MaybeUninit::uninit(); 64]);
+    let mut ancillary_data = SendAncillaryBuffer::new(&mut space);
+    assert!(ancillary_data.push(SendAncillaryMessage::ScmRights(&descriptors)));
+    sendmsg(&sender, &[io::IoSlice::new(b"x")], &mut ancillary_data, SendFlags::empty()).unwrap();
+    drop(writer);
+    assert_eq!(inspect_export(&path).unwrap(), ExportState::OpenForWriting);
+}
+
+/// The default signal of a lease break would terminate the test process.
+#[test]
+fn concurrent_open_for_writing_succeeds() {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    let reader = File::open(&path).unwrap();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| (0..20_000).all(|_| File::options().write(true).open(&path).is_ok()));
+        while !writer.is_finished() {
+            platform::probe_lease(&reader).unwrap();
+        }
+        assert!(writer.join().unwrap());
+    });
+}
