@@ -39,7 +39,9 @@ would then count as new.
 
 Of 11 kinds of export during which ffmpeg was killed, all are held, and 22 finished files pass. The status of an MXF
 header turned out to be useless: ffmpeg leaves it open in a finished file that it wrote to a pipe. Only the footer counts.
-No file from an editing application or a camera was available.
+A daemon also shared 19 files from Pillow, tifffile, OpenEXR, libsndfile and Python's `wave`, and held each one cut to 90%.
+It holds a finished WAV or Matroska file that ffmpeg wrote to a pipe, and shares a killed CAF or MPEG-TS export, which it
+does not check. No file from an editing application or a camera was available.
 
 The fingerprint that prevents a second share omits ctimes and `.DS_Store`, so that a change of
 permissions or a look in Finder does not send 60 GB to every subscriber again.

@@ -35,7 +35,11 @@ impl ShareVersions {
                 if matches!(control.get_file(later_id), FileLookup::Withdrawn | FileLookup::Conflicted) {
                     file_ids.remove(1);
                 } else if control.get_share_status(later_id).is_ok_and(|status| status.state == ShareState::Saved) {
-                    if is_premature(control, earlier_id, later_id).await? {
+                    // A copy that stays unreadable must not stop the watch.
+                    let result = is_premature(control, earlier_id, later_id).await.inspect_err(|error| {
+                        tracing::warn!(%earlier_id, %later_id, %error, "a watch cannot compare two shares");
+                    });
+                    if result == Ok(true) {
                         control.retract_file(earlier_id).await?;
                         tracing::info!(%earlier_id, %later_id, "a watch retracted a share whose export had continued");
                     }
@@ -50,7 +54,7 @@ impl ShareVersions {
     }
 }
 
-/// Reads this device's copies, since the source may have changed again. Returns false if one is missing or damaged.
+/// Reads this device's copies, since the source may have changed again. Returns false if one is missing.
 async fn is_premature(control: &Control, earlier_id: FileId, later_id: FileId) -> Result<bool, NodeError> {
     let kind = match [earlier_id, later_id].map(|file_id| control.get_file(file_id)) {
         [FileLookup::Shared(earlier), FileLookup::Shared(later)] if earlier.kind == later.kind => later.kind,
@@ -62,10 +66,7 @@ async fn is_premature(control: &Control, earlier_id: FileId, later_id: FileId) -
         let copies = store.open_copy(earlier_id)?.zip(store.open_copy(later_id)?);
         let Some(((earlier, later), (earlier_key, later_key))) = copies.zip(keys) else { return Ok(false) };
         let (earlier, later) = (PlaintextReader::new(&earlier, &earlier_key), PlaintextReader::new(&later, &later_key));
-        match is_continuation(kind, earlier, later) {
-            Err(error) if error.is_damage() => Ok(false),
-            result => result,
-        }
+        is_continuation(kind, earlier, later)
     })
     .await
 }
