@@ -204,6 +204,7 @@ impl Engine {
     }
 
     fn handle_message(&mut self, peer: DeviceId, message: SwarmMessage) {
+        self.transfers.context.transport.charge_peer(peer, message.compute_cost());
         if let SwarmMessage::FetcherCount(swarm_id, count) = message {
             for (.., reply) in self.count_requests.extract_if(.., |request| (request.0, request.1) == (swarm_id, peer))
             {
@@ -214,6 +215,7 @@ impl Engine {
     }
 
     fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, signature: Signature, ciphertext: PooledBuffer) {
+        self.transfers.context.transport.charge_peer(peer, header.compute_cost());
         if let Some(file) = self.files.get_mut(&header.swarm_id)
             && ciphertext.len() <= file.session.copy.layout().piece_bytes() + TAG_BYTES
             && self.swarm.handle_piece(peer, header, self.now)

@@ -81,6 +81,7 @@ async fn read_frames(
         let (kind, mut bytes) = read_frame(&mut reader, &EXPECTED_KINDS, on_progress).await?;
         open_payload(&mut cipher, &mut reader, kind, &mut bytes).await?;
         shared.received_bytes.messages.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        shared.rate_limiters.wait_for_message_budget(peer, bytes.len()).await;
         let is_delivered = match kind {
             FrameKind::Control => shared.control_events.send(LinkEvent::Message(peer, bytes)).await.is_ok(),
             FrameKind::Swarm => shared.swarm_events.send(SwarmEvent::Message(peer, bytes)).await.is_ok(),

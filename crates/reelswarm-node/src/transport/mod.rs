@@ -36,6 +36,7 @@ use reelswarm_store::PooledBuffer;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
 
 pub(crate) use self::event_loop::spawn_on_event_loop;
 use self::frame::FrameKind;
@@ -185,6 +186,11 @@ impl Transport {
 
     pub fn send_piece(&self, peer: DeviceId, piece_bytes: usize, piece: Arc<dyn OutgoingPiece>) {
         link::with_link(&self.0, peer, |link| link.queue_piece(piece_bytes, piece));
+    }
+
+    /// Takes `cost` units from the message budget of `peer`, in addition to the cost of the frame itself.
+    pub fn charge_peer(&self, peer: DeviceId, cost: usize) {
+        self.0.rate_limiters.charge_peer(peer, cost, Instant::now());
     }
 
     /// Closes the link to `peer` at once, discarding whatever is queued.

@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -9,7 +10,7 @@ use super::handshake::{Hello, HelloReply, WIRE_VERSION, dial_peer};
 use super::*;
 
 /// Only ends a test that would otherwise hang.
-const TEST_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct StaticDirectory(Mutex<BTreeMap<DeviceId, String>>);
@@ -216,6 +217,34 @@ async fn check_peer_disconnection(should_send_frame: bool) {
     // Returns, with or without an error, only once `first` has closed the socket.
     drop(tokio::io::copy(&mut stream, &mut tokio::io::sink()).await);
     assert!(first.transport.list_peers().is_empty());
+}
+
+#[test]
+fn message_budget_allows_a_burst_and_refills_at_the_stated_rate() {
+    let (limiters, now) = (RateLimiters::new(RateLimits::default()), Instant::now());
+    let (peer, second) = (DeviceId::from_bytes([1; 32]), Duration::from_secs(1));
+    assert_eq!(limiters.charge_peer(peer, 100_000, now), now);
+    assert_eq!(limiters.charge_peer(peer, 50_000, now), now + second);
+    assert_eq!(limiters.charge_peer(peer, 150_000, now + 60 * second), now + 61 * second);
+}
+
+#[tokio::test]
+async fn peer_over_its_message_budget_is_not_read_even_after_reconnecting() {
+    let (mut receiver, mut flooder) = start_pair().await;
+    let other = Endpoint::start(3).await;
+    receiver.admit(&other);
+    other.admit(&receiver);
+    flooder.transport.send_control(receiver.id, vec![1]);
+    assert_eq!(receiver.receive_message().await, [1]);
+    receiver.transport.charge_peer(flooder.id, usize::MAX);
+    receiver.transport.disconnect(flooder.id);
+    flooder.wait_for_disconnect().await;
+
+    flooder.transport.send_control(receiver.id, vec![2]);
+    assert!(matches!(flooder.events.control.recv().await, Some(LinkEvent::Connected(_))));
+    other.transport.send_control(receiver.id, vec![3]);
+    assert_eq!(receiver.receive_message().await, [3]);
+    assert!(receiver.events.control.is_empty());
 }
 
 #[tokio::test]

@@ -20,6 +20,12 @@ impl From<FileId> for SwarmId {
 /// The `speed` that a fetcher with a slow uplink announces. Every measured speed is higher.
 pub const SLOW_UPLINK_SPEED: u32 = 1;
 
+/// Opening an exchange may open a stored copy, and encodes all its pieces.
+const OPEN_COST: usize = 200;
+/// A coordinator scans its site's fetchers.
+const COORDINATION_COST: usize = 20;
+const PIECES_PER_COST_UNIT: usize = 1024;
+
 /// The importer of each stripe in one site, or `None` if the site has no fetcher.
 pub type ImporterTable = Option<Box<[DeviceId; STRIPE_COUNT]>>;
 
@@ -53,6 +59,19 @@ pub enum SwarmMessage {
     FetcherCount(SwarmId, u32),
 }
 
+impl SwarmMessage {
+    /// Returns how much of its sender's rate limit the message takes, in units of about one piece selection.
+    pub fn compute_cost(&self) -> usize {
+        match self {
+            Self::Open { update, .. } => OPEN_COST + update.compute_cost(),
+            Self::Update(_, update) => update.compute_cost(),
+            Self::Assignment(_, assignment) => COORDINATION_COST + OPEN_COST * assignment.peers.len(),
+            Self::Announce { .. } | Self::Importers { .. } => COORDINATION_COST,
+            Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) => 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Update {
     /// The pieces that the sender has stored since its last message to this peer.
@@ -68,6 +87,12 @@ pub struct Update {
     pub send_time: Timestamp,
     /// How long the receiver's latest message or piece waited in queues on its way to the sender.
     pub queueing_ms: u16,
+}
+
+impl Update {
+    fn compute_cost(&self) -> usize {
+        self.offers.len() + self.answers.len() + self.new_pieces.count_pieces() / PIECES_PER_COST_UNIT
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +112,13 @@ pub struct PieceHeader {
     pub is_offer: bool,
     pub send_time: Timestamp,
     pub new_pieces: PieceRuns,
+}
+
+impl PieceHeader {
+    /// As [`SwarmMessage::compute_cost`].
+    pub fn compute_cost(&self) -> usize {
+        self.new_pieces.count_pieces() / PIECES_PER_COST_UNIT
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -142,14 +142,21 @@ impl PieceRuns {
 
     /// Returns the indexes that are below `piece_count`.
     pub fn decode(&self, piece_count: u32) -> impl Iterator<Item = u32> + '_ {
+        self.decode_runs().flat_map(move |run| run.start..run.end.min(piece_count))
+    }
+
+    pub fn count_pieces(&self) -> usize {
+        self.decode_runs().map(|run| run.len()).sum()
+    }
+
+    fn decode_runs(&self) -> impl Iterator<Item = Range<u32>> + '_ {
         let (mut numbers, mut end) = (self.0.iter(), 0u32);
         std::iter::from_fn(move || {
             let number = numbers.next()?;
             let start = end.saturating_add(number / 2);
             end = start.saturating_add(if number % 2 == 1 { numbers.next()?.saturating_add(2) } else { 1 });
-            Some(start..end.min(piece_count))
+            Some(start..end)
         })
-        .flatten()
     }
 }
 

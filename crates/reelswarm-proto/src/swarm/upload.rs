@@ -68,6 +68,19 @@ impl Peer {
         (self.useful_pieces.len() as usize).saturating_sub(self.sent_offers.len())
     }
 
+    fn record_offer(&mut self, suggested_index: Option<u32>, stored_order: &[u32], deadline: Duration, now: Duration) {
+        self.sent_offers.push_back(SentOffer {
+            time: now,
+            announced_count: stored_order.len(),
+            suggested_index,
+            deadline,
+        });
+    }
+
+    fn delay_offers(&mut self, now: Duration) {
+        self.next_offer_time = now + self.answer_latency.0.mul_f64(DECLINE_BACKOFF);
+    }
+
     fn can_take_offer(&self, now: Duration) -> bool {
         self.count_unoffered_pieces() > 0 && now >= self.next_offer_time && !self.has_late_upload(now)
     }
@@ -82,12 +95,7 @@ impl Exchange {
         {
             for peer in self.peers.iter_mut().filter(|peer| peer.count_upload_slots() == 0 && peer.can_take_offer(now))
             {
-                peer.sent_offers.push_back(SentOffer {
-                    time: now,
-                    deadline: Duration::ZERO,
-                    announced_count: self.stored_order.len(),
-                    suggested_index: None,
-                });
+                peer.record_offer(None, &self.stored_order, Duration::ZERO, now);
                 peer.pending_update.offers.push(None);
             }
         }
@@ -132,14 +140,12 @@ impl Exchange {
             Answer::Claim(index) if !self.stored_pieces.contains(index) => return Err(ProtocolViolation),
             Answer::Claim(index) => self.send_piece(peer_index, index, context),
             Answer::NothingNeeded => {
-                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(DECLINE_BACKOFF);
+                peer.delay_offers(context.now);
                 peer.needs_relay = false;
                 peer.useful_pieces.clear();
                 self.stored_order[offer.announced_count..].iter().for_each(|index| peer.add_useful_piece(*index));
             }
-            Answer::Busy => {
-                peer.next_offer_time = context.now + peer.answer_latency.0.mul_f64(DECLINE_BACKOFF);
-            }
+            Answer::Busy => peer.delay_offers(context.now),
         }
         Ok(())
     }
@@ -172,12 +178,7 @@ impl Exchange {
             };
             load.add(self.is_mesh_upload(&self.peers[peer_index]), 1);
             let peer = &mut self.peers[peer_index];
-            peer.sent_offers.push_back(SentOffer {
-                time: now,
-                announced_count: self.stored_order.len(),
-                suggested_index,
-                deadline: self.upload.compute_deadline(now),
-            });
+            peer.record_offer(suggested_index, &self.stored_order, self.upload.compute_deadline(now), now);
             peer.pending_update.offers.push(suggested_index);
         }
     }
@@ -242,13 +243,7 @@ impl Exchange {
             && peer.count_unoffered_pieces() > 0
             && !context.rng.random_bool(rotation_probability);
         if is_offer {
-            let announced_count = self.stored_order.len();
-            peer.sent_offers.push_back(SentOffer {
-                time: now,
-                announced_count,
-                suggested_index: None,
-                deadline: self.upload.compute_deadline(now),
-            });
+            peer.record_offer(None, &self.stored_order, self.upload.compute_deadline(now), now);
         } else {
             peer.uploads.push_back(PieceInFlight { index, time: now });
         }
