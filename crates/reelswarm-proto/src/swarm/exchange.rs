@@ -10,6 +10,7 @@ use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 
 use super::Context;
 use super::download::Download;
+use super::export::Export;
 use super::message::{SwarmId, SwarmMessage, Update};
 use super::peer::Peer;
 use super::piece_set::{PieceRuns, PieceSet};
@@ -45,6 +46,7 @@ pub struct Exchange {
     pub peers: Vec<Peer>,
     pub upload: Upload,
     pub relay: Relay,
+    pub export: Export,
     pub download: Download,
     pub ban_end_times: BTreeMap<DeviceId, Duration>,
 }
@@ -61,6 +63,7 @@ impl Exchange {
             peers: Vec::new(),
             upload: Upload::new(layout),
             relay: Relay::new(layout),
+            export: Export::new(layout),
             download: Download::new(layout, now),
             ban_end_times: BTreeMap::new(),
         }
@@ -175,7 +178,7 @@ impl Exchange {
                 self.relay.unsent_pieces.remove(index);
             }
             if !peer.is_same_site {
-                self.relay.unexported_pieces.remove(index);
+                self.export.unexported_pieces.remove(index);
             }
         }
     }
@@ -185,15 +188,10 @@ impl Exchange {
         self.update_accepted_stripes();
         self.answer_offers(context);
         self.make_offers(context);
-        for peer in &mut self.peers {
+        for peer_index in 0..self.peers.len() {
+            let peer = &self.peers[peer_index];
             if peer.is_open && peer.pending_update != Update::default() {
-                let update = peer.take_update(
-                    &self.stored_order,
-                    self.upload.uplink.is_slow,
-                    self.download.downlink_delay.0,
-                    context.now,
-                );
-                context.send(peer.id, SwarmMessage::Update(self.swarm_id, update));
+                context.send(peer.id, SwarmMessage::Update(self.swarm_id, self.take_update(peer_index, context.now)));
             }
         }
     }
@@ -205,6 +203,7 @@ impl Exchange {
 
         self.monitor_uplink(now);
         self.release_withheld_pieces(now);
+        self.update_export(context);
         self.probe_peers(now);
         let piece_count = self.layout.piece_count();
         let is_holder = !self.is_fetching();
@@ -258,14 +257,19 @@ impl Exchange {
 
     fn send_open(&mut self, peer_index: usize, is_reply: bool, context: &mut Context<'_>) {
         self.update_accepted_stripes();
-        let peer = &mut self.peers[peer_index];
-        let update = peer.take_update(
-            &self.stored_order,
-            self.upload.uplink.is_slow,
-            self.download.downlink_delay.0,
-            context.now,
-        );
-        context
-            .send(peer.id, SwarmMessage::Open { file_id: self.file_id, is_reply, is_source: self.is_source, update });
+        let update = self.take_update(peer_index, context.now);
+        let message = SwarmMessage::Open { file_id: self.file_id, is_reply, is_source: self.is_source, update };
+        context.send(self.peers[peer_index].id, message);
+    }
+
+    fn take_update(&mut self, peer_index: usize, now: Duration) -> Update {
+        let (peer, downlink_delay) = (&mut self.peers[peer_index], self.download.downlink_delay.0);
+        Update {
+            new_pieces: peer.take_announcement(&self.stored_order),
+            has_slow_uplink: self.upload.uplink.is_slow,
+            send_time: now.into(),
+            queueing_ms: peer.inbound_delay.queueing_ms.saturating_sub(downlink_delay.as_millis() as u16),
+            ..std::mem::take(&mut peer.pending_update)
+        }
     }
 }

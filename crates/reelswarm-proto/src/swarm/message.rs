@@ -57,6 +57,8 @@ pub enum SwarmMessage {
     /// From any device to a coordinator, and the reply.
     CountFetchers(SwarmId),
     FetcherCount(SwarmId, u32),
+    /// From a source to the fetchers in its site, while it has pieces that no other site has.
+    Exporting(SwarmId),
 }
 
 impl SwarmMessage {
@@ -67,7 +69,7 @@ impl SwarmMessage {
             Self::Update(_, update) => update.compute_cost(),
             Self::Assignment(_, assignment) => COORDINATION_COST + OPEN_COST * assignment.peers.len(),
             Self::Announce { .. } | Self::Importers { .. } => COORDINATION_COST,
-            Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) => 0,
+            Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) | Self::Exporting(_) => 0,
         }
     }
 }

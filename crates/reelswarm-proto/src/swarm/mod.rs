@@ -10,11 +10,10 @@ mod delay;
 mod discovery;
 mod download;
 mod exchange;
+mod export;
 mod message;
-
 mod peer;
 mod piece_set;
-
 mod relay;
 mod rendezvous;
 mod selection;
@@ -264,6 +263,9 @@ impl<D: SwarmDirectory> Swarm<D> {
                 self.environment.create_context(now).send(peer, message);
             }
             SwarmMessage::FetcherCount(..) => {}
+            SwarmMessage::Exporting(swarm_id) => {
+                self.update_exchange(swarm_id, now, |exchange, _| exchange.handle_export_notice(peer, now));
+            }
             SwarmMessage::Leave(swarm_id) => {
                 self.coordinators.entry(swarm_id).and_modify(|coordinator| coordinator.remove_fetcher(peer));
             }

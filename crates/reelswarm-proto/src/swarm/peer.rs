@@ -119,20 +119,8 @@ impl Peer {
         }
     }
 
-    pub fn take_update(
-        &mut self,
-        stored_order: &[u32],
-        has_slow_uplink: bool,
-        downlink_delay: Duration,
-        now: Duration,
-    ) -> Update {
-        Update {
-            new_pieces: self.take_announcement(stored_order),
-            has_slow_uplink,
-            send_time: now.into(),
-            queueing_ms: self.inbound_delay.queueing_ms.saturating_sub(downlink_delay.as_millis() as u16),
-            ..std::mem::take(&mut self.pending_update)
-        }
+    pub fn reset_timeouts(&mut self, now: Duration) {
+        (self.last_needed_time, self.last_message_time) = (now, now);
     }
 
     /// Returns the pieces of `stored_order` that the peer has not been told, and marks them as told.

@@ -83,6 +83,10 @@ impl PieceSet {
         was_present
     }
 
+    pub fn intersects(&self, other: &Self) -> bool {
+        self.words().iter().zip(other.words()).any(|(word, other_word)| word & other_word != 0)
+    }
+
     pub fn find_last(&self) -> Option<u32> {
         let word_index =
             self.words[..if self.len > 0 { self.mixed_words.end } else { 0 }].iter().rposition(|word| *word != 0)?;

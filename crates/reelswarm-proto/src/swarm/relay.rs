@@ -24,26 +24,13 @@ const NEGLIGIBLE_LATENCY: Duration = Duration::from_millis(20);
 pub struct Relay {
     /// Pieces that no peer has or has been offered, or on an importer in the source's site, no other site.
     pub unsent_pieces: PieceSet,
-    /// On a source, the stored pieces that no peer in another site has or has been offered.
-    pub unexported_pieces: PieceSet,
-    /// Until this time, a source in this site still has new pieces, for which the site's uplink is reserved.
-    pub export_end_time: Duration,
     /// Pieces that are not offered to other sites yet, with the time at which they will be.
     withheld_pieces: VecDeque<(u32, Duration)>,
 }
 
 impl Relay {
     pub fn new(layout: PieceLayout) -> Self {
-        Self {
-            unsent_pieces: PieceSet::new(layout.piece_count()),
-            unexported_pieces: PieceSet::new(layout.piece_count()),
-            export_end_time: Duration::ZERO,
-            withheld_pieces: VecDeque::new(),
-        }
-    }
-
-    pub fn is_exporting(&self, now: Duration) -> bool {
-        now < self.export_end_time
+        Self { unsent_pieces: PieceSet::new(layout.piece_count()), withheld_pieces: VecDeque::new() }
     }
 
     /// Lets a piece be suggested again, unless the peer to which it was suggested has it.
@@ -56,12 +43,12 @@ impl Relay {
 
 impl Exchange {
     pub fn add_offerable_piece(&mut self, index: u32, now: Duration) {
-        if self.is_source || self.download.local_first_copies.contains(index) {
+        if self.is_source || (self.download.local_first_copies.contains(index) && !self.export.is_paused(now)) {
             self.relay.unsent_pieces.insert(index);
             if self.is_source {
-                self.relay.unexported_pieces.insert(index);
+                self.export.unexported_pieces.insert(index);
             } else {
-                self.relay.export_end_time = now + RELAY_DELAY;
+                self.export.reserve_uplink(now);
             }
         }
         let is_first_copy = self.is_source || self.download.first_copies.contains(index);
@@ -108,7 +95,7 @@ impl Exchange {
             self.relay.unsent_pieces.remove(index);
             let get_weight = |peer_index: &usize| {
                 let peer = &self.peers[*peer_index];
-                if self.is_mesh_upload(peer) { 0.0 } else { weigh_importer(peer, index) }
+                if self.is_mesh_upload(peer) { 0.0 } else { peer.compute_suggestion_weight(index) }
             };
             if let Ok(peer_index) = peer_indexes.choose_weighted(context.rng, get_weight) {
                 if !self.is_source {
@@ -122,32 +109,22 @@ impl Exchange {
                     self.relay.withheld_pieces.push_back((index, context.now + RELAY_DELAY));
                 }
                 if !self.peers[*peer_index].is_same_site {
-                    self.relay.unexported_pieces.remove(index);
+                    self.export.unexported_pieces.remove(index);
                 }
                 return Some((*peer_index, index));
             }
         }
         None
     }
-
-    /// The importers of this site export in ascending order, so a source with spare capacity starts at the end.
-    fn select_unexported_piece(&mut self, peer_indexes: &[usize], context: &mut Context<'_>) -> Option<(usize, u32)> {
-        let index = self.relay.unexported_pieces.find_last()?;
-        let get_weight = |peer_index: &usize| {
-            let peer = &self.peers[*peer_index];
-            if peer.is_same_site { 0.0 } else { weigh_importer(peer, index) }
-        };
-        let peer_index = peer_indexes.choose_weighted(context.rng, get_weight).ok()?;
-        self.relay.unexported_pieces.remove(index);
-        Some((*peer_index, index))
-    }
 }
 
-fn weigh_importer(peer: &Peer, index: u32) -> f64 {
-    let site_weight = if peer.is_same_site { SAME_SITE_WEIGHT } else { 1.0 };
-    let uplink_weight = if peer.has_slow_uplink { SLOW_UPLINK_WEIGHT } else { 1.0 };
-    let weight = site_weight * uplink_weight
-        / (1.0 + peer.count_upload_slots() as f64)
-        / (peer.answer_latency.0 + NEGLIGIBLE_LATENCY).as_secs_f64().powi(2);
-    if peer.useful_pieces.contains(index) { weight } else { 0.0 }
+impl Peer {
+    pub fn compute_suggestion_weight(&self, index: u32) -> f64 {
+        let site_weight = if self.is_same_site { SAME_SITE_WEIGHT } else { 1.0 };
+        let uplink_weight = if self.has_slow_uplink { SLOW_UPLINK_WEIGHT } else { 1.0 };
+        let weight = site_weight * uplink_weight
+            / (1.0 + self.count_upload_slots() as f64)
+            / (self.answer_latency.0 + NEGLIGIBLE_LATENCY).as_secs_f64().powi(2);
+        if self.useful_pieces.contains(index) { weight } else { 0.0 }
+    }
 }

@@ -169,7 +169,7 @@ impl Exchange {
                 Some((peer_index, index)) => (peer_index, Some(index)),
                 None => match eligible_indexes
                     .iter()
-                    .filter(|index| self.peers[**index].is_same_site || !self.relay.is_exporting(now))
+                    .filter(|index| self.peers[**index].is_same_site || !self.export.is_uplink_reserved(now))
                     .max_by_key(|index| rank_for_offer(&self.peers[**index]))
                 {
                     Some(peer_index) => (*peer_index, None),
@@ -237,7 +237,7 @@ impl Exchange {
         peer.useful_pieces.remove(index);
         peer.needs_relay |= !self.download.first_copies.contains(index);
         // The offer in a piece's header cannot suggest a piece.
-        let is_suggesting = self.is_source || self.relay.unsent_pieces.len() > 0 || self.relay.is_exporting(now);
+        let is_suggesting = self.is_source || self.relay.unsent_pieces.len() > 0 || self.export.is_uplink_reserved(now);
         let is_offer = (is_mesh || !is_suggesting)
             && load.has_room(is_mesh, window_size)
             && peer.count_unoffered_pieces() > 0
