@@ -10,6 +10,7 @@ mod schedule;
 mod tests;
 mod transport;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -29,10 +30,13 @@ const SIGNATURE_BYTES: usize = 64;
 /// A fetch starts up to this long after its fetcher arrives: the offer's gossip and the command take that long.
 const MAX_START_DELAY: Duration = Duration::from_millis(300);
 
+/// The daemon closes a copy after this long without a piece. A later request opens it as a source.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
+
 struct Directory {
     node_sites: Rc<[usize]>,
     own_index: usize,
-    sharer: usize,
+    holders: Rc<RefCell<Vec<DeviceId>>>,
 }
 
 fn to_device_id(node_index: usize) -> DeviceId {
@@ -55,7 +59,7 @@ impl SwarmDirectory for Directory {
     }
 
     fn list_holders(&self, _: FileId) -> Vec<DeviceId> {
-        vec![to_device_id(self.sharer)]
+        self.holders.borrow().clone()
     }
 
     fn list_site_devices(&self) -> Vec<Vec<DeviceId>> {
@@ -78,8 +82,17 @@ struct Node {
     swarm: Swarm<Directory>,
     stored_count: u32,
     finish_time: Option<Duration>,
+    last_piece_time: Duration,
     /// The peers whose connections timed out while this node slept.
     lost_peers: Vec<usize>,
+}
+
+impl Node {
+    fn serve_file(&mut self, file_id: FileId, layout: PieceLayout, now: Duration) {
+        let pieces: Vec<u32> = (0..layout.piece_count()).collect();
+        self.swarm.add_file(file_id, layout, &pieces, Role::Source, now);
+        self.last_piece_time = now;
+    }
 }
 
 struct Simulation {
@@ -87,6 +100,7 @@ struct Simulation {
     swarm_id: SwarmId,
     layout: PieceLayout,
     nodes: Vec<Node>,
+    holders: Rc<RefCell<Vec<DeviceId>>>,
     transport: Transport,
     now: Duration,
     schedule: Schedule<(usize, NodeEvent)>,
@@ -112,26 +126,27 @@ impl Simulation {
         let file_id = FileKey::generate(rng).compute_file_id(share_number);
         let topology = Topology::new(&plan.sites);
         let node_sites: Rc<[usize]> = topology.node_sites.as_slice().into();
+        let holders = Rc::new(RefCell::new(vec![share_number.device]));
         let create_node = |own_index| {
-            let directory = Directory { node_sites: node_sites.clone(), own_index, sharer: plan.sharer };
+            let directory = Directory { node_sites: node_sites.clone(), own_index, holders: holders.clone() };
             let swarm = Swarm::new(to_device_id(own_index), directory, StdRng::from_rng(rng));
-            Node { swarm, stored_count: 0, finish_time: None, lost_peers: Vec::new() }
+            Node { swarm, stored_count: 0, finish_time: None, last_piece_time: Duration::ZERO, lost_peers: Vec::new() }
         };
         let mut nodes: Vec<Node> = (0..node_sites.len()).map(create_node).collect();
-        let pieces: Vec<u32> = (0..layout.piece_count()).collect();
-        nodes[plan.sharer].swarm.add_file(file_id, layout, &pieces, Role::Source, Duration::ZERO);
+        nodes[plan.sharer].serve_file(file_id, layout, Duration::ZERO);
         Ok(Self {
             file_id,
             swarm_id: file_id.into(),
             layout,
             nodes,
+            holders,
             transport: Transport::new(topology),
             now: Duration::ZERO,
             schedule: Schedule::new(),
             unfinished_count: plan.fetchers.len(),
             decline_count: 0,
             duplicate_count: 0,
-            is_piece_sent: vec![false; pieces.len()],
+            is_piece_sent: vec![false; layout.piece_count() as usize],
             source_finish_time: Duration::ZERO,
         })
     }
@@ -175,6 +190,9 @@ impl Simulation {
             NodeEvent::Tick => {
                 self.schedule.push(self.now + TICK_INTERVAL, (index, NodeEvent::Tick));
                 if self.transport.node_states[index] == NodeState::Awake {
+                    if node.finish_time.is_some() && self.now > node.last_piece_time + MAX_IDLE_TIME {
+                        node.swarm.remove_file(self.file_id, self.now);
+                    }
                     node.swarm.handle_tick(self.now);
                 }
             }
@@ -197,6 +215,7 @@ impl Simulation {
             _ if self.transport.node_states[index] != NodeState::Awake => return node.lost_peers.push(peer_index),
             PeerEvent::Disconnected => node.swarm.handle_disconnect(peer, now),
             PeerEvent::PieceSent(piece_index) => {
+                node.last_piece_time = now;
                 node.swarm.handle_piece_sent(self.swarm_id, peer, piece_index, now);
                 if !std::mem::replace(&mut self.is_piece_sent[piece_index as usize], true) {
                     self.source_finish_time = now;
@@ -206,8 +225,10 @@ impl Simulation {
             PeerEvent::Received(Frame::Piece(header)) if node.swarm.handle_piece(peer, &header, now) => {
                 node.swarm.handle_stored_pieces(self.swarm_id, [header.index], now);
                 node.stored_count += 1;
+                node.last_piece_time = now;
                 if node.stored_count == self.layout.piece_count() {
                     node.finish_time = Some(now);
+                    self.holders.borrow_mut().push(to_device_id(index));
                     self.unfinished_count -= 1;
                 }
             }
@@ -229,6 +250,10 @@ impl Simulation {
                 SwarmAction::SendPiece { peer, header, .. } => {
                     let piece_bytes = FRAME_HEADER_BYTES + self.layout.ciphertext_len(header.index);
                     (peer, measure_frame(&header) + SIGNATURE_BYTES + piece_bytes, Frame::Piece(header))
+                }
+                SwarmAction::LoadFile(file_id) if self.nodes[index].finish_time.is_some() => {
+                    self.nodes[index].serve_file(file_id, self.layout, self.now);
+                    continue;
                 }
                 SwarmAction::LoadFile(file_id) => {
                     self.nodes[index].swarm.remove_file(file_id, self.now);
