@@ -2,6 +2,7 @@
 //!
 //! A coordinator only saves bandwidth. Without an honest one, the fetcher imports everything itself.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -46,6 +47,8 @@ pub fn get_announce_interval(fetcher_count: u32) -> Duration {
 pub struct Discovery {
     pub rendezvous: Rendezvous,
     start_time: Duration,
+    /// Whether the file had few holders at the start, as a new one does.
+    is_scarce: bool,
     assigned_stripes: Option<Stripes>,
     assignment_deadline: Duration,
     fetcher_count: u32,
@@ -70,6 +73,7 @@ impl Discovery {
         Self {
             rendezvous: create_rendezvous(exchange, context),
             start_time: context.now,
+            is_scarce,
             assigned_stripes: None,
             assignment_deadline: context.now
                 + if is_scarce { SCARCE_FILE_ASSIGNMENT_TIMEOUT } else { ASSIGNMENT_TIMEOUT },
@@ -203,6 +207,12 @@ impl Discovery {
         if is_first_dial {
             self.undialed_holders = context.directory.list_holders(exchange.file_id);
             self.undialed_holders.retain(|holder| *holder != context.own_id && exchange.find_peer(*holder).is_none());
+            if self.is_scarce && !is_stalled && !self.undialed_holders.is_empty() && is_importing_from_sharer(exchange)
+            {
+                // The holders beside the sharer use the same site uplink, and would send the same pieces to other sites.
+                let sharer_site = BTreeSet::from_iter(list_site_devices(exchange.file_id.device(), context));
+                self.undialed_holders.retain(|holder| !sharer_site.contains(holder));
+            }
             self.undialed_holders.shuffle(context.rng);
             self.undialed_holders.sort_by_cached_key(|holder| {
                 (context.directory.is_same_site(*holder), context.directory.is_reachable(*holder))
@@ -230,7 +240,16 @@ impl Discovery {
 }
 
 fn create_rendezvous(exchange: &Exchange, context: &Context<'_>) -> Rendezvous {
-    let mut sites = context.directory.list_site_devices().into_iter();
-    let site_devices = sites.find(|devices| devices.contains(&context.own_id)).unwrap_or(vec![context.own_id]);
-    Rendezvous::new(exchange.swarm_id, site_devices)
+    Rendezvous::new(exchange.swarm_id, list_site_devices(context.own_id, context))
+}
+
+/// Returns the devices in the site of `device`.
+fn list_site_devices(device: DeviceId, context: &Context<'_>) -> Vec<DeviceId> {
+    context.directory.list_site_devices().into_iter().find(|devices| devices.contains(&device)).unwrap_or(vec![device])
+}
+
+/// Returns whether this fetcher exchanges pieces with the sharer and with another fetcher, both outside its site.
+fn is_importing_from_sharer(exchange: &Exchange) -> bool {
+    let remote_peers = || exchange.peers.iter().filter(|peer| peer.is_open && !peer.is_same_site);
+    remote_peers().any(|peer| peer.id == exchange.file_id.device()) && remote_peers().any(|peer| !peer.is_source)
 }

@@ -16,6 +16,8 @@ use super::piece_set::{PieceSet, Stripes, iterate_indexes};
 /// The importer that got a piece first offers it to every other site. The others offer it only after
 /// this delay, by which time they know who still lacks it.
 const RELAY_DELAY: Duration = Duration::from_secs(3);
+/// An unanswered suggestion goes to another peer after this time. On a congested link, less causes duplicates.
+const SUGGESTION_TIMEOUT: Duration = Duration::from_secs(8);
 /// These three weigh the candidates for an unsent piece.
 const SLOW_UPLINK_WEIGHT: f64 = 0.01;
 const SAME_SITE_WEIGHT: f64 = 0.25;
@@ -68,8 +70,8 @@ impl Exchange {
     }
 
     pub fn release_withheld_pieces(&mut self, now: Duration) {
-        for peer in self.peers.iter_mut().filter(|peer| peer.has_late_upload(now)) {
-            for offer in &mut peer.sent_offers {
+        for peer in &mut self.peers {
+            for offer in peer.sent_offers.iter_mut().take_while(|offer| now > offer.time + SUGGESTION_TIMEOUT) {
                 self.relay.restore_suggestion(offer.suggested_index.take(), &peer.pieces);
             }
         }

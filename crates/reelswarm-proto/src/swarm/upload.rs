@@ -20,6 +20,8 @@ use super::{Context, SwarmAction};
 /// so frozen peers cannot hold the window.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A peer in another site gets no further offer while one is older, so that its backlog stays short.
+const MAX_REMOTE_OFFER_AGE: Duration = Duration::from_millis(500);
 /// After a decline, a peer gets no offer for this fraction of its latency.
 const DECLINE_BACKOFF: f64 = 0.7;
 /// A source's queue delays nobody, and any idle time of its uplink delays everybody.
@@ -82,7 +84,9 @@ impl Peer {
     }
 
     fn can_take_offer(&self, now: Duration) -> bool {
-        self.count_unoffered_pieces() > 0 && now >= self.next_offer_time && !self.has_late_upload(now)
+        let is_congested =
+            !self.is_same_site && self.sent_offers.front().is_some_and(|offer| now > offer.time + MAX_REMOTE_OFFER_AGE);
+        self.count_unoffered_pieces() > 0 && now >= self.next_offer_time && !is_congested && !self.has_late_upload(now)
     }
 }
 

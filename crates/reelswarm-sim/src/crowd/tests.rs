@@ -54,3 +54,26 @@ fn neighbour_with_a_slow_uplink_does_not_hold_back_a_fetcher() {
         assert!(result.completions_s[&workstation].is_some_and(|time_s| time_s < 18.0), "seed={seed} {result:?}");
     }
 }
+
+/// Site links have a fifth of the nodes' rate, for a bound of 56 s outside the sharer's site.
+fn create_plan_with_slow_site_links(seed: u64) -> CrowdPlan {
+    let mut plan = create_plan(seed);
+    plan.sites.iter_mut().for_each(|site| site.wan = LinkRates { up_mbit_s: 1.2, down_mbit_s: 1.2 });
+    plan
+}
+
+#[test]
+fn slow_site_uplink_carries_few_duplicates_and_does_not_hold_back_its_own_site() {
+    let result = simulate_crowd(&create_plan_with_slow_site_links(1)).unwrap();
+    for (index, time_s) in &result.completions_s {
+        assert!(time_s.is_some_and(|time_s| time_s < if *index < 6 { 25.0 } else { 75.0 }), "{result:?}");
+    }
+}
+
+#[test]
+fn fetchers_export_the_remaining_pieces_of_a_sharer_that_goes_dark() {
+    let mut plan = create_plan_with_slow_site_links(1);
+    plan.sleeps.push((plan.sharer, 25.0, plan.timeout_s));
+    let result = simulate_crowd(&plan).unwrap();
+    assert!(result.completions_s.values().all(Option::is_some), "{result:?}");
+}
