@@ -48,6 +48,21 @@ That reread had three holes, all found by reading.
 The releaser sends `Reread` only until a device has confirmed its pin. Sending it whenever the last reply lacks a pin
 looked simpler, but two slow holders could then outlast each other's validity forever (reasoned).
 
+My first version could stall a drain, which a reading review found. A release without a successor ended after 15 s, and
+its next attempt demanded new rereads. No test saw it, because their rereads took no time. A release now waits for its
+holders, within their stall timeout.
+
+I first put 5 s between two rereads of one copy, and took it for free. But holders that release at once refuse each other
+while they wait. `pins_survive_random_unseeds_power_losses_and_message_loss` failed its check for enough handovers, so I
+counted its replica fetches over 24 seeds:
+
+| Variant | Total | Worst seed |
+|---|---|---|
+| Without `Reread`, 5 s | 636 | 16 |
+| `Reread`, 5 s | 400 | 4 |
+| `Reread`, 1 s (chosen) | 643 | 16 |
+| `Reread`, no limit | 710 | 18 |
+
 No protocol closes the rest: a sector can fail just after it was read, and the drive's own cache can answer the read.
 `saved` still accepts a seal or a first fetch, since a read from the drive would add a pass to every share. It needs two
 independent faults to lose such a file before the next scrub.
@@ -106,4 +121,5 @@ Each bug was enabled alone, and the test beside it failed.
 | Every fetch counts as a verification | `resumed_fetch_is_verified_before_its_receipt` |
 
 The tests of the later fixes were run once with all of those fixes disabled together, and each failed.
+So did those of the three holes in the reread.
 `restored_releaser_and_its_successor_count_as_two_copies` fails with inherited pin IDs, at `ccd6be6`.

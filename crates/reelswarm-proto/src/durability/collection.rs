@@ -154,6 +154,12 @@ impl Collection {
         self.contacts.values().filter(|contact| contact.is_awaited_holder(self.size_bytes, now)).count()
     }
 
+    /// Whether a holder is rereading its copy, or has yet to answer the present nonce.
+    pub fn is_awaiting_holders(&self, now: Duration) -> bool {
+        self.count_awaited_holders(now) > 0
+            || self.contacts.values().any(|contact| contact.get_pin_id().is_some() && contact.is_awaiting_reply())
+    }
+
     pub fn handle_reply(
         &mut self,
         peer: DeviceId,

@@ -285,7 +285,10 @@ impl Durability {
         };
         // A release also pauses without contention, because its pin confirms nothing to others while it runs.
         let should_yield = purpose == Purpose::Release || self.queued_files.get_next_deadline().is_some();
-        let is_exhausted = !collection.has_replicas() && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
+        // The next attempt of a release would demand new rereads, so this one outlasts those that it has started.
+        let is_active =
+            collection.has_replicas() || (purpose.is_release() && collection.is_awaiting_holders(context.now));
+        let is_exhausted = !is_active && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
         plan.has_lost_pin &= !(purpose == Purpose::Repair && (is_finished || is_exhausted));
         if is_finished || (is_exhausted && should_yield && self.background_files.contains(&file_id)) {
             self.end_collection(file_id, plan);

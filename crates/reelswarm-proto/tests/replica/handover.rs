@@ -141,8 +141,8 @@ fn reread_that_began_before_a_takeover_request_does_not_answer_it() {
     assert!(cluster.nodes[successor].disk.has_intact_copy(file_id));
 }
 
-#[test]
-fn surplus_pin_is_not_released_against_a_copy_that_fails_within_its_verifications_validity() {
+/// Node 0 shares a file with two copies. Also returns the node that gets the surplus pin.
+fn pin_file_on_three_nodes() -> (Cluster, FileId, usize) {
     let mut cluster = Cluster::new("abc", 8);
     // A verification of this size is valid for 205 s.
     let file_id = cluster.begin_share(0, 2_000_000_000, 2);
@@ -151,6 +151,23 @@ fn surplus_pin_is_not_released_against_a_copy_that_fails_within_its_verification
     let third_holder = 3 - cluster.list_pinners(file_id)[1];
     cluster.send_event(third_holder, build_request(&cluster, file_id, Operation::Store));
     cluster.wait_until(|cluster| cluster.get_replica(0).log().list_pinners(file_id).len() == 3);
+    (cluster, file_id, third_holder)
+}
+
+#[test]
+fn release_awaits_rereads_that_outlast_its_search_for_a_successor() {
+    let (mut cluster, file_id, _) = pin_file_on_three_nodes();
+    let verification_duration = Duration::from_secs(18);
+    cluster.nodes.iter_mut().for_each(|node| node.verification_duration = verification_duration);
+    cluster.submit_command(0, Command::Unseed(file_id));
+    cluster.advance_clock(verification_duration + Duration::from_secs(1));
+    assert_eq!(cluster.list_pinners(file_id), [1, 2]);
+    assert_eq!([1, 2].map(|index| cluster.nodes[index].successful_verification_count), [1, 1]);
+}
+
+#[test]
+fn surplus_pin_is_not_released_against_a_copy_that_fails_within_its_verifications_validity() {
+    let (mut cluster, file_id, third_holder) = pin_file_on_three_nodes();
     cluster.nodes[third_holder].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
     cluster.submit_command(0, Command::Unseed(file_id));
     assert_two_pins_remain(&mut cluster, file_id, 3 * TIMEOUT);
@@ -158,10 +175,10 @@ fn surplus_pin_is_not_released_against_a_copy_that_fails_within_its_verification
 }
 
 #[test]
-fn requests_cause_at_most_one_reread_of_a_copy_in_five_seconds() {
+fn requests_cause_at_most_one_reread_of_a_copy_per_second() {
     let mut cluster = Cluster::new("abc", 9);
     let (file_id, replica) = cluster.save_file(0);
-    for _ in 0..Duration::from_secs(14).as_millis() / STEP.as_millis() {
+    for _ in 0..Duration::from_secs(3).as_millis() / STEP.as_millis() {
         cluster.send_event(replica, build_request(&cluster, file_id, Operation::Reread));
         cluster.run_step();
     }

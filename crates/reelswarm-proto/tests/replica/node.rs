@@ -83,6 +83,8 @@ pub struct Process {
     pub replica: Replica,
     pub unsynced_batch: Option<WriteBatch>,
     pub fetches: BTreeSet<FileId>,
+    /// The end time of each running verification that will succeed.
+    verifications: BTreeMap<FileId, Duration>,
     pub events: Vec<Event>,
     pub results: BTreeMap<CommandId, Result<CommandOutput, ReplicaError>>,
 }
@@ -97,6 +99,7 @@ pub struct Node {
     /// Nodes in different partitions lose each other's messages without any link event.
     pub partition: usize,
     pub fetch_bytes_per_second: u64,
+    pub verification_duration: Duration,
     pub started_fetch_count: usize,
     pub successful_verification_count: usize,
     pub disconnected_peers: Vec<DeviceId>,
@@ -113,6 +116,7 @@ impl Node {
             process: None,
             partition: 0,
             fetch_bytes_per_second: 100_000_000,
+            verification_duration: Duration::ZERO,
             started_fetch_count: 0,
             successful_verification_count: 0,
             disconnected_peers: Vec::new(),
@@ -128,8 +132,8 @@ impl Node {
             (self.identity.clone(), self.settings.clone(), self.disk.load_state(group_id));
         let mut replica = Replica::new(identity, settings, stored, StdRng::from_rng(rng), now).unwrap();
         replica.handle_command(CommandId(0), Command::SetDeviceInfo(self.info.clone()), now);
-        let (fetches, events, results) = Default::default();
-        self.process = Some(Process { replica, unsynced_batch: None, fetches, events, results });
+        let (fetches, verifications, events, results) = Default::default();
+        self.process = Some(Process { replica, unsynced_batch: None, fetches, verifications, events, results });
     }
 
     /// Makes the outstanding write durable. The replica learns of it one step later, so a crash can fall in between.
@@ -172,7 +176,7 @@ impl Node {
                 Action::DeleteCopy(file_id) => _ = self.disk.copies.remove(&file_id),
                 Action::VerifyCopy(file_id) if self.disk.has_intact_copy(file_id) => {
                     self.successful_verification_count += 1;
-                    process.events.push(Event::CopyVerified(file_id));
+                    process.verifications.insert(file_id, now + self.verification_duration);
                 }
                 Action::VerifyCopy(file_id) => {
                     self.disk.copies.remove(&file_id);
@@ -189,6 +193,8 @@ impl Node {
                 Action::NotifyChange { .. } => {}
             }
         }
+        let finished = process.verifications.extract_if(.., |_, end_time| *end_time <= now);
+        process.events.extend(finished.map(|(file_id, _)| Event::CopyVerified(file_id)));
         messages
     }
 }
