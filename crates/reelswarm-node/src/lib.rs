@@ -13,6 +13,7 @@ pub mod control;
 mod daemon;
 mod data_directory;
 pub mod error;
+mod folding;
 mod guest;
 mod identity;
 pub mod jobs;

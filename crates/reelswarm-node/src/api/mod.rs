@@ -18,7 +18,6 @@ use std::sync::Arc;
 
 pub use self::client::Client;
 pub use self::routes::ApiRequest;
-pub(crate) use self::search::fold_text;
 use crate::automation::Automation;
 use crate::config::Config;
 use crate::control::Control;

@@ -2,10 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use unicode_normalization::UnicodeNormalization;
-
 use super::messages::ListFiles;
 use crate::control::FileAttributes;
+use crate::folding::fold_text;
 
 /// All text is stored folded.
 pub(super) struct FileFilter {
@@ -45,16 +44,6 @@ impl FileFilter {
         let folded_name = fold_text(name);
         self.words.iter().all(|word| folded_name.contains(word))
     }
-}
-
-/// Maps strings that differ only in case or Unicode normalization to one string.
-pub(crate) fn fold_text(text: &str) -> String {
-    if text.is_ascii() {
-        return text.to_ascii_lowercase();
-    }
-    // Both conversions are needed to unite ẞ, ß and ss, and the three forms of sigma.
-    let uppercase = text.nfkd().flat_map(char::to_lowercase).flat_map(char::to_uppercase);
-    uppercase.map(|character| character.to_ascii_lowercase()).collect()
 }
 
 #[cfg(test)]

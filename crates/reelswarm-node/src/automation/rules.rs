@@ -7,8 +7,8 @@ use reelswarm_log::{MAX_FILE_NAME_BYTES, MAX_LABEL_BYTES, MAX_TAGS};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::api::fold_text;
 use crate::config::deserialize_interval;
+use crate::folding::fold_text;
 use crate::local_path::LocalPath;
 
 /// Fetches each new share that passes every filter.

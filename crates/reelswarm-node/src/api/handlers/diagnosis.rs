@@ -9,12 +9,13 @@ use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
 
+use crate::api::Services;
 use crate::api::messages::{Check, Diagnosis, GetDiagnosis, Severity};
-use crate::api::{Services, fold_text};
 use crate::blocking::run_blocking;
 use crate::config::Config;
 use crate::control::{Control, NodeState, NodeStatus};
 use crate::error::NodeError;
+use crate::folding::fold_text;
 
 /// Devices of one site that are dialed, and sites that are probed at once.
 const PROBED_DEVICE_COUNT: usize = 8;
