@@ -58,6 +58,7 @@ The request dominates; the medians differ by about 30 ms in release builds. The 
 | Gap | Cause | Change | Before | After |
 |---|---|---|---|---|
 | `delivery` on the reference index, command line | It waited for all six candidate coordinators of every site | Stop at each site's best-ranked answer, and at a failed dial | 2,027 and 2,034 ms (a third run failed to start) | 24 to 32 ms |
+| `delivery` with two of four daemons suspended, debug build on a busy machine | It waited for a silent candidate with a better rank | Bound that wait by the site's first reply. A remote site without any reply still takes 2 s, unless its candidates are known to be unreachable | The timeout of 2 s (not measured) | 17, 310 and 317 ms for three files |
 | The same in the page | The same | That, and showing the index's counts first; not measured separately | 2,055 and 2,059 ms | 63 to 74 ms |
 | A 1 MB share shown as saved, group of three | The poll once a second | Five extra polls within 400 ms of a command | About 690 ms; the API took 22 | 78 ms (61 to 104), on 2 cores and a later build |
 

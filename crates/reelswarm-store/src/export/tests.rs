@@ -1,7 +1,7 @@
 use std::os::unix::fs::FileExt;
 
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::test_support::{list_names, mutate_bytes};
@@ -49,12 +49,15 @@ fn partial_copies_are_incomplete() {
 }
 
 #[test]
-fn damaged_headers_cause_no_panic_or_error() {
+fn fuzzed_files_cause_no_panic_or_error() {
     let mut rng = StdRng::seed_from_u64(1);
     for (name, content) in load_samples("finished") {
-        let (header, remainder) = content.split_at(100);
-        let mutations = (0..100).map(|_| [&mutate_bytes(header, &mut rng), remainder].concat());
-        assert!(mutations.filter(|content| is_incomplete(content)).count() < 100, "{name}");
+        // Half of the mutations are in the header, and the others may hit a table or a trailer.
+        let mutations = (0..200).map(|index| {
+            let start = index % 2 * rng.random_range(0..content.len() - 100);
+            [&content[..start], &mutate_bytes(&content[start..][..100], &mut rng), &content[start + 100..]].concat()
+        });
+        assert!(mutations.filter(|content| is_incomplete(content)).count() < 200, "{name}");
     }
 }
 
