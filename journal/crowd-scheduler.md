@@ -170,8 +170,7 @@ three times the drops, and was not taken.
 Simulated: 10 Gbit/s nodes, 1 Gbit/s site links, 19 fetchers, 2 GB. The p50 is 1.35 and the p99, which is in the sharer's
 own site with a bound of 1.7 s, 3.3. Dividing an importer's weight by its slots took these from 1.46 and 5.5. Reserving
 the site link for suggested pieces, and letting the source export from the end of the file, were not measured apart; with
-3 Mbit/s site links at `small` they took the p50 from 1.61 to 1.48 together. What remains there is overload: each importer
-has its own window, and together they exceed the site link's buffer several times. The next idea is a window per site,
-divided by the coordinator.
+3 Mbit/s site links at `small` they took the p50 from 1.61 to 1.48 together. What remained looked like overload, since each
+importer has its own window. [slow-site-links.md](slow-site-links.md) has the cause and the fix.
 
 [uneven-crowds.md](uneven-crowds.md) covers slow uplinks.
