@@ -12,6 +12,10 @@ from bench.network import Host
 REPLY_TIMEOUT_S = 120
 
 
+class NotFoundError(RuntimeError):
+    """The node does not know the requested file."""
+
+
 def send_request(connection: socket.socket, cluster: Cluster, host: Host, route: str, body: object = None) -> None:
     """Uses HTTP/1.0, whose reply ends with the connection. `http.client` would dominate a poll of 1,000 nodes."""
     method, content = ("GET", "") if body is None else ("POST", json.dumps(body))
@@ -26,7 +30,8 @@ def read_reply(connection: socket.socket, host: Host) -> bytes:
     if not head:
         raise ConnectionError(f"node {host.index} closed the API connection without a reply")
     if (status := int(head.split()[1])) != 200:
-        raise RuntimeError(f"node {host.index}: HTTP status {status}: {content.decode()}")
+        error_type = NotFoundError if status == 404 else RuntimeError
+        raise error_type(f"node {host.index}: HTTP status {status}: {content.decode()}")
     return content
 
 
@@ -42,13 +47,16 @@ def request_json(cluster: Cluster, host: Host, route: str, body: object = None) 
 
 
 def query_hosts(cluster: Cluster, hosts: Iterable[Host], route: str) -> Iterator[tuple[Host, Any]]:
-    """Sends every request before it reads a reply, so the daemons work in parallel."""
+    """Sends every request before it reads a reply, so the daemons work in parallel. A 404 reply yields None."""
     with ExitStack() as cleanup:
         connections = {host: cleanup.enter_context(socket.socket(socket.AF_UNIX)) for host in hosts}
         for host, connection in connections.items():
             send_request(connection, cluster, host, route)
         for host, connection in connections.items():
-            yield host, json.loads(read_reply(connection, host))
+            try:
+                yield host, json.loads(read_reply(connection, host))
+            except NotFoundError:
+                yield host, None
 
 
 def read_index_digest(cluster: Cluster, host: Host) -> str | None:

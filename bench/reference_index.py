@@ -127,7 +127,7 @@ class Trial:
         time.sleep(2)  # Includes the delayed database write in the peak RSS.
         peak_rss_mb = self._read_usage(client).peak_rss_mb
         # Read before the shutdown, which truncates the database.
-        file_stats = [path.stat() for path in cluster.get_data_directory(client).rglob("*")]
+        file_stats = cluster.stat_data_files(client)
         cluster.stop_daemon(client, signal.SIGTERM)
         result = {
             "s": elapsed_s,

@@ -18,7 +18,7 @@ use reelswarm_crypto::{AgreementKey, SigningKey};
 use reelswarm_log::{
     Author, EntryKind, GroupId, Holding, Log, MAX_ENTRY_BYTES, RemovalTarget, VerifiedEntry, verify_entries,
 };
-use reelswarm_sim::reference::{ADMIN_INDEX, DeviceSecrets, ReferenceConfig, generate_reference_index};
+use reelswarm_sim::reference::{ADMIN_INDEX, DeviceSecrets, HistoryEntry, ReferenceConfig, generate_reference_index};
 
 const VERIFICATION_BATCH_LENGTH: usize = 512;
 
@@ -64,9 +64,9 @@ fn measure_cpu<T>(label: &str, operation: impl FnOnce() -> T) -> T {
 fn write_index(path: &Path, config: &ReferenceConfig) -> Result<()> {
     let mut writer = BufWriter::new(File::create_new(path).with_context(|| format!("cannot create {path:?}"))?);
     let (mut entry_count, mut size_bytes) = (0, 0);
-    let count_entry = |entry: &VerifiedEntry| {
+    let count_entry = |entry: HistoryEntry| {
         entry_count += 1;
-        size_bytes += entry.as_bytes().len();
+        size_bytes += entry.into_signed().as_bytes().len();
     };
     let index = measure_cpu("generate", || generate_reference_index(config, count_entry));
     println!("history: {entry_count} entries, {size_bytes} bytes");

@@ -1,6 +1,8 @@
 //! Seeded simulator for the production state machines.
+
 pub mod crowd;
 pub mod faults;
-
+pub mod flood;
 pub mod large_group;
 pub mod reference;
+mod schedule;

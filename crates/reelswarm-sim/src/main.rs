@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use reelswarm_sim::{crowd, faults, large_group, reference};
+use reelswarm_sim::{crowd, faults, flood, large_group, reference};
 
 /// Seeded, deterministic simulations of reelswarm's production state machines.
 #[derive(Parser)]
@@ -12,6 +12,8 @@ enum Subcommand {
     Crowd,
     /// Runs random commands under random faults and checks the invariants. Exits with 1 on a violation.
     Faults(faults::FaultOptions),
+    /// Floods a test group of real daemons with valid entries of one of its devices. `python3 -m bench.flood` runs it.
+    Flood(flood::FloodOptions),
     /// Checks the promises of the log and measures its traffic with 10,000 devices. Exits with 1 on a violation.
     LargeGroup(large_group::LargeGroupOptions),
     /// Generates the reference index, and writes the data directories `current`, `week-old` and `empty`.
@@ -27,6 +29,7 @@ fn print_report(report: &impl serde::Serialize) {
 fn main() -> anyhow::Result<ExitCode> {
     match Subcommand::parse() {
         Subcommand::Crowd => print_report(&crowd::simulate_crowd(&serde_json::from_reader(std::io::stdin().lock())?)?),
+        Subcommand::Flood(options) => print_report(&flood::run_flood(options)?),
         Subcommand::LargeGroup(options) => print_report(&large_group::simulate_large_group(&options)?),
         Subcommand::Reference(options) => print_report(&reference::write_directories(options)?),
         Subcommand::Replay(config) => print_report(&reference::replay_history(&config)?),

@@ -42,6 +42,7 @@ pub use self::files::{FileInfo, FileLookup, ShareDescription};
 pub use self::invitations::DEFAULT_INVITATION_LIFETIME;
 use self::invitations::InvitationTable;
 pub use self::listing::{FileAttributes, FileSelection};
+pub use self::startup::load_device;
 pub use self::storage::CopyLease;
 pub use self::views::*;
 use crate::audit::AuditLog;

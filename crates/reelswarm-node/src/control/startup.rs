@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use reelswarm_crypto::SigningKey;
 use reelswarm_log::{EntryId, GroupId, InsertOutcome, Log, VerifiedEntry};
 use reelswarm_proto::replica::{Command, Identity, Replica, Settings, StoredCopyInfo, StoredState};
 use reelswarm_store::{CopySummary, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord, PieceStore};
@@ -82,6 +83,12 @@ impl Control {
         drop(control.run_command(Command::SetDeviceInfo(device_info)));
         Ok((control, scrub_progress))
     }
+}
+
+/// Reads the key and the log of a device whose daemon is stopped, for a test program that acts as that device.
+pub fn load_device(directory: &DataDirectory) -> Result<(SigningKey, Log), NodeError> {
+    let identity = DeviceIdentity::load(directory)?;
+    Ok((identity.to_signing_key(), load_database(directory, identity.group_id)?.log))
 }
 
 fn build_settings(config: &Config) -> Settings {

@@ -13,6 +13,7 @@
 mod gossip;
 mod index;
 mod intake;
+pub mod link_model;
 mod message;
 mod neighbours;
 mod peers;

@@ -5,7 +5,6 @@
 mod flow;
 mod link;
 mod plan;
-mod schedule;
 #[cfg(test)]
 mod tests;
 mod transport;
@@ -22,8 +21,8 @@ use reelswarm_proto::swarm::{Answer, Role, Swarm, SwarmAction, SwarmDirectory, S
 
 use self::link::{Link, Topology};
 pub use self::plan::{CrowdPlan, CrowdResult};
-use self::schedule::Schedule;
 use self::transport::{Frame, NodeState, PeerEvent, Transport};
+use crate::schedule::Schedule;
 
 const FRAME_HEADER_BYTES: usize = 4;
 const SIGNATURE_BYTES: usize = 64;
@@ -142,7 +141,7 @@ impl Simulation {
             holders,
             transport: Transport::new(topology),
             now: Duration::ZERO,
-            schedule: Schedule::new(),
+            schedule: Schedule::default(),
             unfinished_count: plan.fetchers.len(),
             decline_count: 0,
             duplicate_count: 0,

@@ -8,7 +8,7 @@ use reelswarm_proto::swarm::{PieceHeader, SwarmMessage};
 
 use super::flow::{Flow, SEGMENT_BYTES};
 use super::link::Topology;
-use super::schedule::Schedule;
+use crate::schedule::Schedule;
 
 /// Ethernet, IP and TCP headers of one segment, and the size of an acknowledgement.
 const HEADER_BYTES: usize = 66;
@@ -96,7 +96,7 @@ impl Transport {
             peer_events: VecDeque::new(),
             connections: Vec::new(),
             connection_indexes: vec![BTreeMap::new(); node_count],
-            schedule: Schedule::new(),
+            schedule: Schedule::default(),
         }
     }
 

@@ -178,8 +178,7 @@ impl World {
     /// Ends every fault, destroys the clones, and lifts all quotas and drains.
     pub fn heal_faults(&mut self) -> CheckResult {
         self.trace_event(FOUNDER_INDEX, format_args!("all faults end"));
-        let events: Vec<_> = self.events.extract_if(.., |_, event| matches!(event, WorldEvent::Recovery(_))).collect();
-        for (_, event) in events {
+        for event in self.events.extract_events(|event| matches!(event, WorldEvent::Recovery(_))) {
             if let WorldEvent::Recovery(recovery) = event {
                 self.apply_recovery(recovery)?;
             }

@@ -18,6 +18,7 @@ use super::machine::{Device, Disk, Machine};
 use super::network::{Network, Packet};
 use super::oracle::Oracle;
 use super::workload::OPERATION_WEIGHTS;
+use crate::schedule::Schedule;
 
 /// The machine that has the root key. It is never removed or cloned, and always accepts connections.
 pub(super) const FOUNDER_INDEX: usize = 0;
@@ -49,7 +50,7 @@ pub(super) struct World {
     pub oracle: Oracle,
     pub event_counts: BTreeMap<String, u64>,
     pub convergence_time: Duration,
-    pub events: BTreeMap<(Duration, u64), WorldEvent>,
+    pub events: Schedule<WorldEvent>,
     site_count: usize,
     last_id: u64,
     should_trace: bool,
@@ -84,7 +85,7 @@ impl World {
             oracle: Oracle::default(),
             event_counts: BTreeMap::new(),
             convergence_time: Duration::ZERO,
-            events: BTreeMap::new(),
+            events: Schedule::default(),
             last_id: 0,
             should_trace,
         };
@@ -103,7 +104,7 @@ impl World {
         self.run_fault_phase()?;
         self.heal_faults()?;
         let result = self.check_final_state();
-        self.event_counts.insert("scheduled_events".into(), self.last_id);
+        self.event_counts.insert("scheduled_events".into(), self.events.event_count());
         result
     }
 
@@ -133,8 +134,7 @@ impl World {
 
     pub fn advance_clock(&mut self, duration: Duration) -> CheckResult {
         let end_time = self.now + duration;
-        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end_time) {
-            let ((time, _), event) = entry.remove_entry();
+        while let Some((time, event)) = self.events.pop_until(end_time) {
             self.now = time;
             match event {
                 WorldEvent::Process { machine_index, process_id, event } => {
@@ -174,8 +174,7 @@ impl World {
     }
 
     pub fn schedule_event(&mut self, delay: Duration, event: WorldEvent) {
-        let key = (self.now + delay, self.allocate_id());
-        self.events.insert(key, event);
+        self.events.push(self.now + delay, event);
     }
 
     pub fn schedule_process_event(&mut self, machine_index: usize, delay: Duration, event: ProcessEvent) {

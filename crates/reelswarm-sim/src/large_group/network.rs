@@ -1,22 +1,16 @@
 //! A discrete-event network with delays, handshakes, partitions and sleeping devices, and no bandwidth limit.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_proto::replica::Event;
+use reelswarm_proto::sync::link_model::{HANDSHAKE_BYTES, LAN_DELAY, LinkModel, MESSAGE_OVERHEAD_BYTES};
 
 use super::node::{Node, Output, ReplicaNode, VerificationCache};
+use crate::schedule::Schedule;
 
-const LAN_DELAY: Duration = Duration::from_millis(1);
-const WAN_DELAY: Duration = Duration::from_millis(50);
-/// One-way trips of a TCP and a TLS handshake.
-const DIAL_TRIP_COUNT: u32 = 4;
-/// Estimates of the bytes that each side of a handshake sends, and of the headers and the ACK of one message.
-const HANDSHAKE_BYTES: usize = 1500;
-const MESSAGE_OVERHEAD_BYTES: usize = 160;
-const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time to fetch a copy, and the interval between attempts while no holder is reachable.
 const FETCH_DURATION: Duration = Duration::from_millis(500);
 const CONDITION_INTERVAL: Duration = Duration::from_millis(20);
@@ -47,10 +41,8 @@ pub struct Network {
     pub hosts: Vec<Host>,
     pub now: Duration,
     host_indexes: HashMap<DeviceId, usize>,
-    inputs: BTreeMap<(Duration, u64), (usize, Input)>,
-    input_count: u64,
-    /// When the handshake of each link ends, and when the link closes.
-    links: HashMap<[usize; 2], (Duration, Duration)>,
+    inputs: Schedule<(usize, Input)>,
+    links: LinkModel,
     cache: VerificationCache,
 }
 
@@ -103,9 +95,9 @@ impl Network {
 
     pub fn advance_clock(&mut self, duration: Duration) {
         let end_time = self.now + duration;
-        while let Some(next) = self.inputs.first_entry().filter(|next| next.key().0 <= end_time) {
-            self.now = next.key().0;
-            match next.remove() {
+        while let Some((time, input)) = self.inputs.pop_until(end_time) {
+            self.now = time;
+            match input {
                 (host_index, Input::Tick) if self.hosts[host_index].tick_time == self.now => {
                     self.hosts[host_index].tick_time = Duration::MAX;
                     self.run_host(host_index, None);
@@ -119,8 +111,7 @@ impl Network {
     }
 
     fn schedule_input(&mut self, time: Duration, host_index: usize, input: Input) {
-        self.input_count += 1;
-        self.inputs.insert((time, self.input_count), (host_index, input));
+        self.inputs.push(time, (host_index, input));
     }
 
     fn run_host(&mut self, host_index: usize, message: Option<(DeviceId, Vec<u8>)>) {
@@ -138,7 +129,7 @@ impl Network {
         for output in outputs {
             match output {
                 Output::Send(peer, bytes) => self.send_message(host_index, self.host_indexes[&peer], bytes),
-                Output::Disconnect(peer) => _ = self.links.remove(&get_link_key(host_index, self.host_indexes[&peer])),
+                Output::Disconnect(peer) => self.links.close_link([host_index, self.host_indexes[&peer]]),
                 Output::FetchCopy(file_id) => {
                     self.schedule_input(self.now + FETCH_DURATION, host_index, Input::FetchEnd(file_id))
                 }
@@ -165,24 +156,17 @@ impl Network {
     }
 
     pub fn send_message(&mut self, sender: usize, receiver: usize, bytes: Vec<u8>) {
-        let (link_key, size_bytes) = (get_link_key(sender, receiver), MESSAGE_OVERHEAD_BYTES + bytes.len());
+        let (nodes, size_bytes) = ([sender, receiver], MESSAGE_OVERHEAD_BYTES + bytes.len());
         self.hosts[sender].sent_bytes += size_bytes;
         if !self.is_connected(sender, receiver) {
             return;
         }
         self.hosts[receiver].received_bytes += size_bytes;
-        let delay =
-            if self.hosts[sender].site_index == self.hosts[receiver].site_index { LAN_DELAY } else { WAN_DELAY };
-        let (open_time, close_time) = self.links.entry(link_key).or_default();
-        if self.now >= std::mem::replace(close_time, self.now + LINK_IDLE_TIMEOUT) {
-            *open_time = self.now + delay * DIAL_TRIP_COUNT;
-            link_key.iter().for_each(|index| self.hosts[*index].sent_bytes += HANDSHAKE_BYTES);
+        if !self.links.is_open(nodes, self.now) {
+            nodes.iter().for_each(|index| self.hosts[*index].sent_bytes += HANDSHAKE_BYTES);
         }
-        let arrival_time = self.now.max(*open_time) + delay;
+        let is_cross_site = self.hosts[sender].site_index != self.hosts[receiver].site_index;
+        let arrival_time = self.links.transmit_message(nodes, is_cross_site, self.now);
         self.schedule_input(arrival_time, receiver, Input::Message(self.hosts[sender].device_id, bytes));
     }
-}
-
-fn get_link_key(first_index: usize, second_index: usize) -> [usize; 2] {
-    [first_index.min(second_index), first_index.max(second_index)]
 }

@@ -1,58 +1,76 @@
 //! Measures what a joiner would pay without compaction: it verifies and folds every entry of the history.
+//!
+//! One thread generates the history, one thread for each batch signs and verifies it, and one folds the batches in order.
 
 use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result, ensure};
 use cpu_time::ThreadTime;
-use reelswarm_log::{Log, VerifiedEntry, verify_entries};
+use reelswarm_log::{EntryError, Log, VerifiedEntry, verify_entries};
 use serde::Serialize;
 
-use super::{ReferenceConfig, generate_reference_index};
+use super::{HistoryEntry, ReferenceConfig, generate_reference_index};
 
 const BATCH_LENGTH: usize = 512;
-/// The generator blocks while this many batches wait.
-const MAX_QUEUED_BATCH_COUNT: usize = 16;
+/// The generator blocks while this many batches are not folded yet.
+const MAX_QUEUED_BATCH_COUNT: usize = 32;
 
+/// The CPU times exclude generating and signing.
 #[derive(Default, Serialize)]
 pub struct ReplayReport {
-    entry_count: usize,
-    size_bytes: usize,
-    /// Excludes the generator, which runs on another thread.
-    replay_cpu_s: f64,
+    pub entry_count: usize,
+    pub size_bytes: usize,
+    pub verify_cpu_s: f64,
+    pub fold_cpu_s: f64,
+}
+
+struct VerifiedBatch {
+    entries: Vec<Result<VerifiedEntry, EntryError>>,
+    verify_cpu_s: f64,
 }
 
 pub fn replay_history(config: &ReferenceConfig) -> Result<ReplayReport> {
     config.validate_counts()?;
     let (sender, receiver) = sync_channel(MAX_QUEUED_BATCH_COUNT);
-    let replay = std::thread::spawn(|| replay_batches(receiver));
+    let fold = thread::spawn(|| fold_batches(receiver));
+    // A send fails only after the fold has failed, and `join` returns that error.
+    let submit_batch = |batch| _ = sender.send(thread::spawn(|| sign_and_verify_batch(batch)));
     let mut batch = Vec::new();
-    // A send fails only after the replay has failed, and `join` returns that error.
     let index = generate_reference_index(config, |entry| {
-        batch.push(entry.clone());
         if batch.len() == BATCH_LENGTH {
-            let _ = sender.send(std::mem::take(&mut batch));
+            submit_batch(std::mem::take(&mut batch));
         }
+        batch.push(entry);
     });
-    let _ = sender.send(batch);
+    submit_batch(batch);
     drop(sender);
-    let (log, report) = replay.join().expect("the replay does not panic")?;
+    let (log, report) = fold.join().expect("the fold does not panic")?;
     ensure!(log.compute_index_digest() == index.log.compute_index_digest(), "the replayed index differs");
     Ok(report)
 }
 
-fn replay_batches(receiver: Receiver<Vec<VerifiedEntry>>) -> Result<(Log, ReplayReport)> {
-    let (start, mut report) = (ThreadTime::now(), ReplayReport::default());
-    let mut batches = receiver.into_iter().peekable();
-    let genesis = batches.peek().and_then(|batch| batch.first()).context("the history is empty")?;
-    let mut log = Log::new(genesis.group_id());
-    for batch in batches {
-        let encodings: Vec<_> = batch.iter().map(VerifiedEntry::as_bytes).collect();
-        report.entry_count += encodings.len();
-        report.size_bytes += encodings.iter().map(|encoding| encoding.len()).sum::<usize>();
-        for entry in verify_entries(&encodings, log.group_id(), &mut rand::rng()) {
-            log.insert(entry?);
+/// `batch` must not be empty.
+fn sign_and_verify_batch(batch: Vec<HistoryEntry>) -> VerifiedBatch {
+    let signed_entries: Vec<_> = batch.into_iter().map(HistoryEntry::into_signed).collect();
+    let encodings: Vec<_> = signed_entries.iter().map(VerifiedEntry::as_bytes).collect();
+    let start = ThreadTime::now();
+    let entries = verify_entries(&encodings, signed_entries[0].group_id(), &mut rand::rng());
+    VerifiedBatch { entries, verify_cpu_s: start.elapsed().as_secs_f64() }
+}
+
+fn fold_batches(receiver: Receiver<JoinHandle<VerifiedBatch>>) -> Result<(Log, ReplayReport)> {
+    let (start, mut report, mut log) = (ThreadTime::now(), ReplayReport::default(), None);
+    for worker in receiver {
+        let batch = worker.join().expect("a worker does not panic");
+        report.verify_cpu_s += batch.verify_cpu_s;
+        for entry in batch.entries {
+            let entry = entry?;
+            report.entry_count += 1;
+            report.size_bytes += entry.as_bytes().len();
+            log.get_or_insert_with(|| Log::new(entry.group_id())).insert(entry);
         }
     }
-    report.replay_cpu_s = start.elapsed().as_secs_f64();
-    Ok((log, report))
+    report.fold_cpu_s = start.elapsed().as_secs_f64();
+    Ok((log.context("the history is empty")?, report))
 }

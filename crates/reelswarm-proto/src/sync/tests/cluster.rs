@@ -1,6 +1,6 @@
 //! A discrete-event network of synchronizers. Entries are unsigned byte strings, so that 1,000 nodes run quickly.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -8,16 +8,9 @@ use rand::{RngExt, SeedableRng};
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::EntryId;
 
+use crate::sync::link_model::{HANDSHAKE_BYTES, LinkModel, MESSAGE_OVERHEAD_BYTES};
 use crate::sync::*;
 
-const LAN_DELAY: Duration = Duration::from_millis(1);
-const WAN_DELAY: Duration = Duration::from_millis(50);
-/// One-way trips of a TCP and a TLS handshake.
-const DIAL_TRIP_COUNT: u32 = 4;
-/// Estimates of the bytes that one side of a handshake sends, and of the headers and the ACK of one message.
-const HANDSHAKE_BYTES: usize = 1500;
-const MESSAGE_OVERHEAD_BYTES: usize = 160;
-const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub const ENTRY_BYTES: usize = 400;
 
 pub fn get_device_id(node_index: usize) -> DeviceId {
@@ -82,8 +75,7 @@ pub struct Cluster {
     /// A destination with a message and its sender, or with `None` for a timer.
     events: BTreeMap<(Duration, u64), (usize, Option<Delivery>)>,
     event_count: u64,
-    /// When each link's handshake ends, and when it was last used.
-    links: HashMap<(usize, usize), (Duration, Duration)>,
+    links: LinkModel,
     entry_count: u32,
 }
 
@@ -116,7 +108,7 @@ impl Cluster {
             site_count,
             events: BTreeMap::new(),
             event_count: 0,
-            links: HashMap::new(),
+            links: LinkModel::default(),
             entry_count: 0,
         };
         for index in 0..node_count {
@@ -214,9 +206,7 @@ impl Cluster {
             for action in node.synchronizer.poll_actions(&node.entries, self.now) {
                 match action {
                     SyncAction::Send { peer, message } => self.send_message(node_index, get_node_index(peer), message),
-                    SyncAction::Disconnect { peer } => {
-                        self.links.remove(&get_link_key(node_index, get_node_index(peer)));
-                    }
+                    SyncAction::Disconnect { peer } => self.links.close_link([node_index, get_node_index(peer)]),
                     SyncAction::Verify { batch_id, entries } => {
                         self.nodes[node_index].apply_batch(batch_id, entries, self.now);
                         has_input = true;
@@ -234,20 +224,17 @@ impl Cluster {
     fn send_message(&mut self, sender: usize, receiver: usize, message: SyncMessage) {
         assert!(message.is_within_limits(), "node {sender} exceeds a message limit");
         let is_cross_site = sender % self.site_count != receiver % self.site_count;
-        let delay = if is_cross_site { WAN_DELAY } else { LAN_DELAY };
         self.traffic.wire_bytes += MESSAGE_OVERHEAD_BYTES + postcard::to_stdvec(&message).unwrap().len();
         if (self.is_blocked)(sender, receiver) || self.nodes[receiver].is_frozen {
             return;
         }
-        let open_time = match self.links.get(&get_link_key(sender, receiver)) {
-            Some(&(open_time, last_use_time)) if self.now < last_use_time + LINK_IDLE_TIMEOUT => open_time,
-            _ if self.nodes[receiver].is_dial_out_only => return,
-            _ => {
-                self.traffic.wire_bytes += 2 * HANDSHAKE_BYTES;
-                self.now + delay * DIAL_TRIP_COUNT
+        if !self.links.is_open([sender, receiver], self.now) {
+            if self.nodes[receiver].is_dial_out_only {
+                return;
             }
-        };
-        self.links.insert(get_link_key(sender, receiver), (open_time, self.now));
+            self.traffic.wire_bytes += 2 * HANDSHAKE_BYTES;
+        }
+        let arrival_time = self.links.transmit_message([sender, receiver], is_cross_site, self.now);
         let copy_count = match &message {
             SyncMessage::Push { entries } | SyncMessage::Relay { entries, .. } => entries.len(),
             SyncMessage::Entries { entries, .. } => entries.len(),
@@ -256,12 +243,8 @@ impl Cluster {
         self.traffic.announcement_count += usize::from(matches!(message, SyncMessage::Announce { .. }));
         self.traffic.entry_copy_count += copy_count;
         self.traffic.cross_site_copy_count += if is_cross_site { copy_count } else { 0 };
-        self.schedule_event(open_time.max(self.now) + delay, receiver, Some((sender, message)));
+        self.schedule_event(arrival_time, receiver, Some((sender, message)));
     }
-}
-
-fn get_link_key(first: usize, second: usize) -> (usize, usize) {
-    (first.min(second), first.max(second))
 }
 
 impl Node {

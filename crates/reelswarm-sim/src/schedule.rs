@@ -12,11 +12,13 @@ pub struct Schedule<T> {
     event_count: u64,
 }
 
-impl<T> Schedule<T> {
-    pub fn new() -> Self {
+impl<T> Default for Schedule<T> {
+    fn default() -> Self {
         Self { keys: BinaryHeap::new(), events: Vec::new(), free_indexes: Vec::new(), event_count: 0 }
     }
+}
 
+impl<T> Schedule<T> {
     pub fn push(&mut self, time: Duration, event: T) {
         let index = self.free_indexes.pop().unwrap_or_else(|| {
             self.events.push(None);
@@ -35,5 +37,24 @@ impl<T> Schedule<T> {
         let Reverse((.., index)) = self.keys.pop()?;
         self.free_indexes.push(index);
         self.events[index].take()
+    }
+
+    /// Removes the next event and returns it with its time, unless that is after `end_time`.
+    pub fn pop_until(&mut self, end_time: Duration) -> Option<(Duration, T)> {
+        let time = self.get_next_time();
+        if time <= end_time { Some((time, self.pop()?)) } else { None }
+    }
+
+    /// Removes the events that pass `filter`, and returns them in order.
+    pub fn extract_events(&mut self, filter: impl Fn(&T) -> bool) -> Vec<T> {
+        let (extracted, others): (Vec<_>, Vec<_>) =
+            std::iter::from_fn(|| self.pop_until(Duration::MAX)).partition(|(_, event)| filter(event));
+        others.into_iter().for_each(|(time, event)| self.push(time, event));
+        extracted.into_iter().map(|(_, event)| event).collect()
+    }
+
+    /// Counts every call of `push`.
+    pub fn event_count(&self) -> u64 {
+        self.event_count
     }
 }
