@@ -25,6 +25,7 @@ mod query;
 mod ranges;
 mod register;
 mod shards;
+mod snapshot;
 mod usage;
 mod validation;
 
@@ -44,5 +45,5 @@ pub use payload::{
 };
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};
-pub use shards::FileMatch;
+pub use snapshot::{FileMatch, FileSnapshot};
 pub use usage::{Account, Charge};

@@ -7,10 +7,11 @@ use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 
 use crate::files::get_file_id;
 use crate::holdings::decode_slot_files;
-use crate::limits::{AUTHORING_QUOTA_BYTES, MIN_FILE_PREFIX_DIGITS};
+use crate::limits::AUTHORING_QUOTA_BYTES;
 use crate::membership::Admission;
 use crate::payload::{DeviceInfo, FileDescription, Holding, Manifest, Payload, Role};
-use crate::{Account, EntryId, EntryKind, FileRef, FileState, Log, MemberId, ResolveError, TokenId, VerifiedEntry};
+use crate::snapshot::prefetch_entries;
+use crate::{Account, EntryId, EntryKind, FileRef, FileState, Log, MemberId, TokenId, VerifiedEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Device<'a> {
@@ -202,35 +203,13 @@ impl Log {
 
     /// Iterates over the files that have a `Share` or `Offer` and whose state passes `filter`, unsorted.
     pub fn iter_files(&self, filter: impl Fn(FileState) -> bool) -> impl Iterator<Item = File> {
-        self.iter_described_files(filter).filter_map(|(state, entry)| self.describe_file(state, entry))
+        let files = (0..=u8::MAX).flat_map(|shard| prefetch_entries(self.get_shard_files(shard)));
+        files.filter(move |(state, _)| filter(*state)).filter_map(|(state, entry)| self.describe_file(*state, entry))
     }
 
     /// Returns the files of the sharing device `device_id` that have retained entries, in any state.
     pub fn list_device_files(&self, device_id: DeviceId) -> Vec<FileId> {
         self.files.list_device_files(device_id)
-    }
-
-    /// Resolves a full file ID, known or not, or else the name of one listed or offered file. Only if no file has that
-    /// name is `query` an ID prefix.
-    pub fn resolve_file(&self, query: &str) -> Result<FileId, ResolveError> {
-        if let Ok(file_id) = query.parse() {
-            return Ok(file_id);
-        }
-        let (mut named_ids, mut prefixed_ids) = (Vec::new(), Vec::new());
-        for file in self.iter_file_views(|state| state.is_listed() || state == FileState::Offered) {
-            if file.view.name == query {
-                named_ids.push(file.view.file_id);
-            } else if has_hex_prefix(&file.view.file_id, query) {
-                prefixed_ids.push(file.view.file_id);
-            }
-        }
-        let mut file_ids = if named_ids.is_empty() { prefixed_ids } else { named_ids };
-        file_ids.sort_unstable();
-        match file_ids[..] {
-            [] => Err(ResolveError::Unknown(query.into())),
-            [file_id] => Ok(file_id),
-            _ => Err(ResolveError::Ambiguous { query: query.into(), file_ids }),
-        }
     }
 
     /// Returns the retained `Offer`, `Abandon` and `Share` entries of `file_id`, and its sharer's valid `Grant`s.
@@ -266,12 +245,6 @@ impl Log {
             manifest,
         })
     }
-}
-
-fn has_hex_prefix(file_id: &FileId, prefix: &str) -> bool {
-    let mut digits = file_id.as_bytes().iter().flat_map(|byte| [byte >> 4, byte & 0xf]).map(u32::from);
-    prefix.len() >= MIN_FILE_PREFIX_DIGITS
-        && prefix.chars().all(|character| digits.next().is_some_and(|digit| character.to_digit(16) == Some(digit)))
 }
 
 /// Holdings. They count only for current devices, and whatever the state of the file, so that the pins of a voided

@@ -6,20 +6,12 @@ use std::sync::OnceLock;
 
 use reelswarm_crypto::{Digest, FileId};
 
-use crate::{FileRef, FileState, FileView, Log, VerifiedEntry};
-
-/// One result of a search, borrowed from the log.
-pub struct FileMatch<'a> {
-    pub state: FileState,
-    /// The `Share` or `Offer` that `view` reads.
-    pub entry: &'a VerifiedEntry,
-    pub view: FileView<'a>,
-}
+use crate::snapshot::{FileSnapshot, ShardFiles};
+use crate::{FileRef, FileState, Log};
 
 #[derive(Clone)]
 struct Shard {
-    /// The state of each file that has a `Share` or `Offer`, with the one that describes it.
-    files: Box<[(FileState, VerifiedEntry)]>,
+    files: ShardFiles,
     listed_count: usize,
     listed_hash: blake3::Hash,
 }
@@ -62,24 +54,13 @@ impl Log {
         (0..=u8::MAX).map(|shard| self.get_shard(shard).listed_count).sum()
     }
 
-    /// Iterates over the files whose state passes `filter`, unsorted, with the `Share` or `Offer` that describes each.
-    pub(crate) fn iter_described_files(
-        &self,
-        filter: impl Fn(FileState) -> bool,
-    ) -> impl Iterator<Item = (FileState, &VerifiedEntry)> {
-        let files = (0..=u8::MAX).flat_map(|shard| {
-            let files = &self.get_shard(shard).files;
-            // The cache misses of this short loop overlap, and a shard stays in the cache until it is decoded.
-            files.iter().for_each(|(_, entry)| _ = std::hint::black_box(entry.file_id()));
-            files
-        });
-        files.filter(move |(state, _)| filter(*state)).map(|(state, entry)| (*state, entry))
+    /// Shares the cached shards, so it copies nothing for each file.
+    pub fn snapshot_files(&self) -> FileSnapshot {
+        FileSnapshot((0..=u8::MAX).map(|shard| self.get_shard_files(shard).clone()).collect())
     }
 
-    /// Like `iter_files`, but copies no text and decodes no manifest.
-    pub fn iter_file_views(&self, filter: impl Fn(FileState) -> bool) -> impl Iterator<Item = FileMatch<'_>> {
-        let files = self.iter_described_files(filter);
-        files.filter_map(|(state, entry)| Some(FileMatch { state, entry, view: entry.view_file()? }))
+    pub(crate) fn get_shard_files(&self, shard: u8) -> &ShardFiles {
+        &self.get_shard(shard).files
     }
 
     fn get_shard(&self, shard: u8) -> &Shard {
@@ -88,7 +69,7 @@ impl Log {
                 let (state, entry) = self.files.derive_state(file_id, entries, &self.membership);
                 Some((state, entry?.clone()))
             };
-            let files: Box<[_]> =
+            let files: ShardFiles =
                 self.files.iter_files(FileRef::get_shard_range(shard)).filter_map(describe_file).collect();
             let (mut input, mut listed_count) = (Vec::new(), 0);
             for (state, share) in files.iter().filter(|(state, _)| state.is_listed()) {

@@ -66,7 +66,7 @@ fn write_index(path: &Path, config: &ReferenceConfig) -> Result<()> {
     let (mut entry_count, mut size_bytes) = (0, 0);
     let count_entry = |entry: HistoryEntry| {
         entry_count += 1;
-        size_bytes += entry.into_signed().as_bytes().len();
+        size_bytes += entry.to_signed().as_bytes().len();
     };
     let index = measure_cpu("generate", || generate_reference_index(config, count_entry));
     println!("history: {entry_count} entries, {size_bytes} bytes");
@@ -137,8 +137,8 @@ fn measure_index(path: &Path) -> Result<()> {
     );
 
     if let Some(file) = measure_cpu("list files", || log.list_files()).pop() {
-        measure_cpu("resolve a name", || log.resolve_file(&file.description.name))?;
-        measure_cpu("resolve an ID prefix", || log.resolve_file(&file.file_id.to_string()[..12]))?;
+        measure_cpu("resolve a name", || log.snapshot_files().resolve_file(&file.description.name))?;
+        measure_cpu("resolve an ID prefix", || log.snapshot_files().resolve_file(&file.file_id.to_string()[..12]))?;
         measure_cpu("list seeders", || log.list_seeders(file.file_id));
         let change = (file.file_id, Holding { is_seeded: false, is_pinned: true });
         measure_cpu("sign a holding", || Author::new(&log, &admin.signing_key, &keyring).update_holdings([change]))?;

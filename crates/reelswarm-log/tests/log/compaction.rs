@@ -152,19 +152,23 @@ fn files_resolve_by_id_prefix_and_unique_name() {
     let mut group = Group::new(9, 0);
     let file_ids = [group.share_file(ADMIN), group.share_file(ADMIN)];
     let (unknown_id, _) = group.allocate_file(ADMIN);
-    let log = &group.nodes[ADMIN].log;
-    assert_eq!(log.resolve_file(&unknown_id.to_string()), Ok(unknown_id));
-    assert_eq!(log.resolve_file(&file_ids[0].to_string()[..8].to_uppercase()), Ok(file_ids[0]));
-    assert!(
-        matches!(log.resolve_file("cut.mov"), Err(ResolveError::Ambiguous { file_ids, .. }) if file_ids.len() == 2)
-    );
+    let snapshot = group.nodes[ADMIN].log.snapshot_files();
+    assert_eq!(snapshot.resolve_file(&file_ids[0].to_string()[..8].to_uppercase()), Ok(file_ids[0]));
     for query in ["", "cut", "é", &file_ids[0].to_string()[..7], &format!("{}0", file_ids[0])] {
-        assert_eq!(log.resolve_file(query), Err(ResolveError::Unknown(query.into())));
+        assert_eq!(snapshot.resolve_file(query), Err(ResolveError::Unknown(query.into())));
     }
     group.retract_file(ADMIN, file_ids[0]).unwrap();
-    assert_eq!(group.nodes[ADMIN].log.resolve_file("cut.mov"), Ok(file_ids[1]));
+    assert!(
+        matches!(snapshot.resolve_file("cut.mov"), Err(ResolveError::Ambiguous { file_ids, .. }) if file_ids.len() == 2),
+        "the snapshot precedes the retraction"
+    );
+    assert_eq!(group.nodes[ADMIN].log.snapshot_files().resolve_file("cut.mov"), Ok(file_ids[1]));
 
     let name = &file_ids[1].to_string()[..8];
     group.share_content(ADMIN, unknown_id, name, 0).unwrap();
-    assert_eq!(group.nodes[ADMIN].log.resolve_file(name), Ok(unknown_id), "a name precedes an ID prefix");
+    assert_eq!(
+        group.nodes[ADMIN].log.snapshot_files().resolve_file(name),
+        Ok(unknown_id),
+        "a name precedes an ID prefix"
+    );
 }

@@ -96,10 +96,14 @@ impl Control {
 
     /// Resolves a full file ID in any state, or the name or ID prefix of one listed or offered file.
     pub fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
-        let mut result = self.lock_replica().log().resolve_file(selector);
+        if let Ok(file_id) = selector.parse() {
+            return Ok(file_id);
+        }
+        let snapshot = self.lock_replica().log().snapshot_files();
+        let mut result = snapshot.resolve_file(selector);
         for spelling in &list_spellings(selector)[1..] {
             if let Err(ResolveError::Unknown(_)) = result {
-                result = self.lock_replica().log().resolve_file(spelling);
+                result = snapshot.resolve_file(spelling);
             }
         }
         result.map_err(|error| NodeError::new(ErrorKind::UnknownFile, error.to_string()))

@@ -1,10 +1,13 @@
 //! Filters, sorts and pages the file list. Only the files of the requested page are copied out of the log.
+//!
+//! The search reads a snapshot, because gossip and transfers wait for the lock on the replica.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use reelswarm_crypto::{DeviceId, ShareKind};
+use reelswarm_crypto::{DeviceId, FileId, ShareKind};
 use reelswarm_log::{FileMatch, FileState, FileView, VerifiedEntry};
 
 use super::{Control, FileSummary};
@@ -77,15 +80,17 @@ impl Control {
         let replica = self.lock_replica();
         let member_names: HashMap<_, _> =
             replica.log().iter_member_names().map(|(device_id, name)| (device_id, name.to_owned())).collect();
-        let files = replica.log().iter_file_views(is_included).filter(|FileMatch { view: file, .. }| {
-            let get_copy = || replica.get_local_copy(file.file_id);
+        let snapshot = replica.log().snapshot_files();
+        drop(replica);
+        let held_ids = LazyCell::new(|| self.list_held_files());
+        let files = snapshot.iter_file_views(is_included).filter(|FileMatch { view: file, .. }| {
             is_match(&FileAttributes {
                 name: file.name,
                 sharer: member_names.get(&file.file_id.device()).map_or("", String::as_str),
                 size_bytes: file.size_bytes,
                 tags: &file.tags,
                 shared_at: file.shared_at_unix_seconds,
-                is_held: &|| get_copy().is_some_and(|copy| copy.is_complete && (copy.is_seeded || copy.is_pinned)),
+                is_held: &|| held_ids.contains(&file.file_id),
             })
         });
         // A row is a third of the size of a view, and only the rows of the page are decoded again.
@@ -94,6 +99,11 @@ impl Control {
         let match_count = rows.len();
         let files = select_page(rows, page, |(_, entry)| entry.file_id());
         FileSelection { files: files.map(|(state, entry)| (state, entry.clone())).collect(), member_names, match_count }
+    }
+
+    fn list_held_files(&self) -> HashSet<FileId> {
+        let copies = self.lock_replica().list_local_copies().into_iter();
+        copies.filter(|copy| copy.is_complete && (copy.is_seeded || copy.is_pinned)).map(|copy| copy.file_id).collect()
     }
 }
 

@@ -304,7 +304,7 @@ impl<'a> Generator<'a> {
         for device_index in device_indexes {
             for slot in self.holding_slots[device_index].slots() {
                 let entry = self.describe_slot(device_index, slot.clone());
-                self.index.log.insert(entry.into_signed());
+                self.index.log.insert(entry.to_signed());
             }
         }
     }

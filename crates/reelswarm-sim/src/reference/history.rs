@@ -11,11 +11,12 @@ pub enum HistoryEntry {
 }
 
 impl HistoryEntry {
-    pub fn into_signed(self) -> VerifiedEntry {
+    pub fn to_signed(&self) -> VerifiedEntry {
         match self {
-            Self::Signed(entry) => entry,
+            Self::Signed(entry) => entry.clone(),
             Self::Unsigned { signing_key, group_id, slot } => {
-                sign_entry(&signing_key, group_id, &Payload::Holdings(slot)).expect("`HoldingSlots` keeps slots valid")
+                sign_entry(signing_key, *group_id, &Payload::Holdings(slot.clone()))
+                    .expect("`HoldingSlots` keeps slots valid")
             }
         }
     }

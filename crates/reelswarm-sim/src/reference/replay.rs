@@ -2,6 +2,8 @@
 //!
 //! One thread generates the history, one thread for each batch signs and verifies it, and one folds the batches in order.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread::{self, JoinHandle};
 
@@ -12,9 +14,10 @@ use serde::Serialize;
 
 use super::{HistoryEntry, ReferenceConfig, generate_reference_index};
 
-const BATCH_LENGTH: usize = 512;
+const BATCH_LENGTH: usize = 2048;
+const SIGNATURE_BATCH_LENGTH: usize = 512;
 /// The generator blocks while this many batches are not folded yet.
-const MAX_QUEUED_BATCH_COUNT: usize = 32;
+const MAX_QUEUED_BATCH_COUNT: usize = 16;
 
 /// The CPU times exclude generating and signing.
 #[derive(Default, Serialize)]
@@ -34,8 +37,15 @@ pub fn replay_history(config: &ReferenceConfig) -> Result<ReplayReport> {
     config.validate_counts()?;
     let (sender, receiver) = sync_channel(MAX_QUEUED_BATCH_COUNT);
     let fold = thread::spawn(|| fold_batches(receiver));
-    // A send fails only after the fold has failed, and `join` returns that error.
-    let submit_batch = |batch| _ = sender.send(thread::spawn(|| sign_and_verify_batch(batch)));
+    // This thread frees the batches. Workers that freed them would contend with it for the lock of its heap.
+    let mut recent_batches = VecDeque::new();
+    let mut submit_batch = |batch: Vec<HistoryEntry>| {
+        let batch = Arc::new(batch);
+        recent_batches.truncate(MAX_QUEUED_BATCH_COUNT + 1);
+        recent_batches.push_front(batch.clone());
+        // A send fails only after the fold has failed, and `join` returns that error.
+        let _ = sender.send(thread::spawn(move || sign_and_verify_batch(&batch)));
+    };
     let mut batch = Vec::new();
     let index = generate_reference_index(config, |entry| {
         if batch.len() == BATCH_LENGTH {
@@ -51,11 +61,12 @@ pub fn replay_history(config: &ReferenceConfig) -> Result<ReplayReport> {
 }
 
 /// `batch` must not be empty.
-fn sign_and_verify_batch(batch: Vec<HistoryEntry>) -> VerifiedBatch {
-    let signed_entries: Vec<_> = batch.into_iter().map(HistoryEntry::into_signed).collect();
+fn sign_and_verify_batch(batch: &[HistoryEntry]) -> VerifiedBatch {
+    let signed_entries: Vec<_> = batch.iter().map(HistoryEntry::to_signed).collect();
     let encodings: Vec<_> = signed_entries.iter().map(VerifiedEntry::as_bytes).collect();
     let start = ThreadTime::now();
-    let entries = verify_entries(&encodings, signed_entries[0].group_id(), &mut rand::rng());
+    let verify_chunk = |chunk| verify_entries(chunk, signed_entries[0].group_id(), &mut rand::rng());
+    let entries = encodings.chunks(SIGNATURE_BATCH_LENGTH).flat_map(verify_chunk).collect();
     VerifiedBatch { entries, verify_cpu_s: start.elapsed().as_secs_f64() }
 }
 

@@ -24,7 +24,7 @@ fn check_generated_index(should_defer_signing: bool) {
     };
     let mut history = Vec::new();
     let ReferenceIndex { log, devices, week_old_entries, .. } =
-        generate_reference_index(&config, |entry| history.push(entry.into_signed()));
+        generate_reference_index(&config, |entry| history.push(entry.to_signed()));
     assert_eq!(history.len() >= config.history_length, !should_defer_signing);
     assert!(log.entry_count() < 200);
     let week_old_log = Log::load(log.group_id(), week_old_entries);
