@@ -13,12 +13,14 @@ from bench.api import request_json
 from bench.concurrency import wait_until
 from bench.gossip import Group
 from bench.network import Host
-from bench.report import Result, compute_percentiles, summarize_values
+from bench.report import Result, compute_percentiles, format_json, summarize_values
 from bench.scenarios import add_scale_options, build_uniform_sites, read_scale
 from bench.testbed import Testbed, create_parser, parse_count, run_benchmark
 from bench.usage import UsageMeter
 
 PROBE_INTERVAL_S = 2
+# A digest reads every file while entries arrive, so faster polls would slow the daemons.
+DIGEST_INTERVAL_S = 1
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,8 +43,10 @@ class FloodedGroup(Group):
         with subprocess.Popen(self._build_flood_command(flooder), stdout=subprocess.PIPE) as process:
             result["flood"] = self._run_probes(self._arguments.flood_s)
             result["flood"] |= json.loads(process.communicate()[0])
+        # A failure to converge must not lose this result.
+        print(format_json(result), file=sys.stderr)
         start, meter = time.monotonic(), UsageMeter(self._cluster)
-        self.wait_until_identical()
+        self.wait_until_identical(DIGEST_INTERVAL_S)
         result["after"] = {"identical_s": time.monotonic() - start} | self._summarize_usage(meter)
         file_count = request_json(self._cluster, self._hosts[0], "status")["file_count"]
         return result | {"flooded_file_count": file_count - len(self._file_ids)}

@@ -144,20 +144,23 @@ class Group:
             self._finish_timeline(timeline, arguments.backlog_count / BACKLOG_SHARES_PER_S)
         self._time_listing("backlog", arguments.backlog_count, online_hosts, time.monotonic())
 
-        window_s, rejoins, probes = arguments.rejoin_window_s, [], []
+        window_s, rejoins, probes = arguments.rejoin_window_s, {}, []
         with Timeline() as timeline:
             for host in absent_hosts:
                 time_rejoin = partial(self._time_rejoin, host, rng.choice(online_hosts))
-                rejoins.append(timeline.schedule_action(rng.uniform(0, window_s), time_rejoin))
+                return_s = rng.uniform(0, window_s)
+                rejoins[return_s] = timeline.schedule_action(return_s, time_rejoin)
             for index in range(arguments.probe_count):
                 time_share = partial(self._time_share, rng.choice(online_hosts), f"rejoin{index}", online_hosts)
                 probes.append(timeline.schedule_action(window_s * (index + 0.5) / arguments.probe_count, time_share))
             result = measure_cost(self._testbed, window_s)
             self._finish_timeline(timeline, window_s)
-        result |= summarize_values("identical_{}_s", [rejoin.result() for rejoin in rejoins])
+        result |= summarize_values("identical_{}_s", [rejoin.result() for rejoin in rejoins.values()])
+        slowest = sorted(([rejoin.result(), return_s] for return_s, rejoin in rejoins.items()), reverse=True)
+        result["slowest_identical_and_return_s"] = slowest[:10]
         return result | summarize_trials("share", [probe.result() for probe in probes])
 
-    def wait_until_identical(self) -> str:
+    def wait_until_identical(self, interval_s: float = 0.05) -> str:
         """Returns the index digest that every node reported in one poll."""
         digests: set[str] = set()
 
@@ -166,7 +169,7 @@ class Group:
             digests.update(status["index_digest"] for _, status in query_hosts(self._cluster, self._hosts, "status"))
             return len(digests) == 1
 
-        wait_until(poll_digests, self._arguments.timeout_s, "equal index digests")
+        wait_until(poll_digests, self._arguments.timeout_s, "equal index digests", interval_s)
         return digests.pop()
 
     def _wait_until_saved(self) -> None:

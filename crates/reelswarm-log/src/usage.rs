@@ -33,6 +33,8 @@ pub struct Charge {
     pub cost_bytes: u64,
     /// The cost of the account's retained entries.
     pub used_bytes: u64,
+    /// The number of current devices of the author's member.
+    pub member_device_count: u64,
     /// The device that delivered the entry, if it is known.
     pub peer: Option<DeviceId>,
     /// Whether `peer` belongs to another member than the author.
@@ -84,15 +86,18 @@ fn get_retention_cost(entry: &VerifiedEntry) -> u64 {
 pub(crate) struct UsageTable {
     devices: HashMap<DeviceId, DeviceUsage>,
     used_bytes: HashMap<Account, u64>,
+    current_device_counts: HashMap<MemberId, u64>,
 }
 
 impl UsageTable {
     /// Moves the entries of `device_id` to `account`. Returns whether the device was current before.
     pub fn assign_device(&mut self, device_id: DeviceId, account: Account, is_admin: bool) -> bool {
         let initial_usage = DeviceUsage::new(Account { is_current: false, ..account }, is_admin);
-        let was_current = self.devices.entry(device_id).or_insert(initial_usage).account.is_current;
+        let previous = self.devices.entry(device_id).or_insert(initial_usage).account;
+        *self.current_device_counts.entry(previous.member_id).or_default() -= u64::from(previous.is_current);
+        *self.current_device_counts.entry(account.member_id).or_default() += u64::from(account.is_current);
         self.update_device(device_id, |usage| (usage.account, usage.is_admin) = (account, is_admin));
-        was_current
+        previous.is_current
     }
 
     pub fn add_entry(&mut self, entry: &VerifiedEntry) {
@@ -124,7 +129,8 @@ impl UsageTable {
         let peer_usage = peer.and_then(|peer| self.devices.get(&peer));
         let is_relayed = peer_usage.is_some_and(|usage| usage.account.member_id != account.member_id);
         let (cost_bytes, used_bytes) = (usage.get_cost(), self.get_used_bytes(account));
-        (cost_bytes > 0).then_some(Charge { account, cost_bytes, used_bytes, peer, is_relayed })
+        let member_device_count = self.current_device_counts[&account.member_id];
+        (cost_bytes > 0).then_some(Charge { account, cost_bytes, used_bytes, member_device_count, peer, is_relayed })
     }
 
     pub fn get_used_bytes(&self, account: Account) -> u64 {

@@ -4,7 +4,7 @@
 //! on a subscription, so a device that accepts no inbound connections takes part. Only a reply proves that a peer is
 //! reachable: a request also arrives across a one-way partition.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -36,6 +36,14 @@ const REMOTE_SEARCH_WIDTH: usize = 4;
 const SITE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
+/// Randomly drawn peers that a device remembers. On average, as many devices have drawn any one peer.
+pub(super) const DRAWN_PEER_COUNT: usize = 8;
+
+struct Probe {
+    send_time: Duration,
+    /// Whether the peer was drawn at random, so that no message of it caused the probe.
+    is_drawn: bool,
+}
 
 struct Subscription {
     peer: DeviceId,
@@ -47,8 +55,9 @@ pub(super) struct Neighbours {
     /// Oldest first.
     subscriptions: Vec<Subscription>,
     subscriber_deadlines: BTreeMap<DeviceId, Duration>,
-    /// When each unanswered probe was sent.
-    probe_times: BTreeMap<DeviceId, Duration>,
+    unanswered_probes: BTreeMap<DeviceId, Probe>,
+    /// The latest randomly drawn peers that answered, oldest first.
+    drawn_peers: VecDeque<DeviceId>,
     search_round: u32,
     last_search_time: Option<Duration>,
     next_sample_time: Option<Duration>,
@@ -67,6 +76,10 @@ impl Neighbours {
 
     pub fn has_subscriptions(&self) -> bool {
         !self.subscriptions.is_empty()
+    }
+
+    pub fn is_drawn(&self, peer: DeviceId) -> bool {
+        self.drawn_peers.contains(&peer)
     }
 
     fn is_subscribed_to(&self, peer: DeviceId) -> bool {
@@ -98,7 +111,7 @@ impl Neighbours {
             self.reset_search_backoff();
         }
         self.remove_subscriber(peer);
-        self.probe_times.remove(&peer);
+        self.unanswered_probes.remove(&peer);
         // Failed samples suggest a partition. The smaller side fails more often, so it samples faster.
         if self.sampled_peer.take_if(|sampled_peer| *sampled_peer == peer).is_some() {
             self.next_sample_time = self.next_sample_time.min(Some(now + RETRY_INTERVAL));
@@ -121,10 +134,21 @@ impl Neighbours {
         let should_subscribe = should_subscribe || self.is_subscribed_to(peer);
         let other_count = self.subscriptions.iter().filter(|subscription| subscription.peer != peer).count();
         let has_other_links = other_count >= MIN_SITE_SUBSCRIPTION_COUNT;
-        self.probe_times.entry(peer).or_insert_with(|| {
+        self.unanswered_probes.entry(peer).or_insert_with(|| {
             outbox.send_message(peer, SyncMessage::Probe { summary, should_subscribe, has_other_links });
-            now
+            Probe { send_time: now, is_drawn: false }
         });
+    }
+
+    /// A peer stays drawn for as long as this device subscribes to it.
+    fn record_drawn_peer(&mut self, peer: DeviceId) {
+        self.drawn_peers.retain(|other| *other != peer);
+        self.drawn_peers.push_back(peer);
+        if self.drawn_peers.len() > DRAWN_PEER_COUNT
+            && let Some(index) = self.drawn_peers.iter().position(|other| !self.is_subscribed_to(*other))
+        {
+            self.drawn_peers.remove(index);
+        }
     }
 
     /// Returns whether a probe to `peer` was unanswered.
@@ -136,13 +160,16 @@ impl Neighbours {
         outbox: &mut Outbox,
         now: Duration,
     ) -> bool {
-        let Some(probe_time) = self.probe_times.remove(&peer) else { return false };
+        let Some(probe) = self.unanswered_probes.remove(&peer) else { return false };
+        if probe.is_drawn {
+            self.record_drawn_peer(peer);
+        }
         self.sampled_peer.take_if(|sampled_peer| *sampled_peer == peer);
         let renewal_time = now + RENEWAL_INTERVAL.mul_f64(peers.rng.random_range(0.75..1.25));
         match self.subscriptions.iter().position(|subscription| subscription.peer == peer) {
             Some(index) if is_subscribed => {
                 // Only renewals are timed, because other probes include a dial.
-                peers.record_round_trip(now.saturating_sub(probe_time));
+                peers.record_round_trip(now.saturating_sub(probe.send_time));
                 self.subscriptions[index].renewal_time = renewal_time;
             }
             Some(index) => {
@@ -177,7 +204,8 @@ impl Neighbours {
 
     pub fn poll_timers(&mut self, summary: SetSummary, peers: &mut Peers, outbox: &mut Outbox, now: Duration) {
         let timeout = peers.adapt_timeout(PROBE_TIMEOUT);
-        let expired_probes: Vec<_> = self.probe_times.extract_if(.., |_, time| now >= *time + timeout).collect();
+        let expired_probes: Vec<_> =
+            self.unanswered_probes.extract_if(.., |_, probe| now >= probe.send_time + timeout).collect();
         for (peer, _) in expired_probes {
             self.remove_peer(peer, now);
             peers.record_presence(peer, Presence::Unreachable, now);
@@ -190,11 +218,15 @@ impl Neighbours {
                 self.send_probe(self.subscriptions[index].peer, true, summary, outbox, now);
             }
         }
+        let mut probe_drawn_peer = |neighbours: &mut Self, peer, should_subscribe| {
+            neighbours.send_probe(peer, should_subscribe, summary, outbox, now);
+            neighbours.unanswered_probes.entry(peer).and_modify(|probe| probe.is_drawn = true);
+        };
         for peer in self.select_search_candidates(peers, now) {
-            self.send_probe(peer, true, summary, outbox, now);
+            probe_drawn_peer(self, peer, true);
         }
         if let Some(peer) = self.select_sample(peers, now) {
-            self.send_probe(peer, peers.is_in_own_site(peer), summary, outbox, now);
+            probe_drawn_peer(self, peer, peers.is_in_own_site(peer));
         }
     }
 
@@ -208,7 +240,7 @@ impl Neighbours {
         self.search_round = self.search_round.saturating_add(1);
 
         let site_count = self.count_site_subscriptions(peers);
-        let is_eligible = |peer| !self.is_subscribed_to(peer) && !self.probe_times.contains_key(&peer);
+        let is_eligible = |peer| !self.is_subscribed_to(peer) && !self.unanswered_probes.contains_key(&peer);
         let mut candidates = Vec::new();
         if site_count < SITE_SUBSCRIPTION_COUNT && peers.get_own_site().is_some() {
             candidates = peers.sample_devices(peers.get_own_site(), SITE_SUBSCRIPTION_COUNT - site_count, is_eligible);
@@ -223,8 +255,9 @@ impl Neighbours {
 
     /// Periodically selects any device of the group, even one believed unreachable. This detects a healed partition.
     fn select_sample(&mut self, peers: &mut Peers, now: Duration) -> Option<DeviceId> {
-        let probe_time = self.sampled_peer.and_then(|peer| self.probe_times.get(&peer));
-        let is_reply_late = probe_time.is_some_and(|&time| now >= time + peers.adapt_timeout(MIN_SAMPLE_INTERVAL));
+        let probe = self.sampled_peer.and_then(|peer| self.unanswered_probes.get(&peer));
+        let is_reply_late =
+            probe.is_some_and(|probe| now >= probe.send_time + peers.adapt_timeout(MIN_SAMPLE_INTERVAL));
         if !is_reply_late && self.next_sample_time.is_some_and(|time| now < time) {
             return None;
         }
@@ -233,7 +266,7 @@ impl Neighbours {
         let jitter_range = if self.next_sample_time.is_some() { 0.5..1.5 } else { 0.0..1.0 };
         // The first call only draws a phase, so that devices that start together do not sample together.
         self.next_sample_time.replace(now + interval.mul_f64(peers.rng.random_range(jitter_range)))?;
-        let peer = peers.sample_devices(None, 1, |peer| !self.probe_times.contains_key(&peer)).pop();
+        let peer = peers.sample_devices(None, 1, |peer| !self.unanswered_probes.contains_key(&peer)).pop();
         self.sampled_peer = peer;
         peer
     }

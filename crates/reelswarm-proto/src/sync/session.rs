@@ -43,6 +43,8 @@ enum Request {
 
 pub(super) struct Session {
     pub is_peer_syncing: bool,
+    /// Whether the intake refused an entry of this peer, which another peer may still deliver.
+    pub has_refusals: bool,
     pub start_time: Duration,
     /// When the peer last replied, or was last sent a request while it had none to answer.
     pub last_reply_time: Duration,
@@ -68,6 +70,7 @@ impl Session {
     pub fn new(is_peer_syncing: bool, rng: &mut StdRng, now: Duration) -> Self {
         Self {
             is_peer_syncing,
+            has_refusals: false,
             start_time: now,
             last_reply_time: now,
             last_insert_time: now,

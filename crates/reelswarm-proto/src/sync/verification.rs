@@ -94,7 +94,7 @@ impl VerificationQueue {
         self.batches.values().filter(|batch| batch.is_from_session && batch.peer == peer).count()
     }
 
-    /// Records a valid entry that is superseded, throttled or from an unknown author.
+    /// Records a valid entry that is superseded or from an unknown author.
     pub fn decline_entry(&mut self, entry_id: EntryId, now: Duration) {
         if self.decline_deadlines.len() < MAX_DECLINED_COUNT {
             self.decline_deadlines.insert(entry_id, now + DECLINE_DURATION);

@@ -2,16 +2,20 @@
 
 use std::time::Duration;
 
-use reelswarm_log::{AuthorError, EntryKind, FileState, MEMBER_QUOTA_BYTES, MemberId, VerifiedEntry, sign_envelope};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use reelswarm_log::{
+    Account, AuthorError, Charge, EntryKind, FileState, MEMBER_QUOTA_BYTES, MemberId, VerifiedEntry, sign_envelope,
+};
 use reelswarm_proto::replica::{Command, ControlMessage, Event, ReplicaError};
-use reelswarm_proto::sync::{PushedEntry, SyncMessage, SyncState};
+use reelswarm_proto::sync::{EntryOrigin, PushedEntry, SyncAction, SyncMessage, SyncState, Synchronizer};
 
 use crate::cluster::{Cluster, FILE_BYTES, describe_file};
 
 const FLOODER: usize = 3;
 const ENTRY_BYTES: u64 = 250_000;
-/// What a device of a small group takes from one member at once.
-const BURST_BYTES: u64 = 16 << 20;
+/// What a device of a group of four takes from one member at once, before the entries reduce the unused quota.
+const BURST_BYTES: u64 = MEMBER_QUOTA_BYTES / 4 / 3;
 
 fn sign_flood(cluster: &Cluster, label: u64, size_bytes: u64) -> Vec<VerifiedEntry> {
     let sign_entry = |number: u64| {
@@ -44,11 +48,11 @@ fn push_flood(cluster: &mut Cluster, index: usize, label: u64, size_bytes: u64) 
 fn flood_within_the_quota_is_postponed_without_delaying_others() {
     let mut cluster = Cluster::new("aaaa", 1);
     cluster.advance_clock(Duration::from_secs(1));
-    let flood = sign_flood(&cluster, 0, BURST_BYTES + 2 * ENTRY_BYTES);
+    let flood = sign_flood(&cluster, 0, 5 * BURST_BYTES / 2);
     // Each further device would grant a burst of its own.
     [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
     store_entries(&mut cluster, FLOODER, &flood);
-    cluster.wait_until(|cluster| get_used_bytes(cluster, 0) > BURST_BYTES - ENTRY_BYTES);
+    cluster.wait_until(|cluster| get_used_bytes(cluster, 0) > BURST_BYTES - 2 * ENTRY_BYTES);
     let file_id = cluster.share_file(0);
     let delay = cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Live));
     assert!(delay < Duration::from_secs(1), "{delay:?}");
@@ -106,7 +110,7 @@ fn device_that_catches_up_from_a_flooder_stores_only_its_quota() {
     let mut cluster = Cluster::new("aaaa", 3);
     cluster.advance_clock(Duration::from_secs(1));
     (0..3).for_each(|index| cluster.stop_node(index));
-    let flood = sign_flood(&cluster, 0, MEMBER_QUOTA_BYTES + BURST_BYTES);
+    let flood = sign_flood(&cluster, 0, MEMBER_QUOTA_BYTES + (16 << 20));
     store_entries(&mut cluster, FLOODER, &flood);
     cluster.start_node(0);
     cluster.wait_until(|cluster| cluster.get_replica(0).get_sync_state() == SyncState::Ready);
@@ -120,4 +124,41 @@ fn device_that_catches_up_from_a_flooder_stores_only_its_quota() {
     };
     let refused_bytes = cluster.sent_messages.iter().map(count_entries).sum::<u64>() * ENTRY_BYTES;
     assert!(refused_bytes < 30 * 1_000_000, "refused_bytes={refused_bytes}");
+}
+
+#[test]
+fn syncing_device_limits_a_peer_that_it_did_not_draw() {
+    let mut cluster = Cluster::new("aaaa", 4);
+    cluster.advance_clock(Duration::from_secs(1));
+    let (log, flooder) = (cluster.get_replica(0).log(), cluster.get_device_id(FLOODER));
+    let count_accepted_bytes = |is_drawn: bool| {
+        let now = Duration::ZERO;
+        let mut nodes = [0, FLOODER].map(|index| {
+            let mut synchronizer = Synchronizer::new(cluster.get_device_id(index), StdRng::seed_from_u64(1), now);
+            log.iter_current_device_ids().for_each(|device_id| synchronizer.set_device(device_id, Some("a")));
+            (cluster.get_device_id(index), synchronizer)
+        });
+        log.iter_entries().for_each(|entry| nodes[1].1.insert_entry(entry.into(), EntryOrigin::Disk));
+        // The node that polls first draws the other, which only probes back.
+        for sender in [0, 1, 0, 1, 0].into_iter().skip(usize::from(!is_drawn)) {
+            let (sender_id, receiver_id) = (nodes[sender].0, nodes[1 - sender].0);
+            for action in nodes[sender].1.poll_actions(log, now) {
+                match action {
+                    SyncAction::Send { peer, message } if peer == receiver_id => {
+                        nodes[1 - sender].1.handle_message(sender_id, message, log, now)
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let account = Account { member_id: MemberId::from_founder(flooder), is_current: true };
+        let (cost_bytes, peer) = (ENTRY_BYTES, Some(flooder));
+        let is_refused = |&used_bytes: &u64| {
+            let charge = Charge { account, cost_bytes, used_bytes, member_device_count: 1, peer, is_relayed: false };
+            !nodes[0].1.accept_charge(charge, now)
+        };
+        (0..).step_by(ENTRY_BYTES as usize).find(is_refused).unwrap()
+    };
+    assert!(count_accepted_bytes(true) > MEMBER_QUOTA_BYTES - ENTRY_BYTES);
+    assert!(count_accepted_bytes(false) <= BURST_BYTES);
 }

@@ -1,0 +1,145 @@
+//! Checks each received message, and routes it to the overlay, gossip or reconciliation.
+
+use std::time::Duration;
+
+use reelswarm_crypto::DeviceId;
+
+use super::Synchronizer;
+use crate::sync::gossip::push_entries;
+use crate::sync::message::{SetSummary, read_payload};
+use crate::sync::session::ProtocolViolation;
+use crate::sync::{EntryReader, Presence, PushedEntry, SyncMessage, SyncState};
+
+/// Lets the gossip in flight arrive before a root mismatch starts a session.
+const MISMATCH_DELAY: Duration = Duration::from_millis(200);
+/// The interval between sessions with neighbours while gossip never settles.
+const BUSY_SESSION_INTERVAL: Duration = Duration::from_secs(8);
+
+impl Synchronizer {
+    pub fn handle_message(&mut self, peer: DeviceId, message: SyncMessage, reader: &impl EntryReader, now: Duration) {
+        self.advance_clock(now);
+        if !self.peers.is_allowed(peer) || !self.message_limiter.take_tokens(peer, 1, now) {
+            return;
+        }
+        if !message.is_within_limits() || self.dispatch_message(peer, message, reader).is_err() {
+            self.ban_peer(peer);
+        }
+    }
+
+    fn dispatch_message(
+        &mut self,
+        peer: DeviceId,
+        message: SyncMessage,
+        reader: &impl EntryReader,
+    ) -> Result<(), ProtocolViolation> {
+        let now = self.now;
+        match message {
+            SyncMessage::Probe { summary, should_subscribe, has_other_links } => {
+                self.handle_probe(peer, summary, should_subscribe, has_other_links);
+            }
+            SyncMessage::ProbeReply { summary, is_subscribed } => {
+                let is_neighbour = self.neighbours.is_neighbour(peer);
+                if self.neighbours.handle_reply(peer, is_subscribed, &mut self.peers, &mut self.outbox, now) {
+                    self.record_reply(peer);
+                    self.compare_roots(peer, summary, is_neighbour);
+                }
+            }
+            SyncMessage::Unsubscribe => self.neighbours.remove_subscriber(peer),
+            SyncMessage::SetChanged { summary } => {
+                if self.state == SyncState::Ready {
+                    self.reconciler.add_candidate(peer, summary, now);
+                } else {
+                    self.probe_peer(peer);
+                }
+            }
+            SyncMessage::Push { entries } => self.handle_push(peer, entries),
+            SyncMessage::Announce { .. } if self.peers.is_muted(peer) => {}
+            SyncMessage::Announce { mut short_ids } => {
+                short_ids.retain(|&short_id| self.index.resolve_short_id(short_id).is_none());
+                self.gossip.handle_announcement(peer, &short_ids, now);
+            }
+            SyncMessage::Pull { short_ids } => {
+                let entry_ids: Vec<_> = short_ids.iter().filter_map(|&id| self.index.resolve_short_id(id)).collect();
+                push_entries(peer, &entry_ids, reader, &mut self.outbox);
+            }
+            SyncMessage::Relay { sequence, entries } => {
+                self.handle_push(peer, entries);
+                self.outbox.send_message(peer, SyncMessage::RelayReply { sequence });
+            }
+            SyncMessage::RelayReply { sequence } => {
+                self.record_reply(peer);
+                self.relay.handle_reply(peer, sequence, &self.peers);
+            }
+            SyncMessage::QueryRanges { request_id, partition, salt, ranges } => {
+                let replies = ranges.into_iter().map(|range| self.index.answer_query(partition, range, salt)).collect();
+                self.outbox.send_message(peer, SyncMessage::RangeReplies { request_id, replies });
+            }
+            SyncMessage::RangeReplies { request_id, replies } => {
+                if let Some(session) = self.reconciler.sessions.get_mut(&peer) {
+                    session.handle_range_replies(request_id, replies, &self.index, now)?;
+                    self.record_reply(peer);
+                }
+            }
+            SyncMessage::GetEntries { request_id, entry_ids } => {
+                let (entries, handled_count) = read_payload(reader, &entry_ids);
+                let handled_count = handled_count as u16;
+                self.outbox.send_message(peer, SyncMessage::Entries { request_id, handled_count, entries });
+            }
+            SyncMessage::Entries { request_id, handled_count, mut entries } => {
+                if let Some(session) = self.reconciler.sessions.get_mut(&peer)
+                    && session.handle_entries(request_id, handled_count.into(), &mut entries, &self.index, now)?
+                {
+                    self.verification.submit_batch(peer, true, entries, &mut self.outbox);
+                    session.await_batch(self.verification.get_last_batch_id());
+                    self.record_reply(peer);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_probe(
+        &mut self,
+        peer: DeviceId,
+        peer_summary: SetSummary,
+        should_subscribe: bool,
+        has_other_links: bool,
+    ) {
+        // A request may have waited in a socket buffer during a suspension, so only replies end the syncing state.
+        if self.state == SyncState::Ready {
+            self.compare_roots(peer, peer_summary, self.neighbours.is_neighbour(peer));
+        }
+        let is_subscribed = should_subscribe && self.neighbours.accept_subscriber(peer, has_other_links, self.now);
+        let summary = self.summarize_set();
+        self.outbox.send_message(peer, SyncMessage::ProbeReply { summary, is_subscribed });
+        if !self.neighbours.has_subscriptions() && self.get_presence(peer) != Presence::Reachable {
+            self.probe_peer(peer);
+        }
+    }
+
+    fn probe_peer(&mut self, peer: DeviceId) {
+        let summary = self.summarize_set();
+        self.neighbours.send_probe(peer, true, summary, &mut self.outbox, self.now);
+    }
+
+    fn handle_push(&mut self, peer: DeviceId, mut entries: Vec<PushedEntry>) {
+        if self.verification.has_capacity(peer) && !self.peers.is_muted(peer) {
+            entries.retain(|entry| self.index.resolve_short_id(entry.short_id).is_none());
+            self.verification.submit_batch(peer, false, entries, &mut self.outbox);
+        }
+    }
+
+    fn compare_roots(&mut self, peer: DeviceId, summary: SetSummary, is_neighbour: bool) {
+        if self.state != SyncState::Ready {
+            self.reconciler.add_candidate(peer, summary, self.now);
+            return;
+        }
+        let is_mismatch_expected = is_neighbour
+            && self.now < self.gossip_settling_deadline
+            && self.now < self.reconciler.last_start_time + BUSY_SESSION_INTERVAL;
+        // A syncing peer sends `SetChanged` once it has dropped its superseded entries.
+        if !summary.is_syncing && !is_mismatch_expected {
+            self.reconciler.add_candidate(peer, summary, self.now + MISMATCH_DELAY);
+        }
+    }
+}
