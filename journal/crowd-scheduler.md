@@ -174,3 +174,17 @@ the site link for suggested pieces, and letting the source export from the end o
 importer has its own window. [slow-site-links.md](slow-site-links.md) has the cause and the fix.
 
 [uneven-crowds.md](uneven-crowds.md) covers slow uplinks.
+
+## Several files at once
+
+The peak hour's median fetch time seemed to have risen from 20 to 47 s. It depends on the seed, which decides the size of
+the most popular file: one build gave 49 s with seed 1 and 20 s with seed 2. Each file has its own windows, so sharing them
+looked like a gain. It was not. One run each, all at once, on a host that was saturated for half of the time:
+
+| Variant | Median fetch, seeds 1 and 2 (s) | Median time to `saved` (s) | The crowd's p99 |
+|---|---|---|---|
+| A build from before the suspected regression | 54, 24 | 36, 28 | 4.2, 4.0 |
+| **A window for each file** | 49, 24 | 34, 26 | 3.9, 3.1 |
+| The base window divided among the active files | 61, 22 | 32, 25 | 4.5, 5.0 |
+| That, except for a sharer's unsent pieces | 59, 25 | 34, 26 | 4.8, 4.5 |
+| A peak rate that decays in 5 s | 51, 27 | 35, 29 | 4.1, 3.3 |
