@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::experiment::{self, get_switch};
 use crate::platform;
 
 /// Waking a thread takes about half as long as writing a piece. So if there are spare cores, one thread does wait in the
@@ -19,16 +20,26 @@ static MAX_WRITER_COUNT: LazyLock<usize> =
 pub(crate) struct BulkWriter {
     writer_count: Mutex<usize>,
     write_finished: Condvar,
+    direct_file: std::sync::OnceLock<File>,
 }
 
 impl BulkWriter {
-    pub fn write_at(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    pub fn write_at(&self, file: &File, offset: u64, bytes: &[u8], mask: u64) -> io::Result<()> {
+        if get_switch("direct") & mask != 0 && bytes.len().is_multiple_of(4096) {
+            let file = self.direct_file.get_or_init(|| experiment::reopen_direct(file, true));
+            return platform::write_at(file, offset, bytes);
+        }
+        let write = if get_switch("dontcache") & mask != 0 { experiment::write_dontcache } else { platform::write_at };
         let mut writer_count = self.writer_count.lock();
         self.write_finished.wait_while(&mut writer_count, |count| *count == *MAX_WRITER_COUNT);
         *writer_count += 1;
-        let result = MutexGuard::unlocked(&mut writer_count, || platform::write_at(file, offset, bytes));
+        let result = MutexGuard::unlocked(&mut writer_count, || write(file, offset, bytes));
         *writer_count -= 1;
         self.write_finished.notify_one();
+        drop(writer_count);
+        if get_switch("writeback") & mask != 0 && offset.is_multiple_of(8 << 20) {
+            experiment::start_writeback(file, 0, offset as usize);
+        }
         result
     }
 }

@@ -4,6 +4,7 @@ mod buffer;
 mod bulk_writer;
 mod database;
 mod error;
+pub mod experiment;
 mod export;
 mod fingerprint;
 mod listing;

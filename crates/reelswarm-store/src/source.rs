@@ -13,6 +13,7 @@ use reelswarm_crypto::{PieceLayout, ShareKind};
 use rustix::fs::{Mode, OFlags};
 
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
+use crate::experiment::{self, get_switch};
 use crate::listing::{Entry, EntryKind, Listing, MAX_DIRECTORY_ENTRY_COUNT, encode_listing};
 
 /// Twice the longest kernel tick. Two writes within one tick can get the same ctime.
@@ -24,6 +25,7 @@ const COARSE_TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
 pub struct Source {
     path: PathBuf,
     content: Content,
+    direct_file: std::sync::OnceLock<File>,
 }
 
 enum Content {
@@ -75,7 +77,7 @@ impl Source {
             Content::File { version, .. } => std::slice::from_ref(version),
             Content::Directory { versions, .. } => versions,
         });
-        let source = Self { path, content };
+        let source = Self { path, content, direct_file: Default::default() };
         PieceLayout::new(source.size_bytes())?;
         Ok(source)
     }
@@ -98,8 +100,26 @@ impl Source {
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         check_range(offset, buffer.len(), self.size_bytes())?;
         match &self.content {
-            Content::File { file, version } => read_unchanged(file, &self.path, version, offset, buffer),
+            Content::File { file, version } => {
+                if get_switch("drop") & 4 != 0 && offset.is_multiple_of(16 << 20) && offset >= 32 << 20 {
+                    experiment::advise(file, offset - (32 << 20), 16 << 20, libc::POSIX_FADV_DONTNEED);
+                }
+                let is_direct = get_switch("direct") & 4 != 0 && buffer.len().is_multiple_of(4096);
+                let file = if is_direct {
+                    self.direct_file.get_or_init(|| experiment::reopen_direct(file, false))
+                } else {
+                    file
+                };
+                read_unchanged(file, &self.path, version, offset, buffer)
+            }
             Content::Directory { encoded_listing, listing, versions } => {
+                if get_switch("prefetch") != 0 {
+                    let segments = listing.split_range(offset + (get_switch("prefetch") << 20), buffer.len());
+                    for segment in segments.filter(|segment| segment.file_offset == 0) {
+                        let path = self.path.join(listing.entries()[segment.entry_index].relative_path());
+                        experiment::advise(&open_for_reading(&path).unwrap(), 0, 1 << 20, libc::POSIX_FADV_WILLNEED);
+                    }
+                }
                 if let Some(remainder) = encoded_listing.get(offset as usize..) {
                     let length = remainder.len().min(buffer.len());
                     buffer[..length].copy_from_slice(&remainder[..length]);

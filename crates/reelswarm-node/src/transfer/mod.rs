@@ -34,8 +34,10 @@ use crate::error::NodeError;
 use crate::transport::{SwarmEvent, Transport, spawn_on_event_loop};
 
 /// Threads that seal or store the pieces of one file. Eight exceed 25 Gbit/s, also for a directory of small files.
-static WORKER_COUNT: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8));
+static WORKER_COUNT: LazyLock<usize> = LazyLock::new(|| match reelswarm_store::experiment::get_switch("workers") {
+    0 => std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8),
+    count => count as usize,
+});
 
 const FETCHER_COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 

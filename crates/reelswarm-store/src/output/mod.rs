@@ -22,6 +22,7 @@ pub(crate) use self::staging::remove_registered_staging;
 use self::tree::StagedTree;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
+use crate::experiment::{self, get_switch};
 use crate::platform;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +98,7 @@ impl StagedOutput {
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
         check_range(offset, bytes.len(), self.size_bytes)?;
         match &self.content {
-            Content::File(file) => self.writer.write_at(file, offset, bytes).add_context("write", &self.path)?,
+            Content::File(file) => self.writer.write_at(file, offset, bytes, 2).add_context("write", &self.path)?,
             Content::Tree(tree) => {
                 if tree.write_at(offset, bytes)? == WriteOutcome::Deferred {
                     return Ok(WriteOutcome::Deferred);
@@ -118,6 +119,9 @@ impl StagedOutput {
             Content::File(file) => platform::sync_file(file),
             Content::Tree(tree) => tree.sync_entries(),
         };
+        if let (Content::File(file), 2) = (&self.content, get_switch("drop") & 2) {
+            experiment::advise(file, 0, 0, libc::POSIX_FADV_DONTNEED);
+        }
         *has_sync_failed = result.is_err();
         result.add_context("sync", &self.path)
     }

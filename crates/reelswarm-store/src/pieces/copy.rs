@@ -16,6 +16,7 @@ use super::state::CopyState;
 use crate::buffer::PooledBuffer;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
+use crate::experiment::{self, get_switch};
 use crate::platform;
 
 /// Dropping the last handle discards the progress made after the last [`Self::checkpoint`].
@@ -109,7 +110,7 @@ impl StoredCopy {
             return Ok(());
         }
         state.writing_pieces.insert(piece_index);
-        let result = MutexGuard::unlocked(&mut state, || self.writer.write_at(&self.file, offset, data));
+        let result = MutexGuard::unlocked(&mut state, || self.writer.write_at(&self.file, offset, data, 1));
         state.writing_pieces.remove(&piece_index);
         self.write_finished.notify_all();
         result.add_context("write", &self.path)?;
@@ -291,6 +292,9 @@ impl StoredCopy {
         }
         let end = self.append_record(marker_offset, marker)?;
         self.sync_file()?;
+        if get_switch("drop") & 1 != 0 {
+            experiment::advise(&self.file, 0, 0, libc::POSIX_FADV_DONTNEED);
+        }
         Ok(end)
     }
 
