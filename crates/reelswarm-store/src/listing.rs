@@ -73,6 +73,12 @@ pub(crate) struct Listing {
     offsets: Vec<u64>,
 }
 
+impl Segment {
+    pub fn file_range(&self) -> Range<u64> {
+        self.file_offset..self.file_offset + self.buffer_range.len() as u64
+    }
+}
+
 impl Listing {
     /// Parses and validates `encoded`, which must be exactly one listing with its header.
     pub fn decode(encoded: &[u8]) -> Result<Self> {

@@ -13,13 +13,20 @@ use reelswarm_crypto::{PieceLayout, ShareKind, SubtreeHash, hash_plaintext_piece
 use rustix::fs::{Mode, OFlags};
 
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
+use crate::experiment::get_switch;
 use crate::listing::{Entry, EntryKind, Listing, MAX_DIRECTORY_ENTRY_COUNT, encode_listing};
+use crate::platform::{self, CacheAdvice};
 use crate::writers::{SourceFile, WriterDetector};
 
 /// Twice the longest kernel tick. Two writes within one tick can get the same ctime.
 const FINE_TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
 /// The resolution of FAT, assumed for every ctime without a fractional part.
 const COARSE_TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
+/// The unit of [`Source::advise_sequential_read`]. No page cache folio or piece crosses a multiple of it.
+const ADVICE_BLOCK_BYTES: u64 = 4 << 20;
+const PREFETCH_DISTANCE_BYTES: u64 = 16 << 20;
+/// Exceeds the distance between concurrent readers.
+const EVICTION_DISTANCE_BYTES: u64 = 64 << 20;
 
 /// A regular file, or a directory presented as its packed stream.
 pub struct Source {
@@ -118,6 +125,35 @@ impl Source {
                     })?;
                     read_unchanged(&file, &path, version, segment.file_offset, &mut buffer[segment.buffer_range])
                 })
+            }
+        }
+    }
+
+    /// Prefetches the data ahead of `offset` and evicts the data behind it. Call it with the offset of each piece.
+    pub fn advise_sequential_read(&self, offset: u64) {
+        if !offset.is_multiple_of(ADVICE_BLOCK_BYTES) {
+            return;
+        }
+        if get_switch("prefetch") != 0 {
+            self.advise_block(offset + PREFETCH_DISTANCE_BYTES, CacheAdvice::Prefetch);
+        }
+        if get_switch("drop") & 4 != 0 && offset >= EVICTION_DISTANCE_BYTES {
+            self.advise_block(offset - EVICTION_DISTANCE_BYTES, CacheAdvice::Evict);
+        }
+    }
+
+    fn advise_block(&self, offset: u64, advice: CacheAdvice) {
+        match &self.content {
+            Content::File { file, .. } => {
+                platform::advise_cache(&file.handle, offset..offset + ADVICE_BLOCK_BYTES, advice)
+            }
+            Content::Directory { listing, .. } => {
+                for segment in listing.split_range(offset, ADVICE_BLOCK_BYTES as usize) {
+                    let path = self.path.join(listing.entries()[segment.entry_index].relative_path());
+                    if let Ok(file) = open_for_reading(&path) {
+                        platform::advise_cache(&file, segment.file_range(), advice);
+                    }
+                }
             }
         }
     }

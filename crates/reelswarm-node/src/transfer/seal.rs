@@ -69,7 +69,12 @@ impl Transfers {
             subtree_hashes: Mutex::new(vec![SubtreeHash::default(); layout.piece_count() as usize]),
         });
         // The kernel's readahead ends with each file, so the workers of a directory often wait for the disk.
-        let worker_count = *WORKER_COUNT * if sealer.source.kind() == ShareKind::Directory { 2 } else { 1 };
+        let worker_count = *WORKER_COUNT
+            * if sealer.source.kind() == ShareKind::Directory && reelswarm_store::experiment::get_switch("fewer") == 0 {
+                2
+            } else {
+                1
+            };
         let workers = (0..worker_count).map(|_| {
             let sealer = sealer.clone();
             run_blocking(move || sealer.seal_pieces())
@@ -108,6 +113,7 @@ impl Sealer {
                 return Ok(());
             }
             self.session.seal_pacer.wait_for_upload(index);
+            self.source.advise_sequential_read(layout.plaintext_offset(index));
             let mut buffer = PooledBuffer::new(layout.ciphertext_len(index));
             let plaintext = &mut buffer[..layout.plaintext_len(index)];
             self.source.read_at(layout.plaintext_offset(index), plaintext)?;

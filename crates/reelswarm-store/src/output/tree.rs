@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,8 +16,9 @@ use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT};
 
 use super::WriteOutcome;
 use crate::error::{IoContext, Result, StoreError};
+use crate::experiment::get_switch;
 use crate::listing::{self, Entry, EntryKind, Listing};
-use crate::platform;
+use crate::platform::{self, CacheAdvice};
 
 pub(super) struct StagedTree {
     root: File,
@@ -50,11 +52,26 @@ impl StagedTree {
             self.ensure_created(created, segment.entry_index)?;
             let entry = &created.listing.entries()[segment.entry_index];
             self.open_entry(entry, OFlags::WRONLY, Mode::empty())
-                .and_then(|file| platform::write_at(&file, segment.file_offset, &bytes[segment.buffer_range]))
+                .and_then(|file| {
+                    platform::write_at(&file, segment.file_offset, &bytes[segment.buffer_range.clone()])?;
+                    if get_switch("writeback") & 2 != 0 {
+                        platform::advise_cache(&file, segment.file_range(), CacheAdvice::WriteBack);
+                    }
+                    Ok(())
+                })
                 .add_context("write", entry.relative_path())?;
             created.dirty_flags[segment.entry_index].store(true, Ordering::Release);
         }
         Ok(WriteOutcome::Written)
+    }
+
+    pub fn evict_range(&self, range: Range<u64>) {
+        let Some(CreatedEntries { listing, .. }) = self.created.get() else { return };
+        for segment in listing.split_range(range.start, (range.end - range.start) as usize) {
+            if let Ok(file) = self.open_entry(&listing.entries()[segment.entry_index], OFlags::RDONLY, Mode::empty()) {
+                platform::advise_cache(&file, segment.file_range(), CacheAdvice::Evict);
+            }
+        }
     }
 
     /// Must follow the last write. Also fails if an entry was removed from the staged tree.
@@ -106,6 +123,9 @@ impl StagedTree {
             let created = self.created.get_or_init(|| created);
             *prefix = Vec::new();
             drop(prefix);
+            if get_switch("lazy") != 0 {
+                return Ok(WriteOutcome::Written);
+            }
             (0..created.creation_flags.len()).try_for_each(|entry_index| self.ensure_created(created, entry_index))?;
         }
         Ok(WriteOutcome::Written)

@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -9,6 +11,8 @@ use std::sync::{Arc, OnceLock};
 pub(super) use libc::TCP_NOTSENT_LOWAT;
 use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags};
 use rustix::io::Errno;
+
+use super::CacheAdvice;
 
 use super::LeaseOutcome;
 
@@ -43,6 +47,25 @@ pub(super) fn should_preallocate(file: &File) -> io::Result<bool> {
 /// Drops the clean pages of `file` from the page cache.
 pub(crate) fn evict_cached_pages(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+#[allow(unsafe_code)]
+pub(crate) fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) {
+    // To the kernel, a length of 0 means the rest of the file.
+    let Some(length) = NonZeroU64::new(range.end - range.start) else { return };
+    match advice {
+        CacheAdvice::Prefetch => _ = rustix::fs::fadvise(file, range.start, Some(length), Advice::WillNeed),
+        CacheAdvice::Evict => _ = rustix::fs::fadvise(file, range.start, Some(length), Advice::DontNeed),
+        // SAFETY: the call takes only integers.
+        CacheAdvice::WriteBack => unsafe {
+            libc::sync_file_range(
+                file.as_raw_fd(),
+                range.start as i64,
+                length.get() as i64,
+                libc::SYNC_FILE_RANGE_WRITE,
+            );
+        },
+    }
 }
 
 pub(super) fn create_unnamed_file(directory: &Path) -> io::Result<File> {

@@ -2,11 +2,14 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use rustix::io::Errno;
+
+use super::CacheAdvice;
 
 use super::LeaseOutcome;
 
@@ -44,6 +47,13 @@ pub(crate) fn evict_cached_pages(file: &File) -> io::Result<()> {
         }
         let result = super::check_status(libc::msync(address, size_bytes, libc::MS_SYNC | libc::MS_INVALIDATE));
         result.and(super::check_status(libc::munmap(address, size_bytes)))
+    }
+}
+
+/// macOS has a call for a range only to prefetch it.
+pub(crate) fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) {
+    if let CacheAdvice::Prefetch = advice {
+        let _ = rustix::fs::fcntl_rdadvise(file, range.start, range.end - range.start);
     }
 }
 

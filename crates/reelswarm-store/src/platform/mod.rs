@@ -17,7 +17,8 @@ use rustix::io::Errno;
 
 use crate::error::{IoContext, Result, StoreError};
 pub(crate) use system::{
-    evict_cached_pages, has_visible_writer, link_unnamed_file, probe_lease, protect_dirty_pages, start_mapping_search,
+    advise_cache, evict_cached_pages, has_visible_writer, link_unnamed_file, probe_lease, protect_dirty_pages,
+    start_mapping_search,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +37,17 @@ macro_rules! fail_if_injected {
         #[cfg(test)]
         fault_injection::intercept_call(fault_injection::SystemCall::$call)?;
     };
+}
+
+/// A hint about a byte range of a file. It changes no data, so its failure is ignored.
+#[derive(Clone, Copy)]
+pub(crate) enum CacheAdvice {
+    /// Starts reading the range into the page cache.
+    Prefetch,
+    /// Starts writing its dirty pages. The next sync still reports an error of that write.
+    WriteBack,
+    /// Frees its clean pages.
+    Evict,
 }
 
 /// Whether `error` means that the file system lacks the operation. `link` reports that as `EPERM`.
