@@ -5,25 +5,20 @@
 use std::fs::File;
 use std::io;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::experiment::get_switch;
-use crate::platform::{self, CacheAdvice};
+use crate::platform;
 
 /// Waking a thread takes about half as long as writing a piece. So if there are spare cores, one thread does wait in the
 /// kernel, and its write starts without that delay.
 static MAX_WRITER_COUNT: LazyLock<usize> =
     LazyLock::new(|| if std::thread::available_parallelism().is_ok_and(|count| count.get() >= 8) { 2 } else { 1 });
-/// The disk starts writing after this many bytes, instead of idling until the next sync.
-const WRITE_BACK_INTERVAL_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
 pub(crate) struct BulkWriter {
     writer_count: Mutex<usize>,
     write_finished: Condvar,
-    written_bytes: AtomicU64,
 }
 
 impl BulkWriter {
@@ -34,12 +29,6 @@ impl BulkWriter {
         let result = MutexGuard::unlocked(&mut writer_count, || platform::write_at(file, offset, bytes));
         *writer_count -= 1;
         self.write_finished.notify_one();
-        drop(writer_count);
-        let length = bytes.len() as u64;
-        let total_bytes = self.written_bytes.fetch_add(length, Ordering::Relaxed) + length;
-        if get_switch("writeback") & 1 != 0 && total_bytes % WRITE_BACK_INTERVAL_BYTES < length {
-            platform::advise_cache(file, 0..i64::MAX as u64, CacheAdvice::WriteBack);
-        }
         result
     }
 }

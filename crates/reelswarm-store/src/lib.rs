@@ -5,7 +5,6 @@ mod bulk_writer;
 mod continuation;
 mod database;
 mod error;
-pub mod experiment;
 mod export;
 mod fingerprint;
 mod listing;

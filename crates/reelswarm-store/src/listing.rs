@@ -67,16 +67,16 @@ pub(crate) struct Segment {
     pub buffer_range: Range<usize>,
 }
 
-pub(crate) struct Listing {
-    entries: Vec<Entry>,
-    /// The content of entry `i` is at `offsets[i]..offsets[i + 1]` in the stream.
-    offsets: Vec<u64>,
-}
-
 impl Segment {
     pub fn file_range(&self) -> Range<u64> {
         self.file_offset..self.file_offset + self.buffer_range.len() as u64
     }
+}
+
+pub(crate) struct Listing {
+    entries: Vec<Entry>,
+    /// The content of entry `i` is at `offsets[i]..offsets[i + 1]` in the stream.
+    offsets: Vec<u64>,
 }
 
 impl Listing {

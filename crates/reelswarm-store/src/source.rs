@@ -13,7 +13,6 @@ use reelswarm_crypto::{PieceLayout, ShareKind, SubtreeHash, hash_plaintext_piece
 use rustix::fs::{Mode, OFlags};
 
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
-use crate::experiment::get_switch;
 use crate::listing::{Entry, EntryKind, Listing, MAX_DIRECTORY_ENTRY_COUNT, encode_listing};
 use crate::platform::{self, CacheAdvice};
 use crate::writers::{SourceFile, WriterDetector};
@@ -24,6 +23,7 @@ const FINE_TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
 const COARSE_TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
 /// The unit of [`Source::advise_sequential_read`]. No page cache folio or piece crosses a multiple of it.
 const ADVICE_BLOCK_BYTES: u64 = 4 << 20;
+/// About 13 ms at 10 Gbit/s.
 const PREFETCH_DISTANCE_BYTES: u64 = 16 << 20;
 /// Exceeds the distance between concurrent readers.
 const EVICTION_DISTANCE_BYTES: u64 = 64 << 20;
@@ -33,6 +33,7 @@ pub struct Source {
     path: PathBuf,
     content: Content,
     writers: WriterDetector,
+    should_evict: bool,
 }
 
 enum Content {
@@ -86,7 +87,8 @@ impl Source {
             Content::File { version, .. } => std::slice::from_ref(version),
             Content::Directory { versions, .. } => versions,
         });
-        let source = Self { path, content, writers };
+        let mut source = Self { path, content, writers, should_evict: false };
+        source.should_evict = platform::should_evict(&source.path, source.size_bytes());
         PieceLayout::new(source.size_bytes())?;
         Ok(source)
     }
@@ -129,15 +131,16 @@ impl Source {
         }
     }
 
-    /// Prefetches the data ahead of `offset` and evicts the data behind it. Call it with the offset of each piece.
+    /// Prefetches a directory ahead of `offset`, and evicts a large source behind it. Call it before reading each piece.
     pub fn advise_sequential_read(&self, offset: u64) {
         if !offset.is_multiple_of(ADVICE_BLOCK_BYTES) {
             return;
         }
-        if get_switch("prefetch") != 0 {
+        // The kernel's readahead ends with each file.
+        if self.kind() == ShareKind::Directory {
             self.advise_block(offset + PREFETCH_DISTANCE_BYTES, CacheAdvice::Prefetch);
         }
-        if get_switch("drop") & 4 != 0 && offset >= EVICTION_DISTANCE_BYTES {
+        if self.should_evict && offset >= EVICTION_DISTANCE_BYTES {
             self.advise_block(offset - EVICTION_DISTANCE_BYTES, CacheAdvice::Evict);
         }
     }
@@ -277,7 +280,7 @@ fn read_entry_kind(path: &Path, metadata: &Metadata) -> Result<EntryKind> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_support::assert_error;
+    use crate::test_support::{assert_error, is_page_cached};
 
     #[test]
     fn change_is_detected_with_restored_mtime() {
@@ -294,6 +297,30 @@ mod tests {
             for source in sources {
                 assert_error!(source.read_at(0, &mut vec![0; source.size_bytes() as usize]), SourceChanged);
                 assert_error!(source.verify_unchanged(), SourceChanged);
+            }
+        }
+    }
+
+    #[test]
+    fn large_source_is_evicted_behind_the_reader() {
+        for size_bytes in [2 * EVICTION_DISTANCE_BYTES, 1 << 30] {
+            let directory = tempfile::tempdir().unwrap();
+            let file_path = directory.path().join("cut.mov");
+            for path in [&*file_path, directory.path()] {
+                let file = File::options().read(true).write(true).create(true).truncate(true).open(&file_path).unwrap();
+                let offsets = [1 << 20, EVICTION_DISTANCE_BYTES - (1 << 20)];
+                offsets.into_iter().try_for_each(|offset| file.write_all_at(b"frame", offset)).unwrap();
+                file.set_len(size_bytes).and_then(|()| file.sync_all()).unwrap();
+                let source = Source::open(path).unwrap();
+                source.advise_sequential_read(EVICTION_DISTANCE_BYTES);
+                let expected = [!platform::should_evict(path, size_bytes), true];
+                assert_eq!(
+                    offsets.map(|offset| is_page_cached(&file, offset)),
+                    expected,
+                    "{path:?}, {size_bytes} bytes"
+                );
+                source.advise_sequential_read(size_bytes - ADVICE_BLOCK_BYTES);
+                source.verify_unchanged().unwrap();
             }
         }
     }

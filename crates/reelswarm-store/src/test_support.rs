@@ -1,7 +1,8 @@
 //! Helpers shared by the unit tests.
 
 use std::ffi::OsString;
-use std::fs;
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::path::Path;
 
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
@@ -31,6 +32,19 @@ pub fn mutate_bytes(bytes: &[u8], rng: &mut StdRng) -> Vec<u8> {
         _ => mutated[index] = rng.random(),
     }
     mutated
+}
+
+/// `offset` is a multiple of the page size.
+#[allow(unsafe_code)]
+pub fn is_page_cached(file: &File, offset: u64) -> bool {
+    let mut status = 0_u8;
+    // SAFETY: the kernel chooses the address, the mapping is never dereferenced, and `mincore` writes one byte.
+    unsafe {
+        let page =
+            libc::mmap(std::ptr::null_mut(), 1, libc::PROT_READ, libc::MAP_SHARED, file.as_raw_fd(), offset as i64);
+        assert_eq!((libc::mincore(page, 1, (&raw mut status).cast()), libc::munmap(page, 1)), (0, 0));
+    }
+    status & 1 == 1
 }
 
 pub fn list_names(directory: &Path) -> Vec<OsString> {

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use reelswarm_crypto::{
-    FileId, FileKey, PieceCipher, PieceLayout, ShareKind, SignedHash, SigningKey, SubtreeHash, combine_subtrees,
-    hash_piece, hash_plaintext_piece,
+    FileId, FileKey, PieceCipher, PieceLayout, SignedHash, SigningKey, SubtreeHash, combine_subtrees, hash_piece,
+    hash_plaintext_piece,
 };
 use reelswarm_store::{PooledBuffer, Source};
 
@@ -68,14 +68,7 @@ impl Transfers {
             next_index: AtomicU32::new(0),
             subtree_hashes: Mutex::new(vec![SubtreeHash::default(); layout.piece_count() as usize]),
         });
-        // The kernel's readahead ends with each file, so the workers of a directory often wait for the disk.
-        let worker_count = *WORKER_COUNT
-            * if sealer.source.kind() == ShareKind::Directory && reelswarm_store::experiment::get_switch("fewer") == 0 {
-                2
-            } else {
-                1
-            };
-        let workers = (0..worker_count).map(|_| {
+        let workers = (0..*WORKER_COUNT).map(|_| {
             let sealer = sealer.clone();
             run_blocking(move || sealer.seal_pieces())
         });

@@ -22,7 +22,6 @@ pub(crate) use self::staging::remove_registered_staging;
 use self::tree::StagedTree;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
-use crate::experiment::get_switch;
 use crate::platform::{self, CacheAdvice};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +41,8 @@ pub struct StagedOutput {
     /// `None` for an unnamed file. Declared after `content`, because NFS cannot remove a directory with an open file.
     staging: Option<StagingDirectory>,
     written_ranges: Mutex<RangeSet>,
-    /// The ranges that the next [`Self::sync`] evicts from the page cache.
-    evictable_ranges: Mutex<RangeSet>,
+    /// The ranges that the next [`Self::sync`] evicts from the page cache. `None` if the output stays cached.
+    evictable_ranges: Option<Mutex<RangeSet>>,
     /// The kernel reports a writeback error once, so syncs are serialized and a failure is permanent.
     has_sync_failed: Mutex<bool>,
     writer: BulkWriter,
@@ -92,7 +91,8 @@ impl StagedOutput {
         if let Content::File(file) = &content {
             platform::allocate_file(file, size_bytes).add_context("allocate", &path)?;
         }
-        let (written_ranges, evictable_ranges, has_sync_failed, writer) = Default::default();
+        let evictable_ranges = platform::should_evict(&parent_directory, size_bytes).then(Mutex::default);
+        let (written_ranges, has_sync_failed, writer) = Default::default();
         Ok(Self {
             path,
             parent_directory,
@@ -118,8 +118,8 @@ impl StagedOutput {
             }
         }
         let range = offset..offset + bytes.len() as u64;
-        if get_switch("drop") & 2 != 0 {
-            self.evictable_ranges.lock().insert(range.clone());
+        if let Some(evictable_ranges) = &self.evictable_ranges {
+            evictable_ranges.lock().insert(range.clone());
         }
         self.written_ranges.lock().insert(range);
         Ok(WriteOutcome::Written)
@@ -131,7 +131,7 @@ impl StagedOutput {
         if *has_sync_failed {
             return Err(StoreError::EarlierSyncFailed { path: self.path.clone() });
         }
-        let synced_ranges = std::mem::take(&mut *self.evictable_ranges.lock());
+        let synced_ranges = self.evictable_ranges.as_ref().map(|ranges| std::mem::take(&mut *ranges.lock()));
         let result = match &self.content {
             Content::File(file) => platform::sync_file(file),
             Content::Tree(tree) => tree.sync_entries(),
@@ -139,7 +139,7 @@ impl StagedOutput {
         *has_sync_failed = result.is_err();
         result.add_context("sync", &self.path)?;
         drop(has_sync_failed);
-        synced_ranges.iter().for_each(|range| match &self.content {
+        synced_ranges.iter().flat_map(RangeSet::iter).for_each(|range| match &self.content {
             Content::File(file) => platform::advise_cache(file, range, CacheAdvice::Evict),
             Content::Tree(tree) => tree.evict_range(range),
         });

@@ -13,7 +13,7 @@ use super::*;
 use crate::listing::{Entry, EntryKind, Listing, encode_listing};
 use crate::platform::fault_injection::{SystemCall::*, *};
 use crate::source::scan_tree;
-use crate::test_support::{assert_error, generate_bytes, list_names, mutate_bytes};
+use crate::test_support::{assert_error, generate_bytes, is_page_cached, list_names, mutate_bytes};
 use crate::{PieceStore, Source};
 
 /// The calls that ext4, APFS and NFS lack, in that order.
@@ -69,6 +69,25 @@ fn file_appears_only_when_complete_and_published() {
             drop(output);
             assert_eq!((fs::read(path).unwrap(), list_names(directory).len()), (expected, 1));
         });
+    }
+}
+
+#[test]
+fn sync_evicts_written_ranges_and_keeps_their_content() {
+    let expected = generate_bytes(1 << 23);
+    let frame = build_entry("frame", EntryKind::File { size_bytes: expected.len() as u64, is_executable: false });
+    let packed_stream = [&encode_with_root(&[frame])[..], &expected].concat();
+    for (kind, bytes, file_path) in
+        [(ShareKind::File, &expected, "out"), (ShareKind::Directory, &packed_stream, "out/frame")]
+    {
+        let directory = tempfile::tempdir().unwrap();
+        let mut output = StagedOutput::create(directory.path().join("out"), kind, bytes.len() as u64).unwrap();
+        assert!(output.evictable_ranges.replace(Mutex::default()).is_none(), "a small output stays cached");
+        output.write_at(0, bytes).and_then(|_| output.publish()).unwrap();
+        let file_path = directory.path().join(file_path);
+        let is_evicted = !is_page_cached(&File::open(&file_path).unwrap(), 0);
+        assert_eq!(is_evicted, platform::should_evict(&file_path, u64::MAX), "{kind:?}");
+        assert!(fs::read(file_path).unwrap() == expected, "{kind:?}");
     }
 }
 

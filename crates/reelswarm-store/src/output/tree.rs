@@ -16,7 +16,6 @@ use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT};
 
 use super::WriteOutcome;
 use crate::error::{IoContext, Result, StoreError};
-use crate::experiment::get_switch;
 use crate::listing::{self, Entry, EntryKind, Listing};
 use crate::platform::{self, CacheAdvice};
 
@@ -52,19 +51,14 @@ impl StagedTree {
             self.ensure_created(created, segment.entry_index)?;
             let entry = &created.listing.entries()[segment.entry_index];
             self.open_entry(entry, OFlags::WRONLY, Mode::empty())
-                .and_then(|file| {
-                    platform::write_at(&file, segment.file_offset, &bytes[segment.buffer_range.clone()])?;
-                    if get_switch("writeback") & 2 != 0 {
-                        platform::advise_cache(&file, segment.file_range(), CacheAdvice::WriteBack);
-                    }
-                    Ok(())
-                })
+                .and_then(|file| platform::write_at(&file, segment.file_offset, &bytes[segment.buffer_range]))
                 .add_context("write", entry.relative_path())?;
             created.dirty_flags[segment.entry_index].store(true, Ordering::Release);
         }
         Ok(WriteOutcome::Written)
     }
 
+    /// Evicts `range` of the packed stream from the page cache.
     pub fn evict_range(&self, range: Range<u64>) {
         let Some(CreatedEntries { listing, .. }) = self.created.get() else { return };
         for segment in listing.split_range(range.start, (range.end - range.start) as usize) {
@@ -123,9 +117,6 @@ impl StagedTree {
             let created = self.created.get_or_init(|| created);
             *prefix = Vec::new();
             drop(prefix);
-            if get_switch("lazy") != 0 {
-                return Ok(WriteOutcome::Written);
-            }
             (0..created.creation_flags.len()).try_for_each(|entry_index| self.ensure_created(created, entry_index))?;
         }
         Ok(WriteOutcome::Written)

@@ -299,9 +299,6 @@ impl StoredCopy {
         }
         let end = self.append_record(marker_offset, marker)?;
         self.sync_file()?;
-        if crate::experiment::get_switch("drop") & 1 != 0 {
-            platform::advise_cache(&self.file, 0..end, platform::CacheAdvice::Evict);
-        }
         Ok(end)
     }
 

@@ -12,9 +12,7 @@ pub(super) use libc::TCP_NOTSENT_LOWAT;
 use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags};
 use rustix::io::Errno;
 
-use super::CacheAdvice;
-
-use super::LeaseOutcome;
+use super::{CacheAdvice, LeaseOutcome};
 
 // Values of `f_type`, from <linux/magic.h>.
 const BTRFS_MAGIC: u32 = 0x9123_683e;
@@ -41,7 +39,7 @@ pub(super) fn sync_volume(file: &File) -> io::Result<()> {
 
 /// On tmpfs, `fallocate` allocates every page, which would delay the first piece in proportion to the size.
 pub(super) fn should_preallocate(file: &File) -> io::Result<bool> {
-    Ok(matches!(get_file_system_type(file)?, BTRFS_MAGIC | EXT4_MAGIC | XFS_MAGIC))
+    get_file_system_type(file).map(is_local_disk)
 }
 
 /// Drops the clean pages of `file` from the page cache.
@@ -49,22 +47,19 @@ pub(crate) fn evict_cached_pages(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
-#[allow(unsafe_code)]
+/// Eviction reopens the files of a directory, which takes a round trip on a network volume.
+pub(super) fn supports_eviction(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|volume| is_local_disk(volume.f_type as u32))
+}
+
 pub(crate) fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) {
-    // To the kernel, a length of 0 means the rest of the file.
-    let Some(length) = NonZeroU64::new(range.end - range.start) else { return };
-    match advice {
-        CacheAdvice::Prefetch => _ = rustix::fs::fadvise(file, range.start, Some(length), Advice::WillNeed),
-        CacheAdvice::Evict => _ = rustix::fs::fadvise(file, range.start, Some(length), Advice::DontNeed),
-        // SAFETY: the call takes only integers.
-        CacheAdvice::WriteBack => unsafe {
-            libc::sync_file_range(
-                file.as_raw_fd(),
-                range.start as i64,
-                length.get() as i64,
-                libc::SYNC_FILE_RANGE_WRITE,
-            );
-        },
+    let advice = match advice {
+        CacheAdvice::Prefetch => Advice::WillNeed,
+        CacheAdvice::Evict => Advice::DontNeed,
+    };
+    // A length of `None` would mean the rest of the file.
+    if let Some(length) = NonZeroU64::new(range.end - range.start) {
+        let _ = rustix::fs::fadvise(file, range.start, Some(length), advice);
     }
 }
 
@@ -129,6 +124,10 @@ pub(crate) fn start_mapping_search(_path: &Path) -> Arc<OnceLock<bool>> {
 
 fn get_descriptor_path(file: &File) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+fn is_local_disk(file_system_type: u32) -> bool {
+    matches!(file_system_type, BTRFS_MAGIC | EXT4_MAGIC | XFS_MAGIC)
 }
 
 fn get_file_system_type(file: &File) -> io::Result<u32> {

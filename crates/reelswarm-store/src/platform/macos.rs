@@ -9,9 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use rustix::io::Errno;
 
-use super::CacheAdvice;
-
-use super::LeaseOutcome;
+use super::{CacheAdvice, LeaseOutcome};
 
 /// From <netinet/tcp.h>. The `libc` crate lacks it.
 pub(super) const TCP_NOTSENT_LOWAT: libc::c_int = 0x201;
@@ -50,7 +48,11 @@ pub(crate) fn evict_cached_pages(file: &File) -> io::Result<()> {
     }
 }
 
-/// macOS has a call for a range only to prefetch it.
+/// macOS lacks `posix_fadvise`.
+pub(super) fn supports_eviction(_path: &Path) -> bool {
+    false
+}
+
 pub(crate) fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) {
     if let CacheAdvice::Prefetch = advice {
         let _ = rustix::fs::fcntl_rdadvise(file, range.start, range.end - range.start);

@@ -31,6 +31,9 @@ pub(crate) enum LeaseOutcome {
     Unavailable,
 }
 
+/// A smaller source or output displaces little, and stays cached for the programs that open it next.
+const MIN_EVICTED_BYTES: u64 = 1 << 30;
+
 /// In unit tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
 macro_rules! fail_if_injected {
     ($call:ident) => {
@@ -44,8 +47,6 @@ macro_rules! fail_if_injected {
 pub(crate) enum CacheAdvice {
     /// Starts reading the range into the page cache.
     Prefetch,
-    /// Starts writing its dirty pages. The next sync still reports an error of that write.
-    WriteBack,
     /// Frees its clean pages.
     Evict,
 }
@@ -104,6 +105,11 @@ pub(crate) fn allocate_file(file: &File, size_bytes: u64) -> io::Result<()> {
         allow_unsupported(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size_bytes).map_err(Into::into))?;
     }
     file.set_len(size_bytes)
+}
+
+/// Whether the plaintext at `path` is evicted after its use, which leaves the page cache to stored pieces.
+pub(crate) fn should_evict(path: &Path, size_bytes: u64) -> bool {
+    size_bytes >= MIN_EVICTED_BYTES && system::supports_eviction(path)
 }
 
 /// Creates a file on the volume of `directory` that the kernel deletes unless it is linked. May be unsupported.
