@@ -1,6 +1,8 @@
 //! Draws the steps of the history, and applies them to one log.
 
+use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
@@ -95,8 +97,9 @@ struct Generator<'a> {
     files: Vec<LiveFile>,
     /// The files of each device whose retraction it has not signed yet.
     unsigned_retractions: Vec<Vec<FileId>>,
-    /// The holdings of each device, which are ahead of the log's. Unused with `should_defer_signing`.
-    holding_slots: Vec<HoldingSlots>,
+    /// The holdings of each device, which are ahead of the log's. Empty with `should_defer_signing`. The entries
+    /// share the key, because dropping a copy costs a field inversion.
+    holding_slots: HashMap<usize, (Arc<SigningKey>, HoldingSlots)>,
     should_defer_signing: bool,
     has_root_key: bool,
     history_length: usize,
@@ -128,7 +131,7 @@ impl<'a> Generator<'a> {
             activity: WeightedIndex::new(weights).expect("the weights are positive"),
             files: Vec::new(),
             unsigned_retractions: vec![Vec::new(); config.device_count],
-            holding_slots: vec![HoldingSlots::default(); config.device_count],
+            holding_slots: HashMap::new(),
             should_defer_signing: config.should_defer_signing,
             has_root_key: !config.is_root_key_offline,
             history_length: 0,
@@ -256,14 +259,15 @@ impl<'a> Generator<'a> {
     fn set_holding(&mut self, device_index: usize, file_id: FileId, holding: Holding) {
         self.history_length += 1;
         if !self.should_defer_signing {
-            let slot = self.holding_slots[device_index].set_holding(file_id, holding);
+            let (_, slots) = self.holding_slots.get_mut(&device_index).expect("`sign_state` has added every device");
+            let slot = slots.set_holding(file_id, holding);
             let entry = self.describe_slot(device_index, slot);
             (self.visit_entry)(entry);
         }
     }
 
     fn describe_slot(&self, device_index: usize, slot: Holdings) -> HistoryEntry {
-        let signing_key = Box::new(self.index.devices[device_index].signing_key.clone());
+        let signing_key = self.holding_slots[&device_index].0.clone();
         HistoryEntry::Unsigned { signing_key, group_id: self.index.log.group_id(), slot }
     }
 
@@ -285,7 +289,9 @@ impl<'a> Generator<'a> {
             let holdings = held_ranks[device_index].iter().map(|&(rank, holding)| (files[rank].file_id, holding));
             let entries = self.create_author(device_index).set_holdings(holdings);
             if !self.should_defer_signing {
-                self.holding_slots[device_index] = HoldingSlots::from_entries(entries.iter().flatten());
+                let signing_key = Arc::new(self.index.devices[device_index].signing_key.clone());
+                let slots = HoldingSlots::from_entries(entries.iter().flatten());
+                self.holding_slots.insert(device_index, (signing_key, slots));
             }
             self.insert_entries(entries);
         }
@@ -302,7 +308,7 @@ impl<'a> Generator<'a> {
         }
         // `visit_entry` has had each of these slots.
         for device_index in device_indexes {
-            for slot in self.holding_slots[device_index].slots() {
+            for slot in self.holding_slots[&device_index].1.slots() {
                 let entry = self.describe_slot(device_index, slot.clone());
                 self.index.log.insert(entry.to_signed());
             }

@@ -1,13 +1,14 @@
 //! Entries of the history. 95% are `Holdings`, which the generator leaves unsigned so that other threads can sign them.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use reelswarm_crypto::{FileId, SigningKey};
 use reelswarm_log::{FileRef, GroupId, Holding, Holdings, MAX_SLOT_FILES, Payload, VerifiedEntry, sign_entry};
 
 pub enum HistoryEntry {
     Signed(VerifiedEntry),
-    Unsigned { signing_key: Box<SigningKey>, group_id: GroupId, slot: Holdings },
+    Unsigned { signing_key: Arc<SigningKey>, group_id: GroupId, slot: Holdings },
 }
 
 impl HistoryEntry {
@@ -23,7 +24,7 @@ impl HistoryEntry {
 }
 
 /// The latest slots of one device. `Author` can only update slots that are signed and in a log.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct HoldingSlots {
     slots: Vec<Holdings>,
     slot_indexes: HashMap<FileRef, usize>,

@@ -1,11 +1,11 @@
 //! Measures what a joiner would pay without compaction: it verifies and folds every entry of the history.
 //!
-//! One thread generates the history, one thread for each batch signs and verifies it, and one folds the batches in order.
+//! One thread generates the history, workers sign and verify its batches in turn, and one thread folds them in order.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, sync_channel};
-use std::thread::{self, JoinHandle};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use cpu_time::ThreadTime;
@@ -14,10 +14,11 @@ use serde::Serialize;
 
 use super::{HistoryEntry, ReferenceConfig, generate_reference_index};
 
-const BATCH_LENGTH: usize = 2048;
-const SIGNATURE_BATCH_LENGTH: usize = 512;
-/// The generator blocks while this many batches are not folded yet.
-const MAX_QUEUED_BATCH_COUNT: usize = 16;
+const BATCH_LENGTH: usize = 512;
+/// Enough to outpace the generator and the fold.
+const WORKER_COUNT: usize = 12;
+/// Batches before and after each worker. A full queue blocks its sender.
+const QUEUE_LENGTH: usize = 4;
 
 /// The CPU times exclude generating and signing.
 #[derive(Default, Serialize)]
@@ -35,29 +36,38 @@ struct VerifiedBatch {
 
 pub fn replay_history(config: &ReferenceConfig) -> Result<ReplayReport> {
     config.validate_counts()?;
-    let (sender, receiver) = sync_channel(MAX_QUEUED_BATCH_COUNT);
-    let fold = thread::spawn(|| fold_batches(receiver));
+    let (senders, receivers): (Vec<_>, Vec<_>) = (0..WORKER_COUNT).map(|_| spawn_worker()).unzip();
+    let fold = thread::spawn(move || fold_batches(receivers.iter().cycle().map_while(|receiver| receiver.recv().ok())));
     // This thread frees the batches. Workers that freed them would contend with it for the lock of its heap.
     let mut recent_batches = VecDeque::new();
+    let mut batch_count = 0;
     let mut submit_batch = |batch: Vec<HistoryEntry>| {
         let batch = Arc::new(batch);
-        recent_batches.truncate(MAX_QUEUED_BATCH_COUNT + 1);
+        recent_batches.truncate((QUEUE_LENGTH + 2) * WORKER_COUNT);
         recent_batches.push_front(batch.clone());
         // A send fails only after the fold has failed, and `join` returns that error.
-        let _ = sender.send(thread::spawn(move || sign_and_verify_batch(&batch)));
+        let _ = senders[batch_count % WORKER_COUNT].send(batch);
+        batch_count += 1;
     };
     let mut batch = Vec::new();
     let index = generate_reference_index(config, |entry| {
         if batch.len() == BATCH_LENGTH {
-            submit_batch(std::mem::take(&mut batch));
+            submit_batch(std::mem::replace(&mut batch, Vec::with_capacity(BATCH_LENGTH)));
         }
         batch.push(entry);
     });
     submit_batch(batch);
-    drop(sender);
+    drop(senders);
     let (log, report) = fold.join().expect("the fold does not panic")?;
     ensure!(log.compute_index_digest() == index.log.compute_index_digest(), "the replayed index differs");
     Ok(report)
+}
+
+fn spawn_worker() -> (SyncSender<Arc<Vec<HistoryEntry>>>, Receiver<VerifiedBatch>) {
+    let (input_sender, inputs) = sync_channel::<Arc<Vec<_>>>(QUEUE_LENGTH);
+    let (output_sender, outputs) = sync_channel(QUEUE_LENGTH);
+    thread::spawn(move || inputs.iter().try_for_each(|batch| output_sender.send(sign_and_verify_batch(&batch))));
+    (input_sender, outputs)
 }
 
 /// `batch` must not be empty.
@@ -65,15 +75,13 @@ fn sign_and_verify_batch(batch: &[HistoryEntry]) -> VerifiedBatch {
     let signed_entries: Vec<_> = batch.iter().map(HistoryEntry::to_signed).collect();
     let encodings: Vec<_> = signed_entries.iter().map(VerifiedEntry::as_bytes).collect();
     let start = ThreadTime::now();
-    let verify_chunk = |chunk| verify_entries(chunk, signed_entries[0].group_id(), &mut rand::rng());
-    let entries = encodings.chunks(SIGNATURE_BATCH_LENGTH).flat_map(verify_chunk).collect();
+    let entries = verify_entries(&encodings, signed_entries[0].group_id(), &mut rand::rng());
     VerifiedBatch { entries, verify_cpu_s: start.elapsed().as_secs_f64() }
 }
 
-fn fold_batches(receiver: Receiver<JoinHandle<VerifiedBatch>>) -> Result<(Log, ReplayReport)> {
+fn fold_batches(batches: impl Iterator<Item = VerifiedBatch>) -> Result<(Log, ReplayReport)> {
     let (start, mut report, mut log) = (ThreadTime::now(), ReplayReport::default(), None);
-    for worker in receiver {
-        let batch = worker.join().expect("a worker does not panic");
+    for batch in batches {
         report.verify_cpu_s += batch.verify_cpu_s;
         for entry in batch.entries {
             let entry = entry?;
