@@ -3,7 +3,8 @@
 ## Problem
 
 After a release, the stored formats have to last, and tests find only the faults that their authors imagined. So a model
-that did not write the code reviewed it. This is not an external audit.
+that did not write the code reviewed it. This is not an external audit. The outcomes in the first table are those at `583c8ba`;
+a [second review](#second-review) followed.
 
 ## Method
 
@@ -72,3 +73,37 @@ removal in each round for several, and a few files for 50,000.
 - **A finalized device should never be current.** That would void the admissions that it signed whenever its `Remove` has
   not arrived.
 - **Read a clock that counts sleep.** The bounded step detects sleep too, and keeps sleep from consuming a grace period.
+
+## Second review
+
+A model that had written none of the product read what the first review had left: the command line crate, the web page's
+scripts, the MHL writer, the job queue and the API handlers, at `5507327`. It then read the changes to the daemon up to the
+release, the lines that were removed from tests, and the manual. It again reproduced no finding. It checked `tempfile`,
+`roxmltree` and `ascmhl` against their sources.
+
+Not read: the benchmarks, the simulators, the bodies of most new tests, and most of the code that was moved when the
+synchronizer was split.
+
+| Severity | Finding | Outcome |
+|---|---|---|
+| Medium | `tempfile` creates a directory with mode 0777 less the umask, so `demo --file` left plaintext that other users could read | Fixed |
+| Medium | `--mhl` took manifests without a chain file for an empty history, and so did not check the card | Fixed |
+| Medium | `--mhl` exited 0 although a nested card that the manifest refers to was missing | Fixed |
+| Medium | A failed `--mhl` left new generations in other cards, and an empty `ascmhl` that the reference tool refuses | Fixed: every history is checked first |
+| Medium | The text of `list` showed ages by the local clock, so it was not byte-identical | Fixed |
+| Medium | A job whose entry never arrives cannot be cancelled once another file is at its path | Open: the error now says to move that file |
+| Medium, in new code | A release demanded rereads but gave up after 15 s. With many large surplus pins, a drain would never have ended | Fixed. The tests had missed it because their rereads took no time |
+| Low | Jobs were pruned by ID, so a long one could vanish as it finished | Fixed |
+| Low | A watch took an existing item that it could not inspect for a new one | Fixed |
+| Low | The deletion of the root key was not synced; `restore` and `recover` refused other spellings of a name | Fixed |
+| Low | The page kept backslashes in a suggested name, and dropped errors and pending shares for newer ones | Fixed |
+| Low | `--mhl` wrote a manifest without hashes for an ignored name, and left one behind if the chain could not be written | Fixed. A crash between the two writes still leaves it |
+| Low | A resumed manifest step hashes what is at the path by then | Open |
+| Low | The client exits 3 if a publication ends over 10 s after `--timeout`, and the output then appears | Open: the error now says so |
+| Low, in new code | The smaller flood allowance slows a member with many devices, and a device can become `ready` after refusing entries | Open; documented |
+
+No user's text was found to reach a page, a terminal, CSV or XML unescaped. The clock helper, XML escaping and the atomic
+write of a small file are each written twice, in different crates.
+
+No test that predates this review was weakened. The tests of the flood allowance and of a restored inviter were replaced along
+with their mechanisms.
