@@ -13,6 +13,9 @@ const MAX_UNSENT_LANE_BYTES: u32 = 256 << 10;
 
 pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     limit_unsent_bytes(socket, MAX_UNSENT_BYTES)?;
+    // The first retransmissions of a message do not back off, so a peer is reached soon after a short outage.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_thin_linear_timeouts(true)?;
     socket.set_nodelay(true)
 }
 
