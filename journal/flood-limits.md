@@ -17,9 +17,9 @@ Only the last was built. The others were reasoned about.
 | Suspend a member whose entries prove that it exceeded Q | Retractions lower the total, so a stale replica can hold such a proof against a correct member |
 | **Limit only deliveries by the author's own member** | Chosen. Correct devices take everything from each other, so they converge on the union. Nothing is evicted, and the fold does not change |
 
-The price is that the union can exceed the quota by one burst for each device. The burst therefore shrinks as the group grows.
-[docs/formats/sync.md](../docs/formats/sync.md#floods) has the values. They are chosen, not tuned: the authoring limit is above the whole
-reference index, and the rate equals the gossip limit.
+The price is that the union can exceed the quota by one burst for each device. The first version shrank the burst as the group grew,
+but not below the largest entry: 625 MiB for 2,000 devices. [The second](#one-burst-for-the-whole-group) bounds the sum.
+[docs/formats/sync.md](../docs/formats/sync.md#floods) has the values. They are chosen, not tuned.
 
 ## Details that the design needed
 
@@ -32,10 +32,52 @@ reference index, and the rate equals the gossip limit.
 - Few bytes can cost much CPU time. Any member can sign retractions of another's files, and each query of such a file scanned them all. Any
   member's `Remove` invalidated every cache. Both were found by reading, and neither was timed.
 
+## One burst for the whole group
+
+Rereading found a second hole: every syncing device lifted the rate for any peer, so a flooder could give 64 MiB of different entries
+to each laptop that woke up. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Only devices chosen by a hash of the member take its large entries | A tight bound, but authors have to route to them, and they may all be asleep |
+| Limit relayed entries at the quota | The same total arrives later, and lists differ for days |
+| Buckets that start empty and fill on demand | A flooder fills all of them, and then delivers at once |
+| **Divide a quarter of the unused quota among the devices** | Chosen. It needs no message and no format change |
+
+- A share of 8 KiB cannot hold a 256 KiB entry. Such an entry passes with probability burst / cost, which keeps the mean over the group.
+- 1 KiB a second is too slow for a correct member that shares thousands of files. A flooder can contact everybody, but only about eight
+  devices have drawn it at random. Those grant more, and only they lift the rate while catching up. The larger burst is divided by the
+  member's device count, or admitting devices would multiply it.
+- A session with refusals no longer marks its entries as declined, and the device waits for another peer before it becomes ready.
+
+## On real daemons
+
+`bench.flood` runs a flooder on the real transport. [docs/performance-log.md](../docs/performance-log.md#a-flooding-member) has the
+results. The change's own gain, with 24 daemons and 20 s of shares (the builds did not run alternately):
+
+| | Before, one run | After, three runs |
+|---|---|---|
+| Stored files of the flooder; the quota holds about 129,500 | 351,669 | 78,663 to 78,902 |
+| Peak RSS; file sizes of the median node | 345 MB; 493 MB | 99 MB; 118 MB |
+| Time to identical indexes | 30.8 s | 1.3 s |
+| The median new file of another member | 0.07 s | 0.07 s |
+
+Before, only the flooder's link limited it, and 60 daemons did not converge within 60 s. That run polled digests every 50 ms, which also
+slows the daemons.
+
+The delay of other members' entries follows the host's CPU. With 100 daemons (one run), files took 0.5 to 1.5 s in the first 25 s, about
+0.1 s while the rate fell, and the idle 0.06 s once the quota was used. That flood ended 0.5% above the quota; on the saturated host with 150
+daemons it ends 15% above. A fourth run with 1,000 daemons was cut off when the VM was returned; its two files took 7.4 and 6.2 s.
+The largest items of a profile are BLAKE3 and `summarize_range`, so reconciliation costs at least as much as the signature checks.
+
 ## What remains
 
-- The tests run four or five replicas in simulated time. No flood was run on real daemons or in a large group, so the excess is computed, not measured.
-- Entries are held in memory, and a removal does not drop a flood. In a group of 2,000 it can add about 700 MB to every daemon.
+- A flood delays other members' entries where CPU time is short, because nothing gives gossip priority over reconciliation.
+- A flood of entries that supersede each other never uses the quota. It costs every device CPU time and up to about 2 MiB a second until an
+  admin removes the device, and `status` does not name it. Shares and retractions in turn would also fill the audit record to its 1 GiB (by reading).
+- Each side of a partition, and each syncing device that draws the flooder, can still take a quota. Neither was run on real daemons.
+- An author relays to the device of a site that replied last. One that acknowledges and drops entries leaves that site to reconciliation.
+- Entries are held in memory, and a removal does not drop a flood.
 - Two members that relay each other's entries are bounded only by a rate.
 - Own retractions are still compared pairwise, and the cover of a key is quadratic in a hostile graph of epochs until their author is removed.
 - The flooder's other devices can keep a few of its entries that no other member takes, until the flooding device is removed.

@@ -60,8 +60,14 @@ the traffic by role showed that nodes with no role had nearly the same p99, whic
 A burst of 8 was used up by two shares and their handovers, which are no storm. A burst of 32 lasts 18 s in a storm, so the benchmark's
 warm-up grew from 2 to 20 s for the last row. The first seconds of a storm cost more than that row shows: p99 is 5.2 kB/s over the first 30 s in the simulator.
 
-One figure got worse. The slowest of 300 returning nodes needs 2.1 to 3.1 s to an identical index, against 0.41 s in the one earlier run. The
-holdings of the 500 preceding shares are probably still spreading in batches then; I did not isolate it.
+One figure got worse. The slowest of 300 returning nodes needs 2.1 to 3.1 s to an identical index, against 0.41 s in the one earlier run. A later
+run recorded when each node returned. The seven that needed over 0.4 s all returned in the first 2 s, and all finished 2.6 to 3.3 s after the
+window began. Every later node needed at most 0.38 s. So rejoining did not get slower: the benchmark compares digests with an online node,
+and that fails until the index has settled after the 500 shares. Batches of 1 s for each hop of their holdings explain that time.
+
+To cut the first 30 s of a storm, I omitted from a queued announcement the entries that its receiver had announced meanwhile. In the simulator
+(1,000 devices, three seeds) the median fell from 3.07 to 3.03 kB/s, and p99 went from 5.15 (5.14 to 5.33) to 5.18 (5.18 to 5.31). Headers
+dominate, so only an empty batch saves much. The change was not kept.
 
 ## Healing depended on luck
 

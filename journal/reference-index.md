@@ -109,3 +109,26 @@ copied on write, and 36 devices run the whole replica. Each device still has its
 The first full run failed its check that sleeping writes no entry. The scenario had sent `Seed` before the fetch, unlike the daemon, and such
 a copy is announced up to 80 s later in a large group, so entries of the previous phase were probably still appearing. The same mistake made
 the storm look five times cheaper. The scenario now fetches first and waits for 90 s without an entry; the last one comes 4 s after the storm.
+
+## Replaying the tenfold history
+
+The single-threaded replay of 50 million entries did not finish in 70 minutes. 95% of them are `Holdings`, so the generator now keeps
+the slots itself and leaves those entries unsigned. Workers sign and verify them, and one thread folds. On 32 cores, several runs at once:
+
+| Version | Result |
+|---|---|
+| A thread for each batch | 142 s for the reference history. The generator spent 40% of its time in the kernel, much of it on futexes |
+| The generator frees its own batches | Still over 75 s. 23% of the generator went to field inversions: dropping a copy of a signing key costs one |
+| Shared keys, and a pool of 12 workers | Still over 136 s, with 41% in futexes. On two cores that contention had not shown |
+| The same with `glibc.malloc.tcache_count=0` | System time fell from 18% to 5% of the host, and the fold thread is 90% busy |
+
+I had blamed frees by other threads, and then thread creation. The likely cause is that glibc's thread caches pass chunks of the generator's
+heap to the workers, which then take its lock. The last version's three tenfold runs had each used 50 CPU minutes after 8 minutes, 430 s of
+them in the fold, when the VM had to be returned. Ten times the reference history's fold is 428 s, so they were probably near the end.
+There is no measured tenfold figure. The single fold thread is now the limit.
+
+## Queries and the replica lock
+
+A listing or a lookup by name held the replica's lock for its whole scan, and transfers take that lock too. The 256 cached shards are now
+reference-counted, so a query clones 256 pointers and scans without the lock. The gain was not timed. `list_files_at_risk`, and rebuilding
+the shards that changed, still hold the lock.
