@@ -5,7 +5,7 @@
 On two cores, 2 GB took 6.5 s against libtorrent's 4.8 s, and the target is half of libtorrent's time. A crowd took about
 90 CPU s/GB. [cpu-per-piece.md](cpu-per-piece.md) has the earlier attempts, and
 [docs/performance-transfer.md](../docs/performance-transfer.md) the results. **Both targets against libtorrent are
-still missed**, as are those for directories and large files.
+still missed.** [large-files.md](large-files.md) has the later attempts on disks and directories.
 
 ## What the measurements hid
 
@@ -81,8 +81,20 @@ Writes waited until all 10,000 files existed, and four workers read the frames w
 with writes, and there are more workers (`710e8c9`). On 32 cores and ext4, the time against one file went from about 1.6
 (two runs) to 1.35 (three runs), but on different kinds of host, so the gain is not established.
 
-## Next ideas
+## Results by processor
 
-- `O_DIRECT` for ciphertext copies, which avoids the page cache and allows parallel writes to one file.
-- Opening a directory's next files early, with `POSIX_FADV_WILLNEED`.
-- Measure the disk alone over a minute, to learn whether it explains the lower rate at 25 GB. CPU per GB did not grow.
+2 GB after these changes, as medians of three runs with their ranges. All but the second row used `--prefault`.
+
+| Cores | AVX-512 | Commit | Volume | reelswarm (s) | libtorrent (s) | Relative speed |
+|---|---|---|---|---|---|---|
+| 2 | Yes | `583c8ba` | tmpfs | 3.20 (3.09–4.87) | 5.90 (4.91–6.54) | 1.84 |
+| 2 | Yes | `583c8ba` | tmpfs | 5.19 (4.86–5.50) | 5.87 (5.36–8.33) | 1.13 |
+| 2 | Yes | `583c8ba` | ext4 | 3.11 (2.99–3.89) | 6.11 (4.75–6.39) | 1.97 |
+| 2 | Yes | `dfca37b` | tmpfs | 3.95 (3.38–5.00) | 5.67 (5.46–5.77) | 1.43 |
+| 8 | Yes | `dfca37b` | tmpfs | 1.76 (1.53–1.91) | 3.99 (3.40 to over 60) | 2.26 |
+| 2 | No | `dc10087` | tmpfs | 6.87 (5.87–7.14) | 6.51 (5.74–8.63) | 0.95 |
+| 8 | No | `dc10087` | tmpfs | 2.08 (1.93–5.25) | 3.95 and 7.72; one run timed out | 2.04 and 1.47 |
+| 32 | No | `dc10087` | tmpfs | 1.33 (1.23–4.73) | 4.52 (4.28–7.09) | 3.39 |
+
+With AVX-512 the roofline is 2.85 CPU s/GB, and two cores ran at it: writes to tmpfs 1.25, BLAKE3 0.6, TCP 0.4,
+AES-256-GCM 0.3, reading the source 0.15 and signatures 0.15. Without AVX-512 it is about 4.5.
