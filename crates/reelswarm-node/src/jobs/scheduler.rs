@@ -100,6 +100,11 @@ impl<F: Fetcher> Scheduler<F> {
         if self.attempts.contains_key(&job.job_id) {
             return Job { state: JobState::Running, reason: None, ..job.clone() };
         }
+        // A client may move a completed output away, and a restart would then write it again.
+        if job.state == JobState::Completed && self.unrecorded_jobs.contains(&job.job_id) {
+            let reason = Some("its result cannot be recorded; free space in the data directory".to_owned());
+            return Job { state: JobState::Running, reason, ..job.clone() };
+        }
         job.clone()
     }
 

@@ -190,16 +190,20 @@ async fn job_that_is_stopped_during_publication_is_completed() {
 }
 
 #[tokio::test]
-async fn result_is_recorded_once_its_file_can_be_written_again() {
+async fn job_is_completed_only_once_its_result_is_recorded() {
     let fixture = Fixture::new(FetchMode::Progressing);
     let job = fixture.create_job("output", 0).await.unwrap();
     let [jobs_directory, moved_directory] = ["jobs", "moved"].map(|name| fixture.directory.path().join(name));
     fs::rename(&jobs_directory, &moved_directory).unwrap();
     fixture.mode.send_replace(FetchMode::Completing);
-    fixture.wait_for_states(&[Completed]).await;
+    loop {
+        let job = fixture.queue.list_jobs().await.unwrap().remove(0);
+        assert_eq!(job.state, Running);
+        if job.reason.is_some() {
+            break;
+        }
+    }
     fs::rename(&moved_directory, &jobs_directory).unwrap();
-    // The scheduler retries the write between two commands.
-    fixture.wait_for_states(&[Completed]).await;
     fixture.wait_for_states(&[Completed]).await;
     fs::remove_file(&*job.path).unwrap();
     let fixture = fixture.restart_queue(FetchMode::Completing).await;
