@@ -115,6 +115,7 @@ Two defects of the job queue were found in logs and by reading. No run has trigg
 | `d496aba` | 962 s | 636 | 1,577 | 188 s | 5.5 s | Passed |
 | `583c8ba` | 1,993 s | 1,211 | 2,952 | Over 180 s | 19.5 s | Passed, with the extended workload |
 | `dc10087` | 1,896 s | 929 | 1,862 | 188 s | 14.4 s | Passed |
+| `f14b479` | 2,051 s | 1,211 | 2,869 | 193 s | 11.1 s | **Failed**: one violation of `job_outputs` (below) |
 
 On `583c8ba`, the extended workload had a slowest convergence that
 is more than three times as long. In that round no daemon was `ready` at the heal, and the crowd's file was a large
@@ -123,8 +124,25 @@ kept changing the seeder lists; the history does not separate that from propagat
 
 10,000 simulator seeds gave 10 violations at `7002056`: seven from product bugs that stalled a share, a repair or a fetch, and
 three from a wrong check. At `d496aba` they give one, seed 2371, a duplicate pin ID, which led to the counting rule of
-[receipts-and-pins.md](receipts-and-pins.md). At `514c61b` and at `583c8ba` they give none. A change of the protocol
+[receipts-and-pins.md](receipts-and-pins.md). At `514c61b`, `583c8ba` and `f14b479` they give none. A change of the protocol
 changes every seed's schedule, so the scenario of seed 2371 is kept as a replica test.
+
+## A completed job that ran again
+
+The run on `f14b479` had one violation among 8,120 outputs of jobs, and passed the other 32 checks. No data was lost and no byte
+was wrong. The history and the daemon's log give the sequence:
+
+1. A subscription's job published its output on a nearly full disk, and could not write its result.
+2. `jobs` listed it as `completed`, from memory, and the client deleted the output.
+3. The machine lost power within a second. After the restart the job was still `queued`, and wrote the file again.
+
+`dc10087` had been thought to fix this by repeating the write. That only shortened the interval: the queue still reported a state
+that was not on disk. The earlier run on that code passed, and the second review read it and missed the defect. Since `1d92fb3`, a
+job is listed as `running` until its completion is on disk. The checker is unchanged. Since the sequence is this rare, a passing
+run says little about the fix; its evidence is the unit test.
+
+The violation was in the history 17 minutes before the run ended. Checks of the partial history were read only for their first
+lines, which were the expected reports about the unfinished round, so it was noticed only at the end.
 
 ## The descriptor test
 

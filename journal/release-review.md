@@ -102,6 +102,8 @@ synchronizer was split.
 | Low | The client exits 3 if a publication ends over 10 s after `--timeout`, and the output then appears | Open: the error now says so |
 | Low, in new code | The smaller flood allowance slows a member with many devices, and a device can become `ready` after refusing entries | Open; documented |
 
+The review missed a defect of the job queue that the [fault test](fault-testing.md#a-completed-job-that-ran-again) then found.
+
 No user's text was found to reach a page, a terminal, CSV or XML unescaped. The clock helper, XML escaping and the atomic
 write of a small file are each written twice, in different crates.
 
