@@ -28,11 +28,11 @@ Alternate runs on an otherwise idle 32-core host.
 The baseline's 16 KiB pieces give the better p99, although its runs exceed the 85% of host CPU at which a run counts. The
 later 32 KiB pieces use 23% less CPU. One to one, the ranges overlap.
 
-## Against the release
+## Against `583c8ba`
 
 Alternate runs on one host for the crowds (`583c8ba`), and on another, with much CPU steal, for 2 GB (`dc10087`).
 
-| Work | `baseline` | Release |
+| Work | `baseline` | `583c8ba` |
 |---|---|---|
 | `small`, p99 | 1.270, 1.201, 1.628 | 1.154, 1.154, 1.160 |
 | `large`, p50 | 1.153, 1.152, 1.155 | 1.099, 1.098, 1.098 |
@@ -43,6 +43,19 @@ Alternate runs on one host for the crowds (`583c8ba`), and on another, with much
 | 2 GB on 8 cores | 2.4, 4.4, 3.2 s | 5.2, 1.9, 2.1 s |
 | 2 GB on 32 cores | 1.8, 4.7, 3.0 s | 4.7, 1.3, 1.2 s |
 
-The peak hour did not improve. At `7002056` its median fetch took 20 s (14 to 48) and its median share was saved after
-21 s (20 to 22); the release has 47 s (19 to 52) and 34 s (27 to 46). The runs were not alternate, and the cause is not
-isolated.
+The peak hour looked worse, with a median fetch of 47 s (19 to 52) against 20 s (14 to 48). With equal seeds there was
+[no such difference](crowd-scheduler.md#several-files-at-once).
+
+## Against the release
+
+Alternate runs on one host, at `f14b479`. The release's runs at `small` shared the host with other benchmarks.
+
+| Work | `baseline` | Release |
+|---|---|---|
+| `small`, p99 | 1.630, 1.185, 1.185 | 1.160, 1.159, 1.157 |
+| `large`, p50 | 1.161, 1.154, 1.155 | 1.098, 1.100, 1.100 |
+| `large`, p99 | 1.165, 1.161, 1.161 | 1.115, 1.113, 1.119 |
+| `large`, CPU s/GB | 121, 116, 116 | 57, 62, 60 |
+| `large`, host CPU | 97%, 94%, 95% | 52%, 57%, 55% |
+| 2 GB on 2 cores | 15.6, 8.7, 9.0 s | 4.7, 4.7, 4.5 s |
+| 2 GB on 32 cores | 1.70, 1.65, 1.70 s | 1.13, 1.11, 1.14 s |

@@ -164,6 +164,10 @@ three times the drops, and was not taken.
   are now excluded only while other claims are in flight.
 - **Frozen fetchers** delayed a new one by 5 to 8 s, because expired slots went to other frozen peers. One offer to every
   peer, outside the window, brings that under 2 s.
+- **Dark seeders in back-to-back trials** gave a first piece after 1.74 s at p99, and after 0.36 s with a pause of 2 s
+  between trials. The live seeders had just been dark, so their links were probably in TCP's exponential backoff. With
+  `TCP_THIN_LINEAR_TIMEOUTS` it is 0.37 s. The two were measured on different, similarly busy hosts. On one overloaded
+  host, where trials are further apart anyway, they gave 0.44 and 0.38 s. macOS has no such option.
 
 ## A site link slower than the node links
 

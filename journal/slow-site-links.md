@@ -48,7 +48,8 @@ source, which knows nothing of the other sources. With that modelled, Z was 1.75
 | **Importers dial no other holder in the sharer's site** | 1.27 |
 | **And a suggestion is repeated after 8 s instead of 2 s** | 1.17 |
 
-Real daemons then gave 1.15 and 1.20, from 1.43 and 2.01.
+Real daemons then gave 1.15 and 1.20, from 1.43 and 2.01. Their worst `uneven` seed of nine was 1.62 in one set of runs and
+1.54 in another, from 1.68.
 
 ## Limits
 
