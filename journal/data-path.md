@@ -98,3 +98,12 @@ with writes, and there are more workers (`710e8c9`). On 32 cores and ext4, the t
 
 With AVX-512 the roofline is 2.85 CPU s/GB, and two cores ran at it: writes to tmpfs 1.25, BLAKE3 0.6, TCP 0.4,
 AES-256-GCM 0.3, reading the source 0.15 and signatures 0.15. Without AVX-512 it is about 4.5.
+
+## Rate-limited links at the release
+
+Runs on busy hosts suggested a regression: `1g` gave 1.093 beside two other transfers, and 1.157 on two cores beside a
+simulation. With free cores it gave 1.011.
+
+`--link 10g --prefault` with 20 GB gave no result in three runs each of `5507327` and `1d92fb3`. The first of each timed
+out after 150 s, and the others printed nothing. That run touches 100 GB, so it may have run out of memory; its error output
+was not kept. With 6 GB, the first run of each commit timed out after 45 s, and the others gave 1.011 or 1.012.

@@ -125,10 +125,20 @@ the slots itself and leaves those entries unsigned. Workers sign and verify them
 I had blamed frees by other threads, and then thread creation. The likely cause is that glibc's thread caches pass chunks of the generator's
 heap to the workers, which then take its lock. The last version's three tenfold runs had each used 50 CPU minutes after 8 minutes, 430 s of
 them in the fold, when the VM had to be returned. Ten times the reference history's fold is 428 s, so they were probably near the end.
-There is no measured tenfold figure. The single fold thread is now the limit.
+A later run on ten cores finished in 12 minutes, with 611 s in the fold. The single fold thread is now the limit.
 
 ## Queries and the replica lock
 
 A listing or a lookup by name held the replica's lock for its whole scan, and transfers take that lock too. The 256 cached shards are now
 reference-counted, so a query clones 256 pointers and scans without the lock. The gain was not timed. `list_files_at_risk`, and rebuilding
 the shards that changed, still hold the lock.
+
+## The release
+
+Beside the fault test and a replay, `1d92fb3` restarted in 1.08 s and searched in 55 ms, which miss their targets. Alternate runs on an
+idle host show no such regression. Medians of three:
+
+| Commit | Restart, s | Rejoin, s | Empty start, s | Peak RSS, MB | `list WORD`, ms | Full `list`, ms |
+|---|---|---|---|---|---|---|
+| `5507327` | 0.57 | 2.90 | 4.27 | 117 | 23 | 164 |
+| `1d92fb3` | 0.58 | 2.96 | 4.26 | 119 | 25 | 160 |
