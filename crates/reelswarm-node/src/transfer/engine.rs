@@ -5,30 +5,27 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{DeviceId, FileId, Signature, TAG_BYTES};
-use reelswarm_proto::swarm::{PieceHeader, Role, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL};
+use reelswarm_proto::swarm::{
+    MAX_IDLE_TIME, PieceHeader, Role, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL,
+};
 use reelswarm_store::{PooledBuffer, StoredCopy};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::directory::LogDirectory;
+use super::open_file::OpenFile;
 use super::piece_cache::compute_cache_capacity;
 use super::piece_io::{ClaimedPiece, ReceivedPiece, queue_piece};
 use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard};
-use super::{Phase, TransferProgress, Transfers};
+use super::{Phase, Transfers};
 use crate::error::NodeError;
 use crate::transport::SwarmEvent;
 
 /// Copies that are open only for serving. Each takes descriptors. Further requests are closed and retried.
 const MAX_SERVED_FILE_COUNT: usize = 48;
-/// A served copy is closed after this long without an upload, or after `MIN_IDLE_TIME` to make room.
-const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
+/// A served copy that is idle for this long may be closed to make room for another.
 const MIN_IDLE_TIME: Duration = Duration::from_millis(200);
-/// A crash loses at most about this much of a download, and the final sync has about this much to write.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
-const CHECKPOINT_BYTES: u64 = 64 << 20;
-/// A fetch without a piece for this long reports why it waits.
-const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
 /// Above this many events in a tick, which is about 2 Gbit/s, events are handled in batches with `BATCH_DELAY` between
 /// them. One wakeup and one packet of messages then serve many pieces. A window holds far more than that delay.
 const BATCHING_EVENT_COUNT: usize = 300;
@@ -50,68 +47,6 @@ pub enum EngineEvent {
     CountFetchers(SwarmId, oneshot::Sender<FetcherCounts>),
     Session(Arc<Session>, SessionEvent),
     ListChangedCopies(oneshot::Sender<Vec<Arc<StoredCopy>>>),
-}
-
-/// The part of a session that only the engine uses.
-struct OpenFile {
-    session: Arc<Session>,
-    is_sealing: bool,
-    fetch_count: usize,
-    downloaded_bytes: u64,
-    uploaded_bytes: u64,
-    last_download_time: Duration,
-    last_upload_time: Duration,
-    unsynced_bytes: u64,
-    /// `None` while a checkpoint runs.
-    checkpoint_time: Option<Duration>,
-}
-
-impl OpenFile {
-    fn get_phase(&self) -> Phase {
-        match (self.is_sealing, self.fetch_count) {
-            (true, _) => Phase::Sealing,
-            (false, 0) => Phase::Serving,
-            (false, _) => Phase::Fetching,
-        }
-    }
-
-    fn get_idle_time(&self, now: Duration) -> Duration {
-        now - self.last_upload_time.max(self.last_download_time)
-    }
-
-    fn start_checkpoint(&mut self) {
-        (self.unsynced_bytes, self.checkpoint_time) = (0, None);
-        let session = self.session.clone();
-        spawn_blocking(move || {
-            let result = session.copy.checkpoint().map_err(NodeError::from);
-            session.list_writers().iter().for_each(|writer| writer.sync_output());
-            session.report_event(SessionEvent::Checkpointed(result));
-        });
-    }
-
-    fn describe_progress(&self, swarm: &Swarm<LogDirectory>, now: Duration) -> TransferProgress {
-        let (layout, phase) = (self.session.copy.layout(), self.get_phase());
-        let (stored_count, peer_count) =
-            (swarm.count_stored_pieces(self.session.swarm_id), swarm.count_peers(self.session.swarm_id));
-        let is_waiting = phase == Phase::Fetching && stored_count < layout.piece_count();
-        let waiting_reason = match peer_count {
-            0 => Some("no seeder is reachable; the fetch continues when one comes online"),
-            _ if now > self.last_download_time + STALL_REPORT_DELAY => {
-                Some("no reachable seeder has the missing pieces")
-            }
-            _ => None,
-        };
-        TransferProgress {
-            file_id: self.session.file_id,
-            phase,
-            size_bytes: layout.size_bytes(),
-            completed_bytes: (u64::from(stored_count) * layout.piece_bytes() as u64).min(layout.size_bytes()),
-            downloaded_bytes: self.downloaded_bytes,
-            uploaded_bytes: self.uploaded_bytes,
-            peer_count,
-            waiting_reason: waiting_reason.filter(|_| is_waiting).map(String::from),
-        }
-    }
 }
 
 pub struct Engine {
@@ -320,17 +255,10 @@ impl Engine {
         let is_complete = copy.is_complete();
         let needs_restart =
             self.files.get(&swarm_id).is_none_or(|file| file.get_phase() == Phase::Serving && !is_complete);
-        let file = self.files.entry(swarm_id).or_insert_with(|| OpenFile {
-            session: Session::new(file_id, copy, self.transfers.engine.clone()),
-            is_sealing: false,
-            fetch_count: 0,
-            downloaded_bytes: 0,
-            uploaded_bytes: 0,
-            last_download_time: now,
-            last_upload_time: now,
-            unsynced_bytes: 0,
-            checkpoint_time: Some(now),
-        });
+        let file = self
+            .files
+            .entry(swarm_id)
+            .or_insert_with(|| OpenFile::new(Session::new(file_id, copy, self.transfers.engine.clone()), now));
         file.is_sealing |= phase == Phase::Sealing;
         file.fetch_count += usize::from(phase == Phase::Fetching);
         let session = file.session.clone();
@@ -424,15 +352,7 @@ impl Engine {
         self.swarm.handle_tick(self.now);
         self.resize_caches();
         for file in self.files.values_mut() {
-            // Checkpoints become more frequent towards the end, since a fetch has to wait for the last one.
-            let layout = file.session.copy.layout();
-            let missing_count = layout.piece_count() - self.swarm.count_stored_pieces(file.session.swarm_id);
-            let max_unsynced_bytes = CHECKPOINT_BYTES.min(u64::from(missing_count) * layout.piece_bytes() as u64 / 4);
-            let is_checkpoint_due =
-                |time| self.now > time + CHECKPOINT_INTERVAL || file.unsynced_bytes > max_unsynced_bytes;
-            if file.unsynced_bytes > 0 && file.checkpoint_time.is_some_and(is_checkpoint_due) {
-                file.start_checkpoint();
-            }
+            file.start_due_checkpoint(self.swarm.count_stored_pieces(file.session.swarm_id), self.now);
             self.transfers.progress.lock().insert(file.session.file_id, file.describe_progress(&self.swarm, self.now));
         }
     }

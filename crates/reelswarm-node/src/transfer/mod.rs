@@ -8,6 +8,7 @@ mod directory;
 mod engine;
 mod fetch;
 mod fetcher_count;
+mod open_file;
 mod piece_cache;
 mod piece_io;
 mod plaintext;

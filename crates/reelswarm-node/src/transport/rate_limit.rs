@@ -5,18 +5,17 @@
 
 use std::collections::HashMap;
 use std::num::NonZeroU64;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::DeviceId;
-use tokio::time::{Instant, sleep_until};
+use reelswarm_proto::rate_limit::{Rate, TokenBucket};
+use tokio::time::{Instant, sleep, sleep_until};
 
-/// Unused time that a limiter carries over, so that timer granularity does not lower the rate.
-const MAX_BURST: Duration = Duration::from_millis(20);
+/// A piece limiter carries over 20 ms of unused budget, so that timer granularity does not lower the rate.
+const BURSTS_PER_SECOND: u64 = 50;
 
-/// 50,000 units a second. A transfer at 10 Gbit/s in pieces of 256 KiB costs at most 10,000.
-const COST_UNIT_DURATION: Duration = Duration::from_micros(20);
-const MAX_MESSAGE_BURST: Duration = Duration::from_secs(2);
+/// In cost units. A transfer at 10 Gbit/s in pieces of 256 KiB costs at most 10,000 a second.
+const MESSAGE_RATE: Rate = Rate { burst_tokens: 100_000, tokens_per_second: 50_000 };
 /// A frame costs one unit, and another for each this many bytes.
 const BYTES_PER_COST_UNIT: usize = 4096;
 
@@ -35,23 +34,24 @@ pub enum Direction {
 
 pub struct RateLimiters {
     limits: RateLimits,
-    /// The time at which each budget is next free, indexed by `is_same_site` and `Direction`.
-    free_times: Mutex<[[Instant; 2]; 2]>,
-    /// The time at which each peer's message budget is full again. It outlives the link, so reconnecting gains nothing.
-    refill_times: Mutex<HashMap<DeviceId, Instant>>,
+    start_time: Instant,
+    /// Indexed by `is_same_site` and `Direction`.
+    piece_buckets: Mutex<[[TokenBucket; 2]; 2]>,
+    /// A bucket outlives the link, so reconnecting gains nothing.
+    message_buckets: Mutex<HashMap<DeviceId, TokenBucket>>,
 }
 
 impl RateLimiters {
     pub fn new(limits: RateLimits) -> Self {
-        Self { limits, free_times: Mutex::new([[Instant::now(); 2]; 2]), refill_times: Mutex::default() }
+        Self { limits, start_time: Instant::now(), piece_buckets: Mutex::default(), message_buckets: Mutex::default() }
     }
 
     /// Takes `cost` units from the message budget of `peer`, and returns when its next frame may be delivered.
     pub fn charge_peer(&self, peer: DeviceId, cost: usize, now: Instant) -> Instant {
-        let mut refill_times = self.refill_times.lock();
-        let refill_time = refill_times.entry(peer).or_insert(now);
-        *refill_time = now.max(*refill_time) + COST_UNIT_DURATION * u32::try_from(cost).unwrap_or(u32::MAX);
-        now + (*refill_time - now).saturating_sub(MAX_MESSAGE_BURST)
+        let (mut buckets, elapsed) = (self.message_buckets.lock(), now - self.start_time);
+        let bucket = buckets.entry(peer).or_default();
+        bucket.charge_tokens(MESSAGE_RATE, cost as u64, elapsed);
+        now + bucket.get_delay(MESSAGE_RATE, elapsed)
     }
 
     pub async fn wait_for_message_budget(&self, peer: DeviceId, frame_bytes: usize) {
@@ -64,15 +64,18 @@ impl RateLimiters {
 
     pub async fn wait_for_budget(&self, is_same_site: bool, direction: Direction, byte_count: usize) {
         let limit = if is_same_site { self.limits.lan_bytes_per_second } else { self.limits.wan_bytes_per_second };
-        let Some(bytes_per_second) = limit else { return };
-        let start_time = {
-            let free_time = &mut self.free_times.lock()[usize::from(is_same_site)][direction as usize];
-            let start_time = (*free_time).max(Instant::now() - MAX_BURST);
-            *free_time = start_time + Duration::from_secs_f64(byte_count as f64 / bytes_per_second.get() as f64);
-            start_time
+        let Some(tokens_per_second) = limit.map(NonZeroU64::get) else { return };
+        let rate = Rate { burst_tokens: tokens_per_second / BURSTS_PER_SECOND, tokens_per_second };
+        let delay = {
+            let bucket = &mut self.piece_buckets.lock()[usize::from(is_same_site)][direction as usize];
+            // A piece can exceed the burst, so it waits only for the pieces before it.
+            let now = self.start_time.elapsed();
+            let delay = bucket.get_delay(rate, now);
+            bucket.charge_tokens(rate, byte_count as u64, now);
+            delay
         };
-        if start_time > Instant::now() {
-            sleep_until(start_time).await;
+        if !delay.is_zero() {
+            sleep(delay).await;
         }
     }
 }

@@ -37,7 +37,7 @@ pub use crate::durability::{
     StoredCopyInfo, StoredState,
 };
 pub use crate::error::{ErrorClass, ReplicaError};
-use crate::sync::rate_limit::{Rate, RateLimiter};
+use crate::rate_limit::{Rate, RateLimiter};
 use crate::sync::{EntryOrigin, SyncAction, SyncState, Synchronizer};
 
 /// Durability messages from one peer. The excess is dropped, and its sender repeats it.

@@ -10,7 +10,7 @@ use reelswarm_log::{DeviceInfo, Payload, VerifiedEntry};
 
 use super::Core;
 use crate::durability::Durability;
-use crate::sync::rate_limit::{Rate, RateLimiter};
+use crate::rate_limit::{Rate, RateLimiter};
 
 /// Publications without delay. Changes beyond this rate wait for `COALESCING_DELAY`.
 const IMMEDIATE_PUBLICATION_RATE: Rate = Rate { burst_tokens: 8, tokens_per_second: 1 };

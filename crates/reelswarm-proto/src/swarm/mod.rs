@@ -34,6 +34,8 @@ pub use self::message::{Answer, PieceHeader, SwarmId, SwarmMessage, Update};
 use self::rendezvous::Rendezvous;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// The driver closes a served copy after this long without a piece. A later request opens it as a source.
+pub const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
 /// Far above the files in transit at peak. It bounds the memory that announcements can occupy.
 const MAX_COORDINATED_FILE_COUNT: usize = 1024;
 /// Requests that wait for the driver to open a stored copy. Further ones are closed, and are retried.

@@ -11,8 +11,8 @@ use reelswarm_log::EntryId;
 use super::message::{MAX_ANNOUNCED_IDS, MAX_ENTRIES_PER_MESSAGE, ShortId, SyncMessage, read_payload};
 use super::neighbours::Neighbours;
 use super::peers::Peers;
-use super::rate_limit::{Rate, TokenBucket};
 use super::{EntryClass, EntryReader, EntrySummary, Outbox};
+use crate::rate_limit::{Rate, TokenBucket};
 
 /// Rounds of announcements. Under sustained load they are batched, because packet headers exceed their payload.
 const ANNOUNCEMENT_RATE: Rate = Rate { burst_tokens: 8, tokens_per_second: 5 };

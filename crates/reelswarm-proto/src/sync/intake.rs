@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use reelswarm_log::{AUTHORING_QUOTA_BYTES, Charge, MEMBER_QUOTA_BYTES};
 
 use super::neighbours::DRAWN_PEER_COUNT;
-use super::rate_limit::{Rate, RateLimiter};
+use crate::rate_limit::{Rate, RateLimiter};
 
 /// The bursts of all devices add up to the member's unused quota divided by this.
 const UNUSED_QUOTA_DIVISOR: u64 = 4;

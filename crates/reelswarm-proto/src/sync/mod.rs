@@ -17,7 +17,6 @@ pub mod link_model;
 mod message;
 mod neighbours;
 mod peers;
-pub(crate) mod rate_limit;
 mod reconciler;
 mod relay;
 mod session;

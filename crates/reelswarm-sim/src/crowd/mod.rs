@@ -17,7 +17,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
-use reelswarm_proto::swarm::{Answer, Role, Swarm, SwarmAction, SwarmDirectory, SwarmId, SwarmMessage, TICK_INTERVAL};
+use reelswarm_proto::swarm::{
+    Answer, MAX_IDLE_TIME, Role, Swarm, SwarmAction, SwarmDirectory, SwarmId, SwarmMessage, TICK_INTERVAL,
+};
 
 use self::link::{Link, Topology};
 pub use self::plan::{CrowdPlan, CrowdResult};
@@ -28,9 +30,6 @@ const FRAME_HEADER_BYTES: usize = 4;
 const SIGNATURE_BYTES: usize = 64;
 /// A fetch starts up to this long after its fetcher arrives: the offer's gossip and the command take that long.
 const MAX_START_DELAY: Duration = Duration::from_millis(300);
-
-/// The daemon closes a copy after this long without a piece. A later request opens it as a source.
-const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
 
 struct Directory {
     node_sites: Rc<[usize]>,

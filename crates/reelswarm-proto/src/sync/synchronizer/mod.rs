@@ -15,11 +15,11 @@ use super::intake::{Intake, Source};
 use super::message::SetSummary;
 use super::neighbours::Neighbours;
 use super::peers::{Peers, Presence};
-use super::rate_limit::{Rate, RateLimiter};
 use super::reconciler::Reconciler;
 use super::relay::Relay;
 use super::verification::VerificationQueue;
 use super::{BatchId, EntryClass, EntryOrigin, EntryReader, EntrySummary, Outbox, SyncAction, SyncState};
+use crate::rate_limit::{Rate, RateLimiter};
 
 /// Messages from one peer. The excess is dropped.
 const PEER_MESSAGE_RATE: Rate = Rate { burst_tokens: 8192, tokens_per_second: 2048 };

@@ -1,0 +1,104 @@
+//! The part of a session that only the engine uses: its phase, its counters and its checkpoints.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reelswarm_proto::swarm::Swarm;
+use tokio::task::spawn_blocking;
+
+use super::directory::LogDirectory;
+use super::session::{Session, SessionEvent};
+use super::{Phase, TransferProgress};
+use crate::error::NodeError;
+
+/// A crash loses at most about this much of a download, and the final sync has about this much to write.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+const CHECKPOINT_BYTES: u64 = 64 << 20;
+/// A fetch without a piece for this long reports why it waits.
+const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
+
+pub struct OpenFile {
+    pub session: Arc<Session>,
+    pub is_sealing: bool,
+    pub fetch_count: usize,
+    pub downloaded_bytes: u64,
+    pub uploaded_bytes: u64,
+    pub last_download_time: Duration,
+    pub last_upload_time: Duration,
+    pub unsynced_bytes: u64,
+    /// `None` while a checkpoint runs.
+    pub checkpoint_time: Option<Duration>,
+}
+
+impl OpenFile {
+    pub fn new(session: Arc<Session>, now: Duration) -> Self {
+        Self {
+            session,
+            is_sealing: false,
+            fetch_count: 0,
+            downloaded_bytes: 0,
+            uploaded_bytes: 0,
+            last_download_time: now,
+            last_upload_time: now,
+            unsynced_bytes: 0,
+            checkpoint_time: Some(now),
+        }
+    }
+
+    pub fn get_phase(&self) -> Phase {
+        match (self.is_sealing, self.fetch_count) {
+            (true, _) => Phase::Sealing,
+            (false, 0) => Phase::Serving,
+            (false, _) => Phase::Fetching,
+        }
+    }
+
+    pub fn get_idle_time(&self, now: Duration) -> Duration {
+        now - self.last_upload_time.max(self.last_download_time)
+    }
+
+    /// Checkpoints become more frequent towards the end, since a fetch has to wait for the last one.
+    pub fn start_due_checkpoint(&mut self, stored_count: u32, now: Duration) {
+        let layout = self.session.copy.layout();
+        let missing_bytes = u64::from(layout.piece_count() - stored_count) * layout.piece_bytes() as u64;
+        let max_unsynced_bytes = CHECKPOINT_BYTES.min(missing_bytes / 4);
+        let is_due = |time| now > time + CHECKPOINT_INTERVAL || self.unsynced_bytes > max_unsynced_bytes;
+        if self.unsynced_bytes > 0 && self.checkpoint_time.is_some_and(is_due) {
+            self.start_checkpoint();
+        }
+    }
+
+    pub fn start_checkpoint(&mut self) {
+        (self.unsynced_bytes, self.checkpoint_time) = (0, None);
+        let session = self.session.clone();
+        spawn_blocking(move || {
+            let result = session.copy.checkpoint().map_err(NodeError::from);
+            session.list_writers().iter().for_each(|writer| writer.sync_output());
+            session.report_event(SessionEvent::Checkpointed(result));
+        });
+    }
+
+    pub fn describe_progress(&self, swarm: &Swarm<LogDirectory>, now: Duration) -> TransferProgress {
+        let (layout, phase) = (self.session.copy.layout(), self.get_phase());
+        let (stored_count, peer_count) =
+            (swarm.count_stored_pieces(self.session.swarm_id), swarm.count_peers(self.session.swarm_id));
+        let is_waiting = phase == Phase::Fetching && stored_count < layout.piece_count();
+        let waiting_reason = match peer_count {
+            0 => Some("no seeder is reachable; the fetch continues when one comes online"),
+            _ if now > self.last_download_time + STALL_REPORT_DELAY => {
+                Some("no reachable seeder has the missing pieces")
+            }
+            _ => None,
+        };
+        TransferProgress {
+            file_id: self.session.file_id,
+            phase,
+            size_bytes: layout.size_bytes(),
+            completed_bytes: (u64::from(stored_count) * layout.piece_bytes() as u64).min(layout.size_bytes()),
+            downloaded_bytes: self.downloaded_bytes,
+            uploaded_bytes: self.uploaded_bytes,
+            peer_count,
+            waiting_reason: waiting_reason.filter(|_| is_waiting).map(String::from),
+        }
+    }
+}
