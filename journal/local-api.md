@@ -14,7 +14,9 @@ between an event and the client's exit, count against the result. A web page has
 | **One pending request, with progress on a separate route** | Chosen. The reply is the event, and a disconnect drops the handler's future, which cancels the fetch |
 
 Progress is sampled every 200 ms on a terminal and every 3 s otherwise, for display only. The daemon enforces
-`--timeout`, since it knows what is missing; the client adds 10 s in case the daemon is suspended.
+`--timeout`, since it knows what is missing; the client adds 10 s in case the daemon is suspended. That fixed allowance was wrong for
+`fetch`: a slow final sync outlasted it, so the command exited 3 and the output then appeared. After its timeout, `fetch` now
+probes the daemon once a second, and gives up only when a probe takes 10 s.
 
 ## The client
 

@@ -3,12 +3,11 @@
 //! `docs/formats/data-directory.md` specifies the contents.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use reelswarm_store::{allow_missing, sync_open_directory};
-use tempfile::NamedTempFile;
+use reelswarm_store::{allow_missing, create_file, replace_file, sync_parent_directory};
 
 use crate::error::{ErrorKind, NodeError};
 
@@ -109,33 +108,15 @@ pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
 
 /// Atomically and durably replaces `path` with a file that only the owner can read.
 pub(crate) fn replace_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    stage_private_file(path, content)?.persist(path)?;
-    sync_parent_directory(path)
+    replace_file(path, content, FILE_MODE)
 }
 
 /// As [`replace_private_file`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists.
 pub(crate) fn create_private_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    stage_private_file(path, content)?.persist_noclobber(path)?;
-    sync_parent_directory(path)
+    create_file(path, content, FILE_MODE)
 }
 
 /// Returns the content of `path`, or `None` if it does not exist.
 pub(crate) fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, NodeError> {
     allow_missing(fs::read(path)).map_err(describe_io_error("read", path))
-}
-
-fn stage_private_file(path: &Path, content: &[u8]) -> io::Result<NamedTempFile> {
-    // `NamedTempFile` creates the file with mode 0600.
-    let mut staged_file = NamedTempFile::new_in(get_parent_directory(path))?;
-    staged_file.write_all(content)?;
-    staged_file.as_file().sync_all()?;
-    Ok(staged_file)
-}
-
-pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    sync_open_directory(&File::open(get_parent_directory(path))?)
-}
-
-fn get_parent_directory(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

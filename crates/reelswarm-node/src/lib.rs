@@ -31,3 +31,4 @@ mod wall_clock;
 pub use daemon::run_daemon;
 pub use data_directory::DataDirectory;
 pub use error::{ErrorKind, NodeError};
+pub use wall_clock::get_unix_seconds;

@@ -9,11 +9,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use reelswarm_log::TokenId;
-use reelswarm_store::allow_missing;
+use reelswarm_store::{allow_missing, sync_parent_directory};
 
-use crate::data_directory::{
-    DataDirectory, create_private_directory, create_private_file, describe_io_error, sync_parent_directory,
-};
+use crate::data_directory::{DataDirectory, create_private_directory, create_private_file, describe_io_error};
 use crate::error::NodeError;
 
 /// Seconds and nanoseconds.

@@ -2,6 +2,6 @@
 
 use std::time::SystemTime;
 
-pub(crate) fn get_unix_seconds() -> u64 {
+pub fn get_unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

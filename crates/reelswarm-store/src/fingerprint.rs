@@ -24,6 +24,11 @@ pub struct Fingerprint {
 
 /// Follows no symbolic link in the last component of `path` or below it.
 pub fn compute_fingerprint(path: &Path) -> Result<Fingerprint> {
+    compute_partial_fingerprint(path, |_| true)
+}
+
+/// Of a directory, covers only the files whose relative path passes `filter`.
+pub(crate) fn compute_partial_fingerprint(path: &Path, filter: impl Fn(&Path) -> bool) -> Result<Fingerprint> {
     let summarize = |metadata: &Metadata| {
         let times = [[metadata.mtime(), metadata.mtime_nsec()], [metadata.ctime(), metadata.ctime_nsec()]];
         (!metadata.is_dir()).then_some((metadata.len(), times.map(|time| time.map(i64::to_le_bytes))))
@@ -32,7 +37,9 @@ pub fn compute_fingerprint(path: &Path) -> Result<Fingerprint> {
         Some(summary) => vec![(Vec::new(), summary)],
         None => scan_tree(path, summarize)?
             .into_iter()
-            .filter(|(entry, _)| !entry.relative_path().ends_with(FINDER_METADATA_NAME))
+            .filter(|(entry, _)| {
+                !entry.relative_path().ends_with(FINDER_METADATA_NAME) && filter(entry.relative_path())
+            })
             .filter_map(|(entry, summary)| Some((entry.path, summary?)))
             .collect(),
     };

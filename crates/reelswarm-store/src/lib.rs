@@ -1,5 +1,6 @@
 //! Entry database, piece store, source reading and output staging.
 
+mod atomic_file;
 mod buffer;
 mod bulk_writer;
 mod continuation;
@@ -17,6 +18,7 @@ mod source;
 mod test_support;
 mod writers;
 
+pub use atomic_file::{create_file, replace_file, sync_parent_directory};
 pub use buffer::PooledBuffer;
 pub use continuation::{PlaintextReader, is_continuation};
 pub use database::{DATABASE_FORMAT_VERSION, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
@@ -24,8 +26,8 @@ pub use error::{StoreError, allow_missing};
 pub use export::{ExportState, has_temporary_name, inspect_export};
 pub use fingerprint::{Fingerprint, compute_fingerprint};
 pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};
-pub use mhl::write_mhl_manifest;
+pub use mhl::{compute_media_fingerprint, write_mhl_manifest};
 pub use output::{StagedOutput, WriteOutcome};
 pub use pieces::{CopySummary, PieceStore, StoredCopy, estimate_copy_bytes};
-pub use platform::{limit_unsent_bytes, set_receive_threshold, sync_directory, sync_open_directory};
+pub use platform::{limit_unsent_bytes, set_receive_threshold, sync_directory};
 pub use source::Source;

@@ -4,8 +4,10 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
+use reelswarm_store::sync_parent_directory;
+
 use super::AuditRecord;
-use crate::data_directory::{create_private_directory, describe_io_error, sync_parent_directory};
+use crate::data_directory::{create_private_directory, describe_io_error};
 use crate::error::NodeError;
 use crate::json_record::{decode_json_records, encode_json_record};
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use reelswarm_store::sync_parent_directory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -17,9 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Environment, RuleStatus};
 use crate::blocking::run_blocking;
-use crate::data_directory::{
-    DataDirectory, create_private_directory, describe_io_error, replace_private_file, sync_parent_directory,
-};
+use crate::data_directory::{DataDirectory, create_private_directory, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
 use crate::jobs::check_directory;
 use crate::json_record::{decode_json_records, encode_json_record, load_json_record};

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use reelswarm_crypto::FileId;
-use reelswarm_store::{Source, sync_directory, write_mhl_manifest};
+use reelswarm_crypto::{Digest, FileId};
+use reelswarm_store::{Source, compute_media_fingerprint, sync_parent_directory, write_mhl_manifest};
 use tokio_util::sync::CancellationToken;
 
 use super::Job;
@@ -38,6 +38,9 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
     /// Returns the size and digest that a fetch would produce, once the share's entry is known.
     fn wait_for_expected_content(&self, file_id: FileId) -> impl Future<Output = FetchResult> + Send;
 
+    /// Returns `false` only if no fetch of the file can have reached its publication.
+    fn may_have_fetched(&self, file_id: FileId) -> impl Future<Output = bool> + Send;
+
     /// Returns `None` once the fetch needs nothing more from other devices.
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64>;
 }
@@ -67,6 +70,17 @@ impl Fetcher for SwarmFetcher {
         self.control.wait_until(|| get_expected_content(&self.control, file_id).transpose()).await
     }
 
+    async fn may_have_fetched(&self, file_id: FileId) -> bool {
+        // Power loss can discard the entry, but the copy is synced before a publication.
+        let store = self.control.store().clone();
+        !matches!(get_expected_content(&self.control, file_id), Ok(None))
+            || run_blocking(move || store.open_copy(file_id))
+                .await
+                .ok()
+                .flatten()
+                .is_some_and(|copy| copy.is_complete())
+    }
+
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64> {
         let Some(progress) = self.transfers.get_progress(file_id) else { return Some(0) };
         let is_downloaded = progress.completed_bytes == progress.size_bytes
@@ -93,7 +107,7 @@ pub(crate) fn get_expected_content(control: &Control, file_id: FileId) -> Result
 /// The step that an attempt has completed. A job records the first before it starts the second, because a manifest
 /// changes a directory, whose digest could then not be verified after a crash.
 pub(super) enum CompletedStep {
-    Output(FetchOutcome),
+    Output { outcome: FetchOutcome, fingerprint: Option<Digest> },
     Manifest(LocalPath),
 }
 
@@ -107,10 +121,23 @@ pub(super) async fn run_attempt(
     cancellation: CancellationToken,
 ) -> Option<AttemptResult> {
     if job.is_manifest_pending() {
+        // The user has had access to the output since its verification, for days if the daemon was stopped.
+        if read_fingerprint(&job.path).await.is_none_or(|actual| Some(actual) != job.output_fingerprint) {
+            let message =
+                format!("{:?} was changed or moved before its manifest was written; fetch it again", &*job.path);
+            return Some(Err(NodeError::other(message)));
+        }
         return Some(write_manifest(&job.path).await.map(CompletedStep::Manifest));
     }
     let result = fetch_output(fetcher, job.file_id, job.path.to_path_buf(), is_retry, cancellation).await?;
-    Some(result.map(CompletedStep::Output))
+    let fingerprint = if job.should_write_mhl && result.is_ok() { read_fingerprint(&job.path).await } else { None };
+    Some(result.map(|outcome| CompletedStep::Output { outcome, fingerprint }))
+}
+
+/// Returns `None` if `output_path` is not accessible.
+async fn read_fingerprint(output_path: &LocalPath) -> Option<Digest> {
+    let path = output_path.clone();
+    run_blocking(move || compute_media_fingerprint(&path)).await.ok()
 }
 
 /// Adds an ASC MHL generation for the published `output_path`, and returns the path of its manifest.
@@ -169,5 +196,5 @@ fn verify_output(path: &Path, expected: &FetchOutcome, cancellation: &Cancellati
     if hasher.finalize().as_bytes() != expected.digest.as_bytes() {
         return None;
     }
-    sync_directory(path.parent()?).ok()
+    sync_parent_directory(path).ok()
 }

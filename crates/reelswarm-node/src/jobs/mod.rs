@@ -78,6 +78,8 @@ pub struct Job {
     pub reason: Option<String>,
     pub should_write_mhl: bool,
     pub mhl_path: Option<LocalPath>,
+    /// With `should_write_mhl`, the fingerprint of the output when it was verified.
+    pub output_fingerprint: Option<Digest>,
     /// After a failure that may be temporary, the job stays queued. Set for the jobs of subscriptions.
     pub should_retry: bool,
     /// Replaces `path` if another file appears there.
@@ -123,6 +125,7 @@ impl JobRequest {
             reason: None,
             should_write_mhl,
             mhl_path: None,
+            output_fingerprint: None,
             should_retry,
             alternative_path,
         }

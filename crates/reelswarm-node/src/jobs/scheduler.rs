@@ -153,9 +153,7 @@ impl<F: Fetcher> Scheduler<F> {
             }
             (JobAction::Pause | JobAction::Cancel, JobState::Queued) if self.may_have_published(&job).await => {
                 return Err(NodeError::other(format!(
-                    "job {job_id} cannot be stopped: its output already exists and remains to be verified; \
-                     if {:?} is another file, move it away first",
-                    &*job.path
+                    "job {job_id} cannot be stopped: its output already exists and remains to be verified"
                 )));
             }
             (JobAction::Pause, _) => job.state = JobState::Paused,
@@ -172,7 +170,9 @@ impl<F: Fetcher> Scheduler<F> {
 
     /// A crash can separate the publication of an output from the record of it.
     async fn may_have_published(&self, job: &Job) -> bool {
-        !self.unattempted_jobs.contains(&job.job_id) && tokio::fs::symlink_metadata(&*job.path).await.is_ok()
+        !self.unattempted_jobs.contains(&job.job_id)
+            && tokio::fs::symlink_metadata(&*job.path).await.is_ok()
+            && self.fetcher.may_have_fetched(job.file_id).await
     }
 
     async fn commit_job(&mut self, job: Job) -> Result<Job, NodeError> {
@@ -192,7 +192,8 @@ impl<F: Fetcher> Scheduler<F> {
         let mut activity = self.activities.remove(&job_id).expect("`start_attempt` creates the activity");
         job.reason = None;
         match (result, alternative_path) {
-            (Ok(CompletedStep::Output(outcome)), _) => {
+            (Ok(CompletedStep::Output { outcome, fingerprint }), _) => {
+                job.output_fingerprint = fingerprint;
                 job.state = if job.should_write_mhl { JobState::Queued } else { JobState::Completed };
                 (job.size_bytes, job.digest) = (Some(outcome.size_bytes), Some(outcome.digest));
             }

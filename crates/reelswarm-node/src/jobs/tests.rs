@@ -47,6 +47,10 @@ impl Fetcher for MockFetcher {
         Ok(FetchOutcome { size_bytes: CONTENT.len() as u64, digest: Digest::from_bytes(blake3::hash(CONTENT).into()) })
     }
 
+    async fn may_have_fetched(&self, _: FileId) -> bool {
+        true
+    }
+
     fn get_completed_bytes(&self, _: FileId) -> Option<u64> {
         Some(if *self.0.borrow() == FetchMode::Stalled { 0 } else { rand::random() })
     }
@@ -222,4 +226,25 @@ async fn job_whose_output_was_published_before_a_crash_cannot_be_stopped() {
     }
     fixture.mode.send_replace(FetchMode::Completing);
     fixture.wait_for_states(&[Completed]).await;
+}
+
+#[tokio::test]
+async fn resumed_manifest_step_refuses_a_changed_output() {
+    let fixture = Fixture::new(FetchMode::Completing);
+    // A file in place of the history directory makes the first manifest step fail.
+    let history_path = fixture.directory.path().join("ascmhl");
+    fs::write(&history_path, "").unwrap();
+    for name in ["intact", "changed"] {
+        let path = LocalPath::resolve(fixture.directory.path().join(name)).unwrap();
+        let request = JobRequest { should_write_mhl: true, ..JobRequest::new(FileId::from_bytes([1; _]), path) };
+        fixture.queue.create_job(request).await.unwrap();
+    }
+    fixture.wait_for_states(&[Failed, Failed]).await;
+    fs::remove_file(&history_path).unwrap();
+    fs::write(fixture.directory.path().join("changed"), "another cut").unwrap();
+    let fixture = fixture.restart_queue(FetchMode::Completing).await;
+    for job_id in [1, 2].map(JobId) {
+        fixture.queue.update_job(job_id, JobAction::Resume).await.unwrap();
+    }
+    fixture.wait_for_states(&[Completed, Failed]).await;
 }

@@ -4,10 +4,9 @@ use std::path::Path;
 use std::{fs, io};
 
 use reelswarm_crypto::SigningKey;
+use reelswarm_store::sync_parent_directory;
 
-use crate::data_directory::{
-    DataDirectory, create_private_file, describe_io_error, replace_private_file, sync_parent_directory,
-};
+use crate::data_directory::{DataDirectory, create_private_file, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
 use crate::identity::{DeviceIdentity, encode_root_key, read_root_key};
 

@@ -7,6 +7,7 @@ use std::path::Path;
 use roxmltree::{Document, Node, ParsingOptions};
 
 use super::hashing::HashFormat;
+use super::xml::TOOL_NAME;
 use super::{CHAIN_FILE_NAME, HISTORY_DIRECTORY_NAME, MANIFEST_SUFFIX, build_error};
 use crate::error::{IoContext, Result};
 use crate::source::open_for_reading;
@@ -107,6 +108,12 @@ pub(super) fn parse_chain(text: &str) -> Result<BTreeMap<u64, ManifestReference>
         Some((sequence_number.into(), ManifestReference { path, c4_hash: get_child_text(node, "c4")?.trim().into() }))
     });
     generations.collect::<Option<_>>().ok_or("a generation lacks a sequence number, a file name or a C4 hash".into())
+}
+
+/// Whether this program wrote the manifest at `path`.
+pub(super) fn is_own_manifest(path: &Path) -> Result<bool> {
+    let mut remaining_bytes = MAX_HISTORY_BYTES;
+    Ok(read_document(path, &mut remaining_bytes)?.contains(&format!(">{TOOL_NAME}</tool>")))
 }
 
 fn read_document(path: &Path, remaining_bytes: &mut u64) -> Result<String> {

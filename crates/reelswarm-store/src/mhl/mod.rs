@@ -10,17 +10,20 @@ mod tests;
 mod xml;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, Permissions};
-use std::io::Write;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
+
+use reelswarm_crypto::Digest;
 
 use self::hashing::HashFormat;
 use self::history::{History, ManifestReference};
 use self::ignore::IgnoreRules;
 use self::xml::FileRecord;
+use crate::atomic_file::{create_file, replace_file};
 use crate::error::{IoContext, Result, StoreError};
+use crate::fingerprint::compute_partial_fingerprint;
 use crate::platform;
 use crate::source::scan_tree;
 
@@ -29,6 +32,13 @@ const MANIFEST_SUFFIX: &str = ".mhl";
 const CHAIN_FILE_NAME: &str = "ascmhl_chain.xml";
 /// Leaves room for the sequence number and the date in a 255-byte manifest name.
 const MAX_ROOT_NAME_BYTES: usize = 200;
+const FILE_MODE: u32 = 0o666;
+
+/// Returns a fingerprint of `output_path` that [`write_mhl_manifest`] does not change, even if it is interrupted.
+pub fn compute_media_fingerprint(output_path: &Path) -> Result<Digest> {
+    let is_media = |path: &Path| !path.iter().any(|name| name == HISTORY_DIRECTORY_NAME);
+    Ok(compute_partial_fingerprint(output_path, is_media)?.content)
+}
 
 /// Hashes `output_path`, records the result in a new manifest and returns the path of that manifest.
 ///
@@ -179,30 +189,43 @@ fn append_manifest(generation: Generation) -> Result<ManifestReference> {
     if !history_directory.is_dir() {
         fs::create_dir(&history_directory).add_context("create", &history_directory)?;
     }
+    delete_uncommitted_manifests(&history_directory, sequence_number)?;
+    let (chain_path, manifest_path) = (history_directory.join(CHAIN_FILE_NAME), history_directory.join(&name));
+    let write_chain = |generations: &_| {
+        replace_file(&chain_path, xml::format_chain(generations).as_bytes(), FILE_MODE)
+            .add_context("write", &chain_path)
+    };
     if history.generations.len() == 1 {
         // After a crash, a manifest without a chain file would make every retry fail.
-        write_atomically(&history_directory, CHAIN_FILE_NAME, &xml::format_chain(&BTreeMap::new()))?;
+        write_chain(&BTreeMap::new())?;
     }
-    write_atomically(&history_directory, &name, &manifest)?;
-    platform::sync_directory(&history_directory)
-        .and_then(|()| write_atomically(&history_directory, CHAIN_FILE_NAME, &xml::format_chain(&history.generations)))
-        // A retry would add a second manifest with this sequence number.
-        .inspect_err(|_| drop(fs::remove_file(history_directory.join(&name))))?;
-    platform::sync_directory(&history_directory)?;
+    let result = create_file(&manifest_path, manifest.as_bytes(), FILE_MODE).add_context("write", &manifest_path);
+    if let Err(error) = result.and_then(|()| write_chain(&history.generations)) {
+        // If only the final sync failed, the chain already lists the manifest.
+        if fs::read_to_string(&chain_path).is_ok_and(|chain| !chain.contains(&c4_hash)) {
+            drop(delete_uncommitted_manifests(&history_directory, sequence_number));
+        }
+        return Err(error);
+    }
     platform::sync_directory(root)?;
     Ok(ManifestReference { path: format!("{HISTORY_DIRECTORY_NAME}/{name}"), c4_hash })
 }
 
-/// Replaces only the chain file.
-fn write_atomically(directory: &Path, name: &str, content: &str) -> Result<()> {
-    let path = directory.join(name);
-    let result = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory);
-    let mut file = result.add_context("create", &path)?;
-    file.write_all(content.as_bytes())
-        .and_then(|()| platform::sync_file(file.as_file()))
-        .add_context("write", &path)?;
-    let result = if name == CHAIN_FILE_NAME { file.persist(&path) } else { file.persist_noclobber(&path) };
-    result.map(drop).add_context("create", &path)
+/// Deletes what an interrupted write of this program left for `sequence_number`, which the chain does not list. The
+/// reference tool finds manifests by name, and would load two generations with that number.
+fn delete_uncommitted_manifests(history_directory: &Path, sequence_number: u64) -> Result<()> {
+    let prefix = format!("{sequence_number:04}_");
+    for entry in fs::read_dir(history_directory).add_context("list", history_directory)? {
+        let entry = entry.add_context("list", history_directory)?;
+        let (path, name) = (entry.path(), entry.file_name());
+        if name.to_str().is_some_and(|name| name.starts_with(&prefix) && name.ends_with(MANIFEST_SUFFIX)) {
+            if !history::is_own_manifest(&path)? {
+                return Err(build_error(&path, "another tool wrote it, and the chain does not list it; move it away"));
+            }
+            fs::remove_file(&path).add_context("delete", &path)?;
+        }
+    }
+    Ok(())
 }
 
 fn convert_path<'a>(root: &Path, path: &'a Path) -> Result<&'a str> {

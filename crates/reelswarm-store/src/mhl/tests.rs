@@ -62,6 +62,32 @@ fn damaged_nested_history_is_an_error_and_no_history_changes() {
 }
 
 #[test]
+fn manifest_that_the_chain_does_not_list_is_replaced_unless_another_tool_wrote_it() {
+    let card = create_card();
+    let (history_directory, manifest) = (card.path().join("ascmhl"), write_and_read_manifest(card.path()));
+    let unlisted_path = history_directory.join("0002_card_2020-01-01_000000Z.mhl");
+    fs::write(&unlisted_path, manifest.replace(xml::TOOL_NAME, "other")).unwrap();
+    assert_error!(write_mhl_manifest(card.path()), MhlFailed);
+    assert!(unlisted_path.exists());
+
+    fs::write(&unlisted_path, manifest).unwrap();
+    write_mhl_manifest(card.path()).unwrap();
+    assert!(!unlisted_path.exists());
+    assert_eq!(list_names(&history_directory).len(), 3);
+}
+
+#[test]
+fn media_fingerprint_ignores_manifests() {
+    let card = create_card();
+    let expected = compute_media_fingerprint(card.path()).unwrap();
+    write_mhl_manifest(&card.path().join("clips")).unwrap();
+    write_mhl_manifest(card.path()).unwrap();
+    assert_eq!(compute_media_fingerprint(card.path()).unwrap(), expected);
+    fs::write(card.path().join("clips/a.mov"), "changed").unwrap();
+    assert_ne!(compute_media_fingerprint(card.path()).unwrap(), expected);
+}
+
+#[test]
 fn concurrent_single_files_share_one_history() {
     let directory = tempfile::tempdir().unwrap();
     std::thread::scope(|scope| {

@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::{Duration, SystemTime};
 
+use quick_xml::escape::partial_escape;
+
 use super::hashing::HashFormat;
 use super::history::ManifestReference;
 
+pub(super) const TOOL_NAME: &str = "reelswarm";
 const XML_DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
 /// The end of the year 9999, the last that RFC 3339 can express.
 const MAX_UNIX_SECONDS: i64 = 253_402_300_799;
@@ -28,8 +31,8 @@ pub(super) fn format_manifest(
     records: &[FileRecord],
     nested_manifests: &[ManifestReference],
 ) -> String {
-    let (host_name, version) = (escape_text(host_name), env!("CARGO_PKG_VERSION"));
-    let patterns = ignore_patterns.iter().map(|pattern| format!("<pattern>{}</pattern>", escape_text(pattern)));
+    let (host_name, version) = (partial_escape(host_name), env!("CARGO_PKG_VERSION"));
+    let patterns = ignore_patterns.iter().map(|pattern| format!("<pattern>{}</pattern>", partial_escape(pattern)));
     let ignore = format_list("    ", "ignore", patterns);
     let hashes = format_list("  ", "hashes", records.iter().map(format_record));
     let references = nested_manifests
@@ -42,7 +45,7 @@ pub(super) fn format_manifest(
   <creatorinfo>
     <creationdate>{creation_date}</creationdate>
     <hostname>{host_name}</hostname>
-    <tool version="{version}">reelswarm</tool>
+    <tool version="{version}">{TOOL_NAME}</tool>
   </creatorinfo>
   <processinfo>
     <process>transfer</process>
@@ -74,7 +77,7 @@ fn format_list(indent: &str, name: &str, items: impl Iterator<Item = String>) ->
 fn format_record(record: &FileRecord) -> String {
     let FileRecord { size_bytes, hash, .. } = record;
     let (path, date, element) =
-        (escape_text(record.path), format_date(record.modified_seconds), record.format.element_name());
+        (partial_escape(record.path), format_date(record.modified_seconds), record.format.element_name());
     let action = if record.is_verified { "verified" } else { "original" };
     format!(
         "<hash><path size=\"{size_bytes}\" lastmodificationdate=\"{date}\">{path}</path>\
@@ -83,15 +86,10 @@ fn format_record(record: &FileRecord) -> String {
 }
 
 fn format_reference(reference: &ManifestReference) -> String {
-    format!("<path>{}</path><c4>{}</c4>", escape_text(&reference.path), reference.c4_hash)
+    format!("<path>{}</path><c4>{}</c4>", partial_escape(&reference.path), reference.c4_hash)
 }
 
 fn format_date(unix_seconds: i64) -> impl Display {
     let elapsed = Duration::from_secs(unix_seconds.clamp(0, MAX_UNIX_SECONDS) as u64);
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + elapsed)
-}
-
-/// A parser would convert a literal carriage return to a line feed.
-fn escape_text(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('\r', "&#13;")
 }

@@ -5,6 +5,7 @@ use std::path::{self, Path};
 use clap::{CommandFactory, ValueEnum};
 use clap_complete::Shell;
 use clap_mangen::Man;
+use quick_xml::escape::partial_escape;
 use reelswarm_node::{DataDirectory, NodeError};
 use serde_json::json;
 
@@ -32,8 +33,8 @@ pub fn print_service(manager: ServiceManager, directory: &DataDirectory, format:
         ),
         ServiceManager::Launchd => format!(
             include_str!("templates/launchd.plist"),
-            executable = escape_xml(&executable),
-            data_directory = escape_xml(&data_directory),
+            executable = partial_escape(&executable),
+            data_directory = partial_escape(&data_directory),
         ),
     };
     print_document(text.as_bytes(), format)
@@ -47,10 +48,6 @@ fn convert_path(path: &Path) -> Result<String, NodeError> {
 
 fn escape_systemd(text: &str) -> String {
     text.replace('\\', "\\\\").replace('"', "\\\"").replace('%', "%%")
-}
-
-fn escape_xml(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
 }
 
 pub fn print_completions(shell: Shell, format: Format) -> CommandResult {

@@ -17,7 +17,7 @@ mod web_page;
 use std::time::Duration;
 
 use reelswarm_node::api::Client;
-use reelswarm_node::api::messages::Seconds;
+use reelswarm_node::api::messages::{GetStatus, Seconds};
 use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 
 pub use self::automation::AutomationCommand;
@@ -28,6 +28,7 @@ use crate::session::Session;
 
 /// The daemon enforces `--timeout`, because it knows what is missing. The client allows this much longer for its reply.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_secs(10);
+const LIVENESS_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 type CommandResult = Result<(), Failure>;
 
@@ -65,17 +66,34 @@ async fn run_with_timeout(session: &Session, command: ClientCommand) -> CommandR
     let timeout = match &command {
         ClientCommand::Share(arguments) => arguments.wait.timeout,
         ClientCommand::Drain(arguments) => arguments.wait.timeout,
-        // Hashing for a manifest follows the transfer and is not limited.
-        ClientCommand::Fetch(arguments) if !arguments.mhl => arguments.timeout,
+        ClientCommand::Fetch(arguments) => arguments.timeout,
         ClientCommand::Seed { timeout, .. } => *timeout,
         _ => None,
     };
+    let is_fetch = matches!(command, ClientCommand::Fetch(_));
     let result = dispatch_command(session, command);
     let Some(Seconds(timeout)) = timeout else { return result.await };
+    let expiry = async {
+        tokio::time::sleep(timeout).await;
+        // A publication or manifest that has begun cannot be stopped, so only its result is a correct reply.
+        if is_fetch {
+            wait_until_unresponsive(&session.client).await
+        } else {
+            tokio::time::sleep(REPLY_GRACE_PERIOD).await
+        }
+    };
     let message = "timed out without a reply from the daemon, which may still complete the command; check that it is not suspended";
-    tokio::time::timeout(timeout + REPLY_GRACE_PERIOD, result)
-        .await
-        .map_err(|_| NodeError::new(ErrorKind::Timeout, message))?
+    tokio::select! {
+        biased;
+        result = result => result,
+        () = expiry => Err(NodeError::new(ErrorKind::Timeout, message).into()),
+    }
+}
+
+async fn wait_until_unresponsive(client: &Client) {
+    while tokio::time::timeout(REPLY_GRACE_PERIOD, client.request_json(GetStatus {})).await.is_ok() {
+        tokio::time::sleep(LIVENESS_PROBE_INTERVAL).await;
+    }
 }
 
 async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandResult {

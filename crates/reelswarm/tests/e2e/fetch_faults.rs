@@ -1,7 +1,9 @@
 //! Faults at the destination of a fetch, and interrupted fetches.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixListener;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -123,6 +125,31 @@ fn timeout_applies_when_the_daemon_is_suspended() {
     let [node] = workspace.start_group(["alice"]);
     node.signal_daemon(Signal::STOP);
     node.run_command(&["fetch", "cut.mov", "-o", "output", "--timeout", "0"]).expect_failure(3, "suspended");
+}
+
+#[test]
+fn fetch_waits_past_its_timeout_for_the_result_of_a_responsive_daemon() {
+    let workspace = Workspace::new();
+    let node = workspace.create_node("alice");
+    node.init_group();
+    let listener = UnixListener::bind(node.data_directory.join("api.sock")).unwrap();
+    std::thread::spawn(move || {
+        let body = json!({"error": {"kind": "output_exists", "message": "a late result"}}).to_string();
+        let response = format!("HTTP/1.1 409 Conflict\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        let (mut delayed_streams, mut probe_count) = (Vec::new(), 0);
+        // These probes take longer than the client's grace period.
+        while probe_count < 12 {
+            let (mut stream, _) = listener.accept().unwrap();
+            if BufReader::new(&stream).lines().next().unwrap().unwrap().contains("/v1/status") {
+                stream.write_all(response.as_bytes()).unwrap();
+                probe_count += 1;
+            } else {
+                delayed_streams.push(stream);
+            }
+        }
+        delayed_streams[0].write_all(response.as_bytes()).unwrap();
+    });
+    node.run_command(&["fetch", "cut.mov", "-o", "output", "--timeout", "0"]).expect_failure(4, "a late result");
 }
 
 #[test]

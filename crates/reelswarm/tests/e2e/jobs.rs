@@ -74,3 +74,16 @@ fn job_writes_its_manifest_even_after_a_crash_that_follows_the_publication() {
     node.start_daemon();
     assert!(read_manifest(&node).contains("verified"));
 }
+
+#[test]
+fn job_for_an_unknown_file_can_be_cancelled_while_another_file_has_its_path() {
+    let workspace = Workspace::new();
+    let [node] = workspace.start_group(["alice"]);
+    workspace.write_source("cut.mov", 1000);
+    let unknown_id = "1".repeat(node.publish_file(&["cut.mov"]).len());
+    node.run_json(&["fetch", &unknown_id, "--no-wait", "--output", "output"]);
+    wait_for_job_states(&node, &["running"]);
+    node.fetch_file("cut.mov", "output").expect_json();
+    assert_eq!(node.run_json(&["jobs", "cancel", "1"])["state"], "cancelled");
+    workspace.assert_equal_files("output", "cut.mov");
+}
