@@ -23,7 +23,6 @@ def main() -> None:
         "enable_natpmp": False,
         "enable_outgoing_utp": False,
         "enable_incoming_utp": False,
-        "aio_threads": 2,
         "alert_mask": libtorrent.alert_category.status | libtorrent.alert_category.storage,
         **job["settings"],
     }

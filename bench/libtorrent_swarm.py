@@ -1,7 +1,7 @@
 """Runs libtorrent as the baseline.
 
-The baseline is given every advantage: hashing, the torrent file and the peer lists are not timed,
-and it neither encrypts nor syncs to disk.
+Creating the torrent and the peer lists is not timed. Both ends hash each piece during the transfer,
+and neither encrypts or syncs to disk.
 """
 
 import json

@@ -12,6 +12,8 @@ can answer?
 | A crowd at 1 Gbit/s with delay | Only simulated | Its tunnels carry a few hundred Mbit/s per node at an MTU of 1,500, so a run would measure them |
 | Real sleep, switches, network interfaces and macOS | Not tested | Not available |
 
-## Decision
+## Question
 
-No cluster was used. The last two questions are open, and need physical machines at two sites.
+The first decision was to use no cluster. A review then pointed out that every real crowd had used pieces of at most 32 KiB,
+which never travel on lanes, while every piece of a 60 GB file does. Does a crowd with large pieces, gigabit links, delay and a
+disk for each machine stay near its bound, and does the simulator predict it? One host has neither the cores nor the disks.

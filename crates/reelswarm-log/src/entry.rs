@@ -219,7 +219,7 @@ impl fmt::Debug for VerifiedEntry {
     }
 }
 
-/// Computes the ID of unverified `bytes`, so that a caller can skip an entry that it already has.
+/// Computes the ID of unverified `bytes`.
 pub fn compute_entry_id(bytes: &[u8]) -> Result<EntryId, EntryError> {
     check_entry_length(bytes)?;
     Ok(hash_body(&bytes[..bytes.len() - SIGNATURE_BYTES]))

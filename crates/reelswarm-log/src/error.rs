@@ -3,7 +3,7 @@
 use reelswarm_crypto::{DeviceId, FileId};
 use thiserror::Error;
 
-use crate::limits::{AUTHORING_QUOTA_BYTES, MIN_FILE_PREFIX_DIGITS};
+use crate::limits::{AUTHORING_QUOTA_BYTES, MIN_ID_PREFIX_DIGITS};
 use crate::{FileState, GroupId, RemovalTarget};
 
 /// File IDs that the message of an ambiguous query names.
@@ -78,7 +78,7 @@ impl AuthorError {
 pub enum ResolveError {
     #[error(
         "no file has the name or ID prefix {0:?}; `reelswarm list` shows the files, and a prefix needs at least \
-         {MIN_FILE_PREFIX_DIGITS} digits"
+         {MIN_ID_PREFIX_DIGITS} digits"
     )]
     Unknown(String),
     #[error("{query:?} matches {} files; use one of their IDs: {}", file_ids.len(), format_candidates(file_ids))]

@@ -75,7 +75,8 @@ impl Keyring {
         self.derive_keys(log).get_cover(log).uncovered_devices.len()
     }
 
-    /// Returns the epochs whose keys this device can derive, sorted.
+    /// Returns the epochs whose keys this device can derive, sorted. For tests of the key cover.
+    #[doc(hidden)]
     pub fn list_derivable_epochs(&self, log: &Log) -> Vec<EntryId> {
         self.derive_keys(log).epochs.keys().copied().collect()
     }

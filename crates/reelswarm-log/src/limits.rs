@@ -1,7 +1,7 @@
 //! Limits on every size and count that the author of an entry controls.
 //!
-//! Those up to `MAX_SLOT_FILES` are part of the format: every node rejects an entry that exceeds one. The others only
-//! postpone entries.
+//! Those up to `MAX_SLOT_FILES` are part of the format: every node rejects an entry that exceeds one. The others are
+//! local policy.
 
 /// Size of a whole entry, envelope included. The largest entries of version 1, an `Admit` or a `Remove` with full
 /// lists, stay below it.
@@ -49,6 +49,11 @@ pub const MAX_RETRACT_RANGES: usize = 128;
 /// Devices, and likewise entries, named by one `Finalize`.
 pub const MAX_FINALIZED_IDS: usize = 2048;
 
+/// Every file has at least this many pinned copies, whatever its entry asks for.
+pub const MIN_COPY_COUNT: u8 = 2;
+/// Bounds the storage that one share can claim from the group.
+pub const MAX_COPY_COUNT: u8 = 16;
+
 /// Files in one `Holdings` slot, so that one `seed` command costs at most about 550 bytes.
 pub const MAX_SLOT_FILES: usize = 32;
 
@@ -76,12 +81,7 @@ pub const ADMISSION_COST_BYTES: u64 = 64 << 10;
 /// device's shares and retractions. A correct device retains one for every 128 ranges.
 pub const OWN_RETRACTION_COST_BYTES: u64 = 4 << 10;
 
-/// Digits in the shortest file ID prefix. A shorter one could be a name, such as the date `250108`.
-pub const MIN_FILE_PREFIX_DIGITS: usize = 8;
+/// Digits in the shortest ID prefix. A shorter one could be a name, such as the date `250108`.
+pub const MIN_ID_PREFIX_DIGITS: usize = 8;
 
 const _: () = assert!(MAX_ENTRY_BYTES as u64 <= MAX_POSTPONED_BYTES && AUTHORING_QUOTA_BYTES < MEMBER_QUOTA_BYTES);
-
-/// Every file has at least this many pinned copies, whatever its entry asks for.
-pub const MIN_COPY_COUNT: u8 = 2;
-/// Bounds the storage that one share can claim from the group.
-pub const MAX_COPY_COUNT: u8 = 16;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reelswarm_crypto::FileId;
 
-use crate::limits::MIN_FILE_PREFIX_DIGITS;
+use crate::limits::MIN_ID_PREFIX_DIGITS;
 use crate::{FileState, FileView, ResolveError, VerifiedEntry};
 
 /// The state of each file of a shard that has a `Share` or `Offer`, with the one that describes it.
@@ -55,6 +55,6 @@ pub(crate) fn prefetch_entries(files: &ShardFiles) -> &[(FileState, VerifiedEntr
 
 fn has_hex_prefix(file_id: &FileId, prefix: &str) -> bool {
     let mut digits = file_id.as_bytes().iter().flat_map(|byte| [byte >> 4, byte & 0xf]).map(u32::from);
-    prefix.len() >= MIN_FILE_PREFIX_DIGITS
+    prefix.len() >= MIN_ID_PREFIX_DIGITS
         && prefix.chars().all(|character| digits.next().is_some_and(|digit| character.to_digit(16) == Some(digit)))
 }

@@ -13,11 +13,10 @@ use tokio::time::timeout;
 
 use crate::api::{self, ApiContext};
 use crate::config::Config;
-use crate::control::{Control, run_audit_writer, run_driver};
+use crate::control::{Control, run_audit_writer, run_driver, start_maintenance, update_contacts};
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::identity::DeviceIdentity;
-use crate::maintenance::{start_maintenance, update_contacts};
 use crate::setup::delete_setup_seed;
 use crate::transfer::{TransferContext, Transfers};
 use crate::transport::{RateLimits, Transport};

@@ -4,7 +4,7 @@ use std::io;
 
 use reelswarm_log::AuthorError;
 use reelswarm_proto::replica::{ErrorClass, ReplicaError};
-use reelswarm_store::{DatabaseError, StoreError};
+use reelswarm_store::{DatabaseError, StoreError, is_out_of_space};
 use serde::{Deserialize, Serialize};
 
 /// The class of a failure. Each class has one exit code of the command line.
@@ -54,10 +54,16 @@ impl NodeError {
         Self::new(ErrorKind::Other, message.to_string())
     }
 
+    pub(crate) fn daemon_stopping() -> Self {
+        Self::new(ErrorKind::DaemonNotRunning, "the daemon is stopping")
+    }
+
     /// Reports "`context`: `error`".
     pub fn from_io(context: impl std::fmt::Display, error: io::Error) -> Self {
-        let is_out_of_space = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-        Self::new(if is_out_of_space { ErrorKind::NoSpace } else { ErrorKind::Other }, format!("{context}: {error}"))
+        Self::new(
+            if is_out_of_space(&error) { ErrorKind::NoSpace } else { ErrorKind::Other },
+            format!("{context}: {error}"),
+        )
     }
 }
 

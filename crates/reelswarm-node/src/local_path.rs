@@ -7,6 +7,8 @@ use std::path::{self, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::error::{ErrorKind, NodeError};
+
 /// An absolute path. In JSON it is a string, or an array of bytes if it is not UTF-8.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "EncodedPath", into = "EncodedPath")]
@@ -57,6 +59,22 @@ impl TryFrom<EncodedPath> for LocalPath {
             Err(format!("path {path:?} must be absolute, starting with \"/\""))
         }
     }
+}
+
+/// Reports a bad `path` to the caller early. The atomic publication of the output is what prevents an overwrite.
+pub(crate) async fn check_output_path(path: &Path) -> Result<(), NodeError> {
+    if tokio::fs::symlink_metadata(path).await.is_ok() {
+        let message = format!("the output path {path:?} exists; choose another path");
+        return Err(NodeError::new(ErrorKind::OutputExists, message));
+    }
+    check_directory(path.parent().unwrap_or(path)).await
+}
+
+pub(crate) async fn check_directory(path: &Path) -> Result<(), NodeError> {
+    if !tokio::fs::metadata(path).await.is_ok_and(|metadata| metadata.is_dir()) {
+        return Err(NodeError::other(format!("{path:?} is not an accessible directory; create or mount it first")));
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use reelswarm_log::TokenId;
-use reelswarm_store::{allow_missing, sync_parent_directory};
+use reelswarm_store::{allow_missing, delete_file};
 
 use crate::data_directory::{DataDirectory, create_private_directory, create_private_file, describe_io_error};
 use crate::error::NodeError;
@@ -39,7 +39,7 @@ impl TokenMarker {
     }
 
     pub fn delete_file(&self) -> Result<(), NodeError> {
-        let result = fs::remove_file(&self.0).and_then(|()| sync_parent_directory(&self.0));
+        let result = delete_file(&self.0);
         allow_missing(result).map(drop).map_err(describe_io_error("delete", &self.0))
     }
 

@@ -2,17 +2,19 @@
 //!
 //! Invariant: a batch is stored completely or not at all, and is on stable storage when `commit_batch` succeeds.
 
-use std::fs::{File, OpenOptions};
+use std::fs::OpenOptions;
 use std::io::ErrorKind;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use reelswarm_log::{EntryId, VerifiedEntry};
 
+use crate::error::is_out_of_space;
+use crate::file_io::{open_private_file, sync_parent_directory};
+
 /// The version of the table layout. A database with another version is refused.
-pub const DATABASE_FORMAT_VERSION: u32 = 1;
+const DATABASE_FORMAT_VERSION: u32 = 1;
 /// The log is held in memory, so the cache only needs the upper levels of the B-trees.
 const CACHE_BYTES: usize = 1 << 20;
 
@@ -47,7 +49,7 @@ pub enum DatabaseError {
     )]
     UnsupportedVersion { path: PathBuf, version: u32 },
     #[error(
-        "database {} is corrupted ({reason}); restore the data directory from a backup, or join as a new device",
+        "database {} is corrupted ({reason}); restart the daemon to rebuild it",
         .path.display()
     )]
     Corrupted { path: PathBuf, reason: String },
@@ -64,9 +66,7 @@ impl DatabaseError {
             redb::Error::Io(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
                 Self::Corrupted { path, reason: error.to_string() }
             }
-            redb::Error::Io(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
-                Self::NoSpace { path }
-            }
+            redb::Error::Io(error) if is_out_of_space(&error) => Self::NoSpace { path },
             cause => Self::Other { path, cause: Box::new(cause) },
         }
     }
@@ -185,8 +185,8 @@ impl EntryDatabase {
 
 /// Also syncs the parent directory: without that, a power loss can drop the name of a file whose data was synced.
 fn create_private_file(path: &Path) -> std::io::Result<()> {
-    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?;
-    File::open(path.with_file_name("."))?.sync_all()
+    open_private_file(path, true)?;
+    sync_parent_directory(path)
 }
 
 /// Creates the tables of a new database, and returns the format version.

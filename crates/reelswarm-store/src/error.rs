@@ -87,9 +87,10 @@ impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
     fn add_context(self, operation: &'static str, path: &Path) -> Result<T> {
         self.map_err(|error| {
             let (cause, path) = (error.into(), path.to_owned());
-            match cause.kind() {
-                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::VolumeFull { operation, path },
-                _ => StoreError::Io { operation, path, cause },
+            if is_out_of_space(&cause) {
+                StoreError::VolumeFull { operation, path }
+            } else {
+                StoreError::Io { operation, path, cause }
             }
         })
     }
@@ -108,4 +109,8 @@ pub(crate) fn check_range(offset: u64, length: usize, size_bytes: u64) -> Result
         return Err(StoreError::OutOfRange { offset, length, size_bytes });
     }
     Ok(())
+}
+
+pub fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

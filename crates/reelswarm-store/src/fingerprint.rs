@@ -7,7 +7,7 @@ use std::path::Path;
 use reelswarm_crypto::Digest;
 
 use crate::error::{IoContext, Result};
-use crate::source::scan_tree;
+use crate::scan::scan_tree;
 
 /// Finder writes this file when a user only looks at a directory.
 pub(crate) const FINDER_METADATA_NAME: &str = ".DS_Store";

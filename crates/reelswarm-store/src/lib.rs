@@ -1,33 +1,34 @@
 //! Entry database, piece store, source reading and output staging.
 
-mod atomic_file;
 mod buffer;
 mod bulk_writer;
 mod continuation;
 mod database;
 mod error;
 mod export;
+mod file_io;
 mod fingerprint;
 mod listing;
 mod mhl;
 mod output;
 mod pieces;
 mod platform;
+mod scan;
 mod source;
 #[cfg(test)]
 mod test_support;
 mod writers;
 
-pub use atomic_file::{create_file, replace_file, sync_parent_directory};
 pub use buffer::PooledBuffer;
 pub use continuation::{PlaintextReader, is_continuation};
-pub use database::{DATABASE_FORMAT_VERSION, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
-pub use error::{StoreError, allow_missing};
+pub use database::{DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
+pub use error::{StoreError, allow_missing, is_out_of_space};
 pub use export::{ExportState, has_temporary_name, inspect_export};
+pub use file_io::{create_file, delete_file, replace_file, sync_parent_directory};
 pub use fingerprint::{Fingerprint, compute_fingerprint};
-pub use listing::{MAX_DIRECTORY_ENTRY_COUNT, MAX_LISTING_BYTES};
+pub use listing::MAX_DIRECTORY_ENTRY_COUNT;
 pub use mhl::{compute_media_fingerprint, write_mhl_manifest};
 pub use output::{StagedOutput, WriteOutcome};
-pub use pieces::{CopySummary, PieceStore, StoredCopy, estimate_copy_bytes};
+pub use pieces::{CopySummary, PieceStore, StoredCopy};
 pub use platform::{limit_unsent_bytes, set_receive_threshold, sync_directory};
 pub use source::Source;

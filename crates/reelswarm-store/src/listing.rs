@@ -16,7 +16,7 @@ use crate::error::{Result, StoreError};
 /// With `MAX_LISTING_BYTES`, bounds a decoded listing to under 100 MB. It is 5.7 hours of frames at 24 per second.
 pub const MAX_DIRECTORY_ENTRY_COUNT: usize = 500_000;
 /// Bounds the buffer in which a fetcher assembles the listing.
-pub const MAX_LISTING_BYTES: usize = 32 << 20;
+const MAX_LISTING_BYTES: usize = 32 << 20;
 /// `PATH_MAX` of macOS, without the terminator. Applies to paths inside the share and to link targets.
 const MAX_PATH_BYTES: usize = 1023;
 /// `NAME_MAX` of Linux.

@@ -2,19 +2,19 @@
 //!
 //! Detection compares the inode, the size, the mtime and the ctime. Restoring an mtime advances the ctime.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, Metadata};
 use std::io;
-use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{PieceLayout, ShareKind, SubtreeHash, hash_plaintext_piece};
-use rustix::fs::{Mode, OFlags};
 
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
-use crate::listing::{Entry, EntryKind, Listing, MAX_DIRECTORY_ENTRY_COUNT, encode_listing};
+use crate::file_io::open_for_reading;
+use crate::listing::{EntryKind, Listing, encode_listing};
 use crate::platform::{self, CacheAdvice};
+use crate::scan::{read_entry_kind, scan_tree};
 use crate::writers::{SourceFile, WriterDetector};
 
 /// Twice the longest kernel tick. Two writes within one tick can get the same ctime.
@@ -192,12 +192,6 @@ impl Source {
     }
 }
 
-/// `O_NONBLOCK` and `O_NOFOLLOW` cover a regular file that was replaced by a FIFO or a link after its inspection.
-pub(crate) fn open_for_reading(path: &Path) -> io::Result<File> {
-    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
-}
-
 fn read_unchanged(file: &SourceFile, path: &Path, version: &FileVersion, offset: u64, buffer: &mut [u8]) -> Result<()> {
     let result = file.prepare_read(offset, buffer.len()).and_then(|()| file.handle.read_exact_at(buffer, offset));
     // A write updates the ctime before the data, so a check after the read covers the bytes that were read.
@@ -233,52 +227,10 @@ fn pack_directory(root: &Path) -> Result<Content> {
     }
 }
 
-/// Returns `root` and everything below it in path order, each with the result of `summarize` for its metadata.
-pub(crate) fn scan_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Result<Vec<(Entry, T)>> {
-    let mut entries = Vec::new();
-    let mut pending_paths = vec![PathBuf::new()];
-    while let Some(relative_path) = pending_paths.pop() {
-        let path = root.join(&relative_path);
-        // A directory is inspected before it is listed, so an entry added in between changes its version.
-        let metadata = fs::symlink_metadata(&path).add_context("inspect", &path)?;
-        if metadata.is_dir() {
-            for child in fs::read_dir(&path).add_context("list", &path)? {
-                pending_paths.push(relative_path.join(child.add_context("list", &path)?.file_name()));
-                if entries.len() + pending_paths.len() >= MAX_DIRECTORY_ENTRY_COUNT {
-                    let reason = format!("it has over {MAX_DIRECTORY_ENTRY_COUNT} entries; share its subdirectories");
-                    return Err(StoreError::UnsupportedSource { path: root.to_owned(), reason });
-                }
-            }
-        }
-        let entry = Entry {
-            path: relative_path.into_os_string().into_vec(),
-            modified_seconds: metadata.mtime(),
-            modified_nanoseconds: metadata.mtime_nsec() as u32,
-            kind: read_entry_kind(&path, &metadata)?,
-        };
-        entries.push((entry, summarize(&metadata)));
-    }
-    entries.sort_unstable_by(|(left, _), (right, _)| left.path.cmp(&right.path));
-    Ok(entries)
-}
-
-fn read_entry_kind(path: &Path, metadata: &Metadata) -> Result<EntryKind> {
-    if metadata.is_file() {
-        Ok(EntryKind::File { size_bytes: metadata.len(), is_executable: metadata.mode() & 0o100 != 0 })
-    } else if metadata.is_dir() {
-        Ok(EntryKind::Directory)
-    } else if metadata.is_symlink() {
-        Ok(EntryKind::Symlink {
-            target: fs::read_link(path).add_context("read link", path)?.into_os_string().into_vec(),
-        })
-    } else {
-        let reason = "it is a FIFO, socket or device; only regular files and directories can be shared".into();
-        Err(StoreError::UnsupportedSource { path: path.to_owned(), reason })
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs::File;
+
     use super::*;
     use crate::test_support::{assert_error, is_page_cached};
 

@@ -53,7 +53,14 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
     let ApiContext { data_directory, control, transfers, transport, config } = context;
     let fetcher = SwarmFetcher { control: control.clone(), transfers: transfers.clone() };
     let (jobs, scheduler) = JobQueue::open(&data_directory, fetcher)?;
-    let automation = Automation::start(&data_directory, &config, control.clone(), transfers.clone(), jobs.clone())?;
+    let automation = Automation::start(
+        &data_directory,
+        &config.subscriptions,
+        &config.watches,
+        control.clone(),
+        transfers.clone(),
+        jobs.clone(),
+    )?;
     let listener = socket::bind_socket(&data_directory)?;
     let (web_page, web_server) = web::WebPage::new(data_directory.clone());
     let services = Arc::new(Services {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::messages::ListFiles;
 use crate::control::FileAttributes;
-use crate::folding::fold_text;
+use crate::text::fold_text;
 
 /// All text is stored folded.
 pub(super) struct FileFilter {

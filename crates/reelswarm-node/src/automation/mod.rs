@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::rules::{Label, NamePattern, Subscription, Watch};
 pub(crate) use self::table::{RuleTable, check_distinct_rules};
-use crate::config::Config;
 use crate::control::Control;
 use crate::data_directory::DataDirectory;
 use crate::error::{ErrorKind, NodeError};
@@ -50,14 +49,15 @@ impl Automation {
     /// Starts the configured and the stored rules. They stop when the result is dropped.
     pub fn start(
         directory: &DataDirectory,
-        config: &Config,
+        subscriptions: &[Subscription],
+        watches: &[Watch],
         control: Control,
         transfers: Transfers,
         jobs: JobQueue,
     ) -> Result<Self, NodeError> {
         let environment = Arc::new(Environment { control, transfers, jobs: jobs.into() });
-        let subscriptions = RuleTable::start(directory, &config.subscriptions, environment.clone())?;
-        let watches = RuleTable::start(directory, &config.watches, environment)?;
+        let subscriptions = RuleTable::start(directory, subscriptions, environment.clone())?;
+        let watches = RuleTable::start(directory, watches, environment)?;
         check_directories(&subscriptions.list_rules(), &watches.list_rules())?;
         Ok(Self { subscriptions, watches })
     }

@@ -2,12 +2,12 @@
 
 use reelswarm_crypto::FileId;
 
+use crate::text::{abbreviate_id, is_unsafe_character};
+
 /// The limit of one path component on Linux and macOS.
 const MAX_NAME_BYTES: usize = 255;
 /// A longer suffix after the last dot is truncated like the rest of the name.
 const MAX_EXTENSION_BYTES: usize = 16;
-/// As many digits of the file ID as `list` shows.
-const ID_PREFIX_LENGTH: usize = 12;
 
 /// Returns the preferred name, and an alternative that contains the file ID. Each is one visible path component.
 pub(super) fn list_output_names(share_name: &str, file_id: FileId) -> [String; 2] {
@@ -19,15 +19,15 @@ pub(super) fn list_output_names(share_name: &str, file_id: FileId) -> [String; 2
         .collect();
     let extension_index = name.rfind('.').filter(|index| name.len() - index <= MAX_EXTENSION_BYTES);
     let (stem, extension) = name.split_at(extension_index.unwrap_or(name.len()));
-    [String::new(), format!(" ({})", &file_id.to_string()[..ID_PREFIX_LENGTH])].map(|suffix| {
+    [String::new(), format!(" ({})", abbreviate_id(file_id))].map(|suffix| {
         let stem = &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix.len() - extension.len())];
         format!("{stem}{suffix}{extension}")
     })
 }
 
-/// An SMB server reads a backslash as a separator, and a bidirectional control can disguise the extension.
+/// An SMB server reads a backslash as a separator.
 fn is_reserved(character: char) -> bool {
-    character.is_control() || matches!(character, '/' | '\\' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    is_unsafe_character(character) || matches!(character, '/' | '\\')
 }
 
 #[cfg(test)]

@@ -7,9 +7,9 @@ use reelswarm_log::{MAX_FILE_NAME_BYTES, MAX_LABEL_BYTES, MAX_TAGS};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::config::deserialize_interval;
-use crate::folding::fold_text;
 use crate::local_path::LocalPath;
+use crate::quantity::deserialize_interval;
+use crate::text::fold_text;
 
 /// Fetches each new share that passes every filter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,10 +21,10 @@ use crate::blocking::run_blocking;
 use crate::control::{Control, IndexEvent};
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
-use crate::folding::fold_text;
 use crate::jobs::{JobQueue, JobRequest, JobState};
 use crate::json_record::encode_json_record;
 use crate::local_path::LocalPath;
+use crate::text::fold_text;
 
 /// A scan decodes this many files per acquisition of the replica lock, so that it does not delay gossip or transfers.
 const SCAN_BATCH_LENGTH: usize = 256;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reelswarm_store::sync_parent_directory;
+use reelswarm_store::delete_file;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -20,8 +20,8 @@ use super::{Environment, RuleStatus};
 use crate::blocking::run_blocking;
 use crate::data_directory::{DataDirectory, create_private_directory, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::check_directory;
 use crate::json_record::{decode_json_records, encode_json_record, load_json_record};
+use crate::local_path::check_directory;
 
 /// Rules of one kind beyond which a command adds none. Each subscription scans the index once per start.
 const MAX_RULE_COUNT: usize = 64;
@@ -181,12 +181,7 @@ impl<R: Rule> RuleTable<R> {
             return Err(NodeError::new(ErrorKind::Usage, message));
         }
         let path = self.get_path(rule_id, "json");
-        run_blocking(move || {
-            fs::remove_file(&path)
-                .and_then(|()| sync_parent_directory(&path))
-                .map_err(describe_io_error("delete", &path))
-        })
-        .await?;
+        run_blocking(move || delete_file(&path).map_err(describe_io_error("delete", &path))).await?;
         // The task may still be writing the state file, so the next start deletes it.
         self.rules.lock().remove(rule_id);
         Ok(())

@@ -5,8 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 use rustls::pki_types::DnsName;
 use serde::{Deserialize, Deserializer};
 
-use super::deserialize_text;
 use crate::error::{ErrorKind, NodeError};
+use crate::quantity::deserialize_text;
 
 /// An IP address or DNS name, with a port that defaults to the listen port.
 #[derive(Clone, Debug, PartialEq, Eq)]

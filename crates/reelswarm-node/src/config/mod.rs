@@ -1,7 +1,7 @@
 //! The `config.toml` of a data directory. `docs/configuration.md` describes every key.
 
 mod address;
-mod quantity;
+
 #[cfg(test)]
 mod tests;
 
@@ -15,11 +15,11 @@ use reelswarm_proto::replica::Settings;
 use serde::{Deserialize, Deserializer};
 
 pub use self::address::AdvertisedAddress;
-pub(crate) use self::quantity::deserialize_interval;
-pub use self::quantity::{parse_duration, parse_rate, parse_size};
 use crate::automation::{Subscription, Watch, check_directories, check_distinct_rules};
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
+use crate::quantity::{self, deserialize_text};
+pub use crate::quantity::{parse_duration, parse_rate, parse_size};
 use crate::store_volume::check_store_volume;
 
 const FORMAT_VERSION: i64 = 1;
@@ -172,20 +172,6 @@ fn describe_error(text: &str, error: &toml::de::Error) -> String {
         ),
         _ => description,
     }
-}
-
-/// Deserializes a string through `parse`, inside the deserializer, so that an error carries the value's line.
-fn deserialize_text<'de, D: Deserializer<'de>, T>(
-    deserializer: D,
-    parse: impl FnOnce(&str) -> Result<T, String>,
-) -> Result<T, D::Error> {
-    let text = match toml::Value::deserialize(deserializer)? {
-        toml::Value::String(text) => text,
-        // A number reaches `parse` as text, whose error then asks for the unit.
-        number @ (toml::Value::Integer(_) | toml::Value::Float(_)) => number.to_string(),
-        other => return Err(serde::de::Error::custom(format!("expected a quoted string, found {other}"))),
-    };
-    parse(text.trim()).map_err(serde::de::Error::custom)
 }
 
 fn deserialize_site<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use parking_lot::MutexGuard;
 use reelswarm_crypto::{DeviceId, Digest, FileId, FileKey, SealedDigest, ShareKind};
 use reelswarm_log::{File, FileDescription, FileState, Log, ResolveError};
 use reelswarm_proto::replica::{self, Command, CommandOutput, ReplicaError};
@@ -19,6 +20,8 @@ use crate::wall_clock::get_unix_seconds;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each probe takes one descriptor.
 const MAX_CONCURRENT_PROBE_COUNT: usize = 64;
+/// About 1 ms of work. Transfers wait while a query holds the replica's lock.
+const FILES_PER_LOCK: usize = 256;
 
 const VOIDED_FILES: CandidateKind =
     CandidateKind { noun: "voided file", list_command: "voided", error_kind: ErrorKind::UnknownFile };
@@ -187,8 +190,17 @@ impl Control {
 
     /// Returns the files with too few pinned copies, those with the fewest first.
     pub fn list_at_risk_files(&self) -> Vec<AtRiskFile> {
-        let files = self.lock_replica().list_files_at_risk().into_iter();
+        let (snapshot, mut files) = (self.lock_replica().log().snapshot_files(), Vec::new());
+        let file_ids =
+            Vec::from_iter(snapshot.iter_file_views(|state| state == FileState::Live).map(|file| file.view.file_id));
+        for file_ids in file_ids.chunks(FILES_PER_LOCK) {
+            let replica = self.lock_replica();
+            files.extend(replica.list_files_at_risk(file_ids));
+            MutexGuard::unlock_fair(replica);
+        }
+        files.sort_by_cached_key(|file| (file.pinned_copy_count, file.name.clone(), file.file_id));
         files
+            .into_iter()
             .map(|file| AtRiskFile {
                 file_id: file.file_id,
                 name: file.name,

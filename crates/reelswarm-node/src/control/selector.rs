@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
+use reelswarm_log::MIN_ID_PREFIX_DIGITS;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::error::{ErrorKind, NodeError};
@@ -14,9 +15,6 @@ pub(super) struct CandidateKind {
     pub list_command: &'static str,
     pub error_kind: ErrorKind,
 }
-
-/// A shorter prefix could be a mistyped name such as "ed" or "abe", and select another candidate by its ID.
-const MIN_PREFIX_LENGTH: usize = 6;
 
 /// Returns the names that `selector` can stand for, best first. A listing appends a slash to a directory, and a keyboard
 /// composes the accents that macOS stores decomposed.
@@ -36,7 +34,7 @@ pub(super) fn select_candidate<'a, Id: Copy + Display>(
     let (prefix, spellings) = (selector.to_ascii_lowercase(), list_spellings(selector));
     let mut ids_by_rank = BTreeMap::<usize, Vec<Id>>::new();
     for (id, name) in candidates {
-        let has_prefix = prefix.len() >= MIN_PREFIX_LENGTH && id.to_string().starts_with(&prefix);
+        let has_prefix = prefix.len() >= MIN_ID_PREFIX_DIGITS && id.to_string().starts_with(&prefix);
         let name_rank = spellings.iter().position(|spelling| name == Some(spelling));
         if let Some(rank) = name_rank.or(has_prefix.then_some(spellings.len())) {
             ids_by_rank.entry(rank).or_default().push(id);
@@ -49,7 +47,7 @@ pub(super) fn select_candidate<'a, Id: Copy + Display>(
         ids => format!("{} {noun}s match {selector:?}", ids.len()),
     };
     let fix =
-        format!("`reelswarm {list_command}` shows the IDs, of which at least {MIN_PREFIX_LENGTH} digits are needed");
+        format!("`reelswarm {list_command}` shows the IDs, of which at least {MIN_ID_PREFIX_DIGITS} digits are needed");
     Err(NodeError::new(*error_kind, format!("{problem}; {fix}")))
 }
 
@@ -60,13 +58,13 @@ mod tests {
     #[test]
     fn names_take_precedence_and_short_or_ambiguous_prefixes_are_refused() {
         let kind = CandidateKind { noun: "member", list_command: "members", error_kind: ErrorKind::Other };
-        let candidates = [("ed0011aa", Some("ana")), ("ed0011bb", Some("ana")), ("12345678", Some("ed0011aa"))];
+        let candidates = [("ed000011aa", Some("ana")), ("ed000011bb", Some("ana")), ("12345678", Some("ed000011aa"))];
         let select = |selector| select_candidate(candidates, selector, &kind).map_err(|error| error.message);
-        assert_eq!(select("ed0011aa"), Ok("12345678"));
-        assert_eq!(select("ED0011B"), Ok("ed0011bb"));
+        assert_eq!(select("ed000011aa"), Ok("12345678"));
+        assert_eq!(select("ED000011B"), Ok("ed000011bb"));
         assert!(select("123").unwrap_err().starts_with("no member matches"));
         assert!(select("ana").unwrap_err().starts_with("2 members match"));
-        assert!(select("ed0011").unwrap_err().starts_with("2 members match"));
+        assert!(select("ed000011").unwrap_err().starts_with("2 members match"));
     }
 
     #[test]

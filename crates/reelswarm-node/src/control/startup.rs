@@ -13,6 +13,7 @@ use tokio::sync::{Notify, broadcast, watch};
 
 use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
+use super::maintenance::ScrubProgress;
 use super::{Control, Shared};
 use crate::audit::AuditLog;
 use crate::config::Config;
@@ -20,7 +21,6 @@ use crate::contacts::load_contacts;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
 use crate::identity::DeviceIdentity;
-use crate::maintenance::ScrubProgress;
 use crate::store_volume::record_store_volume;
 
 struct LoadedDatabase {

@@ -81,8 +81,8 @@ impl Control {
         Ok(freed_bytes)
     }
 
-    pub async fn set_draining(&self, is_draining: bool) -> Result<DrainStatus, NodeError> {
-        self.run_command(Command::SetDraining(is_draining)).await.map(|_| self.get_drain_status())
+    pub async fn set_draining(&self, is_draining: bool) -> Result<(), NodeError> {
+        self.run_command(Command::SetDraining(is_draining)).await.map(drop)
     }
 
     pub fn get_drain_status(&self) -> DrainStatus {

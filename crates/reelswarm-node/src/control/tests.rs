@@ -88,7 +88,7 @@ fn describe_file(size_bytes: u64, kind: ShareKind) -> FileDescription {
 }
 
 /// Runs the driver until the sender is dropped. The log has no address of a peer, so the transport dials nobody.
-async fn start_transfers(control: &Control) -> (Transfers, oneshot::Sender<()>) {
+pub async fn start_transfers(control: &Control) -> (Transfers, oneshot::Sender<()>) {
     let (listener, signing_key) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), control.0.signing_key.clone());
     let (transport, events) =
         Transport::start(listener, &signing_key, Arc::new(control.clone()), RateLimits::default());

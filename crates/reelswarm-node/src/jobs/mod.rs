@@ -20,8 +20,8 @@ pub(crate) use self::fetcher::{Fetcher, SwarmFetcher, get_expected_content, writ
 use self::scheduler::{Command, Scheduler};
 use self::storage::JobStorage;
 use crate::data_directory::DataDirectory;
-use crate::error::{ErrorKind, NodeError};
-use crate::local_path::LocalPath;
+use crate::error::NodeError;
+use crate::local_path::{LocalPath, check_output_path};
 
 /// Callers wait while this many commands are outstanding.
 const COMMAND_QUEUE_CAPACITY: usize = 64;
@@ -162,22 +162,6 @@ impl JobQueue {
         let (reply, receiver) = oneshot::channel();
         // A failed send drops `reply`, which the receiver reports.
         drop(self.commands.send(build_command(reply)).await);
-        receiver.await.map_err(|_| NodeError::new(ErrorKind::DaemonNotRunning, "the daemon is stopping"))
+        receiver.await.map_err(|_| NodeError::daemon_stopping())
     }
-}
-
-/// Reports a bad `path` to the caller early. The atomic publication of the output is what prevents an overwrite.
-pub(crate) async fn check_output_path(path: &std::path::Path) -> Result<(), NodeError> {
-    if tokio::fs::symlink_metadata(path).await.is_ok() {
-        let message = format!("the output path {path:?} exists; choose another path");
-        return Err(NodeError::new(ErrorKind::OutputExists, message));
-    }
-    check_directory(path.parent().unwrap_or(path)).await
-}
-
-pub(crate) async fn check_directory(path: &std::path::Path) -> Result<(), NodeError> {
-    if !tokio::fs::metadata(path).await.is_ok_and(|metadata| metadata.is_dir()) {
-        return Err(NodeError::other(format!("{path:?} is not an accessible directory; create or mount it first")));
-    }
-    Ok(())
 }

@@ -12,6 +12,7 @@ use super::fetcher::FetchResult;
 use super::scheduler::MAX_FINISHED_JOBS;
 use super::selection::MAX_ACTIVE_JOBS;
 use super::*;
+use crate::error::ErrorKind;
 use crate::json_record::encode_json_record;
 use crate::transfer::FetchOutcome;
 

@@ -1,10 +1,10 @@
 //! Backup and restoration of the root key. The daemon reads the key for each use, so neither needs a restart.
 
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
 use reelswarm_crypto::SigningKey;
-use reelswarm_store::sync_parent_directory;
+use reelswarm_store::delete_file;
 
 use crate::data_directory::{DataDirectory, create_private_file, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
@@ -28,9 +28,7 @@ pub fn back_up_root_key(
         _ => describe_io_error("write", output_path)(error),
     })?;
     if should_delete_original {
-        fs::remove_file(&key_path)
-            .and_then(|()| sync_parent_directory(&key_path))
-            .map_err(describe_io_error("delete", &key_path))?;
+        delete_file(&key_path).map_err(describe_io_error("delete", &key_path))?;
     }
     Ok(())
 }

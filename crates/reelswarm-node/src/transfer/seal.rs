@@ -39,12 +39,11 @@ impl Transfers {
             };
             let on_start = || drop(reply.try_send(Ok(file_id)));
             if let Err(error) = transfers.seal_source(file_id, &file_key, source, layout, on_start).await {
-                tracing::warn!(%file_id, %error, "share failed");
                 control.fail_share(file_id, error.message.clone()).await;
                 drop(reply.try_send(Err(error)));
             }
         });
-        start_result.recv().await.ok_or(NodeError::other("the daemon is stopping"))?
+        start_result.recv().await.ok_or_else(NodeError::daemon_stopping)?
     }
 
     async fn seal_source(

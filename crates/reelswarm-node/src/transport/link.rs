@@ -25,9 +25,9 @@ use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent, spawn_on_event_loop};
 const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_QUEUE_LENGTH: usize = 8192;
 /// Spreads disk reads and encryption over enough cores for 10 Gbit/s.
-const LAN_LANE_COUNT: usize = 3;
+pub const LAN_LANE_COUNT: usize = 3;
 /// One TCP flow collapses under delay plus loss.
-const WAN_LANE_COUNT: usize = 12;
+pub const WAN_LANE_COUNT: usize = 12;
 const MAX_CONNECTION_COUNT: usize = 2 * (1 + WAN_LANE_COUNT);
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(4);

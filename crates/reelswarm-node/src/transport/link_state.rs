@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use tokio::sync::Notify;
 
 /// Larger pieces travel on lanes, so that no message waits behind them.
-const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
+pub const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
 
 #[derive(Default)]
 pub struct LinkState {

@@ -7,7 +7,7 @@ use tokio::net::TcpStream;
 
 /// The kernel accepts writes only while fewer bytes than this are unsent, so a completed write
 /// means that the piece is nearly on the wire, and a later message is not queued behind megabytes.
-const MAX_UNSENT_BYTES: u32 = 16 << 10;
+pub const MAX_UNSENT_BYTES: u32 = 16 << 10;
 /// Lanes carry no messages, so their threshold only has to keep a 10 Gbit/s link busy between wakeups.
 const MAX_UNSENT_LANE_BYTES: u32 = 256 << 10;
 

@@ -52,10 +52,6 @@ impl AbsenceMonitor {
         self.holders.get(&device_id).is_some_and(|holder| holder.is_absent)
     }
 
-    pub fn is_unreachable(&self, device_id: DeviceId) -> bool {
-        self.holders.get(&device_id).is_some_and(|holder| holder.unanswered_ping_count >= MIN_UNANSWERED_PINGS)
-    }
-
     pub fn has_contact_since(&self, device_id: DeviceId, time: Duration) -> bool {
         self.holders.get(&device_id).is_some_and(|holder| holder.last_contact_time >= time)
     }

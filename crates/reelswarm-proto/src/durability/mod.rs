@@ -15,11 +15,13 @@ mod copies;
 mod holder;
 mod inputs;
 mod message;
+mod persistence;
 mod placement;
 mod policy;
 mod queries;
 mod quota;
 mod records;
+mod share_status;
 mod shares;
 mod status;
 mod timers;
@@ -39,19 +41,17 @@ pub use self::inputs::{Settings, StoredCopyInfo, StoredState};
 pub use self::message::{
     Claim, DurabilityMessage, HolderStatus, Nonce, Operation, PinId, Receipt, ReceiptScope, Refusal,
 };
+use self::persistence::MIN_CHECKPOINT_INTERVAL;
 use self::policy::Plan;
 pub(crate) use self::records::encode_value;
 use self::records::{DeviceRecord, RecordKey, ShareRecord, decode_record};
+pub use self::shares::MIN_SAVING_MEMBER_COUNT;
 pub use self::status::{
     CopyLocation, FileDurability, LocalCopy, RecoverableFile, ShareState, ShareStatus, StorageStatus,
 };
 use self::timers::TimerSet;
 use crate::error::ReplicaError;
 use crate::sync::{SyncState, Synchronizer};
-
-/// Bounds on the interval between writes of the uptime. A restart extends the timers by at most one interval.
-const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_mins(10);
 
 /// The parts of the replica that durability reads.
 #[derive(Clone, Copy)]
@@ -340,58 +340,6 @@ impl Durability {
         if announced != actual {
             // Only the announcement of a fetched copy may wait; a crowd produces hundreds of them at once.
             self.outputs.push(Output::PublishHolding { file_id, is_urgent: announced.is_held() || actual.is_pinned });
-        }
-    }
-
-    fn get_uptime(&self, now: Duration) -> Duration {
-        self.start_uptime.saturating_add(now.saturating_sub(self.start_time))
-    }
-
-    fn checkpoint_uptime(&mut self, now: Duration) {
-        if now >= self.next_checkpoint_time {
-            let interval = self.settings.grace_period.min(self.settings.absence_delay) / 16;
-            self.next_checkpoint_time = now + interval.clamp(MIN_CHECKPOINT_INTERVAL, MAX_CHECKPOINT_INTERVAL);
-            if !self.copies.is_empty() {
-                self.dirty_keys.insert(RecordKey::Device);
-            }
-        }
-    }
-
-    fn mark_record(&mut self, key: RecordKey) {
-        self.dirty_keys.insert(key);
-        self.has_visible_change = true;
-    }
-
-    pub fn has_dirty_records(&self) -> bool {
-        !self.dirty_keys.is_empty()
-    }
-
-    /// Whether a user is waiting for a dirty record: the final state of a share.
-    pub fn has_urgent_records(&self) -> bool {
-        matches!(self.dirty_keys.last(), Some(RecordKey::Share(_)))
-    }
-
-    /// Encodes the dirty records for one write, whose result [`Self::finish_write`] must report.
-    pub fn start_write(&mut self, now: Duration) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
-        self.writing_keys = std::mem::take(&mut self.dirty_keys);
-        let encode_record = |key| match key {
-            RecordKey::Device => Some(encode_value(&DeviceRecord {
-                uptime: self.get_uptime(now),
-                is_draining: self.is_draining,
-                unreachable_since: self.absence.list_unreachable_devices(),
-            })),
-            RecordKey::Copy(file_id) => self.copies.get(&file_id).map(|copy| encode_value(&copy.record)),
-            RecordKey::Share(file_id) => self.shares.get(&file_id).map(encode_value),
-        };
-        self.writing_keys.iter().map(|&key| (key.encode_key(), encode_record(key))).collect()
-    }
-
-    pub fn finish_write(&mut self, is_durable: bool) {
-        let keys = std::mem::take(&mut self.writing_keys);
-        self.has_visible_change |= matches!(keys.last(), Some(RecordKey::Share(_)));
-        if !is_durable {
-            self.dirty_keys.extend(keys);
-            self.revert_unwritten_saves();
         }
     }
 }

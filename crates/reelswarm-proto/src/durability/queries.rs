@@ -22,8 +22,6 @@ impl Durability {
             is_complete: copy.is_complete,
             is_seeded: copy.record.is_seeded && copy.record.retention.is_none(),
             is_pinned: copy.is_pinned(),
-            is_releasing: copy.is_pinned() && (copy.record.is_release_requested || self.is_draining),
-            is_fetching: self.fetches.contains_key(&file_id),
         })
     }
 
@@ -32,7 +30,12 @@ impl Durability {
     }
 
     pub fn get_storage_status(&self, log: &Log) -> StorageStatus {
-        let pinned_copies = self.copies.iter().filter(|(_, copy)| copy.is_pinned() || copy.is_unrecorded);
+        let pinned_copies = self.copies.iter().filter(|&(&file_id, copy)| {
+            // The sharer pins its copy when sealing ends.
+            copy.is_pinned()
+                || copy.is_unrecorded
+                || (self.is_from_this_run(file_id) && self.is_sealing(file_id, log.get_file_state(file_id)))
+        });
         let pinned_states = pinned_copies.clone().map(|(&file_id, _)| log.get_file_state(file_id));
         // A voided share is not withdrawn: an admin can restore it, and this pin may be its last copy.
         let is_withdrawn = |state: &FileState| matches!(state, FileState::Retracted | FileState::Conflicted);
@@ -40,7 +43,7 @@ impl Durability {
             quota_bytes: self.settings.quota_bytes,
             used_bytes: self.used_bytes,
             pinned_bytes: pinned_copies.map(|(_, copy)| copy.record.size_bytes).sum(),
-            copy_count: self.copies.len(),
+
             pinned_copy_count: pinned_states.clone().filter(|state| !is_withdrawn(state)).count(),
             voided_copy_count: pinned_states.filter(|&state| state == FileState::Voided).count(),
             is_draining: self.is_draining,
@@ -53,43 +56,30 @@ impl Durability {
             site: context.get_site(device_id).to_owned(),
             is_pinned: holding.is_pinned,
             is_seeded: holding.is_seeded,
-            is_unreachable: self.absence.is_unreachable(device_id),
         };
         let mut copies: Vec<_> = context.log.list_holders(file.file_id).into_iter().map(locate_copy).collect();
         copies.sort_by(|left, right| left.site.cmp(&right.site));
         FileDurability {
-            risk: self.describe_risk(&file, context.log),
             file_id: file.file_id,
             size_bytes: file.description.size_bytes,
             required_copy_count: get_required_copy_count(&file.description),
             name: file.description.name,
-            pinned_copy_count: copies
-                .iter()
-                .filter(|copy| copy.is_pinned && !self.absence.is_absent(copy.device_id))
-                .count(),
+            pinned_copy_count: self.count_present_pins(file.file_id, context.log),
             copies,
         }
     }
 
-    /// Returns the live files that have too few pins, those with the fewest first.
-    pub fn list_files_at_risk(&self, context: Context) -> Vec<FileDurability> {
-        let files = context.log.iter_files(|state| state == FileState::Live);
-        let files = files.filter(|file| self.describe_risk(file, context.log).is_some());
-        let mut files: Vec<_> = files.map(|file| self.describe_file(file, context)).collect();
-        files.sort_by_cached_key(|file| (file.pinned_copy_count, file.name.clone(), file.file_id));
-        files
+    /// Returns those of `file_ids` that are live and have too few pins.
+    pub fn list_files_at_risk(&self, file_ids: &[FileId], context: Context) -> Vec<FileDurability> {
+        let files = file_ids.iter().filter_map(|&file_id| context.log.get_file(file_id)).filter(|file| {
+            file.state == FileState::Live
+                && self.count_present_pins(file.file_id, context.log) < get_required_copy_count(&file.description)
+        });
+        files.map(|file| self.describe_file(file, context)).collect()
     }
 
-    fn describe_risk(&self, file: &File, log: &Log) -> Option<String> {
-        let (pinners, required_count) = (log.list_pinners(file.file_id), get_required_copy_count(&file.description));
-        let absent_count = pinners.iter().filter(|&&device_id| self.absence.is_absent(device_id)).count();
-        let present_count = pinners.len() - absent_count;
-        (present_count < required_count).then(|| match absent_count {
-            0 => format!("{present_count} of {required_count} required copies are pinned"),
-            _ => format!(
-                "{present_count} of {required_count} required copies are pinned, and {absent_count} on absent devices"
-            ),
-        })
+    fn count_present_pins(&self, file_id: FileId, log: &Log) -> usize {
+        log.list_pinners(file_id).into_iter().filter(|&device_id| !self.absence.is_absent(device_id)).count()
     }
 
     pub fn list_recoverable_files(&self, context: Context) -> Vec<RecoverableFile> {

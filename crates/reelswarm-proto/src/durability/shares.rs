@@ -1,6 +1,5 @@
 //! The state of this device's shares: pending until the receipts satisfy I10, then saved.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
@@ -11,11 +10,12 @@ use super::placement::Demand;
 use super::policy::list_other_pinners;
 use super::records::{RecordKey, ShareRecord};
 use super::verification::Verification;
-use super::{Context, Durability, HolderStatus, Operation, Refusal, ShareState, ShareStatus};
-use crate::sync::SyncState;
+use super::{Context, Durability, Operation, Refusal};
 
 /// Members besides the sharer that must have the entry on disk.
-const REQUIRED_ENTRY_MEMBERS: usize = 2;
+pub(super) const REQUIRED_ENTRY_MEMBERS: usize = 2;
+/// In a smaller group, a share stays pending.
+pub const MIN_SAVING_MEMBER_COUNT: usize = REQUIRED_ENTRY_MEMBERS + 1;
 /// How long a receipt stands in for its holder's `Holdings` entry in a share's status: the convergence time of the log.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -27,10 +27,10 @@ pub(super) struct UnannouncedPins {
 
 /// What separates a share from `saved`.
 #[derive(Default, PartialEq, Eq)]
-struct Shortfall {
-    copy_count: usize,
-    member_count: usize,
-    lacks_key_receipt: bool,
+pub(super) struct Shortfall {
+    pub copy_count: usize,
+    pub member_count: usize,
+    pub lacks_key_receipt: bool,
 }
 
 impl Durability {
@@ -160,68 +160,9 @@ impl Durability {
         file_ids.retain(|&file_id| self.is_unsaved_share(file_id, log.get_file_state(file_id)));
         file_ids
     }
-
-    pub fn get_share_status(&self, file_id: FileId, context: Context) -> Option<ShareStatus> {
-        let report_failure = |reason: &str| (ShareState::Failed, Some(reason.to_owned()));
-        let (key, file_state) = (RecordKey::Share(file_id), context.log.get_file_state(file_id));
-        let is_durable = !self.dirty_keys.contains(&key) && !self.writing_keys.contains(&key);
-        let (state, reason) = match (file_state, self.shares.get(&file_id)) {
-            _ if file_id.device() != self.device_id => return None,
-            (FileState::Retracted, _) => report_failure("the file was retracted"),
-            (FileState::Conflicted, _) => report_failure("two shares have this file ID; share the file again"),
-            (FileState::Voided, _) => report_failure("this device was removed; ask an admin to restore the share"),
-            (_, Some(ShareRecord::Saved)) if is_durable => (ShareState::Saved, None),
-            (FileState::Live, _) => (ShareState::Pending, Some(self.describe_pending_share(file_id, context))),
-            (_, Some(ShareRecord::Failed { reason })) => report_failure(reason),
-            _ if self.is_sealing(file_id, file_state) => (ShareState::Pending, Some("the file is being sealed".into())),
-            (FileState::Offered | FileState::Abandoned, _) => {
-                report_failure("sealing was interrupted; share the file again")
-            }
-            (FileState::Unknown, _) => return None,
-        };
-        Some(ShareStatus { state, reason })
-    }
-
-    fn describe_pending_share(&self, file_id: FileId, context: Context) -> String {
-        if context.synchronizer.get_state() == SyncState::Isolated {
-            return "no other device is reachable, so none has confirmed the entry or a copy".into();
-        }
-        if let Some(refusal @ (Refusal::Syncing | Refusal::WriteFailure)) = context.refusal {
-            return format!("this device is {}", refusal.describe_cause());
-        }
-        let causes = self.get_collection(file_id).map(|collection| self.list_pending_causes(collection, context));
-        causes
-            .filter(|causes| !causes.is_empty())
-            .map_or("receipts are being confirmed".into(), |causes| causes.join("; "))
-    }
-
-    fn list_pending_causes(&self, collection: &Collection, context: Context) -> Vec<String> {
-        let tally = collection.tally_receipts(context.log);
-        let shortfall = compute_shortfall(&tally, collection.required_copy_count, context);
-        let mut causes = Vec::new();
-        if shortfall.copy_count > 0 {
-            let required_count = collection.required_copy_count;
-            let (copy_count, detail) = (required_count - shortfall.copy_count, describe_placement(collection, context));
-            causes.push(format!("the ciphertext is on {copy_count} of {required_count} devices ({detail})"));
-        }
-        if shortfall.member_count > 0 {
-            let member_count = REQUIRED_ENTRY_MEMBERS - shortfall.member_count;
-            let is_group_too_small = context.log.count_members() <= REQUIRED_ENTRY_MEMBERS;
-            let detail = if is_group_too_small { " (the group has too few members; invite another)" } else { "" };
-            causes.push(format!(
-                "the entry is on disk at {member_count} of {REQUIRED_ENTRY_MEMBERS} other members{detail}"
-            ));
-        }
-        if shortfall.lacks_key_receipt && !tally.entry_members.is_empty() {
-            causes.push(
-                "no other device that answers has the file key (run `reelswarm reshare` if they joined later)".into(),
-            );
-        }
-        causes
-    }
 }
 
-fn compute_shortfall(tally: &Tally, required_copy_count: usize, context: Context) -> Shortfall {
+pub(super) fn compute_shortfall(tally: &Tally, required_copy_count: usize, context: Context) -> Shortfall {
     let own_member_id = context.log.get_member_id(context.device_id);
     let member_count = tally.entry_members.iter().filter(|&&member_id| Some(member_id) != own_member_id).count();
     Shortfall {
@@ -229,24 +170,4 @@ fn compute_shortfall(tally: &Tally, required_copy_count: usize, context: Context
         member_count: REQUIRED_ENTRY_MEMBERS.saturating_sub(member_count),
         lacks_key_receipt: !tally.has_key,
     }
-}
-
-fn describe_placement(collection: &Collection, context: Context) -> String {
-    let replicas = collection.contacts.values().filter(|contact| contact.is_replica() && !contact.is_unreachable);
-    if let Some(completed_bytes) = replicas.map(|contact| contact.completed_bytes).max() {
-        return format!("a replica has received {}%", completed_bytes * 100 / collection.size_bytes.max(1));
-    }
-    if context.log.current_device_count() < collection.required_copy_count {
-        return "the group has too few devices".into();
-    }
-    let mut device_counts = BTreeMap::<&str, usize>::new();
-    for contact in collection.contacts.values() {
-        match contact.status {
-            Some(HolderStatus::Refused(refusal)) => *device_counts.entry(refusal.describe_cause()).or_default() += 1,
-            None if contact.is_unreachable => *device_counts.entry("unreachable").or_default() += 1,
-            _ => {}
-        }
-    }
-    let causes: Vec<String> = device_counts.iter().map(|(cause, count)| format!("{count} {cause}")).collect();
-    if causes.is_empty() { "selecting a replica".into() } else { format!("candidates: {}", causes.join(", ")) }
 }

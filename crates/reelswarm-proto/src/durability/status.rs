@@ -25,8 +25,6 @@ pub struct CopyLocation {
     pub site: String,
     pub is_pinned: bool,
     pub is_seeded: bool,
-    /// The holder has not answered this device's latest requests. Known only for files that this device holds.
-    pub is_unreachable: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,8 +36,6 @@ pub struct FileDurability {
     pub pinned_copy_count: usize,
     /// Sorted by site, then by device.
     pub copies: Vec<CopyLocation>,
-    /// Why the file is at risk, if it is.
-    pub risk: Option<String>,
 }
 
 /// A copy in this device's piece store.
@@ -50,9 +46,6 @@ pub struct LocalCopy {
     pub is_complete: bool,
     pub is_seeded: bool,
     pub is_pinned: bool,
-    /// The pin waits for a successor.
-    pub is_releasing: bool,
-    pub is_fetching: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,8 +53,7 @@ pub struct StorageStatus {
     pub quota_bytes: Option<u64>,
     pub used_bytes: u64,
     pub pinned_bytes: u64,
-    pub copy_count: usize,
-    /// Pins of files that are not retracted. A drain is complete when this is 0.
+    /// Pins of files that are not retracted, and copies that are being sealed. A drain is complete when this is 0.
     pub pinned_copy_count: usize,
     /// Those of `pinned_copy_count` that cannot be handed over until an admin restores their shares.
     pub voided_copy_count: usize,

@@ -158,7 +158,6 @@ pub enum Action {
     CheckCopyPresence(FileId),
     /// Query results may have changed: wake the callers that wait on them.
     NotifyChange {
-        is_membership_changed: bool,
         /// The insertions since the last notification, except those of only `Holdings` and `DeviceInfo` entries.
         log_changes: Vec<LogChange>,
     },

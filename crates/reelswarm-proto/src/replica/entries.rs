@@ -91,7 +91,7 @@ impl Replica {
         }
         self.maintenance.handle_log_change(&change, is_local, &self.core, &mut self.rng);
         self.durability.handle_log_change(&change, self.core.get_context());
-        self.notify_change(change.is_membership_changed);
+        self.is_notification_pending = true;
         if change.added.iter().any(|entry| !matches!(entry.kind(), EntryKind::Holdings | EntryKind::DeviceInfo)) {
             self.pending_log_changes.push(change);
         }

@@ -80,8 +80,7 @@ pub struct Replica {
     writer: Writer,
     commands: VecDeque<(CommandId, Command)>,
     actions: VecDeque<Action>,
-    /// The pending [`Action::NotifyChange`], with its `is_membership_changed`.
-    pending_notification: Option<bool>,
+    is_notification_pending: bool,
     pending_log_changes: Vec<LogChange>,
 }
 
@@ -121,7 +120,7 @@ impl Replica {
             writer: Writer::default(),
             commands: VecDeque::new(),
             actions: VecDeque::new(),
-            pending_notification: None,
+            is_notification_pending: false,
             pending_log_changes: Vec::new(),
         };
         replica.mirror_all_devices();
@@ -223,10 +222,6 @@ impl Replica {
         }
     }
 
-    fn notify_change(&mut self, is_membership_changed: bool) {
-        *self.pending_notification.get_or_insert(false) |= is_membership_changed;
-    }
-
     /// Derives every action that the last input and the elapsed time have made due.
     fn advance_state(&mut self) {
         for action in self.core.synchronizer.poll_actions(&self.core.log, self.core.now) {
@@ -245,11 +240,11 @@ impl Replica {
             self.start_write();
         }
         if self.durability.take_visible_change() {
-            self.notify_change(false);
+            self.is_notification_pending = true;
         }
-        if let Some(is_membership_changed) = self.pending_notification.take() {
+        if std::mem::take(&mut self.is_notification_pending) {
             let log_changes = std::mem::take(&mut self.pending_log_changes);
-            self.actions.push_back(Action::NotifyChange { is_membership_changed, log_changes });
+            self.actions.push_back(Action::NotifyChange { log_changes });
         }
     }
 
@@ -268,7 +263,7 @@ impl Replica {
         if (sync_state, refusal) != (self.reported_sync_state, self.core.refusal) {
             (self.reported_sync_state, self.core.refusal) = (sync_state, refusal);
             self.durability.mark_all_files(&self.core.log);
-            self.notify_change(false);
+            self.is_notification_pending = true;
         }
     }
 

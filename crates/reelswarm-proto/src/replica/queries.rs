@@ -74,9 +74,8 @@ impl Replica {
         self.core.log.get_file(file_id).map(|file| self.durability.describe_file(file, self.core.get_context()))
     }
 
-    /// Reads every live file, so it is meant for a user's request and not for a timer.
-    pub fn list_files_at_risk(&self) -> Vec<FileDurability> {
-        self.durability.list_files_at_risk(self.core.get_context())
+    pub fn list_files_at_risk(&self, file_ids: &[FileId]) -> Vec<FileDurability> {
+        self.durability.list_files_at_risk(file_ids, self.core.get_context())
     }
 
     pub fn get_local_copy(&self, file_id: FileId) -> Option<LocalCopy> {

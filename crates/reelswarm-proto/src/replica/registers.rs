@@ -10,7 +10,7 @@ use reelswarm_log::{DeviceInfo, Payload, VerifiedEntry};
 
 use super::Core;
 use crate::durability::Durability;
-use crate::rate_limit::{Rate, RateLimiter};
+use crate::rate_limit::{Rate, TokenBucket};
 
 /// Publications without delay. Changes beyond this rate wait for `COALESCING_DELAY`.
 const IMMEDIATE_PUBLICATION_RATE: Rate = Rate { burst_tokens: 8, tokens_per_second: 1 };
@@ -41,7 +41,7 @@ pub(super) struct RegisterPublisher {
     /// The log may differ from the true state in more than `changed_files`.
     needs_full_publication: bool,
     publication_time: Option<Duration>,
-    limiter: RateLimiter,
+    publication_bucket: TokenBucket,
     /// The registers whose latest value this process wrote.
     written_registers: BTreeSet<RegisterKey>,
     conflict_counts: BTreeMap<RegisterKey, u32>,
@@ -57,7 +57,7 @@ impl RegisterPublisher {
             published_files: BTreeSet::new(),
             needs_full_publication: true,
             publication_time: Some(Duration::ZERO),
-            limiter: RateLimiter::new(IMMEDIATE_PUBLICATION_RATE),
+            publication_bucket: TokenBucket::default(),
             written_registers: BTreeSet::new(),
             conflict_counts: BTreeMap::new(),
             conflict_expiry_time: Duration::ZERO,
@@ -82,7 +82,7 @@ impl RegisterPublisher {
     /// Publishes with the next write, unless changes arrive in a burst.
     pub fn expedite_holdings(&mut self, core: &Core) {
         if self.publication_time.is_none_or(|time| time > core.now) {
-            let is_immediate = self.limiter.take_tokens(core.device_id, 1, core.now);
+            let is_immediate = self.publication_bucket.take_tokens(IMMEDIATE_PUBLICATION_RATE, 1, core.now);
             self.schedule_publication(core.now + if is_immediate { Duration::ZERO } else { COALESCING_DELAY });
         }
     }

@@ -194,7 +194,7 @@ impl Discovery {
     /// in this site delivers on time.
     fn dial_holders(&mut self, exchange: &mut Exchange, context: &mut Context<'_>) {
         let is_working_holder = |peer: &&Peer| {
-            let is_holder = peer.is_source || peer.pieces.len() == exchange.layout.piece_count();
+            let is_holder = peer.is_holder(exchange.layout.piece_count());
             peer.is_open && is_holder && peer.late_claims.is_empty()
         };
         let is_stalled = context.now > exchange.download.last_progress_time + STALL_TIMEOUT;

@@ -208,7 +208,7 @@ impl Exchange {
         let piece_count = self.layout.piece_count();
         let is_holder = !self.is_fetching();
         for peer in &mut self.peers {
-            let is_peer_holder = peer.is_source || peer.pieces.len() == piece_count;
+            let is_peer_holder = peer.is_holder(piece_count);
             let (own_stripes, peer_stripes) = (peer.accepted_stripes.0, peer.interest.0);
             let needed_stripes =
                 if is_holder || is_peer_holder { own_stripes | peer_stripes } else { own_stripes & peer_stripes };

@@ -95,6 +95,10 @@ impl Peer {
         }
     }
 
+    pub fn is_holder(&self, piece_count: u32) -> bool {
+        self.is_source || self.pieces.len() == piece_count
+    }
+
     /// A mesh neighbour is another fetcher in this site. Any piece is accepted from it.
     pub fn is_mesh(&self) -> bool {
         self.is_same_site && !self.is_source

@@ -102,6 +102,18 @@ fn drain_survives_a_restart_and_refuses_new_pins() {
 }
 
 #[test]
+fn drain_is_incomplete_during_sealing() {
+    let mut cluster = Cluster::new("aaab", 3);
+    let file_id = cluster.begin_share(0, 1000, 2);
+    cluster.run_command(0, Command::ReserveSpace { file_id, size_bytes: 1000 }).unwrap();
+    cluster.run_command(0, Command::SetDraining(true)).unwrap();
+    assert_eq!(cluster.get_replica(0).get_storage_status().pinned_copy_count, 1);
+    cluster.finish_share(0, file_id);
+    cluster.wait_until(|cluster| cluster.get_replica(0).get_storage_status().pinned_copy_count == 0);
+    assert!(cluster.list_pinners(file_id).into_iter().filter(|&index| index != 0).count() >= 2);
+}
+
+#[test]
 fn successor_rereads_a_copy_that_was_corrupted_during_or_just_after_its_fetch() {
     for is_cached in [false, true] {
         let mut cluster = Cluster::new("abc", 4);

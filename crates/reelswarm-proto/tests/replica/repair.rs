@@ -77,11 +77,11 @@ fn removed_holder_is_replaced_promptly_and_once() {
     let victim = cluster.list_pinners(file_id)[1];
     cluster.stop_node(victim);
     cluster.remove_device(victim);
-    let at_risk = cluster.get_replica(0).list_files_at_risk();
+    let at_risk = cluster.get_replica(0).list_files_at_risk(&[file_id]);
     assert_eq!(at_risk.iter().map(|file| (file.file_id, file.pinned_copy_count)).collect::<Vec<_>>(), [(file_id, 2)]);
     wait_for_pin_count(&mut cluster, file_id, 3);
     cluster.advance_clock(TIMEOUT);
-    assert_eq!(cluster.get_replica(0).list_files_at_risk(), []);
+    assert_eq!(cluster.get_replica(0).list_files_at_risk(&[file_id]), []);
     assert_eq!(cluster.count_started_fetches(), 3);
 }
 

@@ -39,7 +39,7 @@ fn requested_copies_are_spread_over_sites() {
     cluster.advance_clock(TIMEOUT);
     let durability = cluster.get_replica(1).get_file_durability(file_id).unwrap();
     assert_eq!(durability.copies.iter().map(|copy| copy.site.as_str()).collect::<String>(), "abc");
-    assert_eq!(durability.risk, None);
+    assert!(durability.pinned_copy_count >= durability.required_copy_count);
     for copy_count in [0, 1, 17] {
         let result = cluster.run_command(0, Command::BeginShare(describe_file(1, copy_count)));
         assert_eq!(result.unwrap_err(), ReplicaError::InvalidCopyCount(copy_count));

@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use reelswarm_node::transport::MAX_UNSENT_BYTES;
+
 /// TCP payload bytes per Ethernet frame, at MTU 1500 with timestamps.
 pub const SEGMENT_BYTES: usize = 1448;
 const INITIAL_WINDOW_BYTES: usize = 10 * SEGMENT_BYTES;
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
-/// The daemon's `TCP_NOTSENT_LOWAT`.
-const MAX_UNSENT_BYTES: usize = 16 << 10;
 
 pub struct Flow<T> {
     /// One flow stands for this many parallel connections: its window starts and grows that much faster, and a loss shrinks it less.
@@ -55,7 +55,8 @@ impl<T> Flow<T> {
 
     /// Writes the next frame to the socket, if the socket accepts one.
     pub fn write_frame(&mut self) -> Option<&T> {
-        if self.written_offset - self.sent_offset >= MAX_UNSENT_BYTES {
+        // The daemon's lanes have a larger limit, which is not modelled.
+        if self.written_offset - self.sent_offset >= MAX_UNSENT_BYTES as usize {
             return None;
         }
         let (frame_bytes, frame) = self.unwritten_frames.iter_mut().find_map(VecDeque::pop_front)?;

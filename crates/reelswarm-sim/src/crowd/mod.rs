@@ -17,6 +17,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
+use reelswarm_node::transport::FRAME_HEADER_BYTES;
 use reelswarm_proto::swarm::{
     Answer, MAX_IDLE_TIME, Role, Swarm, SwarmAction, SwarmDirectory, SwarmId, SwarmMessage, TICK_INTERVAL,
 };
@@ -26,7 +27,6 @@ pub use self::plan::{CrowdPlan, CrowdResult};
 use self::transport::{Frame, NodeState, PeerEvent, Transport};
 use crate::schedule::Schedule;
 
-const FRAME_HEADER_BYTES: usize = 4;
 const SIGNATURE_BYTES: usize = 64;
 /// A fetch starts up to this long after its fetcher arrives: the offer's gossip and the command take that long.
 const MAX_START_DELAY: Duration = Duration::from_millis(300);

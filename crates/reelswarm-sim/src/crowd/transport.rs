@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use reelswarm_node::transport::{LAN_LANE_COUNT, MAX_PRIMARY_PIECE_BYTES, WAN_LANE_COUNT};
 use reelswarm_proto::swarm::{PieceHeader, SwarmMessage};
 
 use super::flow::{Flow, SEGMENT_BYTES};
@@ -17,9 +18,6 @@ const TLS_OVERHEAD_BYTES: usize = 22;
 /// TCP, TLS and the link's own greeting take three round trips.
 const HANDSHAKE_STEP_COUNT: u8 = 6;
 const HANDSHAKE_STEP_BYTES: usize = 150;
-const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
-const LAN_LANE_COUNT: usize = 3;
-const WAN_LANE_COUNT: usize = 12;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub enum Frame {

@@ -47,7 +47,7 @@ impl World {
         let command = Command::SetDeviceInfo(machine.info.clone());
         self.trace_event(machine_index, format_args!("starts"));
         self.submit_command(machine_index, command, Continuation::None);
-        let notification = Action::NotifyChange { is_membership_changed: true, log_changes: Vec::new() };
+        let notification = Action::NotifyChange { log_changes: Vec::new() };
         self.execute_action(machine_index, notification)?;
         self.drain_actions(machine_index)
     }

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use reelswarm_crypto::Digest;
+use reelswarm_crypto::{Digest, DirectWrap};
 use reelswarm_log::{
     Admit, ENTRY_VERSION, Epoch, GroupId, Invitation, Manifest, Payload, RemovalTarget, Remove, Retract, Role,
     ShareRange, Wraps, sign_envelope,
@@ -80,7 +80,9 @@ impl World {
         }
         let invitation = Invitation::Member { name: "unauthorized".into(), role: Role::Regular };
         let (_, request) = self.create_joiner(machine_index, invitation);
-        let epoch = Epoch { commitment: Digest::from_bytes(self.rng.random()), wraps: Wraps::default() };
+        // Without a wrap for the joiner, the entry would be rejected as malformed before its authority is checked.
+        let wraps = Wraps { epochs: Vec::new(), devices: vec![(request.device_id, DirectWrap::from_bytes([0; _]))] };
+        let epoch = Epoch { commitment: Digest::from_bytes(self.rng.random()), wraps };
         Some(Payload::Admit(Admit {
             request,
             epoch,

@@ -164,7 +164,7 @@ impl ReplicaNode {
                 Action::VerifyCopy(file_id) | Action::CheckCopyPresence(file_id) if !self.copies.contains(&file_id) => {
                     report_event(Event::CopyDamaged(file_id));
                 }
-                Action::VerifyCopy(file_id) => report_event(Event::CopyCompleted { file_id, should_seed: false }),
+                Action::VerifyCopy(file_id) => report_event(Event::CopyVerified(file_id)),
                 Action::CheckCopyPresence(file_id) => report_event(Event::CopyPresent(file_id)),
                 Action::CancelFetch(_) | Action::NotifyChange { .. } => {}
             }

@@ -13,8 +13,9 @@ use std::path::{Path, PathBuf};
 
 use self::reader::MediaReader;
 use crate::error::{IoContext, Result};
+use crate::file_io::open_for_reading;
 use crate::platform::{self, LeaseOutcome};
-use crate::source::{open_for_reading, scan_tree};
+use crate::scan::scan_tree;
 
 /// Programs rename files with these extensions when they have finished.
 const TEMPORARY_EXTENSIONS: &[&str] = &["tmp", "part", "partial", "crdownload", "download"];

@@ -10,7 +10,7 @@ use super::hashing::HashFormat;
 use super::xml::TOOL_NAME;
 use super::{CHAIN_FILE_NAME, HISTORY_DIRECTORY_NAME, MANIFEST_SUFFIX, build_error};
 use crate::error::{IoContext, Result};
-use crate::source::open_for_reading;
+use crate::file_io::open_for_reading;
 
 /// Bounds the chain file and all manifests of one history together: about a million file records.
 const MAX_HISTORY_BYTES: u64 = 256 << 20;

@@ -21,11 +21,11 @@ use self::hashing::HashFormat;
 use self::history::{History, ManifestReference};
 use self::ignore::IgnoreRules;
 use self::xml::FileRecord;
-use crate::atomic_file::{create_file, replace_file};
 use crate::error::{IoContext, Result, StoreError};
+use crate::file_io::{create_file, replace_file};
 use crate::fingerprint::compute_partial_fingerprint;
 use crate::platform;
-use crate::source::scan_tree;
+use crate::scan::scan_tree;
 
 const HISTORY_DIRECTORY_NAME: &str = "ascmhl";
 const MANIFEST_SUFFIX: &str = ".mhl";

@@ -54,11 +54,12 @@ enum Content {
 }
 
 impl StagedOutput {
-    /// Fails if `path` exists, if `size_bytes` do not fit, or if the volume cannot publish atomically.
-    pub fn create(path: impl AsRef<Path>, kind: ShareKind, size_bytes: u64) -> Result<Self> {
+    #[cfg(test)]
+    fn create(path: impl AsRef<Path>, kind: ShareKind, size_bytes: u64) -> Result<Self> {
         Self::create_registered(path.as_ref(), kind, size_bytes, None)
     }
 
+    /// Fails if `path` exists, if `size_bytes` do not fit, or if the volume cannot publish atomically.
     /// Records named staging in `registry_directory`, for [`remove_registered_staging`].
     pub(crate) fn create_registered(
         path: &Path,

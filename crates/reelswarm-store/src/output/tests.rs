@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use super::*;
 use crate::listing::{Entry, EntryKind, Listing, encode_listing};
 use crate::platform::fault_injection::{SystemCall::*, *};
-use crate::source::scan_tree;
+use crate::scan::scan_tree;
 use crate::test_support::{assert_error, generate_bytes, is_page_cached, list_names, mutate_bytes};
 use crate::{PieceStore, Source};
 

@@ -75,10 +75,6 @@ impl StoredCopy {
         self.is_valid() && self.state.lock().is_complete()
     }
 
-    pub fn has_piece(&self, piece_index: u32) -> bool {
-        self.is_valid() && self.state.lock().get_piece(piece_index).is_some()
-    }
-
     pub fn list_present_pieces(&self) -> Vec<u32> {
         let state = self.state.lock();
         (0..self.layout.piece_count()).filter(|&index| self.is_valid() && state.get_piece(index).is_some()).collect()

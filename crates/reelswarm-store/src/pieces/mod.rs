@@ -14,7 +14,7 @@ mod vector_tests;
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -23,8 +23,9 @@ use reelswarm_crypto::{FileId, PieceLayout, ShareKind};
 use rustix::io::Errno;
 
 pub use self::copy::StoredCopy;
-pub use self::format::estimate_copy_bytes;
+use self::format::estimate_copy_bytes;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
+use crate::file_io::open_private_file;
 use crate::output::{self, StagedOutput};
 use crate::platform;
 
@@ -50,7 +51,6 @@ pub struct CopySummary {
     pub file_id: FileId,
     /// The plaintext size, or the file length if the header is unreadable.
     pub size_bytes: u64,
-    pub allocated_bytes: u64,
     pub is_committed: bool,
     /// The seconds and nanoseconds of the file's ctime. Every write advances it, and no process can restore it.
     pub change_time: (i64, i64),
@@ -58,7 +58,6 @@ pub struct CopySummary {
 
 impl PieceStore {
     /// Opens the store in `directory`, or creates it if its parent exists.
-    /// Use [`Self::open_existing`] for a store on another volume once it has been created.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         if !directory.as_ref().join(MARKER_FILE_NAME).exists() {
             initialize_store(directory.as_ref())?;
@@ -67,7 +66,7 @@ impl PieceStore {
     }
 
     /// Opens the store in `directory`. Returns [`StoreError::StoreUnavailable`] if there is none.
-    pub fn open_existing(directory: impl AsRef<Path>) -> Result<Self> {
+    fn open_existing(directory: impl AsRef<Path>) -> Result<Self> {
         let directory = directory.as_ref();
         if !directory.join(MARKER_FILE_NAME).exists() {
             return Err(StoreError::StoreUnavailable { path: directory.to_owned() });
@@ -148,9 +147,8 @@ impl PieceStore {
                 .is_some_and(|file| format::ends_with_commit_marker(&file, file_id, metadata.len()).unwrap_or(false))
             && open_copy.is_none_or(|copy| copy.is_committed());
         let size_bytes = layout.map_or(metadata.len(), |layout| layout.size_bytes());
-        let (allocated_bytes, change_time) =
-            (get_allocated_bytes(&metadata), (metadata.ctime(), metadata.ctime_nsec()));
-        Ok(Some(CopySummary { file_id, size_bytes, allocated_bytes, is_committed, change_time }))
+        let change_time = (metadata.ctime(), metadata.ctime_nsec());
+        Ok(Some(CopySummary { file_id, size_bytes, is_committed, change_time }))
     }
 
     /// Durably deletes the copy of `file_id`, if there is one, and invalidates its handles.
@@ -184,7 +182,7 @@ impl PieceStore {
         platform::check_free_space(&output_directory, layout.size_bytes())
     }
 
-    /// Combines [`Self::check_fetch_space`] and [`StagedOutput::create`], and records any named staging so that the
+    /// Combines [`Self::check_fetch_space`] and the creation of the output, and records any named staging so that the
     /// next [`Self::open`] removes it after a crash.
     pub fn stage_output(
         &self,
@@ -289,10 +287,6 @@ fn register_copy(shard: &mut OpenCopies, copy: StoredCopy) -> Arc<StoredCopy> {
     shard.retain(|_, handle| handle.strong_count() > 0);
     shard.insert(copy.file_id(), Arc::downgrade(&copy));
     copy
-}
-
-fn open_private_file(path: &Path, should_create: bool) -> io::Result<File> {
-    File::options().read(true).write(true).create(should_create).truncate(false).mode(0o600).open(path)
 }
 
 fn get_allocated_bytes(metadata: &fs::Metadata) -> u64 {

@@ -267,7 +267,7 @@ fn deletion_and_truncation_are_detected_with_an_open_descriptor() {
         inject_fault(&fixture.copy_path).unwrap();
         assert!(!fixture.is_listed_as_committed());
         assert_error!(copy.read_piece(0), CorruptPiece);
-        assert!(!copy.is_committed() && !copy.has_piece(1));
+        assert!(!copy.is_committed() && !copy.list_present_pieces().contains(&1));
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::{select_all, try_join_all};
 use reelswarm_node::api::messages::{FetchFile, FileId, GetShareStatus, LocalPath, Seconds, ShareFile};
 use reelswarm_node::control::ShareState;
-use reelswarm_node::{ErrorKind, NodeError};
+use reelswarm_node::{ErrorKind, MIN_SAVING_MEMBER_COUNT, NodeError};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -19,8 +19,6 @@ use crate::output::table::{render_fields, render_table};
 use crate::output::text::{format_size, format_variant};
 use crate::output::{Failure, Format, print_diagnostic};
 
-/// A share needs receipts from two other members, so it stays pending in a smaller group.
-const MIN_SAVING_NODE_COUNT: usize = 3;
 /// Every node has the ciphertext when this wait starts, so only receipts are outstanding.
 const SAVED_TIMEOUT: Seconds = Seconds(Duration::from_secs(60));
 
@@ -93,7 +91,7 @@ async fn deliver_file(nodes: &[DemoNode], path: LocalPath) -> Result<DemoReport,
     let request = ShareFile { path, name: None, tags: Vec::new(), copy_count: None, timeout_seconds: None };
     let file_id = sharer.send_request(request).await?.file_id;
     let mut reports = try_join_all(nodes.iter().map(|node| fetch_output(node, file_id, start_time))).await?;
-    let should_wait = nodes.len() >= MIN_SAVING_NODE_COUNT;
+    let should_wait = nodes.len() >= MIN_SAVING_MEMBER_COUNT;
     let request = GetShareStatus { file: file_id.to_string(), should_wait, timeout_seconds: Some(SAVED_TIMEOUT) };
     let status = sharer.send_request(request).await?;
     for report in &mut reports {

@@ -4,11 +4,12 @@ use reelswarm_node::api::messages::{
     CreateJob, FetchFile, FetchedFile, ListJobs, ListTransfers, TransferProgress, TransferSummary, UpdateJob,
 };
 use reelswarm_node::jobs::{Job, JobAction, JobId, JobState};
+use reelswarm_node::text::abbreviate_id;
 
 use super::CommandResult;
 use crate::arguments::{FetchArguments, JobCommand};
 use crate::output::table::{render_fields, render_table};
-use crate::output::text::{abbreviate_id, format_size, format_variant};
+use crate::output::text::{format_size, format_variant};
 use crate::session::Session;
 
 pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> CommandResult {

@@ -5,13 +5,14 @@ use reelswarm_node::api::messages::{
 };
 use reelswarm_node::control::Invitee;
 use reelswarm_node::get_unix_seconds;
+use reelswarm_node::text::abbreviate_id;
 
 use super::CommandResult;
 use super::bulk_invitation::invite_members;
 use super::queries::render_files;
 use crate::arguments::{InviteArguments, RemoveArguments};
 use crate::output::table::render_table;
-use crate::output::text::{abbreviate_id, format_duration};
+use crate::output::text::format_duration;
 use crate::output::{Format, print_diagnostic};
 use crate::session::{Session, confirm_action};
 

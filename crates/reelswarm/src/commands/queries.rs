@@ -3,11 +3,12 @@
 use reelswarm_node::api::messages::{FileOrder, GetStatus, ListFiles, ListSeeders, Seconds};
 use reelswarm_node::control::{FileSummary, NodeStatus};
 use reelswarm_node::get_unix_seconds;
+use reelswarm_node::text::abbreviate_id;
 
 use super::CommandResult;
 use crate::arguments::ListArguments;
 use crate::output::table::{render_fields, render_table};
-use crate::output::text::{abbreviate_id, format_count, format_size, format_timestamp, format_variant};
+use crate::output::text::{format_count, format_size, format_timestamp, format_variant};
 use crate::output::{Format, print_encoded_json};
 use crate::session::Session;
 

@@ -8,12 +8,13 @@ use reelswarm_node::api::messages::{
 };
 use reelswarm_node::audit::AuditRecord;
 use reelswarm_node::config::Config;
+use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{DataDirectory, NodeError, get_unix_seconds};
 
 use super::CommandResult;
 use crate::output::csv::render_csv;
 use crate::output::table::render_table;
-use crate::output::text::{abbreviate_id, format_count, format_timestamp, format_variant};
+use crate::output::text::{format_count, format_timestamp, format_variant};
 use crate::output::{Failure, Format};
 use crate::session::Session;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use reelswarm_node::DataDirectory;
 use reelswarm_node::config::Config;
 use reelswarm_node::setup::{self, Enrollment, NetworkOptions};
+use reelswarm_node::text::abbreviate_id;
 use serde_json::{Map, Value, json};
 
 use super::CommandResult;
@@ -13,7 +14,7 @@ use super::automation::{describe_subscription, describe_watch};
 use crate::arguments::{DaemonArguments, LogFormat, NetworkArguments, RootKeyCommand};
 use crate::output::Format;
 use crate::output::table::render_fields;
-use crate::output::text::{abbreviate_id, format_size, format_variant};
+use crate::output::text::{format_size, format_variant};
 
 impl From<NetworkArguments> for NetworkOptions {
     fn from(NetworkArguments { site, listen, advertise }: NetworkArguments) -> Self {

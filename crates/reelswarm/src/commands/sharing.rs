@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use reelswarm_node::api::messages::{GetShareStatus, ReshareFile, RetractFile, Seconds, ShareFile};
 use reelswarm_node::control::{ShareState, ShareStatus};
+use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{ErrorKind, NodeError};
 
 use super::CommandResult;
@@ -11,7 +12,7 @@ use crate::arguments::ShareArguments;
 use crate::output::Failure;
 use crate::output::progress::Progress;
 use crate::output::table::render_fields;
-use crate::output::text::{abbreviate_id, format_variant};
+use crate::output::text::format_variant;
 use crate::session::{Session, confirm_action};
 
 pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {

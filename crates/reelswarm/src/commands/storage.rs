@@ -5,6 +5,7 @@ use reelswarm_node::api::messages::{
     SeedFile, SetDraining, UnseedFile,
 };
 use reelswarm_node::control::{DrainStatus, ScrubReport};
+use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{ErrorKind, NodeError};
 
 use super::CommandResult;
@@ -13,7 +14,7 @@ use crate::arguments::DrainArguments;
 use crate::output::Failure;
 use crate::output::progress::Progress;
 use crate::output::table::render_table;
-use crate::output::text::{abbreviate_id, format_count, format_duration, format_size};
+use crate::output::text::{format_count, format_duration, format_size};
 use crate::session::Session;
 
 pub async fn seed_file(session: &Session, file: String, timeout: Option<Seconds>) -> CommandResult {

@@ -1,14 +1,13 @@
 //! Formatting of single values for a terminal.
 
 use std::borrow::Cow;
-use std::fmt::{Debug, Display};
+use std::fmt::Debug;
 use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use indicatif::HumanDuration;
+use reelswarm_node::text::is_unsafe_character;
 
-/// 48 bits: among 50,000 files, the probability that any two abbreviations are equal is 4 in a million.
-const ABBREVIATED_ID_LENGTH: usize = 12;
 /// The end of the year 9999, beyond which RFC 3339 has no representation.
 const MAX_TIMESTAMP_SECONDS: u64 = 253_402_300_799;
 
@@ -25,23 +24,18 @@ pub fn escape_json(json: &str) -> Cow<'_, str> {
 fn replace_unsafe_characters(text: &str, escape_character: fn(char) -> String) -> Cow<'_, str> {
     // Without an early exit this loop is vectorized, which matters for the megabytes of a full listing.
     let is_printable_ascii = text.bytes().fold(true, |is_printable, byte| is_printable & matches!(byte, b' '..=b'~'));
-    if is_printable_ascii || !text.contains(is_unsafe) {
+    if is_printable_ascii || !text.contains(is_unsafe_character) {
         return text.into();
     }
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
-        if is_unsafe(character) { escaped.push_str(&escape_character(character)) } else { escaped.push(character) }
+        if is_unsafe_character(character) {
+            escaped.push_str(&escape_character(character))
+        } else {
+            escaped.push(character)
+        }
     }
     escaped.into()
-}
-
-fn is_unsafe(character: char) -> bool {
-    character.is_control()
-        || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-}
-
-pub fn abbreviate_id(id: impl Display) -> String {
-    id.to_string().chars().take(ABBREVIATED_ID_LENGTH).collect()
 }
 
 pub fn format_size(size_bytes: u64) -> String {
@@ -81,7 +75,7 @@ mod tests {
     #[test]
     fn escaped_json_decodes_to_the_same_text() {
         let json = escape_json(&serde_json::to_string(NAME).unwrap()).into_owned();
-        assert!(!json.contains(is_unsafe));
+        assert!(!json.contains(is_unsafe_character));
         assert_eq!(serde_json::from_str::<String>(&json).unwrap(), NAME);
     }
 }

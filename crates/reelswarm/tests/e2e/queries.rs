@@ -11,7 +11,7 @@ fn list_searches_filters_and_pages() {
     alice.set_config(r#"quota = "100 kB""#);
     workspace.write_source("small", 1000);
     workspace.write_source("mix.wav", 200_000);
-    alice.publish_file(&["small", "--name", COMPOSED, "--tag", "dailies", "--tag", "reel1"]);
+    alice.publish_file(&["small", "--name", COMPOSED, "--tag", "dailies", "--tag", "reel1 "]);
     alice.publish_file(&["small", "--name", DECOMPOSED]);
     alice.wait_until_listed(&bob.publish_file(&["mix.wav"]));
 

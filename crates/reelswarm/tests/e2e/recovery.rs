@@ -111,6 +111,18 @@ fn restored_disk_that_shares_while_isolated_loses_no_saved_share() {
 }
 
 #[test]
+fn drain_reports_only_after_the_catch_up() {
+    let workspace = Workspace::new();
+    let [mut alice, bob] = workspace.start_group(["alice", "bob"]);
+    alice.stop_daemon();
+    // A peer that accepts connections and never answers keeps the device `syncing` for seconds.
+    bob.signal_daemon(rustix::process::Signal::STOP);
+    alice.start_daemon();
+    alice.run_json(&["drain", "--no-wait"]);
+    assert_ne!(alice.run_json(&["status"])["state"], "syncing");
+}
+
+#[test]
 fn running_clone_is_reported() {
     let workspace = Workspace::new();
     let ([_alice, mut original, other], file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
+use reelswarm_proto::durability::MIN_SAVING_MEMBER_COUNT;
 
 use crate::api::Services;
 use crate::api::messages::{Check, Diagnosis, GetDiagnosis, Severity};
@@ -15,15 +16,13 @@ use crate::blocking::run_blocking;
 use crate::config::Config;
 use crate::control::{Control, NodeState, NodeStatus};
 use crate::error::NodeError;
-use crate::folding::fold_text;
+use crate::text::fold_text;
 
 /// Devices of one site that are dialed, and sites that are probed at once.
 const PROBED_DEVICE_COUNT: usize = 8;
 const CONCURRENT_SITE_COUNT: usize = 8;
 /// Less free space or free quota than this is a warning, since a typical file would not fit.
 const LOW_SPACE_BYTES: u64 = 10_000_000_000;
-/// A saved share needs its entry at two members besides the sharer.
-const MIN_SAVING_MEMBER_COUNT: usize = 3;
 
 pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagnosis, NodeError> {
     let (control, status) = (&services.control, services.control.get_status());

@@ -7,7 +7,8 @@ use crate::api::Services;
 use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, UpdateJob};
 use crate::control::FileLookup;
 use crate::error::NodeError;
-use crate::jobs::{Fetcher, Job, JobRequest, SwarmFetcher, check_output_path, get_expected_content, write_manifest};
+use crate::jobs::{Fetcher, Job, JobRequest, SwarmFetcher, get_expected_content, write_manifest};
+use crate::local_path::check_output_path;
 
 pub async fn fetch_file(services: &Services, request: FetchFile) -> Result<FetchedFile, NodeError> {
     let deadline = Deadline::new(request.timeout_seconds);

@@ -12,7 +12,8 @@ use crate::transfer::ShareOptions;
 pub async fn share_file(services: &Services, request: ShareFile) -> Result<ShareStatus, NodeError> {
     let copy_count = request.copy_count.unwrap_or(MIN_COPY_COUNT);
     services.wait_until_synced(Deadline::new(request.timeout_seconds)).await?;
-    let options = ShareOptions { path: request.path.to_path_buf(), name: request.name, tags: request.tags, copy_count };
+    let tags = request.tags.iter().map(|tag| tag.trim().to_owned()).collect();
+    let options = ShareOptions { path: request.path.to_path_buf(), name: request.name, tags, copy_count };
     services.control.get_share_status(services.transfers.start_share(options).await?)
 }
 

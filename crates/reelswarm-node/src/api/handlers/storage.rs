@@ -41,12 +41,16 @@ pub async fn list_at_risk_files(services: &Services, _: ListAtRiskFiles) -> Resu
 }
 
 pub async fn set_draining(services: &Services, request: SetDraining) -> Result<DrainStatus, NodeError> {
-    services.control.set_draining(request.is_draining).await
+    services.control.set_draining(request.is_draining).await?;
+    get_drain_status(services, GetDrainStatus { should_wait: false, timeout_seconds: None }).await
 }
 
 pub async fn get_drain_status(services: &Services, request: GetDrainStatus) -> Result<DrainStatus, NodeError> {
+    let deadline = Deadline::new(request.timeout_seconds);
+    // A database that was restored from a backup learns of its later pins from the group.
+    services.control.wait_until_synced().await;
     if request.should_wait {
-        Deadline::new(request.timeout_seconds).run_future(services.control.wait_until_drained()).await;
+        deadline.run_future(services.control.wait_until_drained()).await;
     }
     Ok(services.control.get_drain_status())
 }

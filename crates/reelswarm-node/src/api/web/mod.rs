@@ -21,7 +21,7 @@ use super::messages::{LocalPath, WebPageAddress};
 use super::tcp_server::serve_router;
 use crate::blocking::run_blocking;
 use crate::data_directory::{DataDirectory, describe_io_error};
-use crate::error::{ErrorKind, NodeError};
+use crate::error::NodeError;
 
 const LAUNCH_FILE_NAME: &str = "web-page.html";
 const TOKEN_BYTES: usize = 32;
@@ -62,7 +62,7 @@ impl WebPage {
         })
         .await?;
         let result = self.sender.try_send((listener, Guard::new(host, &token)));
-        result.map(|()| address).map_err(|_| NodeError::new(ErrorKind::DaemonNotRunning, "the daemon is stopping"))
+        result.map(|()| address).map_err(|_| NodeError::daemon_stopping())
     }
 }
 

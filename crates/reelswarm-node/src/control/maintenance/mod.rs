@@ -8,7 +8,7 @@ use std::time::Duration;
 use reelswarm_crypto::FileId;
 use tokio::time::{Instant, sleep};
 
-pub(crate) use self::scrub::{CopyCondition, ScrubProgress, verify_copy};
+pub(crate) use self::scrub::ScrubProgress;
 use crate::blocking::run_blocking;
 use crate::config::Config;
 use crate::contacts::{ContactSelector, EntryList, save_contacts};

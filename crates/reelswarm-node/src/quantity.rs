@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use serde::Deserializer;
-
-use super::deserialize_text;
+use serde::{Deserialize, Deserializer};
 
 const UNLIMITED: &str = "unlimited";
 
@@ -59,7 +57,7 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
 }
 
 /// Replaces runs of whitespace, including the no-break spaces of pasted text, with one space.
-pub(super) fn normalize_whitespace(text: &str) -> String {
+pub(crate) fn normalize_whitespace(text: &str) -> String {
     text.split_whitespace().collect::<Vec<_>>().join(" ")
 }
 
@@ -118,11 +116,11 @@ fn parse_limit(text: &str, parse: fn(&str) -> Result<u64, String>) -> Result<Opt
     if text.eq_ignore_ascii_case(UNLIMITED) { Ok(None) } else { parse(text).map(Some) }
 }
 
-pub(super) fn deserialize_size_limit<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+pub(crate) fn deserialize_size_limit<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
     deserialize_text(deserializer, |text| parse_limit(text, parse_size))
 }
 
-pub(super) fn deserialize_rate_limit<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+pub(crate) fn deserialize_rate_limit<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
     deserialize_text(deserializer, |text| parse_limit(text, parse_rate))
 }
 
@@ -137,11 +135,25 @@ fn parse_bounded_duration(text: &str, min_duration: Duration) -> Result<Duration
     Ok(duration)
 }
 
-pub(super) fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+pub(crate) fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
     deserialize_text(deserializer, |text| parse_bounded_duration(text, Duration::ZERO))
 }
 
 /// A duration that paces recurring work, which zero would turn into a busy loop.
 pub(crate) fn deserialize_interval<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
     deserialize_text(deserializer, |text| parse_bounded_duration(text, Duration::from_secs(1)))
+}
+
+/// Deserializes a string through `parse`, inside the deserializer, so that an error carries the value's line.
+pub(crate) fn deserialize_text<'de, D: Deserializer<'de>, T>(
+    deserializer: D,
+    parse: impl FnOnce(&str) -> Result<T, String>,
+) -> Result<T, D::Error> {
+    let text = match toml::Value::deserialize(deserializer)? {
+        toml::Value::String(text) => text,
+        // A number reaches `parse` as text, whose error then asks for the unit.
+        number @ (toml::Value::Integer(_) | toml::Value::Float(_)) => number.to_string(),
+        other => return Err(serde::de::Error::custom(format!("expected a quoted string, found {other}"))),
+    };
+    parse(text.trim()).map_err(serde::de::Error::custom)
 }
