@@ -222,16 +222,18 @@ impl Log {
 
     /// Whether a key wrap of `file_id` names an epoch whose entry, or that of an ancestor, has not arrived.
     pub fn has_unresolved_epochs(&self, file_id: FileId) -> bool {
-        let entries = self.list_file_entries(file_id).into_iter();
-        let mut wraps = entries.filter_map(|entry| entry.decode_payload()?.into_file_wraps());
-        wraps.any(|(_, wraps)| wraps.epochs.iter().any(|(epoch_id, _)| !self.epochs.is_resolved(*epoch_id)))
+        self.list_file_entries(file_id).iter().any(|entry| self.has_unresolved_wraps(entry))
+    }
+
+    fn has_unresolved_wraps(&self, entry: &VerifiedEntry) -> bool {
+        let wraps = entry.decode_payload().and_then(Payload::into_file_wraps);
+        wraps.is_some_and(|(_, wraps)| wraps.epochs.iter().any(|(epoch_id, _)| !self.epochs.is_resolved(*epoch_id)))
     }
 
     /// Whether `file_id` is live and this log has every entry that its recipients need to unwrap its key.
     pub fn has_dependencies(&self, file_id: FileId) -> bool {
         let (FileState::Live, Some(share)) = self.files.get_state(file_id, &self.membership) else { return false };
-        let wraps = share.decode_payload().and_then(Payload::into_file_wraps);
-        wraps.is_some_and(|(_, wraps)| wraps.epochs.iter().all(|(epoch_id, _)| self.epochs.is_resolved(*epoch_id)))
+        !self.has_unresolved_wraps(share)
     }
 
     fn describe_file(&self, state: FileState, entry: &VerifiedEntry) -> Option<File> {

@@ -21,7 +21,7 @@ impl FileFilter {
         Self {
             words: request.search.iter().flat_map(|search| search.split_whitespace()).map(fold_text).collect(),
             sharer: request.sharer.as_deref().map(fold_text),
-            tag: request.tag.as_deref().map(fold_text),
+            tag: request.tag.as_deref().map(str::trim).map(fold_text),
             size_bytes: request.min_size_bytes.unwrap_or(0)..=request.max_size_bytes.unwrap_or(u64::MAX),
             shared_at: request.min_shared_at.unwrap_or(0)..=request.max_shared_at.unwrap_or(u64::MAX),
             is_held: request.is_held,

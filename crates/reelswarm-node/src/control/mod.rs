@@ -114,6 +114,11 @@ impl Control {
             .await
     }
 
+    /// Whether this process has ever been [`NodeState::Ready`].
+    pub(crate) fn has_reconciled(&self) -> bool {
+        self.lock_replica().has_reconciled()
+    }
+
     pub(crate) async fn wait_until_ready(&self) {
         self.wait_until(|| (get_node_state(&self.lock_replica()) == NodeState::Ready).then_some(())).await
     }

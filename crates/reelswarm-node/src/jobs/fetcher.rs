@@ -76,9 +76,7 @@ impl Fetcher for SwarmFetcher {
         !matches!(get_expected_content(&self.control, file_id), Ok(None))
             || run_blocking(move || store.open_copy(file_id))
                 .await
-                .ok()
-                .flatten()
-                .is_some_and(|copy| copy.is_complete())
+                .map_or(true, |copy| copy.is_some_and(|copy| copy.is_complete()))
     }
 
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64> {
@@ -121,23 +119,34 @@ pub(super) async fn run_attempt(
     cancellation: CancellationToken,
 ) -> Option<AttemptResult> {
     if job.is_manifest_pending() {
-        // The user has had access to the output since its verification, for days if the daemon was stopped.
-        if read_fingerprint(&job.path).await.is_none_or(|actual| Some(actual) != job.output_fingerprint) {
-            let message =
-                format!("{:?} was changed or moved before its manifest was written; fetch it again", &*job.path);
-            return Some(Err(NodeError::other(message)));
-        }
-        return Some(write_manifest(&job.path).await.map(CompletedStep::Manifest));
+        return Some(write_job_manifest(&job).await.map(CompletedStep::Manifest));
     }
     let result = fetch_output(fetcher, job.file_id, job.path.to_path_buf(), is_retry, cancellation).await?;
-    let fingerprint = if job.should_write_mhl && result.is_ok() { read_fingerprint(&job.path).await } else { None };
+    let mut fingerprint = None;
+    if job.should_write_mhl && result.is_ok() {
+        // The next attempt verifies the output again.
+        match read_fingerprint(&job.path).await {
+            Ok(digest) => fingerprint = Some(digest),
+            Err(error) => return Some(Err(error)),
+        }
+    }
     Some(result.map(|outcome| CompletedStep::Output { outcome, fingerprint }))
 }
 
-/// Returns `None` if `output_path` is not accessible.
-async fn read_fingerprint(output_path: &LocalPath) -> Option<Digest> {
+/// The user has had access to the output since its verification, for days if the daemon was stopped.
+async fn write_job_manifest(job: &Job) -> Result<LocalPath, NodeError> {
+    if Some(read_fingerprint(&job.path).await?) != job.output_fingerprint {
+        return Err(NodeError::other(format!(
+            "{:?} changed before its manifest was written; fetch it again",
+            &*job.path
+        )));
+    }
+    write_manifest(&job.path).await
+}
+
+async fn read_fingerprint(output_path: &LocalPath) -> Result<Digest, NodeError> {
     let path = output_path.clone();
-    run_blocking(move || compute_media_fingerprint(&path)).await.ok()
+    run_blocking(move || compute_media_fingerprint(&path)).await
 }
 
 /// Adds an ASC MHL generation for the published `output_path`, and returns the path of its manifest.

@@ -43,7 +43,6 @@ impl Durability {
             quota_bytes: self.settings.quota_bytes,
             used_bytes: self.used_bytes,
             pinned_bytes: pinned_copies.map(|(_, copy)| copy.record.size_bytes).sum(),
-
             pinned_copy_count: pinned_states.clone().filter(|state| !is_withdrawn(state)).count(),
             voided_copy_count: pinned_states.filter(|&state| state == FileState::Voided).count(),
             is_draining: self.is_draining,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use roxmltree::{Document, Node, ParsingOptions};
 
@@ -54,8 +54,7 @@ impl History {
         let (mut history, mut remaining_bytes) = (Self::default(), MAX_HISTORY_BYTES);
         let chain_path = history_directory.join(CHAIN_FILE_NAME);
         if !chain_path.try_exists().add_context("inspect", &chain_path)? {
-            let mut entries = std::fs::read_dir(history_directory).into_iter().flatten().flatten();
-            if entries.any(|entry| entry.file_name().to_string_lossy().ends_with(MANIFEST_SUFFIX)) {
+            if !list_manifests(history_directory, "").is_empty() {
                 let reason = format!("it has manifests but no {CHAIN_FILE_NAME}; move it away to start a new history");
                 return Err(build_error(history_directory, reason));
             }
@@ -72,6 +71,22 @@ impl History {
             history.generations.insert(sequence_number, reference);
         }
         Ok(history)
+    }
+
+    pub fn get_next_sequence_number(&self) -> u64 {
+        self.generations.keys().next_back().map_or(1, |last| last + 1)
+    }
+
+    /// Returns the manifests that already have the next sequence number. Fails unless this program wrote them.
+    pub fn list_uncommitted_manifests(&self, history_directory: &Path) -> Result<Vec<PathBuf>> {
+        let paths = list_manifests(history_directory, &format!("{:04}_", self.get_next_sequence_number()));
+        let mut remaining_bytes = MAX_HISTORY_BYTES;
+        for path in &paths {
+            if !read_document(path, &mut remaining_bytes)?.contains(&format!(">{TOOL_NAME}</tool>")) {
+                return Err(build_error(path, "another tool wrote it, and the chain does not list it; move it away"));
+            }
+        }
+        Ok(paths)
     }
 
     pub fn apply_manifest(&mut self, text: &str) -> Result<(), String> {
@@ -110,10 +125,10 @@ pub(super) fn parse_chain(text: &str) -> Result<BTreeMap<u64, ManifestReference>
     generations.collect::<Option<_>>().ok_or("a generation lacks a sequence number, a file name or a C4 hash".into())
 }
 
-/// Whether this program wrote the manifest at `path`.
-pub(super) fn is_own_manifest(path: &Path) -> Result<bool> {
-    let mut remaining_bytes = MAX_HISTORY_BYTES;
-    Ok(read_document(path, &mut remaining_bytes)?.contains(&format!(">{TOOL_NAME}</tool>")))
+fn list_manifests(history_directory: &Path, prefix: &str) -> Vec<PathBuf> {
+    let is_match = |name: &str| name.starts_with(prefix) && name.ends_with(MANIFEST_SUFFIX);
+    let entries = std::fs::read_dir(history_directory).into_iter().flatten().flatten();
+    entries.filter(|entry| is_match(&entry.file_name().to_string_lossy())).map(|entry| entry.path()).collect()
 }
 
 fn read_document(path: &Path, remaining_bytes: &mut u64) -> Result<String> {

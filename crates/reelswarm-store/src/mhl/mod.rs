@@ -75,6 +75,8 @@ enum Scope {
 struct Generation<'a> {
     root: PathBuf,
     history: History,
+    /// Left by an interrupted write of this generation.
+    uncommitted_paths: Vec<PathBuf>,
     records: Vec<FileRecord<'a>>,
     /// With the prefix of each, relative to `root`.
     nested: Vec<(&'a str, Generation<'a>)>,
@@ -90,7 +92,9 @@ fn write_generations(root: &Path, file_paths: &[&str], scope: Scope) -> Result<M
 
 /// Writes nothing.
 fn check_files<'a>(root: PathBuf, file_paths: &[&'a str], scope: Scope) -> Result<Generation<'a>> {
-    let mut history = History::load(&root.join(HISTORY_DIRECTORY_NAME))?;
+    let history_directory = root.join(HISTORY_DIRECTORY_NAME);
+    let mut history = History::load(&history_directory)?;
+    let uncommitted_paths = history.list_uncommitted_manifests(&history_directory)?;
     let ignore_rules = IgnoreRules::new(&history.ignore_patterns);
     if scope == Scope::WholeTree {
         let present_paths: BTreeSet<_> = file_paths.iter().copied().collect();
@@ -118,7 +122,7 @@ fn check_files<'a>(root: PathBuf, file_paths: &[&'a str], scope: Scope) -> Resul
     history.nested_manifest_paths = Vec::new();
     let nested =
         path_groups.into_iter().map(|(prefix, paths)| Ok((prefix, check_files(root.join(prefix), &paths, scope)?)));
-    Ok(Generation { nested: nested.collect::<Result<_>>()?, root, history, records })
+    Ok(Generation { nested: nested.collect::<Result<_>>()?, root, history, uncommitted_paths, records })
 }
 
 /// Groups `file_paths` by the outermost subdirectory that has its own history, and strips that prefix from them.
@@ -158,7 +162,7 @@ fn hash_file<'a>(root: &Path, path: &'a str, history: &History) -> Result<FileRe
 }
 
 fn append_manifest(generation: Generation) -> Result<ManifestReference> {
-    let Generation { ref root, mut history, records, nested } = generation;
+    let Generation { ref root, mut history, uncommitted_paths, records, nested } = generation;
     let mut nested_manifests = Vec::new();
     for (prefix, generation) in nested {
         let reference = append_manifest(generation)?;
@@ -175,7 +179,7 @@ fn append_manifest(generation: Generation) -> Result<ManifestReference> {
     );
     let c4_hash = HashFormat::C4.compute_hash(manifest.as_bytes()).add_context("hash the manifest of", root)?;
 
-    let sequence_number = history.generations.keys().next_back().map_or(1, |last| last + 1);
+    let sequence_number = history.get_next_sequence_number();
     let root_name = convert_path(root, root.file_name().unwrap_or_default().as_ref())?;
     let root_name = &root_name[..root_name.floor_char_boundary(MAX_ROOT_NAME_BYTES)];
     let name = format!(
@@ -189,7 +193,10 @@ fn append_manifest(generation: Generation) -> Result<ManifestReference> {
     if !history_directory.is_dir() {
         fs::create_dir(&history_directory).add_context("create", &history_directory)?;
     }
-    delete_uncommitted_manifests(&history_directory, sequence_number)?;
+    // The reference tool finds manifests by name, and would load two generations with one number.
+    for path in uncommitted_paths {
+        fs::remove_file(&path).add_context("delete", &path)?;
+    }
     let (chain_path, manifest_path) = (history_directory.join(CHAIN_FILE_NAME), history_directory.join(&name));
     let write_chain = |generations: &_| {
         replace_file(&chain_path, xml::format_chain(generations).as_bytes(), FILE_MODE)
@@ -199,33 +206,16 @@ fn append_manifest(generation: Generation) -> Result<ManifestReference> {
         // After a crash, a manifest without a chain file would make every retry fail.
         write_chain(&BTreeMap::new())?;
     }
-    let result = create_file(&manifest_path, manifest.as_bytes(), FILE_MODE).add_context("write", &manifest_path);
-    if let Err(error) = result.and_then(|()| write_chain(&history.generations)) {
+    create_file(&manifest_path, manifest.as_bytes(), FILE_MODE).add_context("write", &manifest_path)?;
+    if let Err(error) = write_chain(&history.generations) {
         // If only the final sync failed, the chain already lists the manifest.
         if fs::read_to_string(&chain_path).is_ok_and(|chain| !chain.contains(&c4_hash)) {
-            drop(delete_uncommitted_manifests(&history_directory, sequence_number));
+            drop(fs::remove_file(&manifest_path));
         }
         return Err(error);
     }
     platform::sync_directory(root)?;
     Ok(ManifestReference { path: format!("{HISTORY_DIRECTORY_NAME}/{name}"), c4_hash })
-}
-
-/// Deletes what an interrupted write of this program left for `sequence_number`, which the chain does not list. The
-/// reference tool finds manifests by name, and would load two generations with that number.
-fn delete_uncommitted_manifests(history_directory: &Path, sequence_number: u64) -> Result<()> {
-    let prefix = format!("{sequence_number:04}_");
-    for entry in fs::read_dir(history_directory).add_context("list", history_directory)? {
-        let entry = entry.add_context("list", history_directory)?;
-        let (path, name) = (entry.path(), entry.file_name());
-        if name.to_str().is_some_and(|name| name.starts_with(&prefix) && name.ends_with(MANIFEST_SUFFIX)) {
-            if !history::is_own_manifest(&path)? {
-                return Err(build_error(&path, "another tool wrote it, and the chain does not list it; move it away"));
-            }
-            fs::remove_file(&path).add_context("delete", &path)?;
-        }
-    }
-    Ok(())
 }
 
 fn convert_path<'a>(root: &Path, path: &'a Path) -> Result<&'a str> {

@@ -42,7 +42,8 @@ fn second_generation_verifies_the_first() {
 
 #[test]
 fn damaged_nested_history_is_an_error_and_no_history_changes() {
-    let changes: [fn(&Path) -> std::io::Result<()>; 3] = [
+    let changes: [fn(&Path) -> std::io::Result<()>; 4] = [
+        |card| fs::write(card.join("../ascmhl/0002_other_tool.mhl"), "<hashlist/>"),
         |card| fs::write(card.join("a.mov"), "changed"),
         |card| fs::remove_file(card.join("ascmhl").join(CHAIN_FILE_NAME)),
         |card| fs::remove_dir_all(card),

@@ -83,13 +83,13 @@ pub(crate) fn flush_file(file: &File) -> io::Result<()> {
 }
 
 /// Makes the entries of `directory` durable.
-pub fn sync_directory(directory: &Path) -> Result<()> {
+pub(crate) fn sync_directory(directory: &Path) -> Result<()> {
     let handle = File::open(directory).add_context("open directory", directory)?;
     sync_open_directory(&handle).add_context("sync directory", directory)
 }
 
 /// Network file systems that reject the sync of a directory update its entries synchronously.
-pub fn sync_open_directory(handle: &File) -> io::Result<()> {
+pub(crate) fn sync_open_directory(handle: &File) -> io::Result<()> {
     allow_unsupported(sync_file(handle)).map(drop)
 }
 

@@ -15,13 +15,14 @@ fn list_searches_filters_and_pages() {
     alice.publish_file(&["small", "--name", DECOMPOSED]);
     alice.wait_until_listed(&bob.publish_file(&["mix.wav"]));
 
-    let cases: [(&[&str], &[&str]); 11] = [
+    let cases: [(&[&str], &[&str]); 12] = [
         (&["--newer-than", "1h"], &[DECOMPOSED, COMPOSED, "mix.wav"]),
         (&["--older-than", "1h"], &[]),
         (&["FINAL", "Café"], &[DECOMPOSED, COMPOSED]),
         (&["final", "wav"], &[]),
         (&["--sharer", "bob"], &["mix.wav"]),
         (&["--tag", "reel1"], &[COMPOSED]),
+        (&["--tag", "reel1 "], &[COMPOSED]),
         (&["--min-size", "200kB"], &["mix.wav"]),
         (&["--max-size", "1000"], &[DECOMPOSED, COMPOSED]),
         (&["--held"], &[DECOMPOSED, COMPOSED]),

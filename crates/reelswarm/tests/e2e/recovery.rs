@@ -111,15 +111,22 @@ fn restored_disk_that_shares_while_isolated_loses_no_saved_share() {
 }
 
 #[test]
-fn drain_reports_only_after_the_catch_up() {
+fn restored_device_is_not_drained_before_it_learns_of_its_pins() {
     let workspace = Workspace::new();
-    let [mut alice, bob] = workspace.start_group(["alice", "bob"]);
+    let [mut alice, mut bob] = workspace.start_group(["alice", "bob"]);
+    let (database_path, backup_path) = (alice.data_directory.join("entries.redb"), workspace.get_path("backup"));
     alice.stop_daemon();
-    // A peer that accepts connections and never answers keeps the device `syncing` for seconds.
-    bob.signal_daemon(rustix::process::Signal::STOP);
+    fs::copy(&database_path, &backup_path).unwrap();
     alice.start_daemon();
-    alice.run_json(&["drain", "--no-wait"]);
-    assert_ne!(alice.run_json(&["status"])["state"], "syncing");
+    workspace.write_source("cut.mov", FILE_BYTES);
+    bob.wait_for_seeders(&alice.publish_file(&["cut.mov"]), &["alice", "bob"]);
+    [&mut alice, &mut bob].into_iter().for_each(Node::stop_daemon);
+    fs::copy(&backup_path, &database_path).unwrap();
+    alice.start_daemon();
+    alice.run_command(&["drain"]).expect_failure(3, "has not reached the group");
+    bob.start_daemon();
+    alice.wait_for_json(&["status"], |status| status["state"] == "ready");
+    assert_eq!(alice.run_json(&["drain", "--no-wait"])["pinned_file_count"], 1);
 }
 
 #[test]

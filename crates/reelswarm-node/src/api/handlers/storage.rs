@@ -41,18 +41,31 @@ pub async fn list_at_risk_files(services: &Services, _: ListAtRiskFiles) -> Resu
 }
 
 pub async fn set_draining(services: &Services, request: SetDraining) -> Result<DrainStatus, NodeError> {
-    services.control.set_draining(request.is_draining).await?;
-    get_drain_status(services, GetDrainStatus { should_wait: false, timeout_seconds: None }).await
+    if request.is_draining {
+        wait_until_pins_known(services, Deadline::new(None)).await?;
+    }
+    services.control.set_draining(request.is_draining).await.map(|()| services.control.get_drain_status())
 }
 
 pub async fn get_drain_status(services: &Services, request: GetDrainStatus) -> Result<DrainStatus, NodeError> {
     let deadline = Deadline::new(request.timeout_seconds);
-    // A database that was restored from a backup learns of its later pins from the group.
-    services.control.wait_until_synced().await;
+    if services.control.get_drain_status().is_draining {
+        wait_until_pins_known(services, deadline).await?;
+    }
     if request.should_wait {
         deadline.run_future(services.control.wait_until_drained()).await;
     }
     Ok(services.control.get_drain_status())
+}
+
+/// A database that was restored from a backup learns of its later pins from the group.
+async fn wait_until_pins_known(services: &Services, deadline: Deadline) -> Result<(), NodeError> {
+    if !services.control.has_reconciled() {
+        deadline.run_future(services.control.wait_until_synced()).await;
+    }
+    let message = "this device has not reached the group since it started, so it cannot tell which copies it must \
+                   hand over; connect it and run `reelswarm drain` again";
+    services.control.has_reconciled().then_some(()).ok_or_else(|| NodeError::new(ErrorKind::Timeout, message))
 }
 
 pub async fn list_recoverable_files(

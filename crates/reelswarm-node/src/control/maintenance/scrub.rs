@@ -8,9 +8,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::{FREE_SPACE_INTERVAL, list_complete_copies, report_unexpected_damage};
-use crate::control::integrity::{CopyCondition, verify_copy};
-
 use crate::config::Config;
+use crate::control::integrity::{CopyCondition, verify_copy};
 use crate::control::{Control, ScrubReport};
 use crate::error::NodeError;
 use crate::record::Record;
