@@ -11,8 +11,9 @@ use std::time::Duration;
 const BASE_WINDOW_BYTES: usize = 144 << 10;
 const MIN_BASE_WINDOW_SIZE: usize = 6;
 /// A fast link's window holds at least this much of its traffic. In a mesh, more would overflow the switch's buffers,
-/// and the losses would starve the flows from other sites.
-const MESH_QUEUE_SECONDS: f64 = 0.02;
+/// and the losses would starve the flows from other sites. Less does not cover the latency of real hosts: see
+/// `journal/separate-machines.md`.
+const MESH_QUEUE_SECONDS: f64 = 0.05;
 const IMPORT_QUEUE_SECONDS: f64 = 0.15;
 /// A slow link's window holds at most this much of its traffic.
 const MAX_QUEUE_SECONDS: f64 = 0.75;

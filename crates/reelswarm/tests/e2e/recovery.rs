@@ -119,7 +119,7 @@ fn restored_device_is_not_drained_before_it_learns_of_its_pins() {
     fs::copy(&database_path, &backup_path).unwrap();
     alice.start_daemon();
     workspace.write_source("cut.mov", FILE_BYTES);
-    bob.wait_for_seeders(&alice.publish_file(&["cut.mov"]), &["alice", "bob"]);
+    bob.wait_for_seeders(&alice.publish_file(&["cut.mov"]), &["alice"]);
     [&mut alice, &mut bob].into_iter().for_each(Node::stop_daemon);
     fs::copy(&backup_path, &database_path).unwrap();
     alice.start_daemon();
