@@ -116,6 +116,8 @@ Two defects of the job queue were found in logs and by reading. No run has trigg
 | `583c8ba` | 1,993 s | 1,211 | 2,952 | Over 180 s | 19.5 s | Passed, with the extended workload |
 | `dc10087` | 1,896 s | 929 | 1,862 | 188 s | 14.4 s | Passed |
 | `f14b479` | 2,051 s | 1,211 | 2,869 | 193 s | 11.1 s | **Failed**: one violation of `job_outputs` (below) |
+| `1d92fb3` | 1,890 s | 1,005 | 2,202 | 190 s | 10.5 s | Passed |
+| `70eddb1` | 2,068 s | 1,038 | 2,299 | 188 s | 17.6 s | **Failed**: [one saved file was lost](#two-handovers-to-a-device-and-its-clone) |
 
 On `583c8ba`, the extended workload had a slowest convergence that
 is more than three times as long. In that round no daemon was `ready` at the heal, and the crowd's file was a large
@@ -143,6 +145,24 @@ run says little about the fix; its evidence is the unit test.
 
 The violation was in the history 17 minutes before the run ended. Checks of the partial history were read only for their first
 lines, which were the expected reports about the unfinished round, so it was noticed only at the end.
+
+## Two handovers to a device and its clone
+
+The run on `70eddb1` lost one saved file. That caused seven violations of `copy_counts`, `repairs` and `availability`; the
+other 30 checks passed.
+
+| Time (s) | Event |
+|---|---|
+| 1,686 | A clone of node 9 starts. A partition puts holder 3 with node 9, and holder 27 with the clone |
+| 1,688 | Both holders run `unseed` |
+| 1,692; 1,696 | `gc` on 27 and on 3 deletes the file, according to the sums of freed bytes |
+| 1,699 | The clone is discarded |
+| 1,705 | `corrupt_store` deletes the copy on node 9, which had none at 1,672. The partition heals 3 s later |
+
+The history does not record the clone's store, so its takeover is inferred. Four daemons on the loopback interface reproduced
+both handovers. A successor prevents a second takeover only through its own pin record, which a clone lacks, and a releaser
+does not ask the other holder. So both pins moved to one device ID, against I11. With only the clone discarded, the
+reproduction repaired the file. The loss needed the second fault, and the tool counts a device and its clone as one machine.
 
 ## The descriptor test
 
