@@ -136,7 +136,7 @@ impl Collection {
             if is_counted(claim.pin_id, contact.prior_pin_id) {
                 tally.pinning_devices.push(device_id);
                 tally.pinning_members.extend(log.get_member_id(device_id));
-                tally.has_takeover |= claim.is_takeover;
+                tally.has_takeover |= claim.pin_id == contact.takeover_pin_id;
             }
         }
         tally

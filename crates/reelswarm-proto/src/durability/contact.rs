@@ -21,6 +21,8 @@ pub(super) struct Contact {
     pub is_holder: bool,
     /// The device has sent a receipt for a pin during this collection.
     pub has_confirmed_pin: bool,
+    /// The pin that the device created to succeed this collection's requester.
+    pub takeover_pin_id: Option<PinId>,
     pub is_unreachable: bool,
     pub status: Option<HolderStatus>,
     pub claim: Option<Claim>,
@@ -44,6 +46,7 @@ impl Contact {
             operation: Operation::Query,
             is_holder: false,
             has_confirmed_pin: false,
+            takeover_pin_id: None,
             is_unreachable: false,
             status: None,
             claim: None,
@@ -112,6 +115,9 @@ impl Contact {
         (self.is_unreachable, self.unanswered_since, self.last_reply_time) = (false, None, now);
         self.has_confirmed_pin |= self.get_pin_id().is_some();
         self.is_holder |= self.get_pin_id().is_some();
+        if claim.is_some_and(|claim| claim.is_takeover) {
+            self.takeover_pin_id = self.get_pin_id();
+        }
         // A replica that restarts is syncing for a moment, and then resumes with the pieces that it has.
         let is_refused = matches!(status, HolderStatus::Refused(refusal) if refusal != Refusal::Syncing);
         if is_refused || self.get_pin_id().is_some() {

@@ -190,7 +190,10 @@ impl Durability {
     /// Replies to each request whose answer has changed, and closes those whose answer is final.
     pub(super) fn answer_requests(&mut self, file_id: FileId, state: FileState, context: Context) {
         for (peer, request) in self.requests.list_requests(file_id) {
-            let status = self.derive_status(file_id, &request, context);
+            let status = self.derive_status(file_id, peer, &request, context);
+            if status == HolderStatus::Pinned {
+                self.restart_release_round(file_id, context.now);
+            }
             if status == HolderStatus::Verifying && self.copies[&file_id].is_checking_presence {
                 // The result of the check marks the file, so an interim reply would only add a message.
                 self.timers.schedule_timer(file_id, request.get_expiry_time());
@@ -229,12 +232,18 @@ impl Durability {
         }
     }
 
-    fn derive_status(&mut self, file_id: FileId, request: &OpenRequest, context: Context) -> HolderStatus {
+    fn derive_status(
+        &mut self,
+        file_id: FileId,
+        peer: DeviceId,
+        request: &OpenRequest,
+        context: Context,
+    ) -> HolderStatus {
         let copy = self.copies.get(&file_id);
         let is_complete = copy.is_some_and(|copy| copy.is_complete);
         if let Some(refusal) = context.refusal {
             HolderStatus::Refused(refusal)
-        } else if self.is_collecting_for_release(file_id) {
+        } else if self.should_withhold_pin(file_id, peer) {
             HolderStatus::Refused(Refusal::Releasing)
         } else if copy.is_some_and(|copy| copy.get_complete_pin_id().is_some()) {
             if self.ensure_verified(file_id, request.get_min_reread_time(), context.now) {

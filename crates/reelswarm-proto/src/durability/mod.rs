@@ -6,7 +6,7 @@
 //! Invariants:
 //! - A receipt leaves only as [`Output::SendAfterWrite`], so everything that it claims is on disk first.
 //! - A pin of a file that is not retracted ends only in `policy::advance_release`, against receipts.
-//! - A device reports its pin to nobody while it collects receipts to release that pin.
+//! - A release counts only receipts for a nonce that was drawn after this device last confirmed its own pin.
 
 mod absence;
 mod collection;

@@ -91,8 +91,19 @@ impl Durability {
         self.plans.get(&file_id)?.collection.as_deref()
     }
 
-    pub(super) fn is_collecting_for_release(&self, file_id: FileId) -> bool {
+    /// A releaser confirms its pin only to devices that precede it, so one of two concurrent releasers can finish.
+    pub(super) fn should_withhold_pin(&self, file_id: FileId, peer: DeviceId) -> bool {
         self.get_collection(file_id).is_some_and(|collection| collection.purpose.is_release())
+            && compute_affinity(file_id, peer) < compute_affinity(file_id, self.device_id)
+    }
+
+    /// Another device may rely on a pin that was just confirmed, so only later receipts may release it.
+    pub(super) fn restart_release_round(&mut self, file_id: FileId, now: Duration) {
+        let collection = self.plans.get_mut(&file_id).and_then(|plan| plan.collection.as_deref_mut());
+        if let Some(collection) = collection.filter(|collection| collection.purpose.is_release()) {
+            collection.start_round(&mut self.rng, now);
+            self.mark_file(file_id);
+        }
     }
 
     pub(super) fn advance_plan(&mut self, file_id: FileId, state: FileState, context: Context) {
@@ -283,7 +294,7 @@ impl Durability {
             Purpose::Repair => self.advance_repair(collection, plan.was_fully_replicated, context),
             Purpose::Release | Purpose::ReleaseSurplus => self.advance_release(collection, context),
         };
-        // A release also pauses without contention, because its pin confirms nothing to others while it runs.
+        // A release also pauses without contention, because it withholds its pin from some devices while it runs.
         let should_yield = purpose == Purpose::Release || self.queued_files.get_next_deadline().is_some();
         // The next attempt of a release would demand new rereads, so this one outlasts those that it has started.
         let is_active =
@@ -341,35 +352,38 @@ impl Durability {
         missing_count == 0
     }
 
-    /// Releases the pin against a takeover receipt, or against fresh receipts for enough other pins. Returns whether
-    /// the collection is over. `docs/formats/durability.md` has the safety argument.
+    /// Releases the pin against fresh receipts for a takeover and one more device's pin, or for enough other pins.
+    /// Returns whether the collection is over. `docs/formats/durability.md` has the safety argument.
     fn advance_release(&mut self, collection: &mut Collection, context: Context) -> bool {
         let (file_id, required_count) = (collection.file_id, collection.required_copy_count);
         let mut holders = self.list_present_pinners(file_id, context);
-        if holders.len() >= required_count {
-            collection.query_holders(&holders, context.now);
-        }
+        collection.query_holders(&holders, context.now);
         // A member can admit any number of devices, so its statements alone must not release every other copy.
         let is_surplus =
             |tally: &Tally| tally.pinning_devices.len() >= required_count && tally.pinning_members.len() >= 2;
-        let tally = collection.tally_receipts(context.log);
-        let is_handed_over = collection.purpose == Purpose::Release && tally.has_takeover;
-        if is_handed_over || collection.confirm_receipts(is_surplus, &mut self.rng, context).is_some() {
+        // A takeover alone is not enough: across a partition, the other holder may hand over to the successor's clone.
+        let count_missing_successors = |tally: &Tally, awaited_count| {
+            let missing_count = usize::from(MIN_COPY_COUNT).saturating_sub(tally.pinning_devices.len() + awaited_count);
+            missing_count.max(usize::from(!tally.has_takeover))
+        };
+        let is_sufficient = |tally: &Tally| is_surplus(tally) || count_missing_successors(tally, 0) == 0;
+        if collection.confirm_receipts(is_sufficient, &mut self.rng, context).is_some() {
             self.update_record(file_id, |record| record.pin = None);
             self.needs_quota_check = true;
             return true;
         }
-        let may_be_surplus = is_surplus(&tally) || collection.count_awaited_holders(context.now) > 0;
+        let (tally, awaited_count) =
+            (collection.tally_receipts(context.log), collection.count_awaited_holders(context.now));
+        let may_be_surplus =
+            is_surplus(&tally) || (awaited_count > 0 && tally.pinning_devices.len() + awaited_count >= required_count);
         if collection.purpose == Purpose::ReleaseSurplus {
             return !may_be_surplus;
         }
+        let replica_count = if may_be_surplus { 0 } else { count_missing_successors(&tally, awaited_count) };
         holders.extend(tally.pinning_devices);
-        let (replica_count, operation) = (usize::from(!may_be_surplus), Operation::Takeover);
-        self.meet_demand(
-            collection,
-            &Demand { replica_count, operation, needs_receipts: may_be_surplus, holders: &holders },
-            context,
-        );
+        let demand =
+            Demand { replica_count, operation: Operation::Takeover, needs_receipts: may_be_surplus, holders: &holders };
+        self.meet_demand(collection, &demand, context);
         false
     }
 }

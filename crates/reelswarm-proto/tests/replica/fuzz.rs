@@ -8,7 +8,7 @@ use reelswarm_proto::durability::{
 };
 use reelswarm_proto::replica::{Command, ControlMessage, Event, Replica, ReplicaError};
 
-use crate::cluster::{Cluster, STEP};
+use crate::cluster::{Cluster, FILE_BYTES, STEP};
 
 fn mutate_bytes(mut bytes: Vec<u8>, rng: &mut StdRng) -> Vec<u8> {
     let index = rng.random_range(0..bytes.len());
@@ -73,37 +73,48 @@ fn mutated_records_are_rejected_or_loaded_without_a_panic() {
 
 #[test]
 fn pin_is_released_only_for_a_takeover_receipt_with_the_right_signer_and_scope() {
-    let mut cluster = Cluster::new("aab", 3);
-    let (file_id, _) = cluster.save_file(0);
+    // With one of three holders stopped, the other holder and a successor are no surplus.
+    let mut cluster = Cluster::new("aabc", 3);
+    let file_id = cluster.begin_share(0, FILE_BYTES, 3);
+    cluster.finish_share(0, file_id);
+    cluster.wait_until_saved(0, file_id);
+    cluster.wait_until_converged();
+    assert_eq!(cluster.list_pinners(file_id), [0, 2, 3]);
+    cluster.stop_node(3);
     cluster.nodes[1].fetch_bytes_per_second = 0;
     cluster.run_command(0, Command::Unseed(file_id)).unwrap();
     cluster.wait_until(|cluster| cluster.nodes[1].started_fetch_count == 1);
-    let request = cluster.sent_messages.iter().rev().find_map(|(_, message)| match message {
-        ControlMessage::Durability(DurabilityMessage::Request { nonce, operation: Operation::Takeover, .. }) => {
-            Some(*nonce)
-        }
-        _ => None,
-    });
-    let nonce = request.unwrap();
-    let scope = ReceiptScope { group_id: cluster.group_id, requester: cluster.get_device_id(0), file_id, nonce };
+    // From here on, this test answers for the successor.
+    cluster.nodes[1].partition = 1;
     let claim = Claim { has_key: true, pin_id: Some(PinId([1; 8])), is_takeover: true };
-    for (signer, scope, claim, is_valid) in [
-        (2, scope, claim, false),
-        (1, ReceiptScope { nonce: Nonce([0; 16]), ..scope }, claim, false),
-        (1, ReceiptScope { requester: cluster.get_device_id(2), ..scope }, claim, false),
-        (1, scope, Claim { pin_id: None, ..claim }, false),
-        (1, scope, Claim { is_takeover: false, ..claim }, false),
-        (1, scope, claim, true),
+    for (signer, requester, wrong_nonce, claim, is_valid) in [
+        (2, 0, None, claim, false),
+        (1, 0, Some(Nonce([0; 16])), claim, false),
+        (1, 2, None, claim, false),
+        (1, 0, None, Claim { pin_id: None, ..claim }, false),
+        (1, 0, None, Claim { is_takeover: false, ..claim }, false),
+        (1, 0, None, claim, true),
     ] {
-        let receipt = Some(Receipt::sign(&cluster.nodes[signer].identity.signing_key, scope, claim));
-        let reply = ControlMessage::Durability(DurabilityMessage::Reply {
-            file_id,
-            nonce,
-            status: HolderStatus::Pinned,
-            receipt,
-        });
-        cluster.send_event(0, Event::Message { peer: cluster.get_device_id(1), bytes: reply.to_bytes() });
-        cluster.advance_clock(STEP * 5);
-        assert_eq!(cluster.list_pinners(file_id).contains(&0), !is_valid, "signer={signer} {scope:?} {claim:?}");
+        // A pin counts once it is confirmed under two successive nonces.
+        for _ in 0..2 {
+            let request = cluster.sent_messages.iter().rev().find_map(|message| match message {
+                (0, ControlMessage::Durability(DurabilityMessage::Request { nonce, .. })) => Some(*nonce),
+                _ => None,
+            });
+            let (nonce, requester) = (request.unwrap(), cluster.get_device_id(requester));
+            let scope =
+                ReceiptScope { group_id: cluster.group_id, requester, file_id, nonce: wrong_nonce.unwrap_or(nonce) };
+            let receipt = Some(Receipt::sign(&cluster.nodes[signer].identity.signing_key, scope, claim));
+            let reply = ControlMessage::Durability(DurabilityMessage::Reply {
+                file_id,
+                nonce,
+                status: HolderStatus::Pinned,
+                receipt,
+            });
+            cluster.send_event(0, Event::Message { peer: cluster.get_device_id(1), bytes: reply.to_bytes() });
+            cluster.advance_clock(STEP * 10);
+        }
+        let case = (signer, requester, wrong_nonce, claim);
+        assert_eq!(cluster.list_pinners(file_id).contains(&0), !is_valid, "{case:?}");
     }
 }

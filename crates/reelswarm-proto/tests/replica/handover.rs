@@ -1,5 +1,6 @@
 //! The release of pins by `unseed`, the quota and a drain (I11).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -8,7 +9,7 @@ use reelswarm_proto::durability::{DurabilityMessage, Nonce, Operation};
 use reelswarm_proto::replica::{Command, ControlMessage, Event};
 
 use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT};
-use crate::node::Disk;
+use crate::node::{Disk, Node};
 
 /// Collects garbage everywhere, and checks after each step that two pinned copies exist.
 #[track_caller]
@@ -37,6 +38,34 @@ fn two_holders_cannot_hand_over_to_one_successor() {
         assert!(cluster.list_pinners(file_id).contains(&(3 - replica)), "rng_seed={rng_seed}");
         assert_eq!(cluster.count_intact_copies(file_id), 2, "rng_seed={rng_seed}");
     }
+}
+
+#[test]
+fn two_holders_cannot_hand_over_to_a_device_and_its_clone() {
+    let mut cluster = Cluster::new("abc", 1);
+    let (file_id, replica) = cluster.save_file(0);
+    let original = &cluster.nodes[3 - replica];
+    let clone = cluster.add_node(Node::new(original.identity.clone(), original.info.clone(), original.disk.clone()));
+    cluster.advance_clock(Duration::from_secs(5));
+    (cluster.nodes[replica].partition, cluster.nodes[clone].partition) = (1, 1);
+    for index in [0, replica] {
+        cluster.submit_command(index, Command::Unseed(file_id));
+    }
+    for _ in 0..TIMEOUT.as_millis() / STEP.as_millis() {
+        cluster.run_step();
+        let device_ids = cluster.list_pinners(file_id).into_iter().map(|index| cluster.get_device_id(index));
+        assert!(BTreeSet::from_iter(device_ids).len() >= 2, "one device has every pin at {:?}", cluster.now);
+    }
+    assert!([3 - replica, clone].iter().all(|index| cluster.list_pinners(file_id).contains(index)));
+}
+
+#[test]
+fn handover_finds_two_successors_while_the_other_holder_is_unreachable() {
+    let mut cluster = Cluster::new("abcd", 1);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.nodes[replica].partition = 1;
+    cluster.submit_command(0, Command::Unseed(file_id));
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [1, 2, 3]);
 }
 
 #[test]
@@ -212,20 +241,20 @@ fn end_of_a_concurrent_fetch_does_not_replace_the_successors_reread() {
     assert!(!replica.get_local_copy(file_id).unwrap().is_pinned);
 }
 
-/// Node 0 shares a file with three copies and gets a receipt from node 1, which then hands over to node 2 while node 0
-/// is in another partition.
+/// Node 0 shares a file with four copies and gets receipts from nodes 1 and 3. Node 1 then hands over to node 2 while
+/// node 0 is in another partition.
 fn hand_over_pending_share() -> (Cluster, FileId, Disk) {
-    let mut cluster = Cluster::new("abc", 5);
+    let mut cluster = Cluster::new("abcd", 5);
     cluster.stop_node(2);
-    let file_id = cluster.begin_share(0, FILE_BYTES, 3);
+    let file_id = cluster.begin_share(0, FILE_BYTES, 4);
     cluster.finish_share(0, file_id);
     cluster.advance_clock(Duration::from_secs(1));
-    cluster.assert_pending(0, file_id, "2 of 3 devices");
+    cluster.assert_pending(0, file_id, "3 of 4 devices");
     let releaser_backup = cluster.nodes[1].disk.clone();
     cluster.nodes[0].partition = 1;
     cluster.start_node(2);
     cluster.run_command(1, Command::Unseed(file_id)).unwrap();
-    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 2]);
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 2, 3]);
     (cluster, file_id, releaser_backup)
 }
 
@@ -234,10 +263,10 @@ fn released_pin_does_not_count_beside_its_successor_and_is_replaced() {
     let (mut cluster, file_id, _) = hand_over_pending_share();
     (cluster.nodes[0].partition, cluster.nodes[1].partition) = (0, 1);
     cluster.advance_clock(TIMEOUT);
-    cluster.assert_pending(0, file_id, "2 of 3 devices");
+    cluster.assert_pending(0, file_id, "3 of 4 devices");
     cluster.nodes[1].partition = 0;
     cluster.wait_until_saved(0, file_id);
-    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2]);
+    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2, 3]);
 }
 
 #[test]
@@ -245,7 +274,7 @@ fn stale_receipt_does_not_exclude_its_issuer_from_placement() {
     let (mut cluster, file_id, _) = hand_over_pending_share();
     cluster.nodes[0].partition = 0;
     cluster.wait_until_saved(0, file_id);
-    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2]);
+    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2, 3]);
 }
 
 #[test]
@@ -254,5 +283,5 @@ fn restored_releaser_and_its_successor_count_as_two_copies() {
     (cluster.nodes[0].partition, cluster.nodes[1].disk) = (0, releaser_backup);
     cluster.start_node(1);
     cluster.wait_until_saved(0, file_id);
-    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2]);
+    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2, 3]);
 }
