@@ -21,7 +21,7 @@ pub(super) struct Contact {
     pub is_holder: bool,
     /// The device has sent a receipt for a pin during this collection.
     pub has_confirmed_pin: bool,
-    /// The pin that the device created to succeed this collection's requester.
+    /// The pin that the device created to succeed the requester, unless the requester has confirmed its own since.
     pub takeover_pin_id: Option<PinId>,
     pub is_unreachable: bool,
     pub status: Option<HolderStatus>,

@@ -191,9 +191,6 @@ impl Durability {
     pub(super) fn answer_requests(&mut self, file_id: FileId, state: FileState, context: Context) {
         for (peer, request) in self.requests.list_requests(file_id) {
             let status = self.derive_status(file_id, peer, &request, context);
-            if status == HolderStatus::Pinned {
-                self.restart_release_round(file_id, context.now);
-            }
             if status == HolderStatus::Verifying && self.copies[&file_id].is_checking_presence {
                 // The result of the check marks the file, so an interim reply would only add a message.
                 self.timers.schedule_timer(file_id, request.get_expiry_time());
@@ -211,6 +208,9 @@ impl Durability {
                     is_takeover: pin.is_some_and(|pin| pin.takeover == Some((peer, request.nonce))),
                 }
             });
+            if claim.is_some_and(|claim| claim.pin_id.is_some()) {
+                self.restart_release_round(file_id, context.now);
+            }
             let answer = Some((discriminant(&status), claim));
             if std::mem::replace(&mut self.requests.get_request(file_id, peer).last_answer, answer) != answer {
                 let nonce = request.nonce;

@@ -50,6 +50,8 @@ pub(super) struct Plan {
     /// A pin has disappeared. The remaining holders then count only if they answer, since the lost holder may have
     /// been the only one that knew of their absence.
     has_lost_pin: bool,
+    /// Carries [`Collection::has_successor`] across the pauses of a release.
+    has_successor: bool,
 }
 
 pub(super) fn get_required_copy_count(description: &FileDescription) -> usize {
@@ -101,6 +103,8 @@ impl Durability {
     pub(super) fn restart_release_round(&mut self, file_id: FileId, now: Duration) {
         let collection = self.plans.get_mut(&file_id).and_then(|plan| plan.collection.as_deref_mut());
         if let Some(collection) = collection.filter(|collection| collection.purpose.is_release()) {
+            // That device may count the successor too, so the takeover no longer replaces this pin.
+            collection.contacts.values_mut().for_each(|contact| contact.takeover_pin_id = None);
             collection.start_round(&mut self.rng, now);
             self.mark_file(file_id);
         }
@@ -168,8 +172,8 @@ impl Durability {
             let condition = (is_complete && holder_count < required_count).then_some((Purpose::Repair, SEARCH_TIMEOUT));
             let is_repair_due = self.debounce_condition(file_id, plan, condition, context.now).is_some();
             let release = plan.collection.as_deref().filter(|collection| collection.purpose == Purpose::Release);
-            let has_successor = release.is_some_and(Collection::has_replicas);
-            return Some(if is_repair_due && !has_successor { Purpose::Repair } else { Purpose::Release });
+            let has_replicas = release.is_some_and(Collection::has_replicas);
+            return Some(if is_repair_due && !has_replicas { Purpose::Repair } else { Purpose::Release });
         }
         plan.was_fully_replicated |= holder_count >= required_count;
         // A damaged holder is no source for others. It repairs its own copy, and the intact holders do the rest.
@@ -288,12 +292,16 @@ impl Durability {
     fn advance_collection(&mut self, file_id: FileId, state: FileState, plan: &mut Plan, context: Context) {
         let Some(collection) = plan.collection.as_deref_mut() else { return };
         collection.expire_contacts(context);
+        collection.has_successor |= plan.has_successor && collection.purpose == Purpose::Release;
         let purpose = collection.purpose;
         let is_finished = match purpose {
             Purpose::Save => self.advance_save(collection, state, context),
             Purpose::Repair => self.advance_repair(collection, plan.was_fully_replicated, context),
             Purpose::Release | Purpose::ReleaseSurplus => self.advance_release(collection, context),
         };
+        if purpose.is_release() {
+            plan.has_successor = collection.has_successor && !is_finished;
+        }
         // A release also pauses without contention, because it withholds its pin from some devices while it runs.
         let should_yield = purpose == Purpose::Release || self.queued_files.get_next_deadline().is_some();
         // The next attempt of a release would demand new rereads, so this one outlasts those that it has started.
@@ -330,7 +338,7 @@ impl Durability {
         let pinners = self.list_present_pinners(file_id, context);
         collection.query_holders(&pinners, context.now);
         let mut holders = BTreeSet::from([self.device_id]);
-        // A holder that is releasing its pin confirms nothing, but it keeps the pin until it has a successor.
+        // A holder that is releasing its pin may withhold it, but it keeps the pin until it has a successor.
         holders.extend(
             pinners
                 .iter()
@@ -358,9 +366,12 @@ impl Durability {
         let (file_id, required_count) = (collection.file_id, collection.required_copy_count);
         let mut holders = self.list_present_pinners(file_id, context);
         collection.query_holders(&holders, context.now);
-        // A member can admit any number of devices, so its statements alone must not release every other copy.
-        let is_surplus =
-            |tally: &Tally| tally.pinning_devices.len() >= required_count && tally.pinning_members.len() >= 2;
+        // A member can admit any number of devices, so its statements alone must not release every other copy,
+        // unless this device has already handed its pin over.
+        let min_member_count = if collection.has_successor { 1 } else { 2 };
+        let is_surplus = |tally: &Tally| {
+            tally.pinning_devices.len() >= required_count && tally.pinning_members.len() >= min_member_count
+        };
         // A takeover alone is not enough: across a partition, the other holder may hand over to the successor's clone.
         let count_missing_successors = |tally: &Tally, awaited_count| {
             let missing_count = usize::from(MIN_COPY_COUNT).saturating_sub(tally.pinning_devices.len() + awaited_count);

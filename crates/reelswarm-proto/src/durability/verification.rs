@@ -9,7 +9,7 @@ const VALIDITY_CAP: Duration = Duration::from_mins(5);
 /// Bounds the sustained rate at which expiry makes this device reread one copy.
 const REVERIFICATION_BYTES_PER_SECOND: u64 = 10_000_000;
 /// Separates the rereads of one copy that requests demand despite a valid verification. It is below the poll interval,
-/// because a releaser that waits confirms its own pin to no other releaser.
+/// because a releaser that waits withholds its own pin from some other releasers.
 const MIN_REREAD_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]

@@ -3,9 +3,7 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use reelswarm_proto::durability::{
-    Claim, DurabilityMessage, HolderStatus, Nonce, Operation, PinId, Receipt, ReceiptScope,
-};
+use reelswarm_proto::durability::{Claim, DurabilityMessage, HolderStatus, Nonce, PinId, Receipt, ReceiptScope};
 use reelswarm_proto::replica::{Command, ControlMessage, Event, Replica, ReplicaError};
 
 use crate::cluster::{Cluster, FILE_BYTES, STEP};

@@ -69,6 +69,27 @@ fn handover_finds_two_successors_while_the_other_holder_is_unreachable() {
 }
 
 #[test]
+fn releaser_that_was_counted_beside_its_successor_keeps_its_pin() {
+    for rng_seed in 0..6 {
+        let mut cluster = Cluster::new("abcd", rng_seed);
+        let file_id = cluster.begin_share(0, FILE_BYTES, 3);
+        cluster.finish_share(0, file_id);
+        cluster.wait_until_saved(0, file_id);
+        cluster.wait_until_converged();
+        let other_holders = cluster.list_pinners(file_id).split_off(1);
+        other_holders.iter().for_each(|&index| cluster.nodes[index].partition = 1);
+        cluster.submit_command(0, Command::Unseed(file_id));
+        cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 4);
+        cluster.nodes.iter_mut().for_each(|node| node.partition = 0);
+        cluster.submit_command(other_holders[0], Command::Unseed(file_id));
+        for _ in 0..TIMEOUT.as_millis() / STEP.as_millis() {
+            cluster.run_step();
+            assert!(cluster.list_pinners(file_id).len() >= 3, "rng_seed={rng_seed}");
+        }
+    }
+}
+
+#[test]
 fn unseeded_pin_is_served_until_a_successor_exists() {
     let mut cluster = Cluster::new("abc", 1);
     let (file_id, replica) = cluster.save_file(0);
