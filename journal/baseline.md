@@ -46,11 +46,11 @@ Alternate runs on one host for the crowds (`583c8ba`), and on another, with much
 The peak hour looked worse, with a median fetch of 47 s (19 to 52) against 20 s (14 to 48). With equal seeds there was
 [no such difference](crowd-scheduler.md#several-files-at-once).
 
-## Against the release
+## Against `f14b479`
 
-Alternate runs on one host, at `f14b479`. The release's runs at `small` shared the host with other benchmarks.
+Alternate runs on one host. The later commit's runs at `small` shared the host with other benchmarks.
 
-| Work | `baseline` | Release |
+| Work | `baseline` | `f14b479` |
 |---|---|---|
 | `small`, p99 | 1.630, 1.185, 1.185 | 1.160, 1.159, 1.157 |
 | `large`, p50 | 1.161, 1.154, 1.155 | 1.098, 1.100, 1.100 |
@@ -59,3 +59,12 @@ Alternate runs on one host, at `f14b479`. The release's runs at `small` shared t
 | `large`, host CPU | 97%, 94%, 95% | 52%, 57%, 55% |
 | 2 GB on 2 cores | 15.6, 8.7, 9.0 s | 4.7, 4.7, 4.5 s |
 | 2 GB on 32 cores | 1.70, 1.65, 1.70 s | 1.13, 1.11, 1.14 s |
+
+## Against the release
+
+| Work | Commit | `baseline` | That commit |
+|---|---|---|---|
+| `small`, p99, alternately | `70eddb1` | 1.163, 1.851, 1.181 | 1.150, 1.150, 1.148 |
+| 2 GB on 2 cores, alternately | `70eddb1` | Cut off by my time limit, 6.26, 6.27 s | 4.80, 4.79, 4.67 s |
+| 2 GB on 8 cores, alternately | `70eddb1` | 2.30, 2.22, 2.29 s | 1.68, 1.49, 1.73 s |
+| `large`, p99 | `97ba9ee` | Not repeated | 1.119 |

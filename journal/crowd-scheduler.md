@@ -150,7 +150,7 @@ window of 8 claims beside 11 uploads downloaded at 8/11 of the link, and its rat
 Real sockets at 400 Mbit/s without delay, 24 fetchers, did not confirm a gain: 1.071 / 1.081 and 1.064 / 1.078 with
 20 ms, and 1.054 / 1.064 in one run with 150 ms. The harm in the simulator is to flows with delay, which the testbed
 cannot add at that rate. A minimum of 9 pieces instead of 6 gave 1.061 / 1.068 against 1.081 / 1.089 for 35 GB, with
-three times the drops, and was not taken.
+three times the drops, and was not taken. Runs on [separate machines](separate-machines.md#results) later raised the window to 50 ms.
 
 ## Slow and frozen seeders
 

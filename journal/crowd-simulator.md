@@ -30,5 +30,5 @@ p50 / p99 of 266 fetchers: 1.143 / 1.171 real and 1.129 / 1.155 simulated with 3
 ## Wrong guess
 
 Lanes were first one flow. A gigabit crowd then gave 1.64 to 1.82, because one flow with delay recovers slowly from each
-loss. The flow now stands for 3 or 12 connections. It is loss-based, like macOS; BBR is not modelled. No real run has
-checked the model with gigabit links and delay together.
+loss. The flow now stands for 3 or 12 connections. It is loss-based, like macOS; BBR is not modelled. With gigabit links and
+delay together, [real daemons were slower](separate-machines.md#results).

@@ -123,3 +123,23 @@ Each bug was enabled alone, and the test beside it failed.
 The tests of the later fixes were run once with all of those fixes disabled together, and each failed.
 So did those of the three holes in the reread.
 `restored_releaser_and_its_successor_count_as_two_copies` fails with inherited pin IDs, at `ccd6be6`.
+
+## A clone as the second successor
+
+A handover ended on one takeover receipt. The safety argument assumed that a device has one pin record, which is false for a cloned
+data directory, and the [fault test lost a saved file](fault-testing.md#two-handovers-to-a-device-and-its-clone). The reviews and the
+simulator had missed it; the simulator counts pins by machine, not by device ID.
+
+| Option | Result |
+|---|---|
+| Call it two faults, and so beyond the promise | Rejected: the manual tells users to stop a clone |
+| Let one of the holders keep the single receipt | Reasoned: it can still hand over to a clone of the other holder's successor |
+| Partition the devices among a file's pins | Reasoned: a format change, and no successor in a small group |
+| A takeover and a confirmed pin on a second device | Concurrent releasers refused each other for 15 s at a time, and the random handover test failed its check for enough handovers |
+| Also, a releaser confirms its pin to devices that precede it, and restarts its round (`7b8c602`) | The replica tests passed. The simulator and a review both found that a file with three copies fell to two: a releaser was counted beside its successor, and then used the takeover |
+| **Also, confirming its own pin voids the releaser's takeover** (`97ba9ee`) | Chosen |
+
+The cost is a reread by the other holders at each handover, and a second transfer if none of them answers. Neither was timed. The
+simulated `seed` storm of 1,000 devices sends 5.29 kB/s at p99 (5.22 to 5.43), against 5.37 (5.18 to 5.42) before.
+
+Two replica fixtures relied on a release against one receipt. Each got a fourth node, and a model that did not write the change found them as strict.

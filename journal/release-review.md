@@ -4,7 +4,7 @@
 
 After a release, the stored formats have to last, and tests find only the faults that their authors imagined. So a model
 that did not write the code reviewed it. This is not an external audit. The outcomes in the first table are those at `583c8ba`;
-a [second review](#second-review) followed.
+a [second](#second-review) and a [third review](#third-review) followed, and closed most of what is open here.
 
 ## Method
 
@@ -109,3 +109,31 @@ write of a small file are each written twice, in different crates.
 
 No test that predates this review was weakened. The tests of the flood allowance and of a restored inviter were replaced along
 with their mechanisms.
+
+## Third review
+
+Two more models read all source except most tests at `b1c8ca1`, now including the simulators and benchmarks. Another read the fixes and
+reproduced four of its findings. The open findings of the second review were closed first:
+
+| Finding | Outcome |
+|---|---|
+| A job for an unknown file cannot be cancelled | It can, unless the entry or a complete copy exists. A durable record before each publication would be exact too, but a full disk would then fail the job |
+| A resumed manifest step hashes whatever is there | The job records a fingerprint of its output without `ascmhl`. The digest cannot serve, since an interrupted manifest changes a directory |
+| A crash leaves a manifest that the chain does not list | The next write deletes it, or refuses if another tool wrote it |
+| Exit code 3 before the output appears | The client waits while the daemon answers. A suspended daemon can still cause it |
+| The clock helper, XML escaping, the atomic write and three token buckets | One of each |
+
+| Severity | New finding | Outcome |
+|---|---|---|
+| Medium | `drain` said "can be retired" during sealing, and with a restored database | Fixed. My first fix still accepted an isolated device, and its test ended in exactly that state |
+| Medium | An outage of the store ended a scrub pass as if it were complete | Fixed |
+| Medium | libtorrent had 2 disk threads instead of its default 10, and its seeder's hashing was timed against the manual's word | Fixed and measured again. With 10 threads it was no faster |
+| Medium | No real run supported the simulated 60 GB figure | [Measured](separate-machines.md), which changed the mesh window |
+| Medium | The simulator's forged admission was malformed, so it never tested authority. Rereads never ended in the large group | Fixed; no violation appeared |
+| Medium, in a fix | The check for unlisted manifests ran after nested histories were written | Fixed |
+| Low | Tags were trimmed in some places; two sets of unsafe characters and two minimum prefix lengths had diverged | One of each |
+| Low | `at-risk` held the replica's lock for all files | It takes 256 at a time. `remove` still holds it for all of a member's copies |
+| Low | A `seed`, `unseed` or `drain` that fails on a full disk takes effect later | Open; documented |
+
+Dead fields and exports were removed, and five files were split. `control` and `transfer` still import each other. Live files and short
+lists still have separate resolvers: the first searches a snapshot without allocating.
