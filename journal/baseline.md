@@ -67,4 +67,5 @@ Alternate runs on one host. The later commit's runs at `small` shared the host w
 | `small`, p99, alternately | `70eddb1` | 1.163, 1.851, 1.181 | 1.150, 1.150, 1.148 |
 | 2 GB on 2 cores, alternately | `70eddb1` | Cut off by my time limit, 6.26, 6.27 s | 4.80, 4.79, 4.67 s |
 | 2 GB on 8 cores, alternately | `70eddb1` | 2.30, 2.22, 2.29 s | 1.68, 1.49, 1.73 s |
+| `small`, p99, alternately | `97ba9ee` | 1.171, 1.213, 1.211 | 1.151, 1.151, 1.173 |
 | `large`, p99 | `97ba9ee` | Not repeated | 1.119 |

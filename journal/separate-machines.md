@@ -51,5 +51,6 @@ I had [chosen 20 ms in the simulator](crowd-scheduler.md#gigabit-links). Its p99
 
 ## Decision
 
-The mesh window holds 50 ms. It costs 0.02 at p50 with site links of 1 Gbit/s. 100 ms has no real result: my script restarted the inviter
+The mesh window holds 50 ms. It costs 0.02 at p50 with site links of 1 Gbit/s, and the last of 800 simulated fetchers of 60 GB
+needs 531 s instead of 519. 100 ms has no real result: my script restarted the inviter
 while the others were joining, which spoiled that series. Real sleep, switches, network interfaces and macOS remain untested.
