@@ -118,6 +118,7 @@ Two defects of the job queue were found in logs and by reading. No run has trigg
 | `f14b479` | 2,051 s | 1,211 | 2,869 | 193 s | 11.1 s | **Failed**: one violation of `job_outputs` (below) |
 | `1d92fb3` | 1,890 s | 1,005 | 2,202 | 190 s | 10.5 s | Passed |
 | `70eddb1` | 2,068 s | 1,038 | 2,299 | 188 s | 17.6 s | **Failed**: [one saved file was lost](#two-handovers-to-a-device-and-its-clone) |
+| `97ba9ee` | 2,087 s | 1,211 | 2,790 | 195 s | 20.4 s | Passed |
 
 On `583c8ba`, the extended workload had a slowest convergence that
 is more than three times as long. In that round no daemon was `ready` at the heal, and the crowd's file was a large
@@ -163,6 +164,22 @@ The history does not record the clone's store, so its takeover is inferred. Four
 both handovers. A successor prevents a second takeover only through its own pin record, which a clone lacks, and a releaser
 does not ask the other holder. So both pins moved to one device ID, against I11. With only the clone discarded, the
 reproduction repaired the file. The loss needed the second fault, and the tool counts a device and its clone as one machine.
+
+Since `7b8c602`, a handover needs fresh receipts from two device IDs, one of them for the takeover. So that concurrent releasers
+can finish, a releaser confirms its pin to devices of higher affinity and then draws a new nonce. A review of that commit
+found three defects, and its fault run was stopped after a minute. `97ba9ee` fixes them:
+
+| Defect | Fix |
+|---|---|
+| With three copies, another releaser or a save could count a releaser beside its successor. The handover then left two pins. The simulator confirmed this | Confirming the pin voids the takeover |
+| A release that paused forgot its takeover, and could not end if the other pins belonged to one member | After a takeover, N pins of one member suffice |
+| A request for a pinned file with an unresolved epoch restarted the round in an infinite loop | Only a receipt for the pin restarts the round, and it closes the request |
+
+A releaser still forgets a takeover if it restarts, or draws a nonce while the receipt is in flight. It then keeps its pin until
+it finds another successor or N pins of two members. The checker, the workload and the seed are unchanged.
+
+The run on `97ba9ee` passed all 33 checks, with four cloned disks, and 10,000 simulator seeds pass. Earlier runs passed with the
+defect too, so the evidence for the fixes is the regression tests in `handover.rs`, which fail on `70eddb1` and `7b8c602`.
 
 ## The descriptor test
 
