@@ -143,3 +143,5 @@ The cost is a reread by the other holders at each handover, and a second transfe
 simulated `seed` storm of 1,000 devices sends 5.29 kB/s at p99 (5.22 to 5.43), against 5.37 (5.18 to 5.42) before.
 
 Two replica fixtures relied on a release against one receipt. Each got a fourth node, and a model that did not write the change found them as strict.
+
+Open: the flag that waives the two-member rule after a takeover outlives a cancelled release until the daemon restarts. It never lowers the number of pins.
