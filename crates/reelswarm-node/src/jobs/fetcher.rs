@@ -71,7 +71,8 @@ impl Fetcher for SwarmFetcher {
     }
 
     async fn may_have_fetched(&self, file_id: FileId) -> bool {
-        // Power loss can discard the entry, but the copy is synced before a publication.
+        // Power loss can discard the entry, but the copy is synced before a publication. `get_copy_summary` would
+        // report an unreadable copy as incomplete.
         let store = self.control.store().clone();
         !matches!(get_expected_content(&self.control, file_id), Ok(None))
             || run_blocking(move || store.open_copy(file_id))

@@ -94,12 +94,12 @@ async fn run_pass(control: &Control, last_file_id: Option<FileId>, bytes_per_sec
     let (mut report, mut last_write_time) = (ScrubReport::default(), Instant::now());
     for file_id in list_complete_copies(control).into_iter().filter(|file_id| Some(*file_id) > last_file_id) {
         for _ in 0..MAX_ATTEMPT_COUNT {
+            let Err(error) = scrub_copy(control, file_id, bytes_per_second, &mut report).await else { break };
+            tracing::warn!(%file_id, %error, "cannot scrub a copy");
             // During an outage every remaining copy would fail at once, and stay unread until the next pass.
             while control.report_free_space().await.is_err() {
                 sleep(FREE_SPACE_INTERVAL).await;
             }
-            let Err(error) = scrub_copy(control, file_id, bytes_per_second, &mut report).await else { break };
-            tracing::warn!(%file_id, %error, "cannot scrub a copy");
         }
         if last_write_time.elapsed() >= PROGRESS_WRITE_INTERVAL {
             ScrubProgress::Running { last_file_id: Some(file_id) }.save(control).await;
