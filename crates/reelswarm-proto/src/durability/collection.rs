@@ -55,8 +55,6 @@ pub(super) struct Collection {
     pub search: Search,
     /// The present round began before the `Share` existed, so its requests may have expired without a receipt.
     pub is_offer_round: bool,
-    /// Some device has issued a takeover receipt for this pin, in this collection or an earlier one.
-    pub has_successor: bool,
     /// The requester's complete pin, if it counts toward the purpose.
     pub own_pin_id: Option<PinId>,
     /// The value of `own_pin_id` when `nonce` was drawn.
@@ -82,7 +80,6 @@ impl Collection {
             contacts: BTreeMap::new(),
             search: Search::default(),
             is_offer_round: false,
-            has_successor: false,
             own_pin_id: None,
             prior_own_pin_id: None,
             nonce: Nonce(rng.random()),
@@ -179,7 +176,6 @@ impl Collection {
             nonce,
         };
         let claim = receipt.and_then(|receipt| receipt.verify_claim(peer, scope));
-        self.has_successor |= claim.is_some_and(|claim| claim.is_takeover && claim.pin_id.is_some());
         contact.record_reply(status, claim, self.size_bytes, context.now);
     }
 

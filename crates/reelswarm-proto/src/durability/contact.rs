@@ -115,7 +115,7 @@ impl Contact {
         (self.is_unreachable, self.unanswered_since, self.last_reply_time) = (false, None, now);
         self.has_confirmed_pin |= self.get_pin_id().is_some();
         self.is_holder |= self.get_pin_id().is_some();
-        if claim.is_some_and(|claim| claim.is_takeover) {
+        if self.selection_count > 0 && claim.is_some_and(|claim| claim.is_takeover) {
             self.takeover_pin_id = self.get_pin_id();
         }
         // A replica that restarts is syncing for a moment, and then resumes with the pieces that it has.

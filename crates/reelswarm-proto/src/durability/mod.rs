@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - A receipt leaves only as [`Output::SendAfterWrite`], so everything that it claims is on disk first.
-//! - A pin of a file that is not retracted ends only in `policy::advance_release`, against receipts.
+//! - A pin of a file that is not retracted ends only in `release::advance_release`, against receipts.
 //! - A release counts only receipts for a nonce that was drawn after this device last confirmed its own pin.
 
 mod absence;
@@ -21,6 +21,7 @@ mod policy;
 mod queries;
 mod quota;
 mod records;
+mod release;
 mod share_status;
 mod shares;
 mod status;
@@ -114,6 +115,7 @@ pub(crate) struct Durability {
     dirty_keys: BTreeSet<RecordKey>,
     /// The keys of the outstanding write.
     writing_keys: BTreeSet<RecordKey>,
+    has_unwritten_successor: bool,
 
     is_draining: bool,
     copies: BTreeMap<FileId, CopyState>,
@@ -174,6 +176,7 @@ impl Durability {
             next_checkpoint_time: now + MIN_CHECKPOINT_INTERVAL,
             dirty_keys: BTreeSet::new(),
             writing_keys: BTreeSet::new(),
+            has_unwritten_successor: false,
             is_draining: device.is_draining,
             used_bytes: copies.values().map(|copy| copy.record.size_bytes).sum(),
             marked_files: copies.keys().copied().collect(),
@@ -327,6 +330,7 @@ impl Durability {
         self.timers.cancel_timer(file_id);
         let state = context.log.get_file_state(file_id);
         self.prune_share_record(file_id, context.log);
+        self.prune_successors(file_id);
         self.apply_file_state(file_id, state, context);
         self.accept_requests(file_id, state, context);
         self.advance_plan(file_id, state, context);

@@ -8,7 +8,7 @@ use rand::RngExt;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileDescription, FileState, MAX_COPY_COUNT, MIN_COPY_COUNT};
 
-use super::collection::{Collection, Purpose, Tally};
+use super::collection::{Collection, Purpose};
 use super::contact::Contact;
 use super::placement::{Demand, compute_affinity};
 use super::{Context, Durability, DurabilityMessage, HolderStatus, Operation, Output};
@@ -50,8 +50,6 @@ pub(super) struct Plan {
     /// A pin has disappeared. The remaining holders then count only if they answer, since the lost holder may have
     /// been the only one that knew of their absence.
     has_lost_pin: bool,
-    /// Carries [`Collection::has_successor`] across the pauses of a release.
-    has_successor: bool,
 }
 
 pub(super) fn get_required_copy_count(description: &FileDescription) -> usize {
@@ -91,23 +89,6 @@ fn is_preferred_holder(file_id: FileId, other_holders: &[DeviceId], copy_count: 
 impl Durability {
     pub(super) fn get_collection(&self, file_id: FileId) -> Option<&Collection> {
         self.plans.get(&file_id)?.collection.as_deref()
-    }
-
-    /// A releaser confirms its pin only to devices that precede it, so one of two concurrent releasers can finish.
-    pub(super) fn should_withhold_pin(&self, file_id: FileId, peer: DeviceId) -> bool {
-        self.get_collection(file_id).is_some_and(|collection| collection.purpose.is_release())
-            && compute_affinity(file_id, peer) < compute_affinity(file_id, self.device_id)
-    }
-
-    /// Another device may rely on a pin that was just confirmed, so only later receipts may release it.
-    pub(super) fn restart_release_round(&mut self, file_id: FileId, now: Duration) {
-        let collection = self.plans.get_mut(&file_id).and_then(|plan| plan.collection.as_deref_mut());
-        if let Some(collection) = collection.filter(|collection| collection.purpose.is_release()) {
-            // That device may count the successor too, so the takeover no longer replaces this pin.
-            collection.contacts.values_mut().for_each(|contact| contact.takeover_pin_id = None);
-            collection.start_round(&mut self.rng, now);
-            self.mark_file(file_id);
-        }
     }
 
     pub(super) fn advance_plan(&mut self, file_id: FileId, state: FileState, context: Context) {
@@ -158,7 +139,7 @@ impl Durability {
             self.review_standby(file_id, plan, context);
             return None;
         }
-        let (is_complete, should_release) = (copy.is_complete, copy.record.is_release_requested || self.is_draining);
+        let (is_complete, should_release) = (copy.is_complete, self.should_release_pin(file_id));
         let pinners = list_other_pinners(file_id, context);
         let predecessor_id = copy.record.pin.and_then(|pin| pin.takeover).map(|(device_id, _)| device_id);
         let is_lost = |device_id: &DeviceId| !pinners.contains(device_id) && Some(*device_id) != predecessor_id;
@@ -211,7 +192,7 @@ impl Durability {
         Some(purpose)
     }
 
-    fn list_present_pinners(&self, file_id: FileId, context: Context) -> Vec<DeviceId> {
+    pub(super) fn list_present_pinners(&self, file_id: FileId, context: Context) -> Vec<DeviceId> {
         let mut device_ids = list_other_pinners(file_id, context);
         device_ids.retain(|&device_id| !self.absence.is_absent(device_id));
         device_ids
@@ -292,16 +273,12 @@ impl Durability {
     fn advance_collection(&mut self, file_id: FileId, state: FileState, plan: &mut Plan, context: Context) {
         let Some(collection) = plan.collection.as_deref_mut() else { return };
         collection.expire_contacts(context);
-        collection.has_successor |= plan.has_successor && collection.purpose == Purpose::Release;
         let purpose = collection.purpose;
         let is_finished = match purpose {
             Purpose::Save => self.advance_save(collection, state, context),
             Purpose::Repair => self.advance_repair(collection, plan.was_fully_replicated, context),
             Purpose::Release | Purpose::ReleaseSurplus => self.advance_release(collection, context),
         };
-        if purpose.is_release() {
-            plan.has_successor = collection.has_successor && !is_finished;
-        }
         // A release also pauses without contention, because it withholds its pin from some devices while it runs.
         let should_yield = purpose == Purpose::Release || self.queued_files.get_next_deadline().is_some();
         // The next attempt of a release would demand new rereads, so this one outlasts those that it has started.
@@ -358,43 +335,5 @@ impl Durability {
             context,
         );
         missing_count == 0
-    }
-
-    /// Releases the pin against fresh receipts for a takeover and one more device's pin, or for enough other pins.
-    /// Returns whether the collection is over. `docs/formats/durability.md` has the safety argument.
-    fn advance_release(&mut self, collection: &mut Collection, context: Context) -> bool {
-        let (file_id, required_count) = (collection.file_id, collection.required_copy_count);
-        let mut holders = self.list_present_pinners(file_id, context);
-        collection.query_holders(&holders, context.now);
-        // A member can admit any number of devices, so its statements alone must not release every other copy,
-        // unless this device has already handed its pin over.
-        let min_member_count = if collection.has_successor { 1 } else { 2 };
-        let is_surplus = |tally: &Tally| {
-            tally.pinning_devices.len() >= required_count && tally.pinning_members.len() >= min_member_count
-        };
-        // A takeover alone is not enough: across a partition, the other holder may hand over to the successor's clone.
-        let count_missing_successors = |tally: &Tally, awaited_count| {
-            let missing_count = usize::from(MIN_COPY_COUNT).saturating_sub(tally.pinning_devices.len() + awaited_count);
-            missing_count.max(usize::from(!tally.has_takeover))
-        };
-        let is_sufficient = |tally: &Tally| is_surplus(tally) || count_missing_successors(tally, 0) == 0;
-        if collection.confirm_receipts(is_sufficient, &mut self.rng, context).is_some() {
-            self.update_record(file_id, |record| record.pin = None);
-            self.needs_quota_check = true;
-            return true;
-        }
-        let (tally, awaited_count) =
-            (collection.tally_receipts(context.log), collection.count_awaited_holders(context.now));
-        let may_be_surplus =
-            is_surplus(&tally) || (awaited_count > 0 && tally.pinning_devices.len() + awaited_count >= required_count);
-        if collection.purpose == Purpose::ReleaseSurplus {
-            return !may_be_surplus;
-        }
-        let replica_count = if may_be_surplus { 0 } else { count_missing_successors(&tally, awaited_count) };
-        holders.extend(tally.pinning_devices);
-        let demand =
-            Demand { replica_count, operation: Operation::Takeover, needs_receipts: may_be_surplus, holders: &holders };
-        self.meet_demand(collection, &demand, context);
-        false
     }
 }

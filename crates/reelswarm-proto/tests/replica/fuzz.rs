@@ -69,6 +69,25 @@ fn mutated_records_are_rejected_or_loaded_without_a_panic() {
     assert!((100..900).contains(&rejection_count), "rejection_count={rejection_count}");
 }
 
+/// Answers the latest request of node 0 as `sender`, twice, because a pin counts only under two successive nonces.
+pub fn inject_receipts(cluster: &mut Cluster, sender: usize, sign_receipt: impl Fn(&Cluster, ReceiptScope) -> Receipt) {
+    for _ in 0..2 {
+        let request = cluster.sent_messages.iter().rev().find_map(|message| match message {
+            (0, ControlMessage::Durability(DurabilityMessage::Request { file_id, nonce, .. })) => {
+                Some((*file_id, *nonce))
+            }
+            _ => None,
+        });
+        let (file_id, nonce) = request.unwrap();
+        let scope = ReceiptScope { group_id: cluster.group_id, requester: cluster.get_device_id(0), file_id, nonce };
+        let receipt = Some(sign_receipt(cluster, scope));
+        let reply = DurabilityMessage::Reply { file_id, nonce, status: HolderStatus::Pinned, receipt };
+        let bytes = ControlMessage::Durability(reply).to_bytes();
+        cluster.send_event(0, Event::Message { peer: cluster.get_device_id(sender), bytes });
+        cluster.advance_clock(STEP * 10);
+    }
+}
+
 #[test]
 fn pin_is_released_only_for_a_takeover_receipt_with_the_right_signer_and_scope() {
     // With one of three holders stopped, the other holder and a successor are no surplus.
@@ -93,25 +112,11 @@ fn pin_is_released_only_for_a_takeover_receipt_with_the_right_signer_and_scope()
         (1, 0, None, Claim { is_takeover: false, ..claim }, false),
         (1, 0, None, claim, true),
     ] {
-        // A pin counts once it is confirmed under two successive nonces.
-        for _ in 0..2 {
-            let request = cluster.sent_messages.iter().rev().find_map(|message| match message {
-                (0, ControlMessage::Durability(DurabilityMessage::Request { nonce, .. })) => Some(*nonce),
-                _ => None,
-            });
-            let (nonce, requester) = (request.unwrap(), cluster.get_device_id(requester));
-            let scope =
-                ReceiptScope { group_id: cluster.group_id, requester, file_id, nonce: wrong_nonce.unwrap_or(nonce) };
-            let receipt = Some(Receipt::sign(&cluster.nodes[signer].identity.signing_key, scope, claim));
-            let reply = ControlMessage::Durability(DurabilityMessage::Reply {
-                file_id,
-                nonce,
-                status: HolderStatus::Pinned,
-                receipt,
-            });
-            cluster.send_event(0, Event::Message { peer: cluster.get_device_id(1), bytes: reply.to_bytes() });
-            cluster.advance_clock(STEP * 10);
-        }
+        let requester_id = cluster.get_device_id(requester);
+        inject_receipts(&mut cluster, 1, |cluster, scope| {
+            let scope = ReceiptScope { requester: requester_id, nonce: wrong_nonce.unwrap_or(scope.nonce), ..scope };
+            Receipt::sign(&cluster.nodes[signer].identity.signing_key, scope, claim)
+        });
         let case = (signer, requester, wrong_nonce, claim);
         assert_eq!(cluster.list_pinners(file_id).contains(&0), !is_valid, "{case:?}");
     }

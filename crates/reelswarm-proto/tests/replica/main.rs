@@ -9,3 +9,4 @@ mod node;
 mod repair;
 mod saving;
 mod storage;
+mod successors;
