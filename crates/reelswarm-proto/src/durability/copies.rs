@@ -28,6 +28,8 @@ pub(super) struct CopyState {
     pub is_unrecorded: bool,
     /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
     pub is_provisional: bool,
+    /// Until when a provisional copy is kept without a request.
+    pub resume_deadline: Duration,
     /// Until when the running fetch counts as a verification: it created the copy and has not been interrupted, so it
     /// hashes every piece. Any other fetch reuses stored pieces without reading them.
     first_fetch_deadline: Option<Duration>,
@@ -345,12 +347,16 @@ impl Durability {
             || self.requests.has_accepted_request(file_id))
     }
 
-    pub(super) fn delete_obsolete_copy(&mut self, file_id: FileId, state: FileState) {
+    pub(super) fn delete_obsolete_copy(&mut self, file_id: FileId, state: FileState, now: Duration) {
         let Some(copy) = self.copies.get(&file_id) else { return };
+        let may_resume = now < copy.resume_deadline;
+        if may_resume {
+            self.timers.schedule_timer(file_id, copy.resume_deadline);
+        }
         // A complete copy of an abandoned offer matched a `Share` that this log has yet to receive.
         let is_obsolete = state == FileState::Retracted
             || (state == FileState::Abandoned && !copy.is_complete)
-            || (copy.is_provisional && !copy.record.is_seeded);
+            || (copy.is_provisional && !copy.record.is_seeded && !may_resume);
         if is_obsolete && self.is_evictable(file_id, copy) {
             self.delete_copy(file_id);
         }

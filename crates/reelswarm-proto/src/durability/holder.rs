@@ -57,7 +57,7 @@ pub(super) struct RequestTable {
 
 impl RequestTable {
     /// Returns `false` if a limit is reached.
-    pub fn insert_request(
+    fn insert_request(
         &mut self,
         file_id: FileId,
         peer: DeviceId,
@@ -125,7 +125,29 @@ impl RequestTable {
 }
 
 impl Durability {
-    pub(super) fn refuse_request(&mut self, file_id: FileId, peer: DeviceId, nonce: Nonce, refusal: Refusal) {
+    pub(super) fn handle_request(
+        &mut self,
+        file_id: FileId,
+        peer: DeviceId,
+        nonce: Nonce,
+        size_bytes: u64,
+        operation: Operation,
+        now: Duration,
+    ) {
+        let was_accepted =
+            self.requests.list_requests(file_id).iter().any(|(id, request)| *id == peer && request.is_accepted);
+        if was_accepted && !operation.requests_pin() {
+            // A requester that has restarted probes its replica before it repeats the request.
+            self.copies.entry(file_id).and_modify(|copy| copy.resume_deadline = now + REQUEST_LIFETIME);
+        }
+        if self.requests.insert_request(file_id, peer, nonce, size_bytes, operation, now) {
+            self.mark_file(file_id);
+        } else {
+            self.refuse_request(file_id, peer, nonce, Refusal::Busy);
+        }
+    }
+
+    fn refuse_request(&mut self, file_id: FileId, peer: DeviceId, nonce: Nonce, refusal: Refusal) {
         let status = HolderStatus::Refused(refusal);
         self.outputs.push(Output::Send(peer, DurabilityMessage::Reply { file_id, nonce, status, receipt: None }));
     }
@@ -256,7 +278,7 @@ impl Durability {
         } else if !self.requests.has_accepted_request(file_id) && !copy.is_some_and(|copy| copy.is_pinned()) {
             HolderStatus::Available {
                 free_bytes: self.get_available_bytes(),
-                has_copy: is_complete || copy.is_some_and(|copy| copy.lease_count > 0),
+                has_copy: is_complete || copy.is_some_and(|copy| copy.lease_count > 0 || copy.is_provisional),
                 fetch_count: self.fetches.len() as u32,
             }
         } else if is_complete {

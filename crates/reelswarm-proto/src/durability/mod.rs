@@ -247,11 +247,7 @@ impl Durability {
     pub fn handle_message(&mut self, peer: DeviceId, message: DurabilityMessage, context: Context) {
         match message {
             DurabilityMessage::Request { file_id, nonce, size_bytes, operation } => {
-                if self.requests.insert_request(file_id, peer, nonce, size_bytes, operation, context.now) {
-                    self.mark_file(file_id);
-                } else {
-                    self.refuse_request(file_id, peer, nonce, Refusal::Busy);
-                }
+                self.handle_request(file_id, peer, nonce, size_bytes, operation, context.now);
             }
             DurabilityMessage::Reply { file_id, nonce, status, receipt } => {
                 if let Some(collection) = self.plans.get_mut(&file_id).and_then(|plan| plan.collection.as_mut()) {
@@ -337,7 +333,7 @@ impl Durability {
         self.prune_unannounced_pins(file_id, context);
         self.update_fetch(file_id, state, context.now);
         self.answer_requests(file_id, state, context);
-        self.delete_obsolete_copy(file_id, state);
+        self.delete_obsolete_copy(file_id, state, context.now);
 
         let (announced, actual) =
             (context.log.get_holding(self.device_id, file_id), self.derive_holding(file_id, state));

@@ -303,3 +303,37 @@ fn first_probe_batch_saves_a_share_when_only_two_other_devices_run() {
         assert!(cluster.wait_until_saved(0, file_id) < Duration::from_secs(1));
     }
 }
+
+#[test]
+fn replica_keeps_its_pieces_when_the_requester_restarts() {
+    for is_handover in [false, true] {
+        let mut cluster = Cluster::new("abcd", 1);
+        let file_id = if is_handover { cluster.save_file(0).0 } else { cluster.begin_share(0, FILE_BYTES, 2) };
+        cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = FILE_BYTES / 20);
+        if is_handover {
+            cluster.run_command(0, Command::Unseed(file_id)).unwrap();
+        } else {
+            cluster.finish_share(0, file_id);
+        }
+        cluster.advance_clock(Duration::from_secs(15));
+        let initial_pinners = cluster.list_pinners(file_id);
+        cluster.start_node(0);
+        let elapsed_time = cluster.wait_until(|cluster| cluster.list_pinners(file_id) != initial_pinners);
+        assert!(elapsed_time < Duration::from_secs(10), "is_handover={is_handover}, elapsed_time={elapsed_time:?}");
+    }
+}
+
+#[test]
+fn replica_deletes_its_pieces_when_the_restarted_requester_chooses_another_device() {
+    let mut cluster = Cluster::new("aab", 1);
+    cluster.stop_node(2);
+    cluster.nodes[1].fetch_bytes_per_second = FILE_BYTES / 20;
+    let file_id = cluster.share_file(0);
+    cluster.wait_until(|cluster| cluster.nodes[1].disk.copies.contains_key(&file_id));
+    cluster.start_node(2);
+    cluster.wait_until_converged();
+    cluster.start_node(0);
+    cluster.wait_until_saved(0, file_id);
+    cluster.advance_clock(TIMEOUT);
+    assert!(!cluster.nodes[1].disk.copies.contains_key(&file_id));
+}
