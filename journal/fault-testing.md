@@ -181,6 +181,9 @@ it finds another successor or N pins of two members. The checker, the workload a
 The run on `97ba9ee` passed all 33 checks, with four cloned disks, and 10,000 simulator seeds pass. Earlier runs passed with the
 defect too, so the evidence for the fixes is the regression tests in `handover.rs`, which fail on `70eddb1` and `7b8c602`.
 
+Its slowest convergence, 20.4 s, was no stuck daemon: new index digests kept appearing until 1.1 s before all were equal. The whole group
+had lost power 3 s before that heal, and one machine's quota had just been lowered, so the writes were probably repairs and handovers.
+
 ## The descriptor test
 
 It had been cut from 2,000 files to 400, on the guess that the product was too slow. At 2,000 it takes 29 CPU seconds in

@@ -144,4 +144,26 @@ simulated `seed` storm of 1,000 devices sends 5.29 kB/s at p99 (5.22 to 5.43), a
 
 Two replica fixtures relied on a release against one receipt. Each got a fourth node, and a model that did not write the change found them as strict.
 
-Open: the flag that waives the two-member rule after a takeover outlives a cancelled release until the daemon restarts. It never lowers the number of pins.
+## When one member's pins suffice
+
+A surplus pin is released only against the pins of two members. A handover that lost its takeover receipt can end only as such a
+release, so it waited forever if the successor and the other holder belonged to one member and no other device had space.
+
+| Option | Result |
+|---|---|
+| A flag in memory waives the rule after a takeover (`97ba9ee`) | A restart lost it, and it outlived a cancelled release and the successor's removal |
+| Store the takeover's nonce | Reasoned: a restored disk would revive a takeover that a confirmation has voided |
+| Store the devices that were asked to take over (`642decd`) | It fixed those cases. A review then reproduced three others that were still blocked after 3 simulated hours: a full disk loses the record, the successor hands over in turn, or another holder chose both successors |
+| **A requested release waives the rule after searching for 15 s** | Chosen. It needs no record, and each case ends within 30 s |
+
+My wrong guess was that the waiver had to be justified by history. Placement already accepts a second device of the same member when it is the only
+candidate, so a failed search permits nothing new. An automatic release never waives the rule.
+
+Writing the tests showed that any holder could set `is_takeover` without having been asked, and so bypass the rule. The claim now counts only from a
+device that the release selected.
+
+## A restart of the requester
+
+After a restart, a sharer or releaser probes with `Query`. That replaced its accepted request, and the replica deleted the partial copy. With 5 s
+of a simulated 20 s fetch left, the pin took another 20.2 s. The replica now keeps the pieces for 30 s and reports `has_copy`, so it is
+preferred among devices of equal location. Ignoring the `Query` instead would let a takeover finish under a nonce that nobody knows.

@@ -115,7 +115,6 @@ pub(crate) struct Durability {
     dirty_keys: BTreeSet<RecordKey>,
     /// The keys of the outstanding write.
     writing_keys: BTreeSet<RecordKey>,
-    has_unwritten_successor: bool,
 
     is_draining: bool,
     copies: BTreeMap<FileId, CopyState>,
@@ -176,7 +175,6 @@ impl Durability {
             next_checkpoint_time: now + MIN_CHECKPOINT_INTERVAL,
             dirty_keys: BTreeSet::new(),
             writing_keys: BTreeSet::new(),
-            has_unwritten_successor: false,
             is_draining: device.is_draining,
             used_bytes: copies.values().map(|copy| copy.record.size_bytes).sum(),
             marked_files: copies.keys().copied().collect(),
@@ -326,7 +324,6 @@ impl Durability {
         self.timers.cancel_timer(file_id);
         let state = context.log.get_file_state(file_id);
         self.prune_share_record(file_id, context.log);
-        self.prune_successors(file_id);
         self.apply_file_state(file_id, state, context);
         self.accept_requests(file_id, state, context);
         self.advance_plan(file_id, state, context);

@@ -33,15 +33,14 @@ impl Durability {
         !self.dirty_keys.is_empty()
     }
 
-    /// Whether a dirty record has the final state of a share, or a successor that is about to create its pin.
+    /// Whether a user is waiting for a dirty record: the final state of a share.
     pub fn has_urgent_records(&self) -> bool {
-        self.has_unwritten_successor || matches!(self.dirty_keys.last(), Some(RecordKey::Share(_)))
+        matches!(self.dirty_keys.last(), Some(RecordKey::Share(_)))
     }
 
     /// Encodes the dirty records for one write, whose result [`Self::finish_write`] must report.
     pub fn start_write(&mut self, now: Duration) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
         self.writing_keys = std::mem::take(&mut self.dirty_keys);
-        self.has_unwritten_successor = false;
         let encode_record = |key| match key {
             RecordKey::Device => Some(encode_value(&DeviceRecord {
                 uptime: self.get_uptime(now),

@@ -20,7 +20,7 @@ const COLLECTION_TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Applies while no request is in progress, so that thousands of shares that cannot be saved cost little CPU time.
 const IDLE_COLLECTION_TICK_INTERVAL: Duration = Duration::from_secs(4);
 /// A background collection that finds no replica for this long yields its slot.
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
 /// The mean delay before a background collection is repeated. It also lets new pins reach the log.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Lets the two holdings entries of a handover arrive in either order.
@@ -139,7 +139,7 @@ impl Durability {
             self.review_standby(file_id, plan, context);
             return None;
         }
-        let (is_complete, should_release) = (copy.is_complete, self.should_release_pin(file_id));
+        let (is_complete, should_release) = (copy.is_complete, copy.record.is_release_requested || self.is_draining);
         let pinners = list_other_pinners(file_id, context);
         let predecessor_id = copy.record.pin.and_then(|pin| pin.takeover).map(|(device_id, _)| device_id);
         let is_lost = |device_id: &DeviceId| !pinners.contains(device_id) && Some(*device_id) != predecessor_id;
@@ -282,8 +282,9 @@ impl Durability {
         // A release also pauses without contention, because it withholds its pin from some devices while it runs.
         let should_yield = purpose == Purpose::Release || self.queued_files.get_next_deadline().is_some();
         // The next attempt of a release would demand new rereads, so this one outlasts those that it has started.
-        let is_active =
-            collection.has_replicas() || (purpose.is_release() && collection.is_awaiting_holders(context.now));
+        let is_active = collection.has_replicas()
+            || (purpose.is_release() && collection.is_awaiting_holders(context.now))
+            || collection.successor_search_deadline > Some(context.now);
         let is_exhausted = !is_active && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
         plan.has_lost_pin &= !(purpose == Purpose::Repair && (is_finished || is_exhausted));
         if is_finished || (is_exhausted && should_yield && self.background_files.contains(&file_id)) {

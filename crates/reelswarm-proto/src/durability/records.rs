@@ -48,8 +48,6 @@ pub(super) struct CopyRecord {
     pub pin: Option<Pin>,
     /// Set by `unseed` and by the quota.
     pub is_release_requested: bool,
-    /// The devices that the running release has asked to take over, latest first.
-    pub successor_ids: Vec<DeviceId>,
     pub retention: Option<Retention>,
 }
 
