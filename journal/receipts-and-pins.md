@@ -159,11 +159,15 @@ release, so it waited forever if the successor and the other holder belonged to 
 My wrong guess was that the waiver had to be justified by history. Placement already accepts a second device of the same member when it is the only
 candidate, so a failed search permits nothing new. An automatic release never waives the rule.
 
+A second review reproduced two defects in my first version of the search (`ce9a89f`). Its deadline ended with the collection, so a holder
+that needed 30 s to reread a small file blocked it. And it expired during a long fetch, so a successor that then failed was not replaced.
+
 Writing the tests showed that any holder could set `is_takeover` without having been asked, and so bypass the rule. The claim now counts only from a
 device that the release selected.
 
 ## A restart of the requester
 
 After a restart, a sharer or releaser probes with `Query`. That replaced its accepted request, and the replica deleted the partial copy. With 5 s
-of a simulated 20 s fetch left, the pin took another 20.2 s. The replica now keeps the pieces for 30 s and reports `has_copy`, so it is
-preferred among devices of equal location. Ignoring the `Query` instead would let a takeover finish under a nonce that nobody knows.
+of a simulated 20 s fetch left, the pin took another 20.2 s. The replica now continues for 30 s and reports `has_copy`, so it is
+preferred among devices of equal location. Keeping the pieces without the fetch (`ce9a89f`) gave up their reserved space, and so could exceed
+`min_free_bytes`. Ignoring the `Query` instead would let a takeover finish under a nonce that nobody knows.

@@ -55,8 +55,6 @@ pub(super) struct Collection {
     pub search: Search,
     /// The present round began before the `Share` existed, so its requests may have expired without a receipt.
     pub is_offer_round: bool,
-    /// When a release that has seen enough other pins stops searching for a successor.
-    pub successor_search_deadline: Option<Duration>,
     /// The requester's complete pin, if it counts toward the purpose.
     pub own_pin_id: Option<PinId>,
     /// The value of `own_pin_id` when `nonce` was drawn.
@@ -82,7 +80,6 @@ impl Collection {
             contacts: BTreeMap::new(),
             search: Search::default(),
             is_offer_round: false,
-            successor_search_deadline: None,
             own_pin_id: None,
             prior_own_pin_id: None,
             nonce: Nonce(rng.random()),

@@ -28,7 +28,7 @@ pub(super) struct CopyState {
     pub is_unrecorded: bool,
     /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
     pub is_provisional: bool,
-    /// Until when a provisional copy is kept without a request.
+    /// Until when the fetch continues without a request.
     pub resume_deadline: Duration,
     /// Until when the running fetch counts as a verification: it created the copy and has not been interrupted, so it
     /// hashes every piece. Any other fetch reuses stored pieces without reading them.
@@ -315,9 +315,13 @@ impl Durability {
     /// Runs a fetch exactly while an incomplete copy is seeded, pinned or requested.
     pub(super) fn update_fetch(&mut self, file_id: FileId, state: FileState, now: Duration) {
         let Some(copy) = self.copies.get(&file_id) else { return };
+        let may_resume = now < copy.resume_deadline;
+        if may_resume {
+            self.timers.schedule_timer(file_id, copy.resume_deadline);
+        }
         let is_needed = !copy.is_complete
             && matches!(state, FileState::Offered | FileState::Live)
-            && (copy.record.is_seeded || copy.is_pinned() || self.requests.has_accepted_request(file_id));
+            && (copy.record.is_seeded || copy.is_pinned() || may_resume || self.requests.has_accepted_request(file_id));
         if !is_needed {
             if self.fetches.remove(&file_id).is_some() {
                 self.outputs.push(Output::CancelFetch(file_id));
@@ -347,16 +351,12 @@ impl Durability {
             || self.requests.has_accepted_request(file_id))
     }
 
-    pub(super) fn delete_obsolete_copy(&mut self, file_id: FileId, state: FileState, now: Duration) {
+    pub(super) fn delete_obsolete_copy(&mut self, file_id: FileId, state: FileState) {
         let Some(copy) = self.copies.get(&file_id) else { return };
-        let may_resume = now < copy.resume_deadline;
-        if may_resume {
-            self.timers.schedule_timer(file_id, copy.resume_deadline);
-        }
         // A complete copy of an abandoned offer matched a `Share` that this log has yet to receive.
         let is_obsolete = state == FileState::Retracted
             || (state == FileState::Abandoned && !copy.is_complete)
-            || (copy.is_provisional && !copy.record.is_seeded && !may_resume);
+            || (copy.is_provisional && !copy.record.is_seeded);
         if is_obsolete && self.is_evictable(file_id, copy) {
             self.delete_copy(file_id);
         }

@@ -330,7 +330,7 @@ impl Durability {
         self.prune_unannounced_pins(file_id, context);
         self.update_fetch(file_id, state, context.now);
         self.answer_requests(file_id, state, context);
-        self.delete_obsolete_copy(file_id, state, context.now);
+        self.delete_obsolete_copy(file_id, state);
 
         let (announced, actual) =
             (context.log.get_holding(self.device_id, file_id), self.derive_holding(file_id, state));

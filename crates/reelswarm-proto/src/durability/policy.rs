@@ -11,6 +11,7 @@ use reelswarm_log::{FileDescription, FileState, MAX_COPY_COUNT, MIN_COPY_COUNT};
 use super::collection::{Collection, Purpose};
 use super::contact::Contact;
 use super::placement::{Demand, compute_affinity};
+use super::release::SuccessorSearch;
 use super::{Context, Durability, DurabilityMessage, HolderStatus, Operation, Output};
 use crate::sync::SyncState;
 
@@ -50,6 +51,7 @@ pub(super) struct Plan {
     /// A pin has disappeared. The remaining holders then count only if they answer, since the lost holder may have
     /// been the only one that knew of their absence.
     has_lost_pin: bool,
+    successor_search: SuccessorSearch,
 }
 
 pub(super) fn get_required_copy_count(description: &FileDescription) -> usize {
@@ -96,6 +98,9 @@ impl Durability {
         let is_connected = context.has_reconciled && context.synchronizer.get_state() != SyncState::Isolated;
         let is_available =
             matches!(state, FileState::Offered | FileState::Live) && context.log.is_current(self.device_id);
+        if !(is_available && is_connected && self.should_release_pin(file_id)) {
+            plan.successor_search = SuccessorSearch::default();
+        }
         if !is_available {
             self.monitor_holders(file_id, &[], context);
             self.end_collection(file_id, &mut plan);
@@ -139,7 +144,7 @@ impl Durability {
             self.review_standby(file_id, plan, context);
             return None;
         }
-        let (is_complete, should_release) = (copy.is_complete, copy.record.is_release_requested || self.is_draining);
+        let (is_complete, should_release) = (copy.is_complete, self.should_release_pin(file_id));
         let pinners = list_other_pinners(file_id, context);
         let predecessor_id = copy.record.pin.and_then(|pin| pin.takeover).map(|(device_id, _)| device_id);
         let is_lost = |device_id: &DeviceId| !pinners.contains(device_id) && Some(*device_id) != predecessor_id;
@@ -277,14 +282,16 @@ impl Durability {
         let is_finished = match purpose {
             Purpose::Save => self.advance_save(collection, state, context),
             Purpose::Repair => self.advance_repair(collection, plan.was_fully_replicated, context),
-            Purpose::Release | Purpose::ReleaseSurplus => self.advance_release(collection, context),
+            Purpose::Release | Purpose::ReleaseSurplus => {
+                self.advance_release(collection, &mut plan.successor_search, context)
+            }
         };
         // A release also pauses without contention, because it withholds its pin from some devices while it runs.
         let should_yield = purpose == Purpose::Release || self.queued_files.get_next_deadline().is_some();
         // The next attempt of a release would demand new rereads, so this one outlasts those that it has started.
         let is_active = collection.has_replicas()
             || (purpose.is_release() && collection.is_awaiting_holders(context.now))
-            || collection.successor_search_deadline > Some(context.now);
+            || plan.successor_search.is_running(context.now);
         let is_exhausted = !is_active && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
         plan.has_lost_pin &= !(purpose == Purpose::Repair && (is_finished || is_exhausted));
         if is_finished || (is_exhausted && should_yield && self.background_files.contains(&file_id)) {

@@ -10,7 +10,36 @@ use super::placement::{Demand, compute_affinity};
 use super::policy::SEARCH_TIMEOUT;
 use super::{Context, Durability, Operation};
 
+/// Limits how long a release that has enough other pins searches for a successor. It outlives the release's pauses.
+#[derive(Default)]
+pub(super) struct SuccessorSearch {
+    deadline: Option<Duration>,
+}
+
+impl SuccessorSearch {
+    pub fn is_running(&self, now: Duration) -> bool {
+        self.deadline.is_some_and(|deadline| now < deadline)
+    }
+
+    /// Returns whether the search has ended without a successor.
+    fn poll_failure(&mut self, collection: &Collection, has_enough_pins: bool, now: Duration) -> bool {
+        let selection_counts = collection.iter_active_replicas(now).map(|id| collection.contacts[&id].selection_count);
+        match selection_counts.min() {
+            // The failure of a new successor starts a new search. One that keeps failing must not block the release.
+            Some(1) => self.deadline = None,
+            Some(_) => return false,
+            None => self.deadline = self.deadline.or(has_enough_pins.then_some(now + SEARCH_TIMEOUT)),
+        }
+        self.deadline.is_some_and(|deadline| now >= deadline)
+    }
+}
+
 impl Durability {
+    pub(super) fn should_release_pin(&self, file_id: FileId) -> bool {
+        let copy = self.copies.get(&file_id).filter(|copy| copy.is_pinned());
+        copy.is_some_and(|copy| copy.record.is_release_requested || self.is_draining)
+    }
+
     /// A releaser confirms its pin only to devices that precede it, so one of two concurrent releasers can finish.
     pub(super) fn should_withhold_pin(&self, file_id: FileId, peer: DeviceId) -> bool {
         self.get_collection(file_id).is_some_and(|collection| collection.purpose.is_release())
@@ -30,7 +59,12 @@ impl Durability {
 
     /// Releases the pin against fresh receipts for a takeover and one more device's pin, or for enough other pins.
     /// Returns whether the collection is over.
-    pub(super) fn advance_release(&mut self, collection: &mut Collection, context: Context) -> bool {
+    pub(super) fn advance_release(
+        &mut self,
+        collection: &mut Collection,
+        search: &mut SuccessorSearch,
+        context: Context,
+    ) -> bool {
         let (file_id, required_count) = (collection.file_id, collection.required_copy_count);
         let mut holders = self.list_present_pinners(file_id, context);
         collection.query_holders(&holders, context.now);
@@ -38,12 +72,9 @@ impl Durability {
             (collection.tally_receipts(context.log), collection.count_awaited_holders(context.now));
         // One member's pins end together with its removal, and it can admit any number of devices. They suffice only
         // for a requested release, after a search for a successor.
-        if collection.purpose == Purpose::Release && tally.pinning_devices.len() >= required_count && awaited_count == 0
-        {
-            collection.successor_search_deadline.get_or_insert(context.now + SEARCH_TIMEOUT);
-        }
-        let has_search_failed = collection.successor_search_deadline.is_some_and(|deadline| context.now >= deadline)
-            && collection.iter_active_replicas(context.now).next().is_none();
+        let has_enough_pins = tally.pinning_devices.len() >= required_count && awaited_count == 0;
+        let has_search_failed =
+            collection.purpose == Purpose::Release && search.poll_failure(collection, has_enough_pins, context.now);
         let is_surplus = |tally: &Tally| {
             tally.pinning_devices.len() >= required_count && (tally.pinning_members.len() >= 2 || has_search_failed)
         };

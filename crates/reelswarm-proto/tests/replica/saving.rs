@@ -327,7 +327,7 @@ fn replica_keeps_its_pieces_when_the_requester_restarts() {
 fn replica_deletes_its_pieces_when_the_restarted_requester_chooses_another_device() {
     let mut cluster = Cluster::new("aab", 1);
     cluster.stop_node(2);
-    cluster.nodes[1].fetch_bytes_per_second = FILE_BYTES / 20;
+    cluster.nodes[1].fetch_bytes_per_second = FILE_BYTES / 100;
     let file_id = cluster.share_file(0);
     cluster.wait_until(|cluster| cluster.nodes[1].disk.copies.contains_key(&file_id));
     cluster.start_node(2);

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use reelswarm_proto::durability::Operation;
 use reelswarm_proto::replica::{Command, CommandOutput, Event, ReplicaError};
 
-use crate::cluster::{Cluster, FILE_BYTES};
+use crate::cluster::{Cluster, FILE_BYTES, STEP};
+use crate::handover::build_request;
 
 #[test]
 fn quota_evicts_the_least_recently_used_copy_that_is_neither_pinned_nor_leased() {
@@ -106,4 +108,22 @@ fn retraction_frees_a_copy_whose_share_a_restored_database_never_saw() {
     assert!(cluster.nodes[1].disk.has_intact_copy(file_id));
     cluster.nodes.iter_mut().for_each(|node| node.partition = 0);
     cluster.wait_until(|cluster| cluster.nodes[1].disk.copies.is_empty());
+}
+
+#[test]
+fn replica_that_awaits_its_restarted_requester_keeps_its_space() {
+    let mut cluster = Cluster::new("abc", 1);
+    let file_ids = [(); 2].map(|()| cluster.save_file(0).0);
+    let index = cluster.add_member("d");
+    cluster.reconfigure_nodes([index], |node| {
+        node.settings.min_free_bytes = (1 << 40) - FILE_BYTES * 3 / 2;
+        node.fetch_bytes_per_second = 1000;
+    });
+    for (file_index, operation) in
+        [(0, Operation::Store), (0, Operation::Query), (1, Operation::Store), (0, Operation::Store)]
+    {
+        cluster.send_event(index, build_request(&cluster, file_ids[file_index], operation));
+        cluster.advance_clock(STEP * 10);
+        assert_eq!(cluster.get_process(index).fetches, [file_ids[0]].into());
+    }
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 use reelswarm_proto::durability::{Claim, Operation, PinId, Receipt};
-use reelswarm_proto::replica::Command;
+use reelswarm_proto::replica::{Command, Event};
 
-use crate::cluster::{Cluster, STEP, TIMEOUT};
+use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT};
 use crate::fuzz::inject_receipts;
 use crate::handover::build_request;
 use crate::node::DiskMode;
@@ -178,4 +178,45 @@ fn release_against_one_member_outlasts_the_rereads_of_a_large_file() {
     cluster.run_command(0, Command::SetDraining(true)).unwrap();
     cluster.advance_clock(TIMEOUT);
     cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [replica, SIBLING]);
+}
+
+#[test]
+fn release_against_one_member_finishes_although_each_reread_counts_as_stalled() {
+    let (mut cluster, file_id, replica) = save_file_beside_sibling();
+    cluster.nodes[replica].verification_duration = Duration::from_secs(40);
+    cluster.run_command(0, Command::SetDraining(true)).unwrap();
+    cluster.advance_clock(12 * TIMEOUT);
+    assert_eq!(cluster.list_pinners(file_id), [replica, SIBLING]);
+}
+
+#[test]
+fn successor_that_fails_late_in_its_fetch_is_replaced() {
+    let (mut cluster, file_id, replica) = save_file_beside_sibling();
+    cluster.start_node(3 - replica);
+    let candidates = [3 - replica, cluster.add_member("e")];
+    add_surplus_pin(&mut cluster, file_id, SIBLING);
+    cluster.wait_until_converged();
+    cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = FILE_BYTES / 25);
+    cluster.run_command(0, Command::SetDraining(true)).unwrap();
+    cluster.advance_clock(Duration::from_secs(20));
+    cluster.stop_node(candidates.into_iter().find(|&index| cluster.nodes[index].started_fetch_count > 0).unwrap());
+    cluster.advance_clock(2 * TIMEOUT);
+    let pinners = cluster.list_pinners(file_id);
+    assert!(!pinners.contains(&0) && pinners.iter().any(|index| candidates.contains(index)), "pinners={pinners:?}");
+}
+
+#[test]
+fn successor_that_keeps_failing_does_not_block_the_release() {
+    let (mut cluster, file_id, replica) = save_file_beside_sibling();
+    let candidate = 3 - replica;
+    cluster.reconfigure_nodes([candidate], |node| node.fetch_bytes_per_second = 0);
+    add_surplus_pin(&mut cluster, file_id, SIBLING);
+    cluster.run_command(0, Command::SetDraining(true)).unwrap();
+    for _ in 0..TIMEOUT.as_secs() {
+        cluster.advance_clock(Duration::from_secs(1));
+        cluster.get_process(candidate).fetches.clear();
+        cluster.send_event(candidate, Event::FetchFailed { file_id, is_out_of_space: false });
+    }
+    assert!(cluster.nodes[candidate].started_fetch_count > 1);
+    assert_eq!(cluster.list_pinners(file_id), [replica, SIBLING]);
 }
