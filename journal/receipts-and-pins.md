@@ -161,6 +161,8 @@ candidate, so a failed search permits nothing new. An automatic release never wa
 
 A second review reproduced two defects in my first version of the search (`ce9a89f`). Its deadline ended with the collection, so a holder
 that needed 30 s to reread a small file blocked it. And it expired during a long fetch, so a successor that then failed was not replaced.
+A third found that the deadline now outlived a holder's outage, so a candidate that returned with it was skipped. An outage resets it.
+With real daemons, a drain whose receipt was lost ended 15.5 s after the restart (one run).
 
 Writing the tests showed that any holder could set `is_takeover` without having been asked, and so bypass the rule. The claim now counts only from a
 device that the release selected.

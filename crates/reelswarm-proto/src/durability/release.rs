@@ -23,6 +23,12 @@ impl SuccessorSearch {
 
     /// Returns whether the search has ended without a successor.
     fn poll_failure(&mut self, collection: &Collection, has_enough_pins: bool, now: Duration) -> bool {
+        // Candidates may return together with an unreachable holder.
+        let reachable_holders =
+            collection.contacts.values().filter(|contact| contact.is_holder && !contact.is_unreachable);
+        if reachable_holders.count() < collection.required_copy_count {
+            self.deadline = None;
+        }
         let selection_counts = collection.iter_active_replicas(now).map(|id| collection.contacts[&id].selection_count);
         match selection_counts.min() {
             // The failure of a new successor starts a new search. One that keeps failing must not block the release.

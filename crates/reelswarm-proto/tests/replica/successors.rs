@@ -220,3 +220,19 @@ fn successor_that_keeps_failing_does_not_block_the_release() {
     assert!(cluster.nodes[candidate].started_fetch_count > 1);
     assert_eq!(cluster.list_pinners(file_id), [replica, SIBLING]);
 }
+
+#[test]
+fn release_finds_a_second_member_that_returns_together_with_a_holder() {
+    let (mut cluster, file_id, replica) = save_file_beside_sibling();
+    add_surplus_pin(&mut cluster, file_id, SIBLING);
+    cluster.wait_until_converged();
+    cluster.run_command(0, Command::SetDraining(true)).unwrap();
+    cluster.advance_clock(Duration::from_secs(5));
+    cluster.nodes[replica].partition = 1;
+    cluster.advance_clock(4 * TIMEOUT);
+    cluster.nodes[replica].partition = 0;
+    cluster.start_node(3 - replica);
+    cluster.advance_clock(2 * TIMEOUT);
+    let pinners = cluster.list_pinners(file_id);
+    assert!(!pinners.contains(&0) && pinners.contains(&(3 - replica)), "pinners={pinners:?}");
+}

@@ -124,6 +124,7 @@ fn restored_device_is_not_drained_before_it_learns_of_its_pins() {
     fs::copy(&backup_path, &database_path).unwrap();
     alice.start_daemon();
     alice.run_command(&["drain"]).expect_failure(3, "has not reached the group");
+    assert_eq!(alice.run_json(&["status"])["is_draining"], false);
     bob.start_daemon();
     alice.wait_for_json(&["status"], |status| status["state"] == "ready");
     assert_eq!(alice.run_json(&["drain", "--no-wait"])["pinned_file_count"], 1);

@@ -97,6 +97,7 @@ fn names_neither_overwrite_nor_leave_the_directory() {
         ("../escaped", "_._escaped".to_owned()),
         ("..", "_.".to_owned()),
         (".profile", "_profile".to_owned()),
+        ("cut\u{202e}vom.exe", "cut_vom.exe".to_owned()),
         ("a\\b\n", "a_b_".to_owned()),
         (&absolute_name, absolute_name.replace('/', "_")),
         (&long_name, "é".repeat(125) + ".mov"),
