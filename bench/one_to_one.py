@@ -35,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     goal = parser.add_mutually_exclusive_group()
     goal.add_argument("--fetcher-count", type=parse_count, default=1)
     goal.add_argument("--saved", action="store_true", help="time `share` until it is saved, with no fetcher")
+    goal.add_argument("--drain", action="store_true", help="time `drain` on the sharer of a saved file")
     parser.add_argument("--prefault", action="store_true", help="touch the memory that the run needs beforehand")
     parser.set_defaults(**LINK_PRESETS[parser.parse_args().link])
     return parser.parse_args()
@@ -42,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def build_sites(arguments: argparse.Namespace) -> list[Site]:
     """Node 0 is the sharer. With delay or loss it has its own site, whose link is the only limited one."""
-    node_count = MIN_SAVED_NODE_COUNT if arguments.saved else 1 + arguments.fetcher_count
+    node_count = MIN_SAVED_NODE_COUNT if arguments.saved or arguments.drain else 1 + arguments.fetcher_count
     link = Link(arguments.mbit_s, arguments.mbit_s)
     if not (arguments.round_trip_ms or arguments.loss_percent):
         return [Site(UNLIMITED_LINK, [link] * node_count)]
@@ -80,12 +81,16 @@ def measure_fetches(testbed: Testbed, source: Source, timeout_s: float) -> Resul
     }
 
 
-def measure_saved(testbed: Testbed, source: Source, timeout_s: float) -> Result:
-    """Verifies `saved` afterwards, by fetching the file with the sharer killed."""
+def measure_replication(testbed: Testbed, source: Source, timeout_s: float, should_drain: bool) -> Result:
+    """Times `share` or a subsequent `drain`, and verifies it by fetching the file with the sharer killed."""
     cluster = testbed.get_cluster()
     sharer, fetcher, _ = cluster.hosts
+    command = ["share", source.path]
+    if should_drain:
+        cluster.run_json(sharer, *command)
+        command = ["drain"]
     with Workload(testbed) as workload:
-        reply = workload.schedule_action(0, lambda: cluster.run_json(sharer, "share", source.path))
+        workload.schedule_action(0, lambda: cluster.run_json(sharer, *command))
         workload.wait_for_actions(timeout_s)
         elapsed_s = workload.get_elapsed_s()
         outcome = workload.run_to_completion(timeout_s)
@@ -93,7 +98,7 @@ def measure_saved(testbed: Testbed, source: Source, timeout_s: float) -> Result:
         return {"elapsed_s": math.inf, **outcome, "verified_count": 0, "mismatch_count": 0}
     cluster.stop_daemon(sharer)
     output_path = testbed.get_output_path(fetcher, source.path)
-    cluster.run_json(fetcher, "fetch", reply.result()["file_id"], "--output", output_path, "--timeout", int(timeout_s))
+    cluster.run_json(fetcher, "fetch", source.path.name, "--output", output_path, "--timeout", int(timeout_s))
     mismatch_count = count_mismatches(source, [output_path])
     return {"elapsed_s": elapsed_s, **outcome, "verified_count": 1 - mismatch_count, "mismatch_count": mismatch_count}
 
@@ -109,12 +114,15 @@ def measure_transfer(arguments: argparse.Namespace, testbed: Testbed) -> Result:
     evict_from_page_cache(source)
     if arguments.prefault:
         prefault_memory(2 * source.size_bytes * len(testbed.network.hosts))
-    outcome = (measure_saved if arguments.saved else measure_fetches)(testbed, source, arguments.timeout_s)
+    if arguments.saved or arguments.drain:
+        outcome = measure_replication(testbed, source, arguments.timeout_s, arguments.drain)
+    else:
+        outcome = measure_fetches(testbed, source, arguments.timeout_s)
 
     elapsed_s = outcome["elapsed_s"]
     result: Result = {
         "link": arguments.link,
-        "goal": "saved" if arguments.saved else "fetched",
+        "goal": "drained" if arguments.drain else "saved" if arguments.saved else "fetched",
         "size_mb": source.size_bytes / 1e6,
         "mb_per_s": source.size_bytes / 1e6 / elapsed_s,
     }
