@@ -69,3 +69,9 @@ Alternate runs on one host. The later commit's runs at `small` shared the host w
 | 2 GB on 8 cores, alternately | `70eddb1` | 2.30, 2.22, 2.29 s | 1.68, 1.49, 1.73 s |
 | `small`, p99, alternately | `97ba9ee` | 1.171, 1.213, 1.211 | 1.151, 1.151, 1.173 |
 | `large`, p99 | `97ba9ee` | Not repeated | 1.119 |
+| `small` on a 2-core host, p99, alternately | `74971e0` | 1.212, 1.272, 1.191 | 1.159, 1.160, 1.163 |
+| Its host CPU; above 85% a run measures the host | `74971e0` | 98%, 94%, 97% | 73%, 73%, 74% |
+| 2 GB on that host, alternately | `74971e0` | 7.21, 6.99, 6.64 s | 5.96, 6.86, 6.42 s |
+| The same at 1 Gbit/s, as a ratio | `74971e0` | 1.085, 1.081, 1.087 | 1.035, 1.032, 1.020 |
+
+The ranges for 2 GB overlap on that host. The last alternate runs at `large` are those of `f14b479`, because the time allotted to the dedicated 32-core host was spent.

@@ -119,6 +119,7 @@ Two defects of the job queue were found in logs and by reading. No run has trigg
 | `1d92fb3` | 1,890 s | 1,005 | 2,202 | 190 s | 10.5 s | Passed |
 | `70eddb1` | 2,068 s | 1,038 | 2,299 | 188 s | 17.6 s | **Failed**: [one saved file was lost](#two-handovers-to-a-device-and-its-clone) |
 | `97ba9ee` | 2,087 s | 1,211 | 2,790 | 195 s | 20.4 s | Passed |
+| `74971e0` | 2,043 s | 1,211 | 2,873 | 196 s | 19.2 s | Passed |
 
 On `583c8ba`, the extended workload had a slowest convergence that
 is more than three times as long. In that round no daemon was `ready` at the heal, and the crowd's file was a large

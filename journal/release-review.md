@@ -137,3 +137,6 @@ reproduced four of its findings. The open findings of the second review were clo
 
 Dead fields and exports were removed, and five files were split. `control` and `transfer` still import each other. Live files and short
 lists still have separate resolvers: the first searches a snapshot without allocating.
+
+Three further reviews covered only the [release of pins](receipts-and-pins.md#when-one-members-pins-suffice). Two small findings were closed with them.
+The scrub checks the store only after an error. `may_have_fetched` still opens the copy, because its summary reports an unreadable copy as incomplete.
