@@ -100,7 +100,12 @@ class Recovery:
     def verify_files(self, is_exhaustive: bool) -> None:
         """Fetches saved files on a member that has every key, preferring one without a local copy."""
         files = self._catalog.list_live_files("saved")
-        if not is_exhaustive:
+        if is_exhaustive:
+            # A retraction that failed cannot be repeated once its sharer is removed.
+            listed_ids = self._admin.run_command("list", phase=Phase.VERIFY).list_file_ids()
+            listed_files = [file for file in self._catalog.list_files() if file.file_id in listed_ids]
+            files += [file for file in listed_files if file.state == "saved" and file.is_retraction_requested]
+        else:
             files = self._rng.sample(files, min(len(files), SAMPLE_FILE_COUNT))
 
         def verify_file(file: SharedFile) -> None:
