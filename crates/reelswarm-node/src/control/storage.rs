@@ -49,7 +49,10 @@ impl Control {
     }
 
     pub fn report_copy_damaged(&self, file_id: FileId) {
-        tracing::warn!(%file_id, "a stored copy is damaged");
+        // An upload also fails if this daemon has just deleted the copy.
+        if self.lock_replica().get_local_copy(file_id).is_some() {
+            tracing::warn!(%file_id, "a stored copy is damaged");
+        }
         self.report_event(Event::CopyDamaged(file_id));
     }
 
