@@ -73,5 +73,8 @@ Alternate runs on one host. The later commit's runs at `small` shared the host w
 | Its host CPU; above 85% a run measures the host | `74971e0` | 98%, 94%, 97% | 73%, 73%, 74% |
 | 2 GB on that host, alternately | `74971e0` | 7.21, 6.99, 6.64 s | 5.96, 6.86, 6.42 s |
 | The same at 1 Gbit/s, as a ratio | `74971e0` | 1.085, 1.081, 1.087 | 1.035, 1.032, 1.020 |
+| `small` on that host, p99; `baseline` again saturated it | `7c80a14` | 1.180, 1.172, 1.182 | 1.155, 1.171, 1.166 |
+| 2 GB on that host | `7c80a14` | 6.20, 9.40, 6.21 s | 4.10, 5.68, 3.95 s |
+| The same at 1 Gbit/s | `7c80a14` | 1.029, 1.062, 1.021 | 1.041, 1.015, 1.011 |
 
-The ranges for 2 GB overlap on that host. The last alternate runs at `large` are those of `f14b479`, because the time allotted to the dedicated 32-core host was spent.
+On that host, each transfer has overlapping ranges in one of the two series, although the commits differ only in a log message. The last alternate runs at `large` are those of `f14b479`, because the time allotted to the dedicated 32-core host was spent.
