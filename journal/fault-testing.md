@@ -120,6 +120,7 @@ Two defects of the job queue were found in logs and by reading. No run has trigg
 | `70eddb1` | 2,068 s | 1,038 | 2,299 | 188 s | 17.6 s | **Failed**: [one saved file was lost](#two-handovers-to-a-device-and-its-clone) |
 | `97ba9ee` | 2,087 s | 1,211 | 2,790 | 195 s | 20.4 s | Passed |
 | `74971e0` | 2,043 s | 1,211 | 2,873 | 196 s | 19.2 s | Passed |
+| `7c80a14` | 2,105 s | 1,211 | 2,869 | 197 s | 17.3 s | Passed |
 
 On `583c8ba`, the extended workload had a slowest convergence that
 is more than three times as long. In that round no daemon was `ready` at the heal, and the crowd's file was a large
@@ -184,6 +185,12 @@ defect too, so the evidence for the fixes is the regression tests in `handover.r
 
 Its slowest convergence, 20.4 s, was no stuck daemon: new index digests kept appearing until 1.1 s before all were equal. The whole group
 had lost power 3 s before that heal, and one machine's quota had just been lowered, so the writes were probably repairs and handovers.
+
+## What the checker missed
+
+Another model checked the history of `74971e0` with its own script. The final verification had skipped four saved files whose `retract` had
+failed, so it now fetches every such file that is still listed. The logs also had 87 warnings of damage on machines without a recent destructive fault,
+72 of them at a `gc`. An upload that fails because the daemon deleted the copy is no longer logged as damage.
 
 ## The descriptor test
 
