@@ -190,7 +190,8 @@ had lost power 3 s before that heal, and one machine's quota had just been lower
 
 Another model checked the history of `74971e0` with its own script. The final verification had skipped four saved files whose `retract` had
 failed, so it now fetches every such file that is still listed. The logs also had 87 warnings of damage on machines without a recent destructive fault,
-72 of them at a `gc`. An upload that fails because the daemon deleted the copy is no longer logged as damage.
+about 70 of them at a `gc`. An upload that fails because the daemon deleted the copy is no longer logged as damage.
+The run of `7c80a14` had no such warning, and fetched all 738 saved files that were still listed.
 
 ## The descriptor test
 
