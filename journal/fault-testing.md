@@ -177,8 +177,8 @@ found three defects, and its fault run was stopped after a minute. `97ba9ee` fix
 | A release that paused forgot its takeover, and could not end if the other pins belonged to one member | After a takeover, N pins of one member suffice |
 | A request for a pinned file with an unresolved epoch restarted the round in an infinite loop | Only a receipt for the pin restarts the round, and it closes the request |
 
-A releaser still forgets a takeover if it restarts, or draws a nonce while the receipt is in flight. It then keeps its pin until
-it finds another successor or N pins of two members. The checker, the workload and the seed are unchanged.
+At that commit, a releaser that lost its takeover receipt kept its pin until it found another successor or N pins of two members.
+A [later rule](receipts-and-pins.md#when-one-members-pins-suffice) ends that wait. The checker, the workload and the seed are unchanged.
 
 The run on `97ba9ee` passed all 33 checks, with four cloned disks, and 10,000 simulator seeds pass. Earlier runs passed with the
 defect too, so the evidence for the fixes is the regression tests in `handover.rs`, which fail on `70eddb1` and `7b8c602`.
