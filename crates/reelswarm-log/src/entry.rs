@@ -17,8 +17,8 @@ use crate::payload::{FileDescription, FileView, Manifest, Payload, encode_value}
 use crate::validation::{check_field, check_length};
 use crate::{EntryError, EntryId, GroupId};
 
-/// The format version that this crate reads and writes.
-pub const ENTRY_VERSION: u8 = 1;
+/// The latest format version. Each kind of entry is written in the version that introduced it.
+pub const ENTRY_VERSION: u8 = 2;
 
 /// The group ID field of a `Genesis` entry, which cannot contain its own hash.
 pub(crate) const GENESIS_GROUP_ID: GroupId = GroupId::from_bytes([0; 32]);
@@ -48,11 +48,25 @@ pub enum EntryKind {
     Grant,
     Holdings,
     Finalize,
-    /// An entry of another format version.
+    Machine,
+    /// An entry of a later release.
     Unknown,
 }
 
 impl EntryKind {
+    fn from_tag(tag: u8) -> Self {
+        use EntryKind::*;
+        let kinds = [
+            Genesis, Admit, Remove, Rekey, DeviceInfo, Retract, Offer, Abandon, Share, Grant, Holdings, Finalize,
+            Machine,
+        ];
+        kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
+    }
+
+    fn version(self) -> u8 {
+        if self <= Self::Finalize { 1 } else { 2 }
+    }
+
     pub fn is_membership(self) -> bool {
         self <= Self::Rekey
     }
@@ -75,25 +89,27 @@ impl VerifiedEntry {
         Self::parse(entry_id, bytes).map(|(entry, _)| entry)
     }
 
+    /// Returns the payload only for version 1. That of a later version cannot make an entry invalid.
     fn parse(entry_id: EntryId, bytes: &[u8]) -> Result<(Self, Option<Payload>), EntryError> {
         let entry = Self([entry_id.as_bytes(), bytes].concat().into());
-        let payload = entry.try_decode_payload()?;
+        let payload = (entry.version() == 1).then(|| postcard::from_bytes(entry.payload_bytes())).transpose()?;
         Ok((entry, payload))
     }
 
     /// Runs every check except that of the envelope's signature.
     fn parse_and_validate(bytes: &[u8]) -> Result<Self, EntryError> {
         let (entry, payload) = Self::parse(compute_entry_id(bytes)?, bytes)?;
-        if let Some(payload) = payload {
-            if encode_value(&payload) != entry.payload_bytes() {
-                return Err(EntryError::NotCanonical);
-            }
-            let has_genesis_group = entry.read_field(GROUP_OFFSET) == *GENESIS_GROUP_ID.as_bytes();
-            let is_genesis = entry.kind() == EntryKind::Genesis;
-            check_field(has_genesis_group == is_genesis, "group ID", "it must be zero in the Genesis entry only")?;
-            payload.validate(entry.group_id(), entry.author())?;
+        payload.map_or(Ok(()), |payload| entry.validate_payload(&payload)).map(|()| entry)
+    }
+
+    fn validate_payload(&self, payload: &Payload) -> Result<(), EntryError> {
+        if encode_value(payload) != self.payload_bytes() {
+            return Err(EntryError::NotCanonical);
         }
-        Ok(entry)
+        let has_genesis_group = self.read_field(GROUP_OFFSET) == *GENESIS_GROUP_ID.as_bytes();
+        let is_genesis = self.kind() == EntryKind::Genesis;
+        check_field(has_genesis_group == is_genesis, "group ID", "it must be zero in the Genesis entry only")?;
+        payload.validate(self.group_id(), self.author())
     }
 
     fn check_group(self, expected: GroupId) -> Result<Self, EntryError> {
@@ -117,10 +133,6 @@ impl VerifiedEntry {
 
     fn payload_bytes(&self) -> &[u8] {
         &self.as_bytes()[PAYLOAD_OFFSET..self.as_bytes().len() - SIGNATURE_BYTES]
-    }
-
-    fn try_decode_payload(&self) -> Result<Option<Payload>, postcard::Error> {
-        (self.version() == ENTRY_VERSION).then(|| postcard::from_bytes(self.payload_bytes())).transpose()
     }
 
     /// Returns a copy in a new allocation of the calling thread.
@@ -151,16 +163,16 @@ impl VerifiedEntry {
     }
 
     pub fn kind(&self) -> EntryKind {
-        use EntryKind::*;
-        let kinds =
-            &[Genesis, Admit, Remove, Rekey, DeviceInfo, Retract, Offer, Abandon, Share, Grant, Holdings, Finalize];
-        let kind = kinds.get(usize::from(self.as_bytes()[PAYLOAD_OFFSET]));
-        kind.filter(|_| self.version() == ENTRY_VERSION).copied().unwrap_or(Unknown)
+        let kind = EntryKind::from_tag(self.as_bytes()[PAYLOAD_OFFSET]);
+        if kind.version() == self.version() { kind } else { EntryKind::Unknown }
     }
 
-    /// Returns `None` for an entry of another format version.
+    /// Returns `None` for an entry that has no effect in this release.
     pub fn decode_payload(&self) -> Option<Payload> {
-        self.try_decode_payload().expect("every constructor decodes the payload once")
+        let payload_bytes = (self.kind() != EntryKind::Unknown).then(|| self.payload_bytes())?;
+        let payload = postcard::from_bytes(payload_bytes).ok()?;
+        // An earlier release stores entries of version 2 unchecked, so even a stored one may be invalid.
+        (self.version() == 1 || self.validate_payload(&payload).is_ok()).then_some(payload)
     }
 
     /// The file of an `Offer`, `Abandon`, `Share` or `Grant`.
@@ -258,7 +270,10 @@ pub fn verify_entries(
 
 /// Signs `payload` after checking it as a receiver would. It does not check the author's authority; `Author` does.
 pub fn sign_entry(signing_key: &SigningKey, group_id: GroupId, payload: &Payload) -> Result<VerifiedEntry, EntryError> {
-    VerifiedEntry::parse_and_validate(&sign_envelope(signing_key, ENTRY_VERSION, group_id, &encode_value(payload)))
+    let payload_bytes = encode_value(payload);
+    let version = EntryKind::from_tag(payload_bytes[0]).version();
+    let entry = VerifiedEntry::from_trusted_bytes(&sign_envelope(signing_key, version, group_id, &payload_bytes))?;
+    entry.validate_payload(payload).map(|()| entry)
 }
 
 /// Encloses `payload_bytes` of any format `version` in a signed envelope, without checking them.

@@ -26,13 +26,25 @@ pub enum FileState {
     /// The sharer signed different contents under this ID. The file is listed but cannot be fetched.
     Conflicted,
     Retracted,
-    /// The sharing device was removed, and no removal names the share as a survivor.
+    /// Every `Share` of the file is void.
     Voided,
+    /// An unconfirmed retraction hides the file. Users see it as retracted.
+    Withdrawn,
 }
 
 impl FileState {
     pub fn is_listed(self) -> bool {
         matches!(self, Self::Live | Self::Conflicted)
+    }
+
+    /// Whether the file is hidden, but an admin can make it live again. It keeps its copies meanwhile.
+    pub fn is_restorable(self) -> bool {
+        matches!(self, Self::Voided | Self::Withdrawn)
+    }
+
+    /// Whether users see the file as retracted.
+    pub fn is_retracted(self) -> bool {
+        matches!(self, Self::Retracted | Self::Withdrawn)
     }
 }
 
@@ -44,7 +56,7 @@ impl fmt::Display for FileState {
             Self::Abandoned => "abandoned",
             Self::Live => "live",
             Self::Conflicted => "conflicted",
-            Self::Retracted => "retracted",
+            Self::Retracted | Self::Withdrawn => "retracted",
             Self::Voided => "voided",
         })
     }

@@ -17,7 +17,7 @@ use crate::postponed::{Delivery, PostponedPool};
 use crate::register::{Register, WriteOutcome, write_register};
 use crate::shards::ShardCache;
 use crate::usage::{Account, Charge, UsageTable};
-use crate::{EntryId, EntryKind, FileRef, GroupId, VerifiedEntry};
+use crate::{EntryId, EntryKind, FileRef, GroupId, MachineId, VerifiedEntry};
 
 #[derive(Clone, Debug)]
 pub enum InsertOutcome {
@@ -44,7 +44,7 @@ pub struct LogChange {
     pub dropped: Vec<VerifiedEntry>,
     /// Files whose state, key wraps or holders may have changed, sorted.
     pub changed_files: Vec<FileId>,
-    /// Devices that became current, ceased to be current or published a `DeviceInfo`.
+    /// Devices that became current, ceased to be current or published a `DeviceInfo` or `Machine`.
     pub changed_devices: Vec<DeviceId>,
     /// Whether devices, their `DeviceInfo` or the key epochs may have changed.
     pub is_membership_changed: bool,
@@ -67,6 +67,7 @@ pub struct Log {
     pub(crate) files: FileTable,
     pub(crate) holdings: HoldingsTable,
     pub(crate) device_infos: BTreeMap<DeviceId, Register<DeviceInfo>>,
+    pub(crate) machine_ids: BTreeMap<DeviceId, Register<MachineId>>,
     pub(crate) finalizations: Finalizations,
     pub(crate) usage: UsageTable,
     pub(crate) shards: ShardCache,
@@ -86,6 +87,7 @@ impl Log {
             files: FileTable::default(),
             holdings: HoldingsTable::default(),
             device_infos: BTreeMap::new(),
+            machine_ids: BTreeMap::new(),
             finalizations: Finalizations::default(),
             usage: UsageTable::default(),
             shards: ShardCache::default(),
@@ -226,6 +228,12 @@ impl Log {
                 change.is_membership_changed = true;
                 change.changed_devices.push(entry.author());
                 return record_write(write_register(&mut self.device_infos, entry.author(), register), change);
+            }
+            Payload::Machine { version, machine_id } => {
+                let register = Register { version, entry: entry.clone(), value: machine_id };
+                change.is_membership_changed = true;
+                change.changed_devices.push(entry.author());
+                return record_write(write_register(&mut self.machine_ids, entry.author(), register), change);
             }
             Payload::Finalize(_) if self.root_id() != Some(entry.author()) => return true,
             Payload::Finalize(finalize) => self.add_finalization(entry, finalize, change),

@@ -60,6 +60,11 @@ define_digest_newtype! {
     TokenId
 }
 
+define_digest_newtype! {
+    /// Equal for the devices of one group that run on the same machine.
+    MachineId
+}
+
 impl GroupId {
     pub fn genesis_id(self) -> EntryId {
         EntryId(self.0)

@@ -36,7 +36,7 @@ pub use entry::{
 pub use error::{AuthorError, EntryError, ResolveError};
 pub use files::FileState;
 pub use fold::{InsertOutcome, Log, LogChange};
-pub use ids::{EntryId, FileRef, GroupId, MemberId, TokenId};
+pub use ids::{EntryId, FileRef, GroupId, MachineId, MemberId, TokenId};
 pub use keyring::Keyring;
 pub use limits::*;
 pub use payload::{

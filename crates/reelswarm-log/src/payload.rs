@@ -1,4 +1,4 @@
-//! The payloads of version 1 entries. The order of fields and variants is part of the format.
+//! The payloads of entries. The order of fields and variants is part of the format.
 
 use std::fmt;
 
@@ -8,7 +8,7 @@ use reelswarm_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryError, EntryId, FileRef, GroupId, MemberId, ShareRanges, TokenId};
+use crate::{EntryError, EntryId, FileRef, GroupId, MachineId, MemberId, ShareRanges, TokenId};
 
 const JOIN_REQUEST_CONTEXT: &str = "reelswarm v1 join request";
 
@@ -47,6 +47,10 @@ pub enum Payload {
     },
     Holdings(Holdings),
     Finalize(Finalize),
+    Machine {
+        version: u64,
+        machine_id: MachineId,
+    },
 }
 
 impl Payload {

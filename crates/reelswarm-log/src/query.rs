@@ -11,7 +11,7 @@ use crate::limits::AUTHORING_QUOTA_BYTES;
 use crate::membership::Admission;
 use crate::payload::{DeviceInfo, FileDescription, Holding, Manifest, Payload, Role};
 use crate::snapshot::prefetch_entries;
-use crate::{Account, EntryId, EntryKind, FileRef, FileState, Log, MemberId, TokenId, VerifiedEntry};
+use crate::{Account, EntryId, EntryKind, FileRef, FileState, Log, MachineId, MemberId, TokenId, VerifiedEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Device<'a> {
@@ -86,6 +86,11 @@ impl Log {
     /// Returns `None` unless the device is current.
     pub fn get_device_info(&self, device_id: DeviceId) -> Option<&DeviceInfo> {
         self.device_infos.get(&device_id).filter(|_| self.is_current(device_id)).map(|register| &register.value)
+    }
+
+    /// Returns `None` until the device publishes its machine, which release 0.1.0 does not.
+    pub fn get_machine_id(&self, device_id: DeviceId) -> Option<MachineId> {
+        self.machine_ids.get(&device_id).map(|register| register.value)
     }
 
     /// Returns the signed entry behind `get_device_info`.

@@ -1,4 +1,4 @@
-//! Signs `Holdings` and `DeviceInfo` entries.
+//! Signs `Holdings`, `DeviceInfo` and `Machine` entries.
 //!
 //! A new version is one above the version in the log, never a clock reading. A device that meets a newer record of
 //! its own therefore overrides it by publishing its true state again.
@@ -11,7 +11,7 @@ use super::{Author, AuthorResult};
 use crate::holdings::decode_slot_files;
 use crate::limits::MAX_SLOT_FILES;
 use crate::payload::{DeviceInfo, Holding, Holdings, Payload};
-use crate::{AuthorError, FileRef};
+use crate::{AuthorError, FileRef, MachineId};
 
 impl Author<'_> {
     pub fn set_device_info(&self, info: DeviceInfo) -> AuthorResult {
@@ -21,6 +21,16 @@ impl Author<'_> {
         let version =
             self.log.device_infos.get(&self.device_id()).map_or(0, |register| register.version.saturating_add(1));
         Ok(vec![self.sign_payload(&Payload::DeviceInfo { version, info })?])
+    }
+
+    pub fn set_machine_id(&self, machine_id: MachineId) -> AuthorResult {
+        self.require_current()?;
+        let register = self.log.machine_ids.get(&self.device_id());
+        if register.is_some_and(|register| register.value == machine_id) {
+            return Ok(Vec::new());
+        }
+        let version = register.map_or(0, |register| register.version.saturating_add(1));
+        Ok(vec![self.sign_payload(&Payload::Machine { version, machine_id })?])
     }
 
     /// Makes `holdings` the complete holdings of this device, with one entry for each slot that changes.

@@ -55,7 +55,7 @@ fn correctly_signed_mutations_fold_deterministically() {
         let mut payload = get_payload_bytes(original);
         mutate_bytes(&mut payload, &mut group.rng);
         let signing_key = node.map_or(&group.root_key, |node| &node.signing_key);
-        let bytes = sign_envelope(signing_key, ENTRY_VERSION, group.group_id, &payload);
+        let bytes = sign_envelope(signing_key, 1, group.group_id, &payload);
         group.history.extend(verify_entry(&bytes, group.group_id));
     }
     let accepted_count = group.history.len() - originals.len();
@@ -78,10 +78,7 @@ fn other_group_squatted_unsigned_and_non_canonical_entries_are_rejected() {
     let share = group.history.last().unwrap();
     let payload = get_payload_bytes(share);
     let verify_payload = |index: usize, payload: &[u8]| {
-        verify_entry(
-            &sign_envelope(&group.nodes[index].signing_key, ENTRY_VERSION, group.group_id, payload),
-            group.group_id,
-        )
+        verify_entry(&sign_envelope(&group.nodes[index].signing_key, 1, group.group_id, payload), group.group_id)
     };
     assert_eq!(verify_payload(1, &payload).as_ref(), Ok(share));
     assert_eq!(verify_payload(2, &payload), Err(EntryError::ForeignFile { author: group.nodes[2].device_id, file_id }));

@@ -70,7 +70,9 @@ impl Control {
             FileState::Offered => info.map_or(FileLookup::Unknown, FileLookup::Offered),
             FileState::Live => info.map_or(FileLookup::Unknown, FileLookup::Shared),
             FileState::Conflicted => FileLookup::Conflicted,
-            FileState::Abandoned | FileState::Retracted | FileState::Voided => FileLookup::Withdrawn,
+            FileState::Abandoned | FileState::Retracted | FileState::Voided | FileState::Withdrawn => {
+                FileLookup::Withdrawn
+            }
         }
     }
 

@@ -18,7 +18,7 @@ impl Durability {
         let is_durable = !self.dirty_keys.contains(&key) && !self.writing_keys.contains(&key);
         let (state, reason) = match (file_state, self.shares.get(&file_id)) {
             _ if file_id.device() != self.device_id => return None,
-            (FileState::Retracted, _) => report_failure("the file was retracted"),
+            (FileState::Retracted | FileState::Withdrawn, _) => report_failure("the file was retracted"),
             (FileState::Conflicted, _) => report_failure("two shares have this file ID; share the file again"),
             (FileState::Voided, _) => report_failure("this device was removed; ask an admin to restore the share"),
             (_, Some(ShareRecord::Saved)) if is_durable => (ShareState::Saved, None),

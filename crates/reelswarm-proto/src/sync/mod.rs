@@ -72,6 +72,7 @@ impl From<&VerifiedEntry> for EntrySummary {
             | EntryKind::Remove
             | EntryKind::Rekey
             | EntryKind::DeviceInfo
+            | EntryKind::Machine
             | EntryKind::Finalize => EntryClass::Membership,
             EntryKind::Offer | EntryKind::Abandon | EntryKind::Share | EntryKind::Grant | EntryKind::Retract => {
                 EntryClass::Urgent

@@ -4,8 +4,8 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use reelswarm_crypto::{Digest, DirectWrap};
 use reelswarm_log::{
-    Admit, ENTRY_VERSION, Epoch, GroupId, Invitation, Manifest, Payload, RemovalTarget, Remove, Retract, Role,
-    ShareRange, Wraps, sign_envelope,
+    Admit, Epoch, GroupId, Invitation, Manifest, Payload, RemovalTarget, Remove, Retract, Role, ShareRange, Wraps,
+    sign_envelope,
 };
 use reelswarm_proto::replica::ControlMessage;
 use reelswarm_proto::sync::{PushedEntry, ShortId, SyncMessage};
@@ -49,7 +49,7 @@ impl World {
             _ => (self.group_id, self.forge_file_payload(machine_index)?),
         };
         let signing_key = &self.machines[machine_index].device.identity.signing_key;
-        Some(sign_envelope(signing_key, ENTRY_VERSION, group_id, &postcard::to_stdvec(&payload).ok()?))
+        Some(sign_envelope(signing_key, 1, group_id, &postcard::to_stdvec(&payload).ok()?))
     }
 
     /// Retracts, abandons or replaces a file of another member.
