@@ -31,6 +31,8 @@ impl Account {
 pub struct Charge {
     pub account: Account,
     pub cost_bytes: u64,
+    /// What the entry adds to `used_bytes` if it supersedes no other. At least `cost_bytes`.
+    pub retained_bytes: u64,
     /// The cost of the account's retained entries.
     pub used_bytes: u64,
     /// The number of current devices of the author's member.
@@ -76,7 +78,7 @@ pub(crate) fn get_entry_cost(entry: &VerifiedEntry) -> u64 {
     entry.as_bytes().len().max(MIN_ENTRY_COST_BYTES) as u64
 }
 
-/// Not part of a `Charge`, because each retraction of a burst replaces the previous one.
+/// Not part of `Charge::cost_bytes`, because each retraction of a burst replaces the previous one.
 fn get_retention_cost(entry: &VerifiedEntry) -> u64 {
     if entry.is_own_retraction() { OWN_RETRACTION_COST_BYTES } else { 0 }
 }
@@ -130,7 +132,9 @@ impl UsageTable {
         let is_relayed = peer_usage.is_some_and(|usage| usage.account.member_id != account.member_id);
         let (cost_bytes, used_bytes) = (usage.get_cost(), self.get_used_bytes(account));
         let member_device_count = self.current_device_counts[&account.member_id];
-        (cost_bytes > 0).then_some(Charge { account, cost_bytes, used_bytes, member_device_count, peer, is_relayed })
+        let retained_bytes = cost_bytes + get_retention_cost(entry);
+        let charge = Charge { account, cost_bytes, retained_bytes, used_bytes, member_device_count, peer, is_relayed };
+        (cost_bytes > 0).then_some(charge)
     }
 
     pub fn get_used_bytes(&self, account: Account) -> u64 {

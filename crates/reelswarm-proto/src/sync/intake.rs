@@ -5,13 +5,15 @@
 //! reconciliation offers the entry again.
 //!
 //! A flooder can give every device different entries before they learn of each other's. Each device therefore grants
-//! only its share of one burst for the whole group, and that burst shrinks with the member's unused quota.
+//! only its share of one burst for the whole group, and that burst shrinks with the member's unused quota. A rate
+//! alone exceeds the quota once entries spread slowly, so [`GrowthRecord`] also limits each device to its share of the rest.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use reelswarm_log::{AUTHORING_QUOTA_BYTES, Charge, MEMBER_QUOTA_BYTES};
+use reelswarm_log::{AUTHORING_QUOTA_BYTES, Account, Charge, MEMBER_QUOTA_BYTES};
 
 use super::neighbours::DRAWN_PEER_COUNT;
 use crate::rate_limit::{Rate, RateLimiter};
@@ -24,6 +26,13 @@ const MIN_UNUSED_BYTES: u64 = MEMBER_QUOTA_BYTES - AUTHORING_QUOTA_BYTES;
 const REFILL_SECONDS: u64 = 8;
 /// The larger bursts for drawn peers add up to the group's burst divided by this.
 const DRAWN_BURST_DIVISOR: u64 = 4;
+/// The growth allowances of all devices add up to the unused quota divided by this. Drawn peers add a quarter, and a
+/// device can spend its allowance once on entries that fit and once on random acceptance, so it has to exceed 2.5.
+const GROWTH_DIVISOR: u64 = 3;
+/// A device remembers what it took for one to two periods. The quota holds if entries spread within half a period.
+const GROWTH_PERIOD: Duration = Duration::from_secs(120);
+/// The end of the quota that is part of no allowance, for the variance of random acceptance: 8 of the largest entries.
+const QUOTA_MARGIN_BYTES: u64 = 2 << 20;
 /// Relayed entries are taken freely up to this multiple of the quota, which is reached only by members that collude,
 /// or by one that floods more than two sides of a partition.
 const RELAYED_QUOTA_FACTOR: u64 = 2;
@@ -43,23 +52,85 @@ pub(super) enum Source {
     CatchUp,
 }
 
+/// What this device took directly from one account in one period.
+#[derive(Clone, Copy)]
+struct GrowthPeriod {
+    min_used_bytes: u64,
+    accepted_bytes: u64,
+    /// The sum of size times probability over the entries that exceeded the allowance.
+    expected_bytes: u64,
+}
+
+impl Default for GrowthPeriod {
+    fn default() -> Self {
+        Self { min_used_bytes: u64::MAX, accepted_bytes: 0, expected_bytes: 0 }
+    }
+}
+
+/// How much this device has recently added to one account. Every other device may have added as much, unseen so far.
+#[derive(Default)]
+struct GrowthRecord {
+    current: GrowthPeriod,
+    previous: GrowthPeriod,
+}
+
+impl GrowthRecord {
+    /// Accepts `charge` with probability `expected_bytes / retained_bytes`, or less if `allowance_bytes` is used up.
+    fn accept_charge(
+        &mut self,
+        charge: Charge,
+        mut expected_bytes: u64,
+        allowance_bytes: u64,
+        rng: &mut StdRng,
+    ) -> bool {
+        let Self { current, previous } = self;
+        current.min_used_bytes = current.min_used_bytes.min(charge.used_bytes);
+        // Entries that supersede others, as holdings do, add nothing to the account.
+        let account_growth_bytes = charge.used_bytes - current.min_used_bytes.min(previous.min_used_bytes);
+        let growth_bytes = account_growth_bytes.min(current.accepted_bytes + previous.accepted_bytes);
+        let remaining_bytes = allowance_bytes.saturating_sub(growth_bytes);
+        if charge.retained_bytes > remaining_bytes {
+            let unspent_bytes = remaining_bytes.saturating_sub(current.expected_bytes + previous.expected_bytes);
+            expected_bytes = expected_bytes.min(unspent_bytes);
+            current.expected_bytes += expected_bytes;
+        }
+        let is_accepted =
+            expected_bytes == charge.retained_bytes || rng.random_range(0..charge.retained_bytes) < expected_bytes;
+        if is_accepted {
+            current.accepted_bytes += charge.retained_bytes;
+        }
+        is_accepted
+    }
+
+    /// Returns whether the period that ends had a delivery.
+    fn start_period(&mut self) -> bool {
+        self.previous = std::mem::take(&mut self.current);
+        self.previous.min_used_bytes < u64::MAX
+    }
+}
+
 pub(super) struct Intake {
     direct_limiter: RateLimiter,
     excess_limiter: RateLimiter,
+    growth_records: BTreeMap<Account, GrowthRecord>,
+    period_end_time: Duration,
 }
 
-fn compute_direct_rate(charge: Charge, source: Source, peer_count: u64) -> Rate {
-    let unused_bytes = charge.account.quota_bytes().saturating_sub(charge.used_bytes).max(MIN_UNUSED_BYTES);
+/// Returns the number of parts of the group's burst and allowance, of which this device grants one to `source`.
+fn count_shares(charge: Charge, source: Source, peer_count: u64) -> u64 {
     let drawn_share_count = DRAWN_BURST_DIVISOR * DRAWN_PEER_COUNT as u64 * charge.member_device_count.max(1);
-    let share_count = if source == Source::Drawn { drawn_share_count.min(peer_count) } else { peer_count };
-    let burst_tokens = unused_bytes.div_ceil(UNUSED_QUOTA_DIVISOR * share_count);
-    Rate { burst_tokens, tokens_per_second: burst_tokens.div_ceil(REFILL_SECONDS) }
+    if source == Source::Drawn { drawn_share_count.min(peer_count) } else { peer_count }
 }
 
 impl Intake {
     pub fn new() -> Self {
-        // Each charge sets the rate of `direct_limiter`.
-        Self { direct_limiter: RateLimiter::new(EXCESS_RATE), excess_limiter: RateLimiter::new(EXCESS_RATE) }
+        Self {
+            // Each charge sets this rate.
+            direct_limiter: RateLimiter::new(EXCESS_RATE),
+            excess_limiter: RateLimiter::new(EXCESS_RATE),
+            growth_records: BTreeMap::new(),
+            period_end_time: GROWTH_PERIOD,
+        }
     }
 
     pub fn accept_charge(
@@ -79,15 +150,26 @@ impl Intake {
         if total_bytes > quota_bytes {
             return false;
         }
-        self.direct_limiter.rate = compute_direct_rate(charge, source, peer_count);
+        if source == Source::CatchUp {
+            return true;
+        }
+        let (unused_bytes, share_count) = (quota_bytes - charge.used_bytes, count_shares(charge, source, peer_count));
+        let burst_tokens = unused_bytes.max(MIN_UNUSED_BYTES).div_ceil(UNUSED_QUOTA_DIVISOR * share_count);
+        self.direct_limiter.rate = Rate { burst_tokens, tokens_per_second: burst_tokens.div_ceil(REFILL_SECONDS) };
         // An entry that exceeds the burst empties the bucket, and passes with the probability that keeps the mean rate.
-        let token_count = charge.cost_bytes.min(self.direct_limiter.rate.burst_tokens);
-        source == Source::CatchUp
-            || (self.direct_limiter.take_tokens(founder_id, token_count, now)
-                && (token_count == charge.cost_bytes || rng.random_range(0..charge.cost_bytes) < token_count))
+        let token_count = charge.cost_bytes.min(burst_tokens);
+        let expected_bytes = charge.retained_bytes * token_count / charge.cost_bytes;
+        let allowance_bytes = unused_bytes.saturating_sub(QUOTA_MARGIN_BYTES) / (GROWTH_DIVISOR * share_count);
+        let growth_record = self.growth_records.entry(charge.account).or_default();
+        self.direct_limiter.take_tokens(founder_id, token_count, now)
+            && growth_record.accept_charge(charge, expected_bytes, allowance_bytes, rng)
     }
 
     pub fn remove_expired_records(&mut self, now: Duration) {
+        if now >= self.period_end_time {
+            self.period_end_time = now + GROWTH_PERIOD;
+            self.growth_records.retain(|_, record| record.start_period());
+        }
         self.direct_limiter.remove_full_buckets(now);
         self.excess_limiter.remove_full_buckets(now);
     }
@@ -102,7 +184,15 @@ mod tests {
 
     fn create_charge(cost_bytes: u64, used_bytes: u64) -> Charge {
         let account = Account { member_id: MemberId::from_bytes([1; 32]), is_current: true };
-        Charge { account, cost_bytes, used_bytes, member_device_count: 1, peer: None, is_relayed: false }
+        Charge {
+            account,
+            cost_bytes,
+            retained_bytes: cost_bytes,
+            used_bytes,
+            member_device_count: 1,
+            peer: None,
+            is_relayed: false,
+        }
     }
 
     /// Returns the bytes that the devices with `sources` take from a member that sends each one different entries
@@ -115,16 +205,21 @@ mod tests {
         duration_seconds: usize,
     ) -> u64 {
         let mut rng = StdRng::seed_from_u64(1);
-        let mut devices: Vec<_> = sources.iter().map(|&source| (Intake::new(), source)).collect();
+        let mut devices: Vec<_> = sources.iter().map(|&source| (Intake::new(), source, vec![0])).collect();
         let mut totals = vec![charge.used_bytes];
         for second in 0..=duration_seconds {
             let (now, mut total_bytes) = (Duration::from_secs(second as u64), totals[second]);
-            for (intake, source) in &mut devices {
-                let mut charge = Charge { used_bytes: totals[second.saturating_sub(delay_seconds)], ..charge };
+            for (intake, source, own_totals) in &mut devices {
+                intake.remove_expired_records(now);
+                let (visible_second, mut own_bytes) = (second.saturating_sub(delay_seconds), own_totals[second]);
+                let used_bytes = totals[visible_second] + own_bytes - own_totals[visible_second];
+                let mut charge = Charge { used_bytes, ..charge };
                 while intake.accept_charge(charge, *source, peer_count, &mut rng, now) {
-                    charge.used_bytes += charge.cost_bytes;
-                    total_bytes += charge.cost_bytes;
+                    charge.used_bytes += charge.retained_bytes;
+                    own_bytes += charge.retained_bytes;
+                    total_bytes += charge.retained_bytes;
                 }
+                own_totals.push(own_bytes);
             }
             totals.push(total_bytes);
         }
@@ -137,32 +232,56 @@ mod tests {
             count_accepted_bytes(create_charge(1024, 0), &[source], peer_count, 0, duration_seconds)
         };
         assert_eq!(count_bytes(Source::Unsolicited, 2000, 0), 8 << 10);
-        assert_eq!(count_bytes(Source::Unsolicited, 2000, 10), 18 << 10);
+        assert_eq!(count_bytes(Source::Unsolicited, 2000, 1), 9 << 10);
+        assert_eq!(count_bytes(Source::Unsolicited, 2000, 2), 10 << 10);
+        assert!(count_bytes(Source::Unsolicited, 2000, 100) <= 11 << 10);
         assert!((500 << 10..=512 << 10).contains(&count_bytes(Source::Drawn, 2000, 0)));
-        assert_eq!(count_bytes(Source::Drawn, 2000, 10_000), MEMBER_QUOTA_BYTES);
+        assert!((AUTHORING_QUOTA_BYTES..=MEMBER_QUOTA_BYTES).contains(&count_bytes(Source::Drawn, 2000, 100_000)));
         assert_eq!(count_bytes(Source::CatchUp, 2000, 0), MEMBER_QUOTA_BYTES);
     }
 
     #[test]
-    fn different_floods_to_2000_devices_exceed_the_quota_by_less_than_a_fifth() {
-        for (cost_bytes, member_device_count) in [(512, 1), (MAX_ENTRY_BYTES as u64, 1), (4096, 50)] {
-            let mut sources = vec![Source::Unsolicited; 2000];
-            sources[..DRAWN_PEER_COUNT * member_device_count as usize].fill(Source::Drawn);
-            // The second flood starts with full buckets just below the quota.
-            for (used_bytes, duration_seconds) in [(0, 60), (MEMBER_QUOTA_BYTES - (1 << 20), 10)] {
-                let charge = Charge { member_device_count, ..create_charge(cost_bytes, used_bytes) };
-                let total_bytes = used_bytes + count_accepted_bytes(charge, &sources, 2000, 5, duration_seconds);
-                let expected_bytes = MEMBER_QUOTA_BYTES - cost_bytes..MEMBER_QUOTA_BYTES * 6 / 5;
-                assert!(expected_bytes.contains(&total_bytes), "total_bytes={total_bytes}, {charge:?}");
+    fn different_floods_to_all_devices_stay_within_the_quota() {
+        let max_bytes = MAX_ENTRY_BYTES as u64;
+        let floods = [(512, 512, 1), (512, 4608, 1), (max_bytes, max_bytes, 1), (4096, 4096, 15)];
+        for (cost_bytes, retained_bytes, member_device_count) in floods {
+            for (device_count, used_bytes, delay_seconds, duration_seconds) in [
+                (150, 0, 5, 3000),
+                (150, 0, 20, 3000),
+                (150, 0, 60, 3000),
+                (2000, 0, 60, 130),
+                (2000, AUTHORING_QUOTA_BYTES, 60, 130),
+            ] {
+                let mut sources = vec![Source::Unsolicited; device_count];
+                sources[..DRAWN_PEER_COUNT * member_device_count as usize].fill(Source::Drawn);
+                let charge = Charge { retained_bytes, member_device_count, ..create_charge(cost_bytes, used_bytes) };
+                let accepted_bytes =
+                    count_accepted_bytes(charge, &sources, device_count as u64, delay_seconds, duration_seconds);
+                let unused_bytes = MEMBER_QUOTA_BYTES - used_bytes;
+                assert!(
+                    (unused_bytes / 8..=unused_bytes).contains(&accepted_bytes),
+                    "accepted_bytes={accepted_bytes}, device_count={device_count}, delay_seconds={delay_seconds}, {charge:?}"
+                );
             }
         }
     }
 
     #[test]
-    fn entry_that_exceeds_the_burst_passes_at_the_mean_rate() {
-        let charge = create_charge(MAX_ENTRY_BYTES as u64, 0);
-        let accepted_bytes = count_accepted_bytes(charge, &[Source::Unsolicited], 2000, 0, 10_000);
-        assert!((5 << 20..15 << 20).contains(&accepted_bytes), "accepted_bytes={accepted_bytes}");
+    fn entries_that_supersede_others_use_no_allowance() {
+        let (mut intake, mut rng) = (Intake::new(), StdRng::seed_from_u64(1));
+        let charge = create_charge(512, AUTHORING_QUOTA_BYTES);
+        for now in (0..1000).step_by(2).map(Duration::from_secs) {
+            intake.remove_expired_records(now);
+            assert!(intake.accept_charge(charge, Source::Unsolicited, 2000, &mut rng, now), "now={now:?}");
+        }
+    }
+
+    #[test]
+    fn entry_that_exceeds_the_allowance_passes_at_the_mean_rate() {
+        let count_bytes =
+            |cost_bytes| count_accepted_bytes(create_charge(cost_bytes, 0), &[Source::Unsolicited; 100], 2000, 0, 2400);
+        let (large_bytes, small_bytes) = (count_bytes(MAX_ENTRY_BYTES as u64), count_bytes(512));
+        assert!((small_bytes / 2..small_bytes * 3 / 2).contains(&large_bytes), "{large_bytes} and {small_bytes} bytes");
     }
 
     #[test]

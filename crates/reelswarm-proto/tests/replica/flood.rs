@@ -48,7 +48,7 @@ fn push_flood(cluster: &mut Cluster, index: usize, label: u64, size_bytes: u64) 
 fn flood_within_the_quota_is_postponed_without_delaying_others() {
     let mut cluster = Cluster::new("aaaa", 1);
     cluster.advance_clock(Duration::from_secs(1));
-    let flood = sign_flood(&cluster, 0, 5 * BURST_BYTES / 2);
+    let flood = sign_flood(&cluster, 0, 2 * BURST_BYTES);
     // Each further device would grant a burst of its own.
     [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
     store_entries(&mut cluster, FLOODER, &flood);
@@ -58,25 +58,27 @@ fn flood_within_the_quota_is_postponed_without_delaying_others() {
     assert!(delay < Duration::from_secs(1), "{delay:?}");
     cluster.advance_clock(Duration::from_secs(10));
     assert!(cluster.count_entries(0, EntryKind::Unknown) < flood.len());
+    // The device grants its next allowance once it has forgotten the first.
+    cluster.advance_clock(Duration::from_secs(230));
     cluster.wait_until(|cluster| cluster.count_entries(0, EntryKind::Unknown) == flood.len());
 }
 
 #[test]
-fn different_floods_to_each_device_end_at_the_quota_with_equal_entries() {
+fn different_floods_to_each_device_stay_within_the_quota_with_equal_entries() {
     let mut cluster = Cluster::new("aaaa", 2);
     let sibling = cluster.add_sibling(FLOODER, "a");
     cluster.wait_until_converged();
     cluster.advance_clock(Duration::from_secs(1));
     cluster.stop_node(FLOODER);
-    let earlier_flood = sign_flood(&cluster, 0, MEMBER_QUOTA_BYTES - 4 * ENTRY_BYTES);
+    let earlier_flood = sign_flood(&cluster, 0, MEMBER_QUOTA_BYTES - 20 * ENTRY_BYTES);
     cluster.list_running_nodes().into_iter().for_each(|index| store_entries(&mut cluster, index, &earlier_flood));
     cluster.wait_until_converged();
 
+    let earlier_bytes = get_used_bytes(&cluster, 0);
     (0..3).for_each(|index| cluster.nodes[index].partition = index);
     for index in 0..3 {
-        push_flood(&mut cluster, index, 1 + index as u64, 8 * ENTRY_BYTES);
+        push_flood(&mut cluster, index, 1 + index as u64, 12 * ENTRY_BYTES);
         cluster.advance_clock(Duration::from_millis(100));
-        assert!((MEMBER_QUOTA_BYTES - ENTRY_BYTES..=MEMBER_QUOTA_BYTES).contains(&get_used_bytes(&cluster, index)));
     }
     (0..3).for_each(|index| cluster.nodes[index].partition = 0);
     let have_equal_entries = |cluster: &Cluster| {
@@ -85,7 +87,7 @@ fn different_floods_to_each_device_end_at_the_quota_with_equal_entries() {
     };
     cluster.wait_until(have_equal_entries);
     let final_bytes = get_used_bytes(&cluster, 0);
-    assert!(final_bytes > MEMBER_QUOTA_BYTES);
+    assert!((earlier_bytes + ENTRY_BYTES..=MEMBER_QUOTA_BYTES).contains(&final_bytes), "final_bytes={final_bytes}");
 
     push_flood(&mut cluster, 0, 4, 48 * ENTRY_BYTES);
     let external_encodings =
@@ -154,7 +156,15 @@ fn syncing_device_limits_a_peer_that_it_did_not_draw() {
         let account = Account { member_id: MemberId::from_founder(flooder), is_current: true };
         let (cost_bytes, peer) = (ENTRY_BYTES, Some(flooder));
         let is_refused = |&used_bytes: &u64| {
-            let charge = Charge { account, cost_bytes, used_bytes, member_device_count: 1, peer, is_relayed: false };
+            let charge = Charge {
+                account,
+                cost_bytes,
+                retained_bytes: cost_bytes,
+                used_bytes,
+                member_device_count: 1,
+                peer,
+                is_relayed: false,
+            };
             !nodes[0].1.accept_charge(charge, now)
         };
         (0..).step_by(ENTRY_BYTES as usize).find(is_refused).unwrap()
