@@ -49,6 +49,7 @@ pub enum EntryKind {
     Holdings,
     Finalize,
     Machine,
+    Invite,
     /// An entry of a later release.
     Unknown,
 }
@@ -58,7 +59,7 @@ impl EntryKind {
         use EntryKind::*;
         let kinds = [
             Genesis, Admit, Remove, Rekey, DeviceInfo, Retract, Offer, Abandon, Share, Grant, Holdings, Finalize,
-            Machine,
+            Machine, Invite,
         ];
         kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
     }

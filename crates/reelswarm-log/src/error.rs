@@ -34,7 +34,7 @@ pub enum AuthorError {
     NotCurrent,
     #[error("this device is not an admin; run the command on an admin device")]
     NotAdmin,
-    #[error("admitting or removing an admin needs the root key; run the command on the device that has it")]
+    #[error("admitting or removing an admin needs the root key; pass its file with --root-key")]
     RootKeyRequired,
     #[error("the root key belongs to another group")]
     WrongRootKey,

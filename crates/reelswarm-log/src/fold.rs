@@ -11,6 +11,7 @@ use crate::epochs::EpochGraph;
 use crate::files::FileTable;
 use crate::finalization::Finalizations;
 use crate::holdings::HoldingsTable;
+use crate::invitations::InviteTable;
 use crate::membership::Membership;
 use crate::payload::{DeviceInfo, Payload, Role};
 use crate::postponed::{Delivery, PostponedPool};
@@ -69,6 +70,7 @@ pub struct Log {
     pub(crate) device_infos: BTreeMap<DeviceId, Register<DeviceInfo>>,
     pub(crate) machine_ids: BTreeMap<DeviceId, Register<MachineId>>,
     pub(crate) finalizations: Finalizations,
+    pub(crate) invites: InviteTable,
     pub(crate) usage: UsageTable,
     pub(crate) shards: ShardCache,
 }
@@ -89,6 +91,7 @@ impl Log {
             device_infos: BTreeMap::new(),
             machine_ids: BTreeMap::new(),
             finalizations: Finalizations::default(),
+            invites: InviteTable::default(),
             usage: UsageTable::default(),
             shards: ShardCache::default(),
         }
@@ -223,6 +226,7 @@ impl Log {
                 change.is_validity_changed |= self.membership.add_removal(entry.clone(), removal)
             }
             Payload::Rekey(epoch) => self.epochs.add_epoch(entry, entry.author(), &epoch),
+            Payload::Invite(invite) => return record_write(self.invites.write_invite(entry, invite), change),
             Payload::DeviceInfo { version, info } => {
                 let register = Register { version, entry: entry.clone(), value: info };
                 change.is_membership_changed = true;

@@ -16,6 +16,7 @@ mod fold;
 mod holdings;
 mod ids;
 mod interner;
+mod invitations;
 mod keyring;
 mod limits;
 mod membership;
@@ -40,8 +41,8 @@ pub use ids::{EntryId, FileRef, GroupId, MachineId, MemberId, TokenId};
 pub use keyring::Keyring;
 pub use limits::*;
 pub use payload::{
-    Admit, DeviceInfo, Epoch, FileDescription, FileView, Finalize, Genesis, Holding, Holdings, Invitation, JoinRequest,
-    Manifest, Payload, RemovalTarget, Remove, Retract, Role, Wraps,
+    Admit, DeviceInfo, Epoch, FileDescription, FileView, Finalize, Genesis, Holding, Holdings, Invitation, Invite,
+    JoinRequest, Manifest, Payload, RemovalTarget, Remove, Retract, Role, Wraps,
 };
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};

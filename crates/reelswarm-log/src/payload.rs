@@ -51,6 +51,7 @@ pub enum Payload {
         version: u64,
         machine_id: MachineId,
     },
+    Invite(Invite),
 }
 
 impl Payload {
@@ -95,6 +96,17 @@ pub enum Invitation {
     Member { name: String, role: Role },
     /// The joiner becomes another device of the inviter's member.
     Device { member_id: MemberId },
+}
+
+/// Announces a token for a new member, which replaces the tokens with a lower `version` for the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    /// Equal for all spellings of one name.
+    pub name_digest: Digest,
+    pub version: u64,
+    pub token_id: TokenId,
+    /// The former members with this name that the inviter knew. The admission of a further one ends the token.
+    pub former_member_count: u64,
 }
 
 /// A joiner's signed consent to one admission. Without it, any member could claim another's device as its own.

@@ -54,7 +54,7 @@ impl Payload {
                 description.validate()?;
                 wraps.validate(MAX_EPOCH_WRAPS, MAX_DIRECT_WRAPS)
             }
-            Self::Abandon { .. } | Self::Machine { .. } => Ok(()),
+            Self::Abandon { .. } | Self::Machine { .. } | Self::Invite(_) => Ok(()),
             Self::Grant { wraps, .. } => wraps.validate(MAX_EPOCH_WRAPS, MAX_DIRECT_WRAPS),
             Self::Finalize(finalize) => {
                 check_length("finalized device list", finalize.device_ids.len(), 0..=MAX_FINALIZED_IDS)?;

@@ -175,7 +175,7 @@ impl<'a> Author<'a> {
         }
     }
 
-    fn select_admin_key(&self, requires_root: bool) -> Result<&'a SigningKey, AuthorError> {
+    pub(super) fn select_admin_key(&self, requires_root: bool) -> Result<&'a SigningKey, AuthorError> {
         if requires_root {
             let root_key = self.root_key.ok_or(AuthorError::RootKeyRequired)?;
             (self.log.root_id() == Some(root_key.device_id())).then_some(root_key).ok_or(AuthorError::WrongRootKey)

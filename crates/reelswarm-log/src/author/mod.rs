@@ -4,6 +4,7 @@
 //! them first. The list is empty if the log already has the requested state.
 
 mod files;
+mod invitations;
 mod membership;
 mod registers;
 mod wraps;

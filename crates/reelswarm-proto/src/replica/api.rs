@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
 use reelswarm_log::{
-    DeviceInfo, EntryId, FileDescription, JoinRequest, LogChange, RemovalTarget, TokenId, VerifiedEntry,
+    DeviceInfo, EntryId, FileDescription, Invite, JoinRequest, LogChange, RemovalTarget, Role, TokenId, VerifiedEntry,
 };
 
 use super::{ReplicaError, VerificationJob, VerifiedBatch};
@@ -42,6 +42,12 @@ pub enum Command {
     /// disk; [`LocalCopy::is_complete`](super::LocalCopy) reports the end of the fetch.
     Seed(FileId),
     Unseed(FileId),
+    /// Announces a token for a new member. `root_key` is required to invite an admin.
+    Invite {
+        invite: Invite,
+        role: Role,
+        root_key: Option<Arc<SigningKey>>,
+    },
     /// Succeeds for a device that is current already. `root_key` is required to admit an admin.
     Admit {
         request: JoinRequest,

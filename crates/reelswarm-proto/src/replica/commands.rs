@@ -63,6 +63,9 @@ impl Replica {
                 self.durability.unseed_file(file_id);
                 Vec::new()
             }
+            Command::Invite { invite, role, root_key } => {
+                attach_root_key(author, root_key.as_deref()).announce_invitation(invite, role)?
+            }
             Command::Admit { request, .. } if log.is_current(request.device_id) => Vec::new(),
             Command::Admit { request, token_id, root_key } => attach_root_key(author, root_key.as_deref())
                 .admit_device_with_token(request, token_id, &mut self.rng)?,

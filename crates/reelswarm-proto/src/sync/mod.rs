@@ -71,6 +71,7 @@ impl From<&VerifiedEntry> for EntrySummary {
             | EntryKind::Admit
             | EntryKind::Remove
             | EntryKind::Rekey
+            | EntryKind::Invite
             | EntryKind::DeviceInfo
             | EntryKind::Machine
             | EntryKind::Finalize => EntryClass::Membership,
