@@ -38,7 +38,7 @@ impl Replica {
             self.insert_entry(entry.reallocate(), EntryOrigin::Batch(batch.batch_id));
         }
         let valid_ids: Vec<_> = batch.entries.iter().map(VerifiedEntry::id).collect();
-        self.core.synchronizer.finish_batch(batch.batch_id, &valid_ids, batch.invalid_count, self.core.now);
+        self.core.synchronizer.finish_batch(batch.batch_id, &valid_ids, batch.invalid_count, self.core.sync_time);
     }
 
     pub(super) fn insert_external_entries(&mut self, encodings: &[Vec<u8>]) {
@@ -50,11 +50,11 @@ impl Replica {
     /// An entry with `EntryOrigin::Local` must be durable already.
     pub(super) fn insert_entry(&mut self, entry: VerifiedEntry, origin: EntryOrigin) {
         let (entry_id, is_local) = (entry.id(), origin == EntryOrigin::Local);
-        let Core { log, synchronizer, now, .. } = &mut self.core;
+        let Core { log, synchronizer, sync_time, .. } = &mut self.core;
         let was_only_device = log.current_device_count() == 1;
         let peer = if let EntryOrigin::Batch(batch_id) = origin { synchronizer.get_batch_peer(batch_id) } else { None };
         let is_accepted = |entry: &VerifiedEntry, charge| {
-            (is_local && entry.id() == entry_id) || synchronizer.accept_charge(charge, *now)
+            (is_local && entry.id() == entry_id) || synchronizer.accept_charge(charge, *sync_time)
         };
         let change = match log.insert_filtered(entry, peer, is_accepted) {
             InsertOutcome::Applied(change) => change,

@@ -54,12 +54,23 @@ struct Core {
     /// Why this device issues no receipts at present.
     refusal: Option<Refusal>,
     now: Duration,
+    /// The synchronizer's clock. It equals `now`, except after [`Replica::set_sync_clock_stopped`].
+    sync_time: Duration,
 }
 
 impl Core {
     fn get_context(&self) -> Context<'_> {
-        let &Self { device_id, ref signing_key, ref keyring, ref log, ref synchronizer, has_reconciled, refusal, now } =
-            self;
+        let &Self {
+            device_id,
+            ref signing_key,
+            ref keyring,
+            ref log,
+            ref synchronizer,
+            has_reconciled,
+            refusal,
+            now,
+            ..
+        } = self;
         Context { device_id, signing_key, keyring, log, synchronizer, has_reconciled, refusal, now }
     }
 
@@ -82,6 +93,7 @@ pub struct Replica {
     actions: VecDeque<Action>,
     is_notification_pending: bool,
     pending_log_changes: Vec<LogChange>,
+    is_sync_clock_stopped: bool,
 }
 
 impl Replica {
@@ -107,6 +119,7 @@ impl Replica {
             has_reconciled: false,
             refusal: Some(Refusal::Syncing),
             now,
+            sync_time: now,
         };
         let mut replica = Self {
             maintenance: Maintenance::new(&core),
@@ -122,6 +135,7 @@ impl Replica {
             actions: VecDeque::new(),
             is_notification_pending: false,
             pending_log_changes: Vec::new(),
+            is_sync_clock_stopped: false,
         };
         replica.mirror_all_devices();
         replica.advance_state();
@@ -140,7 +154,7 @@ impl Replica {
         match event {
             Event::Connected(peer) => self.durability.handle_connect(peer, now),
             Event::Disconnected(peer) => {
-                self.core.synchronizer.handle_disconnect(peer, now);
+                self.core.synchronizer.handle_disconnect(peer, self.core.sync_time);
                 self.durability.handle_disconnect(peer);
             }
             Event::Message { peer, bytes } => self.handle_message(peer, &bytes),
@@ -185,18 +199,30 @@ impl Replica {
         self.advance_state();
     }
 
+    /// Stops or restarts the synchronizer's timers; all others keep running. It lets a simulation of a year omit the
+    /// probes between equal logs (`journal/simulated-year.md`). A daemon cannot know that logs are equal, and must not
+    /// call it. While stopped, [`Self::get_next_deadline`] omits the poll interval, so the caller chooses its own.
+    pub fn set_sync_clock_stopped(&mut self, is_stopped: bool, now: Duration) {
+        self.advance_clock(now);
+        self.is_sync_clock_stopped = is_stopped;
+    }
+
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }
 
     /// Every input can move the deadline. Timers that tolerate the synchronizer's poll interval are not part of it.
     pub fn get_next_deadline(&self) -> Duration {
-        let poll_time = self.core.now + self.core.synchronizer.get_poll_interval();
+        let poll_interval = self.core.synchronizer.get_poll_interval();
+        let poll_time = if self.is_sync_clock_stopped { Duration::MAX } else { self.core.now + poll_interval };
         self.durability.get_next_deadline().map_or(poll_time, |deadline| deadline.min(poll_time))
     }
 
     /// Threads that read the clock before they take the driver's lock can report times out of order.
     fn advance_clock(&mut self, now: Duration) -> Duration {
+        if !self.is_sync_clock_stopped {
+            self.core.sync_time += now.saturating_sub(self.core.now);
+        }
         self.core.now = self.core.now.max(now);
         self.core.now
     }
@@ -208,7 +234,9 @@ impl Replica {
         self.durability.record_contact(peer, self.core.now);
         let core = &mut self.core;
         match ControlMessage::from_bytes(bytes) {
-            Some(ControlMessage::Sync(message)) => core.synchronizer.handle_message(peer, message, &core.log, core.now),
+            Some(ControlMessage::Sync(message)) => {
+                core.synchronizer.handle_message(peer, message, &core.log, core.sync_time)
+            }
             Some(ControlMessage::Durability(message)) if self.durability_limiter.take_tokens(peer, 1, core.now) => {
                 self.durability.handle_message(peer, message, core.get_context());
             }
@@ -224,7 +252,7 @@ impl Replica {
 
     /// Derives every action that the last input and the elapsed time have made due.
     fn advance_state(&mut self) {
-        for action in self.core.synchronizer.poll_actions(&self.core.log, self.core.now) {
+        for action in self.core.synchronizer.poll_actions(&self.core.log, self.core.sync_time) {
             match action {
                 SyncAction::Send { peer, message } => self.send_message(peer, &ControlMessage::Sync(message)),
                 SyncAction::Disconnect { peer } => self.actions.push_back(Action::Disconnect(peer)),
