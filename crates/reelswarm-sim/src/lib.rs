@@ -1,5 +1,6 @@
 //! Seeded simulator for the production state machines.
 
+pub mod cluster;
 pub mod crowd;
 pub mod faults;
 pub mod flood;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use reelswarm_sim::{crowd, faults, flood, large_group, reference};
+use reelswarm_sim::{cluster, crowd, faults, flood, large_group, reference};
 
 /// Seeded, deterministic simulations of reelswarm's production state machines.
 #[derive(Parser)]
@@ -11,7 +11,7 @@ enum Subcommand {
     /// Simulates the flash crowd whose plan is on standard input. `python3 -m bench.simulate` writes one.
     Crowd,
     /// Runs random commands under random faults and checks the invariants. Exits with 1 on a violation.
-    Faults(faults::FaultOptions),
+    Faults(cluster::SeedOptions),
     /// Floods a test group of real daemons with valid entries of one of its devices. `python3 -m bench.flood` runs it.
     Flood(flood::FloodOptions),
     /// Checks the promises of the log and measures its traffic with 10,000 devices. Exits with 1 on a violation.

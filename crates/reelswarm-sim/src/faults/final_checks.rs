@@ -9,9 +9,8 @@ use reelswarm_log::{FileState, Holding, InsertOutcome, Log, VerifiedEntry};
 use reelswarm_proto::replica::ShareState;
 use reelswarm_proto::sync::SyncState;
 
-use super::machine::Machine;
 use super::oracle::FileRecord;
-use super::world::{FOUNDER_INDEX, World};
+use super::world::{FOUNDER_INDEX, Machine, World};
 use super::{CheckResult, require};
 
 /// The bound that P1 promises.

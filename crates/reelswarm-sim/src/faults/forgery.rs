@@ -10,8 +10,8 @@ use reelswarm_log::{
 use reelswarm_proto::replica::ControlMessage;
 use reelswarm_proto::sync::{PushedEntry, ShortId, SyncMessage};
 
-use super::network::Packet;
 use super::world::World;
+use crate::cluster::Packet;
 
 impl World {
     /// Sends one forged, replayed or malformed message to a random half of the devices.

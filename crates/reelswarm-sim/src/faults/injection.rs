@@ -8,9 +8,9 @@ use reelswarm_crypto::MIN_PIECE_BYTES;
 use reelswarm_proto::replica::{Command, Event};
 
 use super::CheckResult;
-use super::machine::Disk;
 use super::workload::MAX_MACHINE_COUNT;
-use super::world::{FOUNDER_INDEX, ProcessEvent, World, WorldEvent};
+use super::world::{FOUNDER_INDEX, World};
+use crate::cluster::{Disk, ProcessEvent, WorldEvent};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
@@ -115,7 +115,7 @@ impl World {
 
     fn schedule_recovery(&mut self, recovery: Recovery) {
         let delay = self.draw_delay(if matches!(recovery, Recovery::Start(_)) { 100 } else { 1000 }, 60_000);
-        self.schedule_event(delay, WorldEvent::Recovery(recovery));
+        self.schedule_event(delay, WorldEvent::Scenario(recovery));
     }
 
     fn restart_machine(&mut self, machine_index: usize) {
@@ -178,8 +178,8 @@ impl World {
     /// Ends every fault, destroys the clones, and lifts all quotas and drains.
     pub fn heal_faults(&mut self) -> CheckResult {
         self.trace_event(FOUNDER_INDEX, format_args!("all faults end"));
-        for event in self.events.extract_events(|event| matches!(event, WorldEvent::Recovery(_))) {
-            if let WorldEvent::Recovery(recovery) = event {
+        for event in self.events.extract_events(|event| matches!(event, WorldEvent::Scenario(_))) {
+            if let WorldEvent::Scenario(recovery) = event {
                 self.apply_recovery(recovery)?;
             }
         }

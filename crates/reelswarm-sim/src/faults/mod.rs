@@ -3,38 +3,19 @@
 //! A seed determines the whole run: the group, the enabled kinds of faults, and every delay. Safety is checked after
 //! each event. Then all faults are healed, and convergence and repair are checked. `docs/simulator.md` lists the checks.
 
-mod driver;
 mod final_checks;
 mod forgery;
 mod injection;
-mod machine;
-mod network;
 mod oracle;
 mod transfer;
 mod workload;
 mod world;
 
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
 use std::sync::Mutex;
-use std::thread;
 
-use self::world::World;
-
-#[derive(Clone, Debug, clap::Args)]
-pub struct FaultOptions {
-    #[arg(long, default_value_t = 0)]
-    pub first_seed: u64,
-    /// The number of consecutive seeds to run.
-    #[arg(long = "seeds", default_value_t = 100)]
-    pub seed_count: u64,
-    /// Seeds that run in parallel. Defaults to the number of cores.
-    #[arg(long = "threads")]
-    pub thread_count: Option<NonZeroUsize>,
-    /// Prints commands, faults, durability messages and state changes to stderr.
-    #[arg(long = "trace")]
-    pub should_trace: bool,
-}
+use self::world::{Faults, World};
+use crate::cluster::{CheckResult, SeedOptions, require, run_each_seed};
 
 /// A function of the seeds alone, whatever the number of threads.
 #[derive(Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -48,42 +29,14 @@ pub struct FaultReport {
     pub event_counts: BTreeMap<String, u64>,
 }
 
-/// Describes a violated invariant.
-type CheckResult = Result<(), String>;
-
-/// Returns a violation with the formatted message unless the condition holds.
-macro_rules! require {
-    ($condition:expr, $($message:tt)+) => {
-        if !$condition {
-            return Err(format!($($message)+));
-        }
-    };
-}
-use require;
-
-pub fn run_seeds(options: &FaultOptions) -> FaultReport {
-    let seeds = Mutex::new(options.first_seed..options.first_seed.saturating_add(options.seed_count));
-    let take_seed = || seeds.lock().expect("taking a seed cannot panic").next();
+pub fn run_seeds(options: &SeedOptions) -> FaultReport {
     let report = Mutex::new(FaultReport::default());
-    let thread_count = options.thread_count.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
-    thread::scope(|scope| {
-        for _ in 0..thread_count {
-            scope.spawn(|| {
-                while let Some(seed) = take_seed() {
-                    let report = &report;
-                    // The thread's name puts the seed into the message of a failed assertion in the product.
-                    let builder = thread::Builder::new().name(format!("seed {seed}"));
-                    let handle = builder.spawn_scoped(scope, move || run_seed(seed, options.should_trace, report));
-                    handle.expect("a thread can be started").join().expect("the product panicked");
-                }
-            });
-        }
-    });
+    run_each_seed(options, |seed| run_seed(seed, options.should_trace, &report));
     report.into_inner().expect("merging a report cannot panic")
 }
 
 fn run_seed(seed: u64, should_trace: bool, report: &Mutex<FaultReport>) {
-    let mut world = World::new(seed, should_trace);
+    let mut world = World::new(Faults, seed, should_trace);
     let result = world.run_scenario();
     let mut report = report.lock().expect("merging a report cannot panic");
     report.seed_count += 1;
@@ -104,7 +57,7 @@ mod tests {
     use super::*;
 
     fn run_first_seeds(seed_count: u64) -> FaultReport {
-        run_seeds(&FaultOptions { first_seed: 0, seed_count, thread_count: None, should_trace: false })
+        run_seeds(&SeedOptions { first_seed: 0, seed_count, thread_count: None, should_trace: false })
     }
 
     #[test]

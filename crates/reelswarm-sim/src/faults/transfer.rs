@@ -10,16 +10,27 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 use reelswarm_log::{FileState, Manifest};
 use reelswarm_proto::replica::{Command, Event, Replica};
-use reelswarm_proto::swarm::{PieceHeader, Role, Swarm, SwarmAction, SwarmDirectory, SwarmId, TICK_INTERVAL};
+use reelswarm_proto::swarm::{
+    PieceHeader, Role, Swarm, SwarmAction, SwarmDirectory, SwarmId, SwarmMessage, TICK_INTERVAL,
+};
 
-use super::machine::StoredCopy;
-use super::network::Packet;
 use super::workload::Continuation;
-use super::world::{ProcessEvent, World};
+use super::world::World;
+use crate::cluster::{Packet, ProcessEvent, StoredCopy};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The probability that a tick seals one piece, or ends the sync of a complete copy.
 const DISK_PROGRESS_PROBABILITY: f64 = 0.3;
+
+pub(super) enum TransferEvent {
+    Tick,
+    VerificationEnded(FileId),
+}
+
+pub(super) enum TransferPacket {
+    Swarm(SwarmMessage),
+    Piece(PieceHeader),
+}
 
 #[derive(Default)]
 struct DirectorySnapshot {
@@ -203,7 +214,11 @@ impl World {
     pub fn start_verification(&mut self, machine_index: usize, file_id: FileId) {
         self.get_transfers(machine_index).verifications.insert(file_id);
         let delay = self.draw_delay(1, 500);
-        self.schedule_process_event(machine_index, delay, ProcessEvent::VerificationEnded(file_id));
+        self.schedule_process_event(
+            machine_index,
+            delay,
+            ProcessEvent::Transfer(TransferEvent::VerificationEnded(file_id)),
+        );
     }
 
     pub fn end_verification(&mut self, machine_index: usize, file_id: FileId) {
@@ -219,12 +234,14 @@ impl World {
     pub fn execute_swarm_action(&mut self, machine_index: usize, action: SwarmAction) {
         let machine = &mut self.machines[machine_index];
         match action {
-            SwarmAction::Send { peer, message } => self.send_packet(machine_index, peer, Packet::Swarm(message)),
+            SwarmAction::Send { peer, message } => {
+                self.send_packet(machine_index, peer, Packet::Transfer(TransferPacket::Swarm(message)))
+            }
             SwarmAction::SendPiece { peer, file_id, header } => {
                 machine.get_process().transfers.open_files.entry(file_id).and_modify(|time| *time = self.now);
                 let (swarm_id, piece_index) = (header.swarm_id, header.index);
                 if machine.disk.copies.get(&file_id).is_some_and(|copy| copy.pieces.contains(&piece_index)) {
-                    self.send_packet(machine_index, peer, Packet::Piece(header));
+                    self.send_packet(machine_index, peer, Packet::Transfer(TransferPacket::Piece(header)));
                 }
                 let (process, now) = self.enter_process(machine_index);
                 process.transfers.swarm.handle_piece_sent(swarm_id, peer, piece_index, now);
@@ -257,7 +274,7 @@ impl World {
         let transfers = self.get_transfers(machine_index);
         let is_idle = transfers.jobs.is_empty() && transfers.swarm.is_idle();
         if !is_idle && !std::mem::replace(&mut transfers.is_tick_scheduled, true) {
-            self.schedule_process_event(machine_index, TICK_INTERVAL, ProcessEvent::TransferTick);
+            self.schedule_process_event(machine_index, TICK_INTERVAL, ProcessEvent::Transfer(TransferEvent::Tick));
         }
     }
 

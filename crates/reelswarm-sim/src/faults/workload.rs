@@ -5,15 +5,15 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use reelswarm_crypto::{DeviceId, Digest, FileId, MIN_PIECE_BYTES, ShareKind};
-use reelswarm_log::{FileDescription, FileState, Invitation, JoinRequest, Manifest, RemovalTarget, Role};
+use reelswarm_log::{FileDescription, FileState, Invitation, Manifest, RemovalTarget, Role};
 use reelswarm_proto::replica::{Command, CommandOutput, ReplicaError};
 use reelswarm_proto::sync::SyncState;
 
-use super::machine::{Device, list_credentials};
 use super::oracle::FileRecord;
 use super::transfer::{JobKey, JobKind};
-use super::world::{FOUNDER_INDEX, World, generate_device};
+use super::world::{FOUNDER_INDEX, World};
 use super::{CheckResult, require};
+use crate::cluster::Device;
 
 pub(super) const MAX_MACHINE_COUNT: usize = 10;
 const MAX_FILE_COUNT: usize = 14;
@@ -55,9 +55,14 @@ pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 13] = [
 ];
 
 /// What the simulator does when a command completes.
+#[derive(Default)]
 pub(super) enum Continuation {
+    #[default]
     None,
-    BeginShare { description: FileDescription, key_recipients: BTreeSet<DeviceId> },
+    BeginShare {
+        description: FileDescription,
+        key_recipients: BTreeSet<DeviceId>,
+    },
     ReserveSpace(JobKey),
     FinishShare(FileId),
     Retract(FileId),
@@ -113,10 +118,6 @@ impl World {
         self.drain_actions(machine_index)
     }
 
-    pub fn submit_simple_command(&mut self, machine_index: usize, command: Command) {
-        self.submit_command(machine_index, command, Continuation::None);
-    }
-
     fn begin_share(&mut self, machine_index: usize) {
         if self.oracle.files.len() >= MAX_FILE_COUNT {
             return;
@@ -153,17 +154,6 @@ impl World {
                 Continuation::Admit(device.into()),
             );
         }
-    }
-
-    pub fn create_joiner(&mut self, inviter_index: usize, invitation: Invitation) -> (Device, JoinRequest) {
-        let mut device = generate_device(Some(inviter_index), &mut self.rng);
-        if let Invitation::Device { member_id } = invitation {
-            device.member_id = member_id;
-        }
-        let (identity, inviter) = (&device.identity, self.machines[inviter_index].device.device_id);
-        let public_key = identity.agreement_key.public_key();
-        let request = JoinRequest::sign(&identity.signing_key, public_key, self.group_id, inviter, invitation);
-        (device, request)
     }
 
     fn remove_random_target(&mut self, machine_index: usize) {
@@ -231,10 +221,7 @@ impl World {
                 self.count_event("completed.Retract");
             }
             (Continuation::Admit(mut device), Ok(_)) => {
-                let log = machine.get_replica().log();
-                let contacts = log.iter_current_device_ids().chain([device.device_id]);
-                let entries = contacts.flat_map(|device_id| list_credentials(log, device_id));
-                device.initial_disk.entries = entries.map(|entry| (entry.id(), entry)).collect();
+                device.store_contacts(machine.get_replica().log());
                 let joiner_index = self.add_machine(*device);
                 self.start_process(joiner_index)?;
             }

@@ -1,99 +1,30 @@
-//! The event queue and the phases of one run.
+//! The phases of one run, and the connection of the swarm and the oracle to the driver.
 
-use std::collections::BTreeMap;
-use std::fmt;
-use std::sync::Arc;
+use std::ops::Range;
 use std::time::Duration;
 
+use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
-use reelswarm_crypto::{AgreementKey, FileId, SigningKey};
-use reelswarm_log::{DeviceInfo, GroupId, MemberId, create_group};
-use reelswarm_proto::replica::{Event, Identity};
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{DeviceInfo, LogChange};
+use reelswarm_proto::replica::{CommandOutput, ReplicaError, Settings, WriteBatch};
 
-use super::CheckResult;
 use super::injection::{FAULT_WEIGHTS, Recovery};
-use super::machine::{Device, Disk, Machine};
-use super::network::{Network, Packet};
 use super::oracle::Oracle;
-use super::workload::OPERATION_WEIGHTS;
-use crate::schedule::Schedule;
+use super::transfer::{TransferEvent, TransferPacket, Transfers};
+use super::workload::{Continuation, OPERATION_WEIGHTS};
+pub(super) use crate::cluster::FOUNDER_INDEX;
+use crate::cluster::{self, CheckResult, Device, Scenario};
 
-/// The machine that has the root key. It is never removed or cloned, and always accepts connections.
-pub(super) const FOUNDER_INDEX: usize = 0;
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(120);
+const VOLUME_BYTES: u64 = 1 << 40;
 
-pub(super) enum ProcessEvent {
-    Tick,
-    TransferTick,
-    WriteEnded,
-    VerificationEnded(FileId),
-    PresenceCheckEnded(FileId),
-    Replica(Event),
-    Packet { link_index: usize, packet: Packet },
-    LinkClosed { link_index: usize },
-}
-
-pub(super) enum WorldEvent {
-    Process { machine_index: usize, process_id: u64, event: ProcessEvent },
-    Recovery(Recovery),
-}
-
-pub(super) struct World {
-    pub now: Duration,
-    pub rng: StdRng,
-    pub group_id: GroupId,
-    pub root_key: Arc<SigningKey>,
-    pub machines: Vec<Machine>,
-    pub network: Network,
-    pub oracle: Oracle,
-    pub event_counts: BTreeMap<String, u64>,
-    pub convergence_time: Duration,
-    pub events: Schedule<WorldEvent>,
-    site_count: usize,
-    last_id: u64,
-    should_trace: bool,
-}
-
-/// Generates the keys of a device that founds a member.
-pub(super) fn generate_device(inviter_index: Option<usize>, rng: &mut StdRng) -> Device {
-    let identity =
-        Identity { signing_key: SigningKey::generate(rng).into(), agreement_key: AgreementKey::generate(rng).into() };
-    let device_id = identity.signing_key.device_id();
-    let member_id = MemberId::from_founder(device_id);
-    Device { identity, device_id, member_id, inviter_index, initial_disk: Disk::default() }
-}
+pub(super) struct Faults;
+pub(super) type World = cluster::World<Faults>;
+pub(super) type Machine = cluster::Machine<Faults>;
 
 impl World {
-    pub fn new(seed: u64, should_trace: bool) -> Self {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let root_key = Arc::new(SigningKey::generate(&mut rng));
-        let mut founder = generate_device(None, &mut rng);
-        let (signing_key, keyring) = (&founder.identity.signing_key, &founder.create_keyring());
-        let (group_id, entries) =
-            create_group(&root_key, signing_key, keyring, "group", "founder", &mut rng).expect("the names are valid");
-        founder.initial_disk.entries = entries.iter().map(|entry| (entry.id(), entry.clone())).collect();
-        let mut world = Self {
-            now: Duration::ZERO,
-            site_count: rng.random_range(1..=3),
-            rng,
-            group_id,
-            root_key,
-            machines: Vec::new(),
-            network: Network::default(),
-            oracle: Oracle::default(),
-            event_counts: BTreeMap::new(),
-            convergence_time: Duration::ZERO,
-            events: Schedule::default(),
-            last_id: 0,
-            should_trace,
-        };
-        world.oracle.history = founder.initial_disk.entries.clone();
-        world.add_machine(founder);
-        world
-    }
-
     pub fn run_scenario(&mut self) -> CheckResult {
         self.start_process(FOUNDER_INDEX)?;
         for _ in 0..self.rng.random_range(3..=6) {
@@ -132,21 +63,6 @@ impl World {
         Ok(())
     }
 
-    pub fn advance_clock(&mut self, duration: Duration) -> CheckResult {
-        let end_time = self.now + duration;
-        while let Some((time, event)) = self.events.pop_until(end_time) {
-            self.now = time;
-            match event {
-                WorldEvent::Process { machine_index, process_id, event } => {
-                    self.deliver_event(machine_index, process_id, event)?;
-                }
-                WorldEvent::Recovery(recovery) => self.apply_recovery(recovery)?,
-            }
-        }
-        self.now = end_time;
-        Ok(())
-    }
-
     /// Returns the index of a new machine that has no process yet.
     pub fn add_machine(&mut self, device: Device) -> usize {
         let machine_index = self.machines.len();
@@ -158,37 +74,117 @@ impl World {
             is_storage: self.rng.random_bool(0.25),
         };
         self.trace_event(machine_index, format_args!("device {}, {info:?}", device.device_id));
-        self.machines.push(Machine::new(device, info));
+        let settings = Settings {
+            grace_period: Duration::from_secs(20),
+            absence_delay: Duration::from_secs(24),
+            storage_absence_delay: Duration::from_secs(12),
+            ..Settings::default()
+        };
+        self.machines.push(Machine::new(device, info, settings, VOLUME_BYTES));
         machine_index
     }
+}
 
-    pub fn allocate_id(&mut self) -> u64 {
-        self.last_id += 1;
-        self.last_id
+impl Scenario for Faults {
+    type Oracle = Oracle;
+    type Event = Recovery;
+    type Continuation = Continuation;
+    type Transfers = Transfers;
+    type TransferEvent = TransferEvent;
+    type TransferPacket = TransferPacket;
+
+    const CLOCK_RATES: Range<f64> = 0.8..1.25;
+
+    fn add_founder(world: &mut World, device: Device) {
+        world.add_machine(device);
     }
 
-    /// Draws from a log-uniform distribution, so that both races and timeouts are frequent.
-    pub fn draw_delay(&mut self, min_milliseconds: u32, max_milliseconds: u32) -> Duration {
-        let exponent = self.rng.random_range(f64::from(min_milliseconds).ln()..f64::from(max_milliseconds).ln());
-        Duration::from_micros((exponent.exp() * 1000.0) as u64)
+    fn handle_event(world: &mut World, recovery: Recovery) -> CheckResult {
+        world.apply_recovery(recovery)
     }
 
-    pub fn schedule_event(&mut self, delay: Duration, event: WorldEvent) {
-        self.events.push(self.now + delay, event);
+    fn complete_command(
+        world: &mut World,
+        machine_index: usize,
+        continuation: Continuation,
+        result: Result<CommandOutput, ReplicaError>,
+    ) -> CheckResult {
+        world.continue_operation(machine_index, continuation, result)
     }
 
-    pub fn schedule_process_event(&mut self, machine_index: usize, delay: Duration, event: ProcessEvent) {
-        let process_id = self.machines[machine_index].get_process().process_id;
-        self.schedule_event(delay, WorldEvent::Process { machine_index, process_id, event });
+    fn handle_change(world: &mut World, machine_index: usize, _log_changes: &[LogChange]) -> CheckResult {
+        let process = world.machines[machine_index].get_process();
+        process.transfers.update_directory(&process.replica, world.oracle.files.keys().copied());
+        world.check_replica(machine_index)
     }
 
-    pub fn count_event(&mut self, name: impl Into<String>) {
-        *self.event_counts.entry(name.into()).or_default() += 1;
+    fn create_transfers(device_id: DeviceId, rng: StdRng) -> Transfers {
+        Transfers::new(device_id, rng)
     }
 
-    pub fn trace_event(&self, machine_index: usize, description: fmt::Arguments) {
-        if self.should_trace {
-            eprintln!("{:8.3} machine {machine_index}: {description}", self.now.as_secs_f64());
+    fn fetch_copy(world: &mut World, machine_index: usize, file_id: FileId) {
+        world.start_fetch(machine_index, file_id, false);
+    }
+
+    fn cancel_fetch(world: &mut World, machine_index: usize, file_id: FileId) {
+        world.cancel_fetch(machine_index, file_id);
+    }
+
+    fn delete_copy(world: &mut World, machine_index: usize, file_id: FileId) -> CheckResult {
+        world.delete_copy(machine_index, file_id);
+        world.check_pins(machine_index)
+    }
+
+    fn verify_copy(world: &mut World, machine_index: usize, file_id: FileId) {
+        world.start_verification(machine_index, file_id);
+    }
+
+    fn handle_transfer_event(world: &mut World, machine_index: usize, event: TransferEvent) {
+        match event {
+            TransferEvent::Tick => world.advance_transfers(machine_index),
+            TransferEvent::VerificationEnded(file_id) => world.end_verification(machine_index, file_id),
         }
+    }
+
+    fn receive_transfer_packet(world: &mut World, machine_index: usize, peer: DeviceId, packet: TransferPacket) {
+        let (process, now) = world.enter_process(machine_index);
+        match packet {
+            TransferPacket::Swarm(message) => process.transfers.swarm.handle_message(peer, message, now),
+            TransferPacket::Piece(header) => world.receive_piece(machine_index, peer, &header),
+        }
+    }
+
+    fn schedule_transfer_tick(world: &mut World, machine_index: usize) {
+        world.schedule_transfer_tick(machine_index);
+    }
+
+    fn execute_transfer_action(world: &mut World, machine_index: usize) -> bool {
+        let action = world.machines[machine_index].get_process().transfers.swarm.poll_action();
+        action.map(|action| world.execute_swarm_action(machine_index, action)).is_some()
+    }
+
+    fn handle_disconnect(transfers: &mut Transfers, peer: DeviceId, now: Duration) {
+        transfers.swarm.handle_disconnect(peer, now);
+    }
+
+    fn store_batch(world: &mut World, machine_index: usize, batch: WriteBatch) {
+        world.store_batch(machine_index, batch);
+    }
+
+    fn record_start(world: &mut World, machine_index: usize) {
+        let process = world.machines[machine_index].get_process();
+        process.initial_holdings = world.oracle.list_own_holdings(&process.replica);
+    }
+
+    fn record_command(world: &mut World, machine_index: usize) {
+        world.record_key_recipients(machine_index);
+    }
+
+    fn check_process(world: &mut World, machine_index: usize) -> CheckResult {
+        world.check_readiness(machine_index)
+    }
+
+    fn check_message(world: &mut World, machine_index: usize, peer: DeviceId, bytes: &[u8]) -> CheckResult {
+        world.check_message(machine_index, peer, bytes)
     }
 }

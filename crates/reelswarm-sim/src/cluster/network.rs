@@ -1,6 +1,6 @@
 //! Links between processes, with partitions, delay and loss.
 //!
-//! Control messages are also reordered, duplicated and silently dropped, which the real transport never does. Swarm
+//! Control messages are also reordered, duplicated and silently dropped, which the real transport never does. Transfer
 //! messages keep the transport's guarantee: they arrive in order, and a loss closes the link.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,15 +10,14 @@ use rand::RngExt;
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::VerifiedEntry;
 use reelswarm_proto::replica::Event;
-use reelswarm_proto::swarm::{PieceHeader, SwarmMessage};
 
+use super::Scenario;
 use super::machine::list_credentials;
 use super::world::{ProcessEvent, World, WorldEvent};
 
-pub(super) enum Packet {
+pub(crate) enum Packet<S: Scenario> {
     Control(Vec<u8>),
-    Swarm(SwarmMessage),
-    Piece(PieceHeader),
+    Transfer(S::TransferPacket),
 }
 
 #[derive(Clone, Copy)]
@@ -32,7 +31,6 @@ struct Endpoint {
 struct Link {
     endpoints: [Endpoint; 2],
     is_accepted: bool,
-    is_closed: bool,
 }
 
 impl Link {
@@ -42,17 +40,21 @@ impl Link {
 }
 
 #[derive(Default)]
-pub(super) struct Network {
-    links: Vec<Link>,
+pub(crate) struct Network {
+    /// The open links, by ID.
+    links: BTreeMap<u64, Link>,
+    last_link_id: u64,
+    /// The machines that can neither dial nor be dialed.
+    pub offline_machines: BTreeSet<usize>,
     /// The blocked pairs of sender and receiver in each active partition.
     pub partitions: BTreeMap<u64, BTreeSet<(usize, usize)>>,
     /// The probability that a control message is lost, that it is duplicated, and that it is delayed by seconds.
     pub error_probability: f64,
 }
 
-impl World {
-    pub fn send_packet(&mut self, machine_index: usize, peer: DeviceId, packet: Packet) {
-        let Some(link_index) = self.get_or_dial_link(machine_index, peer) else {
+impl<S: Scenario> World<S> {
+    pub fn send_packet(&mut self, machine_index: usize, peer: DeviceId, packet: Packet<S>) {
+        let Some(link_id) = self.get_or_dial_link(machine_index, peer) else {
             let event = ProcessEvent::Replica(Event::Disconnected(peer));
             return self.schedule_process_event(machine_index, Duration::from_millis(1), event);
         };
@@ -62,110 +64,109 @@ impl World {
                 return;
             }
             if self.rng.random_bool(probability) {
-                self.transmit_packet(machine_index, link_index, Packet::Control(bytes.clone()));
+                self.transmit_packet(machine_index, link_id, Packet::Control(bytes.clone()));
             }
         } else if self.rng.random_bool(probability / 4.0) {
-            return self.close_link(link_index, 2000);
+            return self.close_link(link_id, 2000);
         }
-        self.transmit_packet(machine_index, link_index, packet);
+        self.transmit_packet(machine_index, link_id, packet);
     }
 
-    fn transmit_packet(&mut self, sender_index: usize, link_index: usize, packet: Packet) {
+    fn transmit_packet(&mut self, sender_index: usize, link_id: u64, packet: Packet<S>) {
         let is_late = self.rng.random_bool(self.network.error_probability);
         let mut delay = if is_late { self.draw_delay(100, 8000) } else { self.draw_delay(1, 60) };
-        let receiver = self.network.links[link_index].get_remote_endpoint(sender_index);
+        let Some(link) = self.network.links.get_mut(&link_id) else { return };
+        let receiver = link.get_remote_endpoint(sender_index);
         if !matches!(packet, Packet::Control(_)) {
             receiver.last_arrival_time = receiver.last_arrival_time.max(self.now + delay);
             delay = receiver.last_arrival_time - self.now;
         }
         let Endpoint { machine_index, process_id, .. } = *receiver;
         if !self.is_blocked(sender_index, machine_index) {
-            let event = ProcessEvent::Packet { link_index, packet };
+            let event = ProcessEvent::Packet { link_id, packet };
             self.schedule_event(delay, WorldEvent::Process { machine_index, process_id, event });
         } else if !matches!(packet, Packet::Control(_)) {
-            self.close_link(link_index, 8000);
+            self.close_link(link_id, 8000);
         }
     }
 
-    fn is_blocked(&self, sender_index: usize, receiver_index: usize) -> bool {
+    pub fn is_blocked(&self, sender_index: usize, receiver_index: usize) -> bool {
         self.network.partitions.values().any(|pairs| pairs.contains(&(sender_index, receiver_index)))
     }
 
-    /// Returns `None` if `peer` has no known address, or no process listens there.
-    fn get_or_dial_link(&mut self, machine_index: usize, peer: DeviceId) -> Option<usize> {
+    /// Returns `None` if `peer` has no known address, no process listens there, or either machine is offline.
+    fn get_or_dial_link(&mut self, machine_index: usize, peer: DeviceId) -> Option<u64> {
         let device_id = self.machines[machine_index].device.device_id;
         let process = self.machines[machine_index].get_process();
-        if let Some(&link_index) = process.links.get(&peer) {
-            return Some(link_index);
+        if let Some(&link_id) = process.links.get(&peer) {
+            return Some(link_id);
         }
         let local = Endpoint { machine_index, process_id: process.process_id, last_arrival_time: self.now };
         let peer_index: usize = process.replica.log().get_device_info(peer)?.addresses.first()?.parse().ok()?;
+        if [machine_index, peer_index].iter().any(|index| self.network.offline_machines.contains(index)) {
+            return None;
+        }
         let peer_process = self.machines[peer_index].process.as_ref()?;
         let remote = Endpoint { machine_index: peer_index, process_id: peer_process.process_id, ..local };
-        let links = &mut self.network.links;
+        let Network { links, last_link_id, .. } = &mut self.network;
         // Simultaneous dials yield one link.
-        let crossing_index = peer_process
-            .links
-            .get(&device_id)
-            .copied()
-            .filter(|&index| !links[index].is_closed && links[index].endpoints[1].process_id == local.process_id);
-        let link_index = crossing_index.unwrap_or_else(|| {
-            links.push(Link { endpoints: [local, remote], is_accepted: false, is_closed: false });
-            links.len() - 1
+        let crossing_id =
+            peer_process.links.get(&device_id).copied().filter(|link_id| {
+                links.get(link_id).is_some_and(|link| link.endpoints[1].process_id == local.process_id)
+            });
+        let link_id = crossing_id.unwrap_or_else(|| {
+            *last_link_id += 1;
+            links.insert(*last_link_id, Link { endpoints: [local, remote], is_accepted: false });
+            *last_link_id
         });
-        self.machines[machine_index].get_process().links.insert(peer, link_index);
-        Some(link_index)
+        self.machines[machine_index].get_process().links.insert(peer, link_id);
+        Some(link_id)
     }
 
     /// Drops the packets in flight. Each endpoint notices after at most `max_delay_milliseconds`.
-    pub fn close_link(&mut self, link_index: usize, max_delay_milliseconds: u32) {
-        if !std::mem::replace(&mut self.network.links[link_index].is_closed, true) {
-            for Endpoint { machine_index, process_id, .. } in self.network.links[link_index].endpoints {
-                let (delay, event) =
-                    (self.draw_delay(1, max_delay_milliseconds), ProcessEvent::LinkClosed { link_index });
+    pub fn close_link(&mut self, link_id: u64, max_delay_milliseconds: u32) {
+        if let Some(link) = self.network.links.remove(&link_id) {
+            for Endpoint { machine_index, process_id, .. } in link.endpoints {
+                let (delay, event) = (self.draw_delay(1, max_delay_milliseconds), ProcessEvent::LinkClosed { link_id });
                 self.schedule_event(delay, WorldEvent::Process { machine_index, process_id, event });
             }
         }
     }
 
-    pub fn handle_closed_link(&mut self, machine_index: usize, link_index: usize) {
+    pub fn handle_closed_link(&mut self, machine_index: usize, link_id: u64) {
         let links = &mut self.machines[machine_index].get_process().links;
-        let closed_link = links.extract_if(.., |_, index| *index == link_index).next();
+        let closed_link = links.extract_if(.., |_, other_id| *other_id == link_id).next();
         if let Some((peer, _)) = closed_link {
             self.report_event(machine_index, Event::Disconnected(peer));
         }
     }
 
-    pub fn receive_packet(&mut self, machine_index: usize, link_index: usize, packet: Packet) {
-        let link = &mut self.network.links[link_index];
+    pub fn receive_packet(&mut self, machine_index: usize, link_id: u64, packet: Packet<S>) {
+        let Some(link) = self.network.links.get_mut(&link_id) else { return };
         let sender = *link.get_remote_endpoint(machine_index);
-        if link.is_closed || !(link.is_accepted || self.accept_link(machine_index, link_index, sender)) {
+        if !(link.is_accepted || self.accept_link(machine_index, link_id, sender)) {
             return;
         }
         let peer = self.machines[sender.machine_index].device.device_id;
         match packet {
             Packet::Control(bytes) => self.report_event(machine_index, Event::Message { peer, bytes }),
-            Packet::Swarm(message) => {
-                let (process, now) = self.enter_process(machine_index);
-                process.transfers.swarm.handle_message(peer, message, now);
-            }
-            Packet::Piece(header) => self.receive_piece(machine_index, peer, &header),
+            Packet::Transfer(packet) => S::receive_transfer_packet(self, machine_index, peer, packet),
         }
     }
 
-    fn accept_link(&mut self, machine_index: usize, link_index: usize, dialer: Endpoint) -> bool {
+    fn accept_link(&mut self, machine_index: usize, link_id: u64, dialer: Endpoint) -> bool {
         let peer = self.machines[dialer.machine_index].device.device_id;
         if !self.machines[machine_index].get_replica().log().is_current(peer) {
             self.present_credentials(dialer.machine_index, machine_index);
-            self.close_link(link_index, 100);
+            self.close_link(link_id, 100);
             return false;
         }
-        let old_index = self.machines[machine_index].get_process().links.insert(peer, link_index);
-        if let Some(old_index) = old_index.filter(|&old_index| old_index != link_index) {
-            self.close_link(old_index, 100);
+        let old_id = self.machines[machine_index].get_process().links.insert(peer, link_id);
+        if let Some(old_id) = old_id.filter(|&old_id| old_id != link_id) {
+            self.close_link(old_id, 100);
             self.report_event(machine_index, Event::Disconnected(peer));
         }
-        self.network.links[link_index].is_accepted = true;
+        self.network.links.entry(link_id).and_modify(|link| link.is_accepted = true);
         self.report_event(machine_index, Event::Connected(peer));
         let event = ProcessEvent::Replica(Event::Connected(self.machines[machine_index].device.device_id));
         self.schedule_process_event(dialer.machine_index, Duration::ZERO, event);

@@ -7,14 +7,11 @@ use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 use reelswarm_log::{DeviceInfo, EntryId, GroupId, Keyring, Log, MemberId, VerifiedEntry};
 use reelswarm_proto::replica::{CommandId, Identity, Replica, Settings, StoredCopyInfo, StoredState, WriteBatch};
 
-use super::transfer::Transfers;
-use super::workload::Continuation;
+use super::Scenario;
 use super::world::ProcessEvent;
 
-const VOLUME_BYTES: u64 = 1 << 40;
-
 #[derive(Clone)]
-pub(super) struct StoredCopy {
+pub(crate) struct StoredCopy {
     pub layout: PieceLayout,
     pub pieces: BTreeSet<u32>,
     /// Every piece is present and synced.
@@ -22,7 +19,7 @@ pub(super) struct StoredCopy {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct Disk {
+pub(crate) struct Disk {
     pub entries: BTreeMap<EntryId, VerifiedEntry>,
     pub local_records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub copies: BTreeMap<FileId, StoredCopy>,
@@ -52,21 +49,23 @@ impl Disk {
     }
 }
 
-pub(super) struct Process {
+pub(crate) struct Process<S: Scenario> {
     /// Unique in the world, so that the events of a crashed process do not reach its successor.
     pub process_id: u64,
     pub replica: Replica,
-    pub transfers: Transfers,
-    /// The monotonic clock reads `clock_offset + clock_rate * simulated time`.
+    pub transfers: S::Transfers,
+    /// The monotonic clock reads `clock_offset + clock_rate * (simulated time - uncounted_time)`.
     pub clock_offset: Duration,
     pub clock_rate: f64,
+    /// The system sleep that the monotonic clock has not counted.
+    pub uncounted_time: Duration,
     pub next_tick_time: Duration,
-    /// Indexes into the network's links.
-    pub links: BTreeMap<DeviceId, usize>,
+    /// The IDs of the network's links.
+    pub links: BTreeMap<DeviceId, u64>,
     pub unsynced_batch: Option<WriteBatch>,
-    pub commands: BTreeMap<CommandId, Continuation>,
+    pub commands: BTreeMap<CommandId, S::Continuation>,
     /// `Some` while the process is paused.
-    pub deferred_events: Option<Vec<ProcessEvent>>,
+    pub deferred_events: Option<Vec<ProcessEvent<S>>>,
     pub has_been_ready: bool,
     /// The log had no other current device at the last check, so the process was ready without a reconciliation.
     pub is_only_device: bool,
@@ -74,15 +73,15 @@ pub(super) struct Process {
     pub initial_holdings: BTreeMap<FileId, reelswarm_log::Holding>,
 }
 
-impl Process {
+impl<S: Scenario> Process<S> {
     pub fn read_clock(&self, now: Duration) -> Duration {
-        self.clock_offset + now.mul_f64(self.clock_rate)
+        self.clock_offset + (now - self.uncounted_time).mul_f64(self.clock_rate)
     }
 }
 
 /// What a clone of a machine shares with the original.
 #[derive(Clone)]
-pub(super) struct Device {
+pub(crate) struct Device {
     pub identity: Identity,
     pub device_id: DeviceId,
     pub member_id: MemberId,
@@ -96,30 +95,45 @@ impl Device {
     pub fn create_keyring(&self) -> Keyring {
         Keyring::new(self.device_id, (*self.identity.agreement_key).clone())
     }
+
+    /// Stores what a joiner receives from the device that has admitted it.
+    pub fn store_contacts(&mut self, inviter_log: &Log) {
+        let contacts = inviter_log.iter_current_device_ids().chain([self.device_id]);
+        let entries = contacts.flat_map(|device_id| list_credentials(inviter_log, device_id));
+        self.initial_disk.entries = entries.map(|entry| (entry.id(), entry)).collect();
+    }
 }
 
-pub(super) struct Machine {
+pub(crate) struct Machine<S: Scenario> {
     pub device: Device,
     /// Its address is the machine's index in decimal.
     pub info: DeviceInfo,
     pub settings: Settings,
     pub disk: Disk,
     pub backup: Disk,
+    pub volume_bytes: u64,
+    /// The user's own files on the volume.
+    pub user_bytes: u64,
     pub is_disk_full: bool,
     pub is_clone: bool,
-    pub process: Option<Process>,
+    pub process: Option<Process<S>>,
 }
 
-impl Machine {
-    pub fn new(device: Device, info: DeviceInfo) -> Self {
-        let settings = Settings {
-            grace_period: Duration::from_secs(20),
-            absence_delay: Duration::from_secs(24),
-            storage_absence_delay: Duration::from_secs(12),
-            ..Settings::default()
-        };
+impl<S: Scenario> Machine<S> {
+    pub fn new(device: Device, info: DeviceInfo, settings: Settings, volume_bytes: u64) -> Self {
         let (disk, backup) = (device.initial_disk.clone(), device.initial_disk.clone());
-        Self { device, info, settings, disk, backup, is_disk_full: false, is_clone: false, process: None }
+        Self {
+            device,
+            info,
+            settings,
+            disk,
+            backup,
+            volume_bytes,
+            user_bytes: 0,
+            is_disk_full: false,
+            is_clone: false,
+            process: None,
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -130,12 +144,14 @@ impl Machine {
         &self.process.as_ref().expect("the machine has a process").replica
     }
 
-    pub fn get_process(&mut self) -> &mut Process {
+    pub fn get_process(&mut self) -> &mut Process<S> {
         self.process.as_mut().expect("the machine has a process")
     }
 
+    /// A copy is preallocated, so it occupies its full size from its creation.
     pub fn get_free_bytes(&self) -> u64 {
-        if self.is_disk_full { 0 } else { VOLUME_BYTES }
+        let copy_bytes: u64 = self.disk.copies.values().map(|copy| copy.layout.size_bytes()).sum();
+        if self.is_disk_full { 0 } else { self.volume_bytes - self.user_bytes - copy_bytes }
     }
 
     pub fn load_stored_state(&self, group_id: GroupId) -> StoredState {
