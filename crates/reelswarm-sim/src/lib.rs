@@ -7,3 +7,4 @@ pub mod flood;
 pub mod large_group;
 pub mod reference;
 mod schedule;
+pub mod year;

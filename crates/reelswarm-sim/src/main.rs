@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use reelswarm_sim::{cluster, crowd, faults, flood, large_group, reference};
+use reelswarm_sim::{cluster, crowd, faults, flood, large_group, reference, year};
 
 /// Seeded, deterministic simulations of reelswarm's production state machines.
 #[derive(Parser)]
@@ -20,6 +20,8 @@ enum Subcommand {
     Reference(reference::DirectoryOptions),
     /// Verifies and folds every entry of the reference index's history, as a joiner would without compaction.
     Replay(reference::ReferenceConfig),
+    /// Runs a year of ordinary use with default settings, and checks that no file or removal is lost. Exits with 1 on a violation.
+    Year(year::YearOptions),
 }
 
 fn print_report(report: &impl serde::Serialize) {
@@ -33,6 +35,13 @@ fn main() -> anyhow::Result<ExitCode> {
         Subcommand::LargeGroup(options) => print_report(&large_group::simulate_large_group(&options)?),
         Subcommand::Reference(options) => print_report(&reference::write_directories(options)?),
         Subcommand::Replay(config) => print_report(&reference::replay_history(&config)?),
+        Subcommand::Year(options) => {
+            let report = year::run_seeds(&options);
+            print_report(&report);
+            if !report.violations.is_empty() {
+                return Ok(ExitCode::FAILURE);
+            }
+        }
         Subcommand::Faults(options) => {
             let report = faults::run_seeds(&options);
             print_report(&report);

@@ -42,8 +42,8 @@ impl<S: Scenario> World<S> {
             is_only_device: false,
             initial_holdings: BTreeMap::new(),
         });
-        S::record_start(self, machine_index);
         let command = Command::SetDeviceInfo(machine.info.clone());
+        S::record_start(self, machine_index);
         self.trace_event(machine_index, format_args!("starts"));
         self.submit_simple_command(machine_index, command);
         let notification = Action::NotifyChange { log_changes: Vec::new() };
@@ -67,6 +67,16 @@ impl<S: Scenario> World<S> {
         for link_id in process.links.into_values() {
             self.close_link(link_id, 8000);
         }
+    }
+
+    /// Delivers the events that a paused process has missed.
+    pub fn resume_process(&mut self, machine_index: usize) -> CheckResult {
+        let process = self.machines[machine_index].get_process();
+        let process_id = process.process_id;
+        for event in process.deferred_events.take().expect("only a paused process is resumed") {
+            self.deliver_event(machine_index, process_id, event)?;
+        }
+        Ok(())
     }
 
     /// Returns the process of `machine_index` and the reading of its clock.

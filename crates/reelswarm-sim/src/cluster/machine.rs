@@ -13,9 +13,18 @@ use super::world::ProcessEvent;
 #[derive(Clone)]
 pub(crate) struct StoredCopy {
     pub layout: PieceLayout,
+    /// The progress of a transfer that is modelled piece by piece.
     pub pieces: BTreeSet<u32>,
+    /// The progress of a transfer that is modelled as a sequential copy.
+    pub prefix_bytes: u64,
     /// Every piece is present and synced.
     pub is_committed: bool,
+}
+
+impl StoredCopy {
+    pub fn new(layout: PieceLayout) -> Self {
+        Self { layout, pieces: BTreeSet::new(), prefix_bytes: 0, is_committed: false }
+    }
 }
 
 #[derive(Clone, Default)]

@@ -52,6 +52,16 @@ pub(crate) struct Network {
     pub error_probability: f64,
 }
 
+impl Network {
+    /// Returns the ID and the two machine indexes of each open link.
+    pub fn list_links(&self) -> Vec<(u64, [usize; 2])> {
+        self.links
+            .iter()
+            .map(|(&link_id, link)| (link_id, link.endpoints.map(|endpoint| endpoint.machine_index)))
+            .collect()
+    }
+}
+
 impl<S: Scenario> World<S> {
     pub fn send_packet(&mut self, machine_index: usize, peer: DeviceId, packet: Packet<S>) {
         let Some(link_id) = self.get_or_dial_link(machine_index, peer) else {

@@ -85,7 +85,6 @@ impl<S: Scenario> World<S> {
             last_id: 0,
             should_trace,
         };
-        world.oracle.history = founder.initial_disk.entries.clone();
         S::add_founder(&mut world, founder);
         world
     }
@@ -114,6 +113,10 @@ impl<S: Scenario> World<S> {
         let public_key = identity.agreement_key.public_key();
         let request = JoinRequest::sign(&identity.signing_key, public_key, self.group_id, inviter, invitation);
         (device, request)
+    }
+
+    pub fn get_root_key(&self, machine_index: usize) -> Option<Arc<SigningKey>> {
+        (machine_index == FOUNDER_INDEX).then(|| self.root_key.clone())
     }
 
     pub fn allocate_id(&mut self) -> u64 {

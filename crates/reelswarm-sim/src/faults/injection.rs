@@ -162,11 +162,7 @@ impl World {
             Recovery::Start(machine_index) => self.start_process(machine_index)?,
             Recovery::Resume(machine_index) => {
                 self.trace_event(machine_index, format_args!("resumes"));
-                let process = self.machines[machine_index].get_process();
-                let process_id = process.process_id;
-                for event in process.deferred_events.take().expect("only a paused process is resumed") {
-                    self.deliver_event(machine_index, process_id, event)?;
-                }
+                self.resume_process(machine_index)?;
             }
             Recovery::FreeDisk(machine_index) => self.set_disk_full(machine_index, false),
             Recovery::HealPartition { partition_id } => _ = self.network.partitions.remove(&partition_id),

@@ -176,8 +176,7 @@ impl World {
             Some(_) => return self.fail_job(machine_index, (file_id, kind), true),
         }
         let layout = PieceLayout::new(self.oracle.files[&file_id].description.size_bytes).expect("the file is small");
-        let empty_copy = StoredCopy { layout, pieces: BTreeSet::new(), is_committed: false };
-        self.machines[machine_index].disk.copies.entry(file_id).or_insert(empty_copy);
+        self.machines[machine_index].disk.copies.entry(file_id).or_insert(StoredCopy::new(layout));
         self.open_file(machine_index, file_id);
     }
 

@@ -146,7 +146,7 @@ impl World {
     fn admit_device(&mut self, inviter_index: usize, invitation: Invitation) {
         if self.machines.len() < MAX_MACHINE_COUNT {
             let (device, request) = self.create_joiner(inviter_index, invitation);
-            let root_key = (inviter_index == FOUNDER_INDEX).then(|| self.root_key.clone());
+            let root_key = self.get_root_key(inviter_index);
             self.oracle.inviters.insert(device.device_id, (device.member_id, request.inviter));
             self.submit_command(
                 inviter_index,
@@ -171,14 +171,14 @@ impl World {
             self.trace_event(machine_index, format_args!("removes {target}"));
             self.oracle.removal_targets.insert(target);
         }
-        let root_key = (machine_index == FOUNDER_INDEX).then(|| self.root_key.clone());
+        let root_key = self.get_root_key(machine_index);
         self.submit_simple_command(machine_index, Command::Remove { target, root_key });
     }
 
     fn restore_voided_share(&mut self, machine_index: usize) {
         let log = self.machines[machine_index].get_replica().log();
         if let Some(&file_id) = self.oracle.files.keys().find(|&&id| log.get_file_state(id) == FileState::Voided) {
-            let root_key = (machine_index == FOUNDER_INDEX).then(|| self.root_key.clone());
+            let root_key = self.get_root_key(machine_index);
             self.submit_simple_command(machine_index, Command::RestoreShare { file_id, root_key });
         }
     }

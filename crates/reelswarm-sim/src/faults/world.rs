@@ -96,6 +96,7 @@ impl Scenario for Faults {
     const CLOCK_RATES: Range<f64> = 0.8..1.25;
 
     fn add_founder(world: &mut World, device: Device) {
+        world.oracle.history = device.initial_disk.entries.clone();
         world.add_machine(device);
     }
 

@@ -1,0 +1,62 @@
+//! Checks I13: no process sees a removal, a retraction or a saved share undone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::{FileState, LogChange};
+
+use super::ViolationKind;
+use super::world::World;
+
+/// What the log of one process has shown so far.
+#[derive(Default)]
+pub(super) struct View {
+    removed_machines: BTreeSet<usize>,
+    file_states: BTreeMap<FileId, FileState>,
+}
+
+impl World {
+    pub fn check_history(&mut self, machine_index: usize, log_changes: &[LogChange]) {
+        // A removed machine receives only a part of the later entries.
+        if log_changes.is_empty() || !self.is_member(machine_index) {
+            return;
+        }
+        let file_ids: Vec<FileId> = match log_changes.iter().any(|change| change.is_validity_changed) {
+            true => self.oracle.files.keys().copied().collect(),
+            false => log_changes.iter().flat_map(|change| change.changed_files.iter().copied()).collect(),
+        };
+        file_ids.into_iter().for_each(|file_id| self.check_file_state(machine_index, file_id));
+        for removed_index in self.oracle.removed_machines.clone() {
+            let (log, device_id) =
+                (self.machines[machine_index].get_replica().log(), self.machines[removed_index].device.device_id);
+            let view = self.oracle.views.entry(machine_index).or_default();
+            if log.is_removed(device_id) {
+                view.removed_machines.insert(removed_index);
+            } else if log.is_current(device_id) && view.removed_machines.contains(&removed_index) {
+                let description = format!("is current again on machine {machine_index}");
+                self.report_machine_violation(ViolationKind::RemovalUndone, removed_index, description);
+            }
+        }
+    }
+
+    fn check_file_state(&mut self, machine_index: usize, file_id: FileId) {
+        let Some(file) = self.oracle.files.get(&file_id) else { return };
+        let state = self.machines[machine_index].get_replica().log().get_file_state(file_id);
+        let view = self.oracle.views.entry(machine_index).or_default();
+        let previous_state = view.file_states.insert(file_id, state).unwrap_or(FileState::Unknown);
+        let is_awaiting_share =
+            matches!(state, FileState::Unknown | FileState::Offered) && previous_state != FileState::Live;
+        let kind = if previous_state == FileState::Retracted && state.is_listed() {
+            ViolationKind::RetractionUndone
+        } else if file.is_protected() && state != FileState::Live && !is_awaiting_share {
+            ViolationKind::SavedShareHidden
+        } else {
+            return;
+        };
+        self.report_file_violation(
+            kind,
+            file_id,
+            format!("was {previous_state:?} and is {state:?} on machine {machine_index}"),
+        );
+    }
+}

@@ -1,0 +1,116 @@
+//! Runs the production `Replica` with default settings through a year of ordinary use.
+//!
+//! Laptops sleep, volumes are finite, machines die, and members join and are removed. A run does not end at a
+//! violation: it counts them by kind. `docs/simulator.md` describes the workload and the checks.
+
+mod copy_checks;
+mod fleet;
+mod history_checks;
+mod key_checks;
+mod operations;
+mod oracle;
+mod removal;
+mod space_checks;
+mod staff;
+mod sync_clock;
+mod transfer;
+mod world;
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+pub use self::oracle::ViolationKind;
+use self::world::{World, Year};
+use crate::cluster::{SeedOptions, run_each_seed};
+
+const MINUTE: Duration = Duration::from_mins(1);
+const HOUR: Duration = Duration::from_hours(1);
+const DAY: Duration = Duration::from_hours(24);
+const GIGABYTE: u64 = 1_000_000_000;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct YearOptions {
+    #[command(flatten)]
+    pub seeds: SeedOptions,
+    #[arg(long = "days", default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=36_500))]
+    pub day_count: u32,
+    /// Laptops and workstations. Each seed adds up to 3 storage devices. Defaults to a random number from 12 to 22.
+    #[arg(long = "machines", value_parser = clap::value_parser!(u16).range(6..=200))]
+    pub machine_count: Option<u16>,
+    /// The mean number of days between two incidents: deaths, departures and partitions.
+    #[arg(long = "incident-days", default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..=365))]
+    pub incident_interval_days: u32,
+    /// Never stops the synchronizers' clocks. It is off because it is far slower; turn it on to check that a result
+    /// does not depend on the omitted probes (journal/simulated-year.md).
+    #[arg(long = "every-probe")]
+    pub should_run_every_probe: bool,
+}
+
+/// A function of the options alone, whatever the number of threads.
+#[derive(Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct YearReport {
+    pub seed_count: u64,
+    /// For each kind, the number of affected files or machines in each seed.
+    pub violations: BTreeMap<ViolationKind, BTreeMap<u64, usize>>,
+    /// How often each command, incident and checked event occurred.
+    pub event_counts: BTreeMap<String, u64>,
+    /// The bytes that were sealed, transferred or reread, by cause.
+    pub traffic_gigabytes: BTreeMap<&'static str, u64>,
+}
+
+pub fn run_seeds(options: &YearOptions) -> YearReport {
+    let report = Mutex::new(YearReport::default());
+    run_each_seed(&options.seeds, |seed| {
+        let mut world = World::new(Year::new(options.clone(), seed), seed, options.seeds.should_trace);
+        if let Err(error) = world.run_scenario() {
+            world.report_violation(ViolationKind::RunAborted, "the run".into(), error);
+        }
+        world.event_counts.insert("scheduled_events".into(), world.events.event_count());
+        let mut report = report.lock().expect("merging a report cannot panic");
+        report.seed_count += 1;
+        for (kind, subjects) in world.oracle.violations {
+            report.violations.entry(kind).or_default().insert(seed, subjects.len());
+        }
+        for (name, count) in world.event_counts {
+            *report.event_counts.entry(name).or_default() += count;
+        }
+        for (cause, size_bytes) in world.oracle.traffic_bytes {
+            *report.traffic_gigabytes.entry(cause).or_default() += size_bytes / GIGABYTE;
+        }
+    });
+    report.into_inner().expect("merging a report cannot panic")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run_small_group(seed_count: u64, day_count: u32) -> YearReport {
+        let seeds = SeedOptions { first_seed: 0, seed_count, thread_count: None, should_trace: false };
+        let machine_count = Some(7);
+        run_seeds(&YearOptions {
+            seeds,
+            day_count,
+            machine_count,
+            incident_interval_days: 1,
+            should_run_every_probe: false,
+        })
+    }
+
+    #[test]
+    #[ignore = "the product still violates these checks"]
+    fn short_run_has_no_violation() {
+        let report = run_small_group(2, 12);
+        assert_eq!(report.violations, BTreeMap::new());
+        for name in ["completed.Save", "completed.Retract", "completed.Remove", "machine.Death", "race.Started"] {
+            assert!(report.event_counts.contains_key(name), "the run has no event {name}");
+        }
+        assert!(report.traffic_gigabytes["repair"] > 0);
+    }
+
+    #[test]
+    fn seed_determines_the_run() {
+        assert_eq!(run_small_group(1, 1), run_small_group(1, 1));
+    }
+}

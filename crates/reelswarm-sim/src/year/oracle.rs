@@ -1,0 +1,166 @@
+//! What really happened to each file, and the violations so far.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::{FileDescription, Log, Manifest};
+use reelswarm_proto::replica::ShareState;
+
+use super::DAY;
+use super::copy_checks::CopyHistory;
+use super::history_checks::View;
+use super::world::World;
+use crate::cluster::FOUNDER_INDEX;
+
+/// The interval between the checks of conditions that may hold for some hours.
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_mins(30);
+/// For each kind and seed.
+const MAX_PRINTED_VIOLATIONS: usize = 3;
+
+/// `docs/simulator.md` defines each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+pub enum ViolationKind {
+    FileLost,
+    ShareNotSaved,
+    RepairLate,
+    CopyShortageUnreported,
+    KeyShortageUnreported,
+    PinNotOnStorage,
+    VolumeFull,
+    SpaceHeldByCache,
+    RemovalUndone,
+    RetractionUndone,
+    SavedShareHidden,
+    NotConverged,
+    RunAborted,
+}
+
+pub(super) struct FileRecord {
+    pub sharer_index: usize,
+    pub description: FileDescription,
+    pub manifest: Manifest,
+    pub share_time: Duration,
+    pub is_saved: bool,
+    pub is_retraction_requested: bool,
+    pub is_lost: bool,
+    pub copies: CopyHistory,
+    /// Whether each machine that was tested can unwrap the file key.
+    pub key_access: BTreeMap<usize, bool>,
+}
+
+impl FileRecord {
+    pub fn new(sharer_index: usize, description: FileDescription, manifest: Manifest, share_time: Duration) -> Self {
+        Self {
+            sharer_index,
+            description,
+            manifest,
+            share_time,
+            is_saved: false,
+            is_retraction_requested: false,
+            is_lost: false,
+            copies: CopyHistory::default(),
+            key_access: BTreeMap::new(),
+        }
+    }
+
+    /// Whether the group has to keep the file.
+    pub fn is_protected(&self) -> bool {
+        self.is_saved && !self.is_retraction_requested && !self.is_lost
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Oracle {
+    pub files: BTreeMap<FileId, FileRecord>,
+    /// The shares that are neither saved nor failed, with the index of their machine.
+    pub pending_shares: BTreeSet<(usize, FileId)>,
+    /// The machines whose removal has succeeded on an admin's machine.
+    pub removed_machines: BTreeSet<usize>,
+    /// By machine index.
+    pub views: BTreeMap<usize, View>,
+    /// By machine index: the online time for which its volume has been full.
+    pub full_volume_times: BTreeMap<usize, Duration>,
+    /// When any replica last received bytes.
+    pub last_replication_time: Duration,
+    pub traffic_bytes: BTreeMap<&'static str, u64>,
+    /// The affected files and machines.
+    pub violations: BTreeMap<ViolationKind, BTreeSet<String>>,
+}
+
+impl Oracle {
+    pub fn get_file(&mut self, file_id: FileId) -> &mut FileRecord {
+        self.files.get_mut(&file_id).expect("the simulator began this share")
+    }
+
+    pub fn get_size(&self, file_id: FileId) -> u64 {
+        self.files[&file_id].description.size_bytes
+    }
+
+    pub fn list_protected_files(&self) -> Vec<FileId> {
+        self.files.iter().filter(|(_, file)| file.is_protected()).map(|(&file_id, _)| file_id).collect()
+    }
+
+    pub fn count_traffic(&mut self, cause: &'static str, size_bytes: u64) {
+        *self.traffic_bytes.entry(cause).or_default() += size_bytes;
+    }
+}
+
+impl World {
+    /// The founder's machine always runs, so its log stands for the group's.
+    pub fn get_founder_log(&self) -> &Log {
+        self.machines[FOUNDER_INDEX].get_replica().log()
+    }
+
+    /// Whether the machine exists and no admin has removed it.
+    pub fn is_member(&self, machine_index: usize) -> bool {
+        self.machines[machine_index].process.is_some() && !self.oracle.removed_machines.contains(&machine_index)
+    }
+
+    pub fn has_pin(&self, machine_index: usize, file_id: FileId) -> bool {
+        let machine = &self.machines[machine_index];
+        machine.disk.has_committed_copy(file_id)
+            && machine.get_replica().get_local_copy(file_id).is_some_and(|copy| copy.is_pinned)
+    }
+
+    pub fn record_saved_shares(&mut self, machine_index: usize) {
+        let shares = self.oracle.pending_shares.iter().filter(|(index, _)| *index == machine_index);
+        for (_, file_id) in shares.copied().collect::<Vec<_>>() {
+            let state = self.machines[machine_index].get_replica().get_share_status(file_id).map(|status| status.state);
+            if state == Some(ShareState::Saved) {
+                self.trace_event(machine_index, format_args!("saved {file_id:?}"));
+                self.count_completion(machine_index, "Save");
+                self.oracle.get_file(file_id).is_saved = true;
+            }
+            if state != Some(ShareState::Pending) {
+                self.oracle.pending_shares.remove(&(machine_index, file_id));
+            }
+        }
+    }
+
+    pub fn check_sample(&mut self) {
+        let usages: Vec<_> = (0..self.machines.len()).map(|index| self.measure_usage(index)).collect();
+        self.check_volumes(&usages);
+        self.check_copies(&usages);
+    }
+
+    pub fn report_file_violation(&mut self, kind: ViolationKind, file_id: FileId, description: String) {
+        self.report_violation(
+            kind,
+            format!("{} ({file_id:?})", self.oracle.files[&file_id].description.name),
+            description,
+        );
+    }
+
+    pub fn report_machine_violation(&mut self, kind: ViolationKind, machine_index: usize, description: String) {
+        self.report_violation(kind, format!("machine {machine_index}"), description);
+    }
+
+    pub fn report_violation(&mut self, kind: ViolationKind, subject: String, description: String) {
+        let subjects = self.oracle.violations.entry(kind).or_default();
+        if subjects.insert(subject.clone()) && subjects.len() <= MAX_PRINTED_VIOLATIONS {
+            let (seed, day, seconds) = (self.scenario.seed, self.now.div_duration_f64(DAY), self.now.as_secs());
+            eprintln!("seed {seed}, day {day:.2} ({seconds} s): {kind:?}: {subject} {description}");
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Models seals, fetches and rereads as copies at a fixed rate. A fetch advances only while a holder can serve it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reelswarm_crypto::{FileId, PieceLayout};
+use reelswarm_log::{FileState, Manifest};
+use reelswarm_proto::replica::{Command, Event};
+
+use super::DAY;
+use super::operations::{Continuation, Operation};
+use super::world::World;
+use crate::cluster::{ProcessEvent, StoredCopy};
+
+/// Well below the time after which a requester replaces a replica that reports no progress.
+const TICK_INTERVAL: Duration = Duration::from_secs(4);
+const DISK_BYTES_PER_SECOND: u64 = 500_000_000;
+const SITE_BYTES_PER_SECOND: u64 = 110_000_000;
+const WAN_BYTES_PER_SECOND: u64 = 40_000_000;
+/// A user cancels a fetch that has not ended after this time.
+const USER_FETCH_TIMEOUT: Duration = DAY;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum JobKind {
+    Seal,
+    ReplicaFetch,
+    UserFetch,
+}
+
+pub(super) type JobKey = (FileId, JobKind);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum JobPhase {
+    AwaitingEntry,
+    Reserving,
+    /// From this phase on, the job holds a lease.
+    Running,
+    Publishing,
+}
+
+struct Job {
+    phase: JobPhase,
+    start_time: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Transfers {
+    jobs: BTreeMap<JobKey, Job>,
+    /// The bytes that each running reread has yet to read.
+    verifications: BTreeMap<FileId, u64>,
+    is_tick_scheduled: bool,
+}
+
+impl Transfers {
+    pub fn is_in_use(&self, file_id: FileId) -> bool {
+        self.verifications.contains_key(&file_id) || self.jobs.keys().any(|(other_id, _)| *other_id == file_id)
+    }
+}
+
+impl World {
+    fn get_transfers(&mut self, machine_index: usize) -> &mut Transfers {
+        &mut self.machines[machine_index].get_process().transfers
+    }
+
+    fn set_job_phase(&mut self, machine_index: usize, key: JobKey, phase: JobPhase) {
+        self.get_transfers(machine_index).jobs.entry(key).and_modify(|job| job.phase = phase);
+    }
+
+    pub fn report_free_space(&mut self, machine_index: usize) {
+        let free_bytes = self.machines[machine_index].get_free_bytes();
+        self.report_event(machine_index, Event::FreeSpace { free_bytes });
+    }
+
+    pub fn start_job(&mut self, machine_index: usize, key: JobKey) {
+        let job = Job { phase: JobPhase::AwaitingEntry, start_time: self.now };
+        self.get_transfers(machine_index).jobs.entry(key).or_insert(job);
+    }
+
+    pub fn end_job(&mut self, machine_index: usize, key @ (file_id, _): JobKey) {
+        let process = self.machines[machine_index].get_process();
+        if process.transfers.jobs.remove(&key).is_some_and(|job| job.phase >= JobPhase::Running) {
+            process.replica.release_lease(file_id);
+        }
+    }
+
+    pub fn fail_job(&mut self, machine_index: usize, key @ (file_id, kind): JobKey, is_out_of_space: bool) {
+        if is_out_of_space && kind != JobKind::ReplicaFetch {
+            self.check_space_failure(machine_index, &format!("{kind:?}"), self.get_required_bytes(machine_index, key));
+        }
+        self.count_event(format!("failed.{kind:?}"));
+        self.end_job(machine_index, key);
+        match kind {
+            JobKind::Seal => self
+                .submit_simple_command(machine_index, Command::FailShare { file_id, reason: "sealing failed".into() }),
+            JobKind::ReplicaFetch => self.report_event(machine_index, Event::FetchFailed { file_id, is_out_of_space }),
+            JobKind::UserFetch => {}
+        }
+    }
+
+    /// A user's fetch writes its output to the volume of the store.
+    fn get_required_bytes(&self, machine_index: usize, (file_id, kind): JobKey) -> u64 {
+        let needs_copy = !self.machines[machine_index].disk.copies.contains_key(&file_id);
+        self.oracle.get_size(file_id) * (u64::from(needs_copy) + u64::from(kind == JobKind::UserFetch))
+    }
+
+    /// Continues a job after its `ReserveSpace` command, and preallocates its files.
+    pub fn handle_reservation(&mut self, machine_index: usize, key @ (file_id, kind): JobKey, is_granted: bool) {
+        let process = self.machines[machine_index].get_process();
+        match process.transfers.jobs.get_mut(&key) {
+            None if is_granted => return process.replica.release_lease(file_id),
+            None => return,
+            Some(job) if is_granted => job.phase = JobPhase::Running,
+            Some(_) => return self.fail_job(machine_index, key, true),
+        }
+        let (size_bytes, required_bytes) = (self.oracle.get_size(file_id), self.get_required_bytes(machine_index, key));
+        let machine = &mut self.machines[machine_index];
+        if machine.get_free_bytes() < required_bytes {
+            return self.fail_job(machine_index, key, true);
+        }
+        let layout = PieceLayout::new(size_bytes).expect("the size is below the limit");
+        machine.disk.copies.entry(file_id).or_insert(StoredCopy::new(layout));
+        if kind == JobKind::UserFetch {
+            machine.user_bytes += size_bytes;
+            self.scenario.profiles[machine_index].output_bytes += size_bytes;
+            self.schedule_operation(machine_index, USER_FETCH_TIMEOUT..4 * DAY, Operation::DeleteOutput { size_bytes });
+        } else if kind == JobKind::ReplicaFetch && required_bytes > 0 {
+            self.check_replica_allocation(machine_index);
+        }
+        self.report_free_space(machine_index);
+    }
+
+    pub fn delete_copy(&mut self, machine_index: usize, file_id: FileId) {
+        self.count_event("copy.Deleted");
+        self.get_transfers(machine_index).verifications.remove(&file_id);
+        self.machines[machine_index].disk.copies.remove(&file_id);
+        self.check_deletion(machine_index, file_id);
+        // The daemon measures the volume only after all queued deletions, as the next tick does.
+        self.request_transfer_tick(machine_index);
+    }
+
+    pub fn start_verification(&mut self, machine_index: usize, file_id: FileId) {
+        let size_bytes = self.oracle.get_size(file_id);
+        self.get_transfers(machine_index).verifications.insert(file_id, size_bytes);
+    }
+
+    pub fn schedule_transfer_tick(&mut self, machine_index: usize) {
+        let transfers = self.get_transfers(machine_index);
+        if !(transfers.jobs.is_empty() && transfers.verifications.is_empty()) {
+            self.request_transfer_tick(machine_index);
+        }
+    }
+
+    fn request_transfer_tick(&mut self, machine_index: usize) {
+        if !std::mem::replace(&mut self.get_transfers(machine_index).is_tick_scheduled, true) {
+            self.schedule_process_event(machine_index, TICK_INTERVAL, ProcessEvent::Transfer(()));
+        }
+    }
+
+    pub fn advance_transfers(&mut self, machine_index: usize) {
+        self.report_free_space(machine_index);
+        let transfers = self.get_transfers(machine_index);
+        transfers.is_tick_scheduled = false;
+        let keys: Vec<_> = transfers.jobs.keys().copied().collect();
+        self.advance_verifications(machine_index);
+        keys.into_iter().for_each(|key| self.advance_job(machine_index, key));
+    }
+
+    fn advance_verifications(&mut self, machine_index: usize) {
+        let verifications = std::mem::take(&mut self.get_transfers(machine_index).verifications);
+        let step_bytes = DISK_BYTES_PER_SECOND * TICK_INTERVAL.as_secs() / verifications.len().max(1) as u64;
+        for (file_id, remaining_bytes) in verifications {
+            self.oracle.count_traffic("reread", step_bytes.min(remaining_bytes));
+            if remaining_bytes > step_bytes {
+                self.get_transfers(machine_index).verifications.insert(file_id, remaining_bytes - step_bytes);
+            } else if self.machines[machine_index].disk.has_committed_copy(file_id) {
+                self.report_event(machine_index, Event::CopyVerified(file_id));
+            } else {
+                self.report_event(machine_index, Event::CopyDamaged(file_id));
+            }
+        }
+    }
+
+    fn advance_job(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) {
+        let process = self.machines[machine_index].get_process();
+        let (state, job) = (process.replica.log().get_file_state(file_id), &process.transfers.jobs[&key]);
+        let is_expired = kind == JobKind::UserFetch && self.now > job.start_time + USER_FETCH_TIMEOUT;
+        let is_available = matches!(state, FileState::Offered | FileState::Live);
+        match job.phase {
+            JobPhase::Reserving | JobPhase::Publishing => {}
+            _ if state == FileState::Unknown => {}
+            _ if is_expired || !is_available => self.fail_job(machine_index, key, false),
+            JobPhase::AwaitingEntry => {
+                self.set_job_phase(machine_index, key, JobPhase::Reserving);
+                let command = Command::ReserveSpace { file_id, size_bytes: self.oracle.get_size(file_id) };
+                self.submit_command(machine_index, command, Continuation::ReserveSpace(key));
+            }
+            JobPhase::Running => {
+                let is_complete = self.copy_bytes(machine_index, key) == self.oracle.get_size(file_id);
+                if is_complete && (kind == JobKind::Seal || state != FileState::Offered) {
+                    self.commit_copy(machine_index, key);
+                }
+            }
+        }
+    }
+
+    /// Returns the rate and the stored bytes of the fastest machine that serves more than `stored_bytes` of the file.
+    fn find_source(&self, machine_index: usize, file_id: FileId, stored_bytes: u64) -> Option<(u64, u64)> {
+        let machine = &self.machines[machine_index];
+        let log = machine.get_replica().log();
+        let holders = log.list_holders(file_id).into_iter().map(|(device_id, _)| device_id);
+        let sharer = Some(file_id.device()).filter(|&device_id| log.is_current(device_id));
+        let describe_source = |device_id| {
+            let source_index =
+                Some(self.find_machine(device_id)).filter(|&index| self.is_reachable(machine_index, index))?;
+            let source = &self.machines[source_index];
+            let (replica, copy) = (source.get_replica(), source.disk.copies.get(&file_id)?);
+            let rate = if source.info.site == machine.info.site { SITE_BYTES_PER_SECOND } else { WAN_BYTES_PER_SECOND };
+            let is_serving = replica.log().is_current(machine.device.device_id) && replica.may_serve(file_id);
+            (is_serving && copy.prefix_bytes > stored_bytes).then_some((rate, copy.prefix_bytes))
+        };
+        holders.chain(sharer).filter_map(describe_source).max()
+    }
+
+    /// Returns the bytes that the copy has after one tick. The jobs of a machine share its bandwidth.
+    fn copy_bytes(&mut self, machine_index: usize, (file_id, kind): JobKey) -> u64 {
+        let stored_bytes = self.machines[machine_index].disk.copies[&file_id].prefix_bytes;
+        let source = match kind {
+            JobKind::Seal => Some((DISK_BYTES_PER_SECOND, self.oracle.get_size(file_id))),
+            _ => self.find_source(machine_index, file_id, stored_bytes),
+        };
+        let Some((bytes_per_second, source_bytes)) = source else { return stored_bytes };
+        let step_bytes =
+            bytes_per_second * TICK_INTERVAL.as_secs() / self.get_transfers(machine_index).jobs.len() as u64;
+        let completed_bytes = source_bytes.min(stored_bytes + step_bytes);
+        self.machines[machine_index].disk.copies.entry(file_id).and_modify(|copy| copy.prefix_bytes = completed_bytes);
+        let cause = match kind {
+            JobKind::Seal => "seal",
+            JobKind::UserFetch => "user_fetch",
+            JobKind::ReplicaFetch => {
+                self.report_event(machine_index, Event::CopyProgress { file_id, completed_bytes });
+                self.oracle.last_replication_time = self.now;
+                self.classify_replication(file_id)
+            }
+        };
+        self.oracle.count_traffic(cause, completed_bytes - stored_bytes);
+        completed_bytes
+    }
+
+    fn commit_copy(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) {
+        self.trace_event(machine_index, format_args!("commits {file_id:?} after {kind:?}"));
+        self.count_event(format!("completed.{kind:?}"));
+        self.machines[machine_index].disk.copies.entry(file_id).and_modify(|copy| copy.is_committed = true);
+        if kind == JobKind::Seal {
+            let Manifest { root: manifest_root, sealed_digest } = self.oracle.files[&file_id].manifest;
+            self.set_job_phase(machine_index, key, JobPhase::Publishing);
+            let command = Command::FinishShare { file_id, manifest_root, sealed_digest };
+            self.submit_command(machine_index, command, Continuation::FinishShare(file_id));
+        } else {
+            self.report_event(machine_index, Event::CopyCompleted { file_id, should_seed: kind == JobKind::UserFetch });
+            self.end_job(machine_index, key);
+        }
+    }
+}
