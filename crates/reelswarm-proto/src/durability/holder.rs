@@ -138,7 +138,7 @@ impl Durability {
             self.requests.list_requests(file_id).iter().any(|(id, request)| *id == peer && request.is_accepted);
         if was_accepted && !operation.requests_pin() {
             // A requester that has restarted probes its replica before it repeats the request.
-            self.copies.entry(file_id).and_modify(|copy| copy.resume_deadline = now + REQUEST_LIFETIME);
+            self.copies.defer_cancellation(file_id, now + REQUEST_LIFETIME);
         }
         if self.requests.insert_request(file_id, peer, nonce, size_bytes, operation, now) {
             self.mark_file(file_id);
@@ -170,22 +170,21 @@ impl Durability {
             }
             let is_accepted = request.operation.requests_pin()
                 && matches!(state, FileState::Offered | FileState::Live)
-                && self.copies.get(&file_id).is_none_or(|copy| copy.get_complete_pin_id().is_none())
+                && self.copies.get_copy(file_id).is_none_or(|copy| copy.get_complete_pin_id().is_none())
                 && self.find_refusal(file_id, &request, context).is_none();
             self.requests.get_request(file_id, peer).is_accepted = is_accepted;
             if !is_accepted {
                 continue;
             }
-            if !self.copies.contains_key(&file_id) {
-                let size_bytes = self.get_size(file_id, context.log).unwrap_or(request.size_bytes);
-                let copy = self.allocate_copy(file_id, size_bytes, self.get_replica_margin(), context.now);
-                copy.expect("`find_refusal` has checked the space").is_provisional = true;
+            if !self.copies.has_copy(file_id) {
+                let size_bytes = self.copies.get_size(file_id, context.log).unwrap_or(request.size_bytes);
+                self.copies.allocate_replica(file_id, size_bytes, context.now);
             }
             let is_takeover = request.operation == Operation::Takeover;
             if context.log.has_dependencies(file_id)
-                && self.ensure_verified(file_id, request.get_min_reread_time(), context.now)
+                && self.copies.ensure_verified(file_id, request.get_min_reread_time(), context.now)
             {
-                self.create_pin(file_id, is_takeover.then_some((peer, request.nonce)));
+                self.copies.create_pin(file_id, is_takeover.then_some((peer, request.nonce)));
             }
         }
     }
@@ -194,18 +193,18 @@ impl Durability {
     fn find_refusal(&self, file_id: FileId, request: &OpenRequest, context: Context) -> Option<Refusal> {
         // A copy that the user gave up is pinned again to replace a lost one, but not for another holder's convenience.
         let is_declined_takeover = request.operation == Operation::Takeover
-            && self.copies.get(&file_id).is_some_and(|copy| copy.record.is_release_requested || copy.is_pinned());
+            && self.copies.get_copy(file_id).is_some_and(|copy| copy.is_given_up() || copy.is_pinned());
         if context.refusal.is_some() {
             context.refusal
         } else if self.is_draining || is_declined_takeover {
             Some(Refusal::Releasing)
-        } else if self.copies.contains_key(&file_id) {
+        } else if self.copies.has_copy(file_id) {
             None
-        } else if self.fetches.len() >= MAX_REPLICA_FETCHES {
+        } else if self.copies.fetch_count() >= MAX_REPLICA_FETCHES {
             Some(Refusal::Busy)
         } else {
-            let size_bytes = self.get_size(file_id, context.log).unwrap_or(request.size_bytes);
-            self.select_evictions(file_id, size_bytes, self.get_replica_margin()).is_err().then_some(Refusal::NoSpace)
+            let size_bytes = self.copies.get_size(file_id, context.log).unwrap_or(request.size_bytes);
+            (!self.copies.has_replica_space(file_id, size_bytes)).then_some(Refusal::NoSpace)
         }
     }
 
@@ -213,7 +212,9 @@ impl Durability {
     pub(super) fn answer_requests(&mut self, file_id: FileId, state: FileState, context: Context) {
         for (peer, request) in self.requests.list_requests(file_id) {
             let status = self.derive_status(file_id, peer, &request, context);
-            if status == HolderStatus::Verifying && self.copies[&file_id].is_checking_presence {
+            if status == HolderStatus::Verifying
+                && self.copies.get_copy(file_id).is_some_and(|copy| copy.is_checking_presence())
+            {
                 // The result of the check marks the file, so an interim reply would only add a message.
                 self.timers.schedule_timer(file_id, request.get_expiry_time());
                 continue;
@@ -221,8 +222,8 @@ impl Durability {
             let claim = (context.refusal.is_none() && context.log.has_dependencies(file_id)).then(|| {
                 let pin = self
                     .copies
-                    .get(&file_id)
-                    .and_then(|copy| copy.record.pin)
+                    .get_copy(file_id)
+                    .and_then(|copy| copy.pin())
                     .filter(|_| status == HolderStatus::Pinned);
                 Claim {
                     has_key: context.keyring.unwrap_file_key(context.log, file_id).is_some(),
@@ -261,14 +262,14 @@ impl Durability {
         request: &OpenRequest,
         context: Context,
     ) -> HolderStatus {
-        let copy = self.copies.get(&file_id);
-        let is_complete = copy.is_some_and(|copy| copy.is_complete);
+        let copy = self.copies.get_copy(file_id);
+        let is_complete = copy.is_some_and(|copy| copy.is_complete());
         if let Some(refusal) = context.refusal {
             HolderStatus::Refused(refusal)
         } else if self.should_withhold_pin(file_id, peer) {
             HolderStatus::Refused(Refusal::Releasing)
         } else if copy.is_some_and(|copy| copy.get_complete_pin_id().is_some()) {
-            if self.ensure_verified(file_id, request.get_min_reread_time(), context.now) {
+            if self.copies.ensure_verified(file_id, request.get_min_reread_time(), context.now) {
                 HolderStatus::Pinned
             } else {
                 HolderStatus::Verifying
@@ -277,14 +278,14 @@ impl Durability {
             HolderStatus::Refused(refusal)
         } else if !self.requests.has_accepted_request(file_id) && !copy.is_some_and(|copy| copy.is_pinned()) {
             HolderStatus::Available {
-                free_bytes: self.get_available_bytes(),
-                has_copy: is_complete || copy.is_some_and(|copy| copy.lease_count > 0 || copy.is_provisional),
-                fetch_count: self.fetches.len() as u32,
+                free_bytes: self.copies.get_available_bytes(),
+                has_copy: copy.is_some_and(|copy| copy.is_stored_or_arriving()),
+                fetch_count: self.copies.fetch_count() as u32,
             }
         } else if is_complete {
             HolderStatus::Verifying
         } else {
-            HolderStatus::Fetching { completed_bytes: self.fetches.get(&file_id).copied().unwrap_or(0) }
+            HolderStatus::Fetching { completed_bytes: self.copies.get_fetched_bytes(file_id) }
         }
     }
 }

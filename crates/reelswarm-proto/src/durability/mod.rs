@@ -19,24 +19,23 @@ mod persistence;
 mod placement;
 mod policy;
 mod queries;
-mod quota;
 mod records;
 mod release;
 mod share_status;
 mod shares;
 mod status;
 mod timers;
-mod verification;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
 use reelswarm_log::{EntryKind, Keyring, Log, LogChange, Payload, VerifiedEntry};
 
 use self::absence::AbsenceMonitor;
-use self::copies::CopyState;
+use self::copies::CopyTable;
 use self::holder::RequestTable;
 pub use self::inputs::{Settings, StoredCopyInfo, StoredState};
 pub use self::message::{
@@ -50,7 +49,7 @@ pub use self::shares::MIN_SAVING_MEMBER_COUNT;
 pub use self::status::{
     CopyLocation, FileDurability, LocalCopy, RecoverableFile, ShareState, ShareStatus, StorageStatus,
 };
-use self::timers::TimerSet;
+use self::timers::{TimerSet, UptimeClock};
 use crate::error::ReplicaError;
 use crate::sync::{SyncState, Synchronizer};
 
@@ -93,7 +92,7 @@ pub(crate) enum Output {
     Send(DeviceId, DurabilityMessage),
     /// Must be sent only after every change so far is durable, and dropped if that write fails.
     SendAfterWrite(DeviceId, DurabilityMessage),
-    /// The log disagrees with [`Durability::get_holding`].
+    /// The log disagrees with [`CopyTable::get_holding`].
     PublishHolding {
         file_id: FileId,
         is_urgent: bool,
@@ -109,20 +108,13 @@ pub(crate) struct Durability {
     outputs: Vec<Output>,
     has_visible_change: bool,
 
-    start_time: Duration,
-    start_uptime: Duration,
     next_checkpoint_time: Duration,
     dirty_keys: BTreeSet<RecordKey>,
     /// The keys of the outstanding write.
     writing_keys: BTreeSet<RecordKey>,
 
     is_draining: bool,
-    copies: BTreeMap<FileId, CopyState>,
-    /// Completed bytes of each outstanding [`Output::FetchCopy`].
-    fetches: BTreeMap<FileId, u64>,
-    used_bytes: u64,
-    free_bytes: u64,
-    needs_quota_check: bool,
+    pub copies: CopyTable,
     shares: BTreeMap<FileId, ShareRecord>,
     unannounced_pins: BTreeMap<FileId, shares::UnannouncedPins>,
     requests: RequestTable,
@@ -144,25 +136,22 @@ impl Durability {
         run_id: u64,
         settings: Settings,
         stored: &StoredState,
-        rng: StdRng,
+        mut rng: StdRng,
         now: Duration,
     ) -> Result<Self, ReplicaError> {
         let mut device = DeviceRecord::default();
-        let mut copies = BTreeMap::new();
+        let mut copy_records = Vec::new();
         let mut shares = BTreeMap::new();
         for (key, value) in &stored.local_records {
             match RecordKey::decode_key(key)? {
                 Some(RecordKey::Device) => device = decode_record(value)?,
-                Some(RecordKey::Copy(file_id)) => _ = copies.insert(file_id, CopyState::new(decode_record(value)?)),
+                Some(RecordKey::Copy(file_id)) => copy_records.push((file_id, decode_record(value)?)),
                 Some(RecordKey::Share(file_id)) => _ = shares.insert(file_id, decode_record(value)?),
                 None => {}
             }
         }
-        // Only the piece store decides whether a copy is complete, since it may be older or newer than the records.
-        for info in &stored.copies {
-            let copy = copies.entry(info.file_id).or_insert_with(|| CopyState::without_record(info.size_bytes));
-            copy.is_complete = info.is_committed;
-        }
+        let clock = UptimeClock { start_time: now, start_uptime: device.uptime };
+        let copies = CopyTable::new(device_id, &settings, copy_records, stored, clock, StdRng::from_rng(&mut rng));
         Ok(Self {
             device_id,
             run_id,
@@ -170,18 +159,12 @@ impl Durability {
             rng,
             outputs: Vec::new(),
             has_visible_change: false,
-            start_time: now,
-            start_uptime: device.uptime,
             next_checkpoint_time: now + MIN_CHECKPOINT_INTERVAL,
             dirty_keys: BTreeSet::new(),
             writing_keys: BTreeSet::new(),
             is_draining: device.is_draining,
-            used_bytes: copies.values().map(|copy| copy.record.size_bytes).sum(),
-            marked_files: copies.keys().copied().collect(),
+            marked_files: BTreeSet::new(),
             copies,
-            fetches: BTreeMap::new(),
-            free_bytes: stored.free_bytes,
-            needs_quota_check: true,
             shares,
             unannounced_pins: BTreeMap::new(),
             requests: RequestTable::default(),
@@ -195,22 +178,24 @@ impl Durability {
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
-        std::mem::take(&mut self.outputs)
+        let mut outputs = self.copies.take_outputs();
+        outputs.append(&mut self.outputs);
+        outputs
     }
 
     /// Returns whether a query result may have changed since the last call.
     pub fn take_visible_change(&mut self) -> bool {
-        std::mem::take(&mut self.has_visible_change)
+        std::mem::take(&mut self.has_visible_change) | self.copies.take_visible_change()
     }
 
     /// Covers the timers of files. Pings and checkpoints are coarse, and run at the synchronizer's ticks.
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        self.timers.get_next_deadline()
+        self.timers.get_next_deadline().into_iter().chain(self.copies.get_next_deadline()).min()
     }
 
     pub fn handle_log_change(&mut self, change: &LogChange, context: Context) {
         for entry in &change.dropped {
-            self.retain_dropped_entry(entry, context);
+            self.copies.retain_dropped_entry(entry, context);
         }
         if change.is_validity_changed {
             self.mark_all_files(context.log);
@@ -222,10 +207,7 @@ impl Durability {
             }
         }
         for &file_id in &change.changed_files {
-            if file_id.device() == self.device_id
-                || self.copies.contains_key(&file_id)
-                || self.requests.has_file(file_id)
-            {
+            if file_id.device() == self.device_id || self.copies.has_copy(file_id) || self.requests.has_file(file_id) {
                 self.mark_file(file_id);
             }
         }
@@ -237,7 +219,7 @@ impl Durability {
     /// `changed_files` omits a retracted file that has no entries in the log, as after a restore of the database.
     fn mark_retracted_copies(&mut self, entry: &VerifiedEntry) {
         let Some(Payload::Retract(retract)) = entry.decode_payload() else { return };
-        self.marked_files.extend(self.copies.keys().filter(|file_id| {
+        self.marked_files.extend(self.copies.iter_file_ids().filter(|file_id| {
             file_id.device() == retract.device_id && retract.ranges.contains_range(file_id.share_number().into())
         }));
     }
@@ -260,6 +242,19 @@ impl Durability {
             }
             DurabilityMessage::Ping => self.outputs.push(Output::Send(peer, DurabilityMessage::Pong)),
             DurabilityMessage::Pong => {}
+        }
+    }
+
+    pub fn handle_copy_progress(&mut self, file_id: FileId, completed_bytes: u64, now: Duration) {
+        if self.copies.record_progress(file_id, completed_bytes) {
+            // The fetch outlives its requester as long as other devices supply pieces.
+            self.requests.renew_requests(file_id, now);
+        }
+    }
+
+    pub fn handle_fetch_failure(&mut self, file_id: FileId, is_out_of_space: bool, now: Duration) {
+        if self.copies.record_fetch_failure(file_id, now) {
+            self.refuse_pin_requests(file_id, if is_out_of_space { Refusal::NoSpace } else { Refusal::FetchFailure });
         }
     }
 
@@ -291,7 +286,7 @@ impl Durability {
 
     /// For the rare changes that affect every file: a removal, a drain, or a change of this device's state.
     pub fn mark_all_files(&mut self, log: &Log) {
-        self.marked_files.extend(self.copies.keys().chain(self.shares.keys()));
+        self.marked_files.extend(self.copies.iter_file_ids().chain(self.shares.keys().copied()));
         self.marked_files.extend(self.requests.iter_files());
         self.marked_files.extend(log.list_device_files(self.device_id));
     }
@@ -309,14 +304,18 @@ impl Durability {
         while let Some(file_id) = self.timers.pop_due(context.now) {
             self.mark_file(file_id);
         }
+        self.evaluate_marked_files(context);
+        if context.has_reconciled {
+            self.copies.enforce_limits();
+            self.evaluate_marked_files(context);
+        }
+    }
+
+    fn evaluate_marked_files(&mut self, context: Context) {
         loop {
-            while let Some(file_id) = self.marked_files.pop_first() {
-                self.evaluate_file(file_id, context);
-            }
-            if !(context.has_reconciled && std::mem::take(&mut self.needs_quota_check)) {
-                return;
-            }
-            self.enforce_quota();
+            self.marked_files.extend(self.copies.take_marked_files(context.now));
+            let Some(file_id) = self.marked_files.pop_first() else { return };
+            self.evaluate_file(file_id, context);
         }
     }
 
@@ -324,16 +323,16 @@ impl Durability {
         self.timers.cancel_timer(file_id);
         let state = context.log.get_file_state(file_id);
         self.prune_share_record(file_id, context.log);
-        self.apply_file_state(file_id, state, context);
+        self.copies.apply_file_state(file_id, state, context);
         self.accept_requests(file_id, state, context);
         self.advance_plan(file_id, state, context);
         self.prune_unannounced_pins(file_id, context);
-        self.update_fetch(file_id, state, context.now);
+        self.copies.update_fetch(file_id, state, self.requests.has_accepted_request(file_id), context.now);
         self.answer_requests(file_id, state, context);
-        self.delete_obsolete_copy(file_id, state);
+        self.copies.delete_obsolete_copy(file_id, state);
 
         let (announced, actual) =
-            (context.log.get_holding(self.device_id, file_id), self.derive_holding(file_id, state));
+            (context.log.get_holding(self.device_id, file_id), self.copies.derive_holding(file_id, state));
         if announced != actual {
             // Only the announcement of a fetched copy may wait; a crowd produces hundreds of them at once.
             self.outputs.push(Output::PublishHolding { file_id, is_urgent: announced.is_held() || actual.is_pinned });

@@ -11,14 +11,14 @@ const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_mins(10);
 
 impl Durability {
     pub(super) fn get_uptime(&self, now: Duration) -> Duration {
-        self.start_uptime.saturating_add(now.saturating_sub(self.start_time))
+        self.copies.get_uptime(now)
     }
 
     pub(super) fn checkpoint_uptime(&mut self, now: Duration) {
         if now >= self.next_checkpoint_time {
             let interval = self.settings.grace_period.min(self.settings.absence_delay) / 16;
             self.next_checkpoint_time = now + interval.clamp(MIN_CHECKPOINT_INTERVAL, MAX_CHECKPOINT_INTERVAL);
-            if !self.copies.is_empty() {
+            if self.copies.iter_file_ids().next().is_some() {
                 self.dirty_keys.insert(RecordKey::Device);
             }
         }
@@ -30,7 +30,7 @@ impl Durability {
     }
 
     pub fn has_dirty_records(&self) -> bool {
-        !self.dirty_keys.is_empty()
+        !self.dirty_keys.is_empty() || self.copies.has_dirty_records()
     }
 
     /// Whether a user is waiting for a dirty record: the final state of a share.
@@ -41,13 +41,17 @@ impl Durability {
     /// Encodes the dirty records for one write, whose result [`Self::finish_write`] must report.
     pub fn start_write(&mut self, now: Duration) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
         self.writing_keys = std::mem::take(&mut self.dirty_keys);
+        for file_id in self.copies.take_dirty_files() {
+            // The times in a copy's record must not be later than the stored uptime.
+            self.writing_keys.extend([RecordKey::Device, RecordKey::Copy(file_id)]);
+        }
         let encode_record = |key| match key {
             RecordKey::Device => Some(encode_value(&DeviceRecord {
                 uptime: self.get_uptime(now),
                 is_draining: self.is_draining,
                 unreachable_since: self.absence.list_unreachable_devices(),
             })),
-            RecordKey::Copy(file_id) => self.copies.get(&file_id).map(|copy| encode_value(&copy.record)),
+            RecordKey::Copy(file_id) => self.copies.get_copy(file_id).map(|copy| encode_value(copy.record())),
             RecordKey::Share(file_id) => self.shares.get(&file_id).map(encode_value),
         };
         self.writing_keys.iter().map(|&key| (key.encode_key(), encode_record(key))).collect()

@@ -114,7 +114,7 @@ impl Durability {
             self.advance_collection(file_id, state, &mut plan, context);
         }
         if plan.collection.is_some()
-            || (is_available && (self.copies.contains_key(&file_id) || self.is_unsaved_share(file_id, state)))
+            || (is_available && (self.copies.has_copy(file_id) || self.is_unsaved_share(file_id, state)))
         {
             self.plans.insert(file_id, plan);
         }
@@ -134,8 +134,8 @@ impl Durability {
         if self.is_unsaved_share(file_id, state) {
             return Some(Purpose::Save);
         }
-        let copy = self.copies.get(&file_id).filter(|_| state == FileState::Live);
-        let Some(copy) = copy.filter(|copy| copy.is_pinned() || (copy.is_complete && copy.record.is_seeded)) else {
+        let copy = self.copies.get_copy(file_id).filter(|_| state == FileState::Live);
+        let Some(copy) = copy.filter(|copy| copy.is_pinned() || (copy.is_complete() && copy.is_seeded())) else {
             self.monitor_holders(file_id, &[], context);
             plan.trigger = None;
             return None;
@@ -144,9 +144,9 @@ impl Durability {
             self.review_standby(file_id, plan, context);
             return None;
         }
-        let (is_complete, should_release) = (copy.is_complete, self.should_release_pin(file_id));
+        let (is_complete, should_release) = (copy.is_complete(), self.should_release_pin(file_id));
         let pinners = list_other_pinners(file_id, context);
-        let predecessor_id = copy.record.pin.and_then(|pin| pin.takeover).map(|(device_id, _)| device_id);
+        let predecessor_id = copy.pin().and_then(|pin| pin.takeover).map(|(device_id, _)| device_id);
         let is_lost = |device_id: &DeviceId| !pinners.contains(device_id) && Some(*device_id) != predecessor_id;
         plan.has_lost_pin |= self.absence.get_monitored_holders(file_id).iter().any(is_lost);
         self.monitor_holders(file_id, &pinners, context);
@@ -231,7 +231,7 @@ impl Durability {
         if self.debounce_condition(file_id, plan, condition, context.now).is_some()
             && !pinners.iter().any(|&device_id| self.absence.has_contact_since(device_id, start_time))
         {
-            self.create_pin(file_id, None);
+            self.copies.create_pin(file_id, None);
             plan.has_lost_pin = true;
         }
     }

@@ -11,38 +11,38 @@ impl Durability {
     /// A damaged copy is still served: two damaged holders may have every piece between them.
     pub fn may_serve(&self, file_id: FileId, log: &Log) -> bool {
         let state = log.get_file_state(file_id);
-        let is_held = self.copies.get(&file_id).is_some_and(|copy| copy.record.is_seeded || copy.is_pinned());
+        let is_held = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_seeded() || copy.is_pinned());
         self.is_sealing(file_id, state) || (state == FileState::Live && is_held)
     }
 
     pub fn get_local_copy(&self, file_id: FileId) -> Option<LocalCopy> {
-        self.copies.get(&file_id).map(|copy| LocalCopy {
+        self.copies.get_copy(file_id).map(|copy| LocalCopy {
             file_id,
-            size_bytes: copy.record.size_bytes,
-            is_complete: copy.is_complete,
-            is_seeded: copy.record.is_seeded && copy.record.retention.is_none(),
+            size_bytes: copy.size_bytes(),
+            is_complete: copy.is_complete(),
+            is_seeded: copy.is_seeded() && copy.record().retention.is_none(),
             is_pinned: copy.is_pinned(),
         })
     }
 
     pub fn list_local_copies(&self) -> Vec<LocalCopy> {
-        self.copies.keys().filter_map(|&file_id| self.get_local_copy(file_id)).collect()
+        self.copies.iter_file_ids().filter_map(|file_id| self.get_local_copy(file_id)).collect()
     }
 
     pub fn get_storage_status(&self, log: &Log) -> StorageStatus {
-        let pinned_copies = self.copies.iter().filter(|&(&file_id, copy)| {
+        let pinned_copies = self.copies.iter_copies().filter(|&(file_id, copy)| {
             // The sharer pins its copy when sealing ends.
             copy.is_pinned()
-                || copy.is_unrecorded
+                || copy.is_unrecorded()
                 || (self.is_from_this_run(file_id) && self.is_sealing(file_id, log.get_file_state(file_id)))
         });
-        let pinned_states = pinned_copies.clone().map(|(&file_id, _)| log.get_file_state(file_id));
+        let pinned_states = pinned_copies.clone().map(|(file_id, _)| log.get_file_state(file_id));
         // A voided share is not withdrawn: an admin can restore it, and this pin may be its last copy.
         let is_withdrawn = |state: &FileState| matches!(state, FileState::Retracted | FileState::Conflicted);
         StorageStatus {
             quota_bytes: self.settings.quota_bytes,
-            used_bytes: self.used_bytes,
-            pinned_bytes: pinned_copies.map(|(_, copy)| copy.record.size_bytes).sum(),
+            used_bytes: self.copies.used_bytes(),
+            pinned_bytes: pinned_copies.map(|(_, copy)| copy.size_bytes()).sum(),
             pinned_copy_count: pinned_states.clone().filter(|state| !is_withdrawn(state)).count(),
             voided_copy_count: pinned_states.filter(|&state| state == FileState::Voided).count(),
             is_draining: self.is_draining,
@@ -82,7 +82,10 @@ impl Durability {
     }
 
     pub fn list_recoverable_files(&self, context: Context) -> Vec<RecoverableFile> {
-        self.copies.keys().filter_map(|&file_id| Some(self.find_recoverable_file(file_id, context)?.0)).collect()
+        self.copies
+            .iter_file_ids()
+            .filter_map(|file_id| Some(self.find_recoverable_file(file_id, context)?.0))
+            .collect()
     }
 
     pub fn get_recovery(&self, file_id: FileId, context: Context) -> Result<(RecoverableFile, FileKey), ReplicaError> {
@@ -99,7 +102,7 @@ impl Durability {
         context: Context,
     ) -> Option<(RecoverableFile, Vec<VerifiedEntry>)> {
         // Reported damage may have been a transient read error, so only the recovery itself decides completeness.
-        let retention = self.copies.get(&file_id)?.record.retention.as_ref()?;
+        let retention = self.copies.get_copy(file_id)?.record().retention.as_ref()?;
         // A sibling's retraction leaves the entries in the log.
         let mut entries = context.log.list_file_entries(file_id);
         entries.extend(retention.entries.iter().filter_map(|bytes| VerifiedEntry::from_trusted_bytes(bytes).ok()));
@@ -112,7 +115,7 @@ impl Durability {
             kind: description.kind,
             manifest_root: manifest.root,
             sealed_digest: manifest.sealed_digest,
-            remaining_grace_period: self.get_remaining_grace_period(retention, context.now),
+            remaining_grace_period: self.copies.get_remaining_grace_period(retention, context.now),
         };
         Some((file, entries))
     }

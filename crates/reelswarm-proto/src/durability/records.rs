@@ -5,9 +5,7 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
-use super::message::{Nonce, PinId};
 use crate::error::ReplicaError;
 
 const KEY_PREFIX: &[u8] = b"replica/";
@@ -38,32 +36,6 @@ pub(super) struct DeviceRecord {
     pub is_draining: bool,
     /// The uptime of the first unanswered ping to each unreachable holder.
     pub unreachable_since: Vec<(DeviceId, Duration)>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct CopyRecord {
-    pub size_bytes: u64,
-    pub last_use_uptime: Duration,
-    pub is_seeded: bool,
-    pub pin: Option<Pin>,
-    /// Set by `unseed` and by the quota.
-    pub is_release_requested: bool,
-    pub retention: Option<Retention>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Pin {
-    pub pin_id: PinId,
-    /// The only releaser and nonce for which this pin yields a takeover receipt.
-    pub takeover: Option<(DeviceId, Nonce)>,
-}
-
-/// The grace period of a pinned copy whose file is retracted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Retention {
-    pub start_uptime: Duration,
-    /// The `Share` and `Grant` entries that compaction dropped, which recovery needs.
-    pub entries: Vec<ByteBuf>,
 }
 
 /// The final state of a share of this device. A live share without a record is pending.

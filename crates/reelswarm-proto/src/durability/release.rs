@@ -42,8 +42,8 @@ impl SuccessorSearch {
 
 impl Durability {
     pub(super) fn should_release_pin(&self, file_id: FileId) -> bool {
-        let copy = self.copies.get(&file_id).filter(|copy| copy.is_pinned());
-        copy.is_some_and(|copy| copy.record.is_release_requested || self.is_draining)
+        self.copies.should_release_pin(file_id)
+            || (self.is_draining && self.copies.get_copy(file_id).is_some_and(|copy| copy.is_pinned()))
     }
 
     /// A releaser confirms its pin only to devices that precede it, so one of two concurrent releasers can finish.
@@ -91,8 +91,7 @@ impl Durability {
         };
         let is_sufficient = |tally: &Tally| is_surplus(tally) || count_missing_successors(tally, 0) == 0;
         if collection.confirm_receipts(is_sufficient, &mut self.rng, context).is_some() {
-            self.update_record(file_id, |record| record.pin = None);
-            self.needs_quota_check = true;
+            self.copies.end_pin(file_id);
             return true;
         }
         let may_be_surplus =

@@ -9,7 +9,6 @@ use super::collection::{Collection, Tally};
 use super::placement::Demand;
 use super::policy::list_other_pinners;
 use super::records::{RecordKey, ShareRecord};
-use super::verification::Verification;
 use super::{Context, Durability, Operation, Refusal};
 
 /// Members besides the sharer that must have the entry on disk.
@@ -50,18 +49,13 @@ impl Durability {
 
     /// Seeds and pins the copy that sealing has committed.
     pub fn finish_share(&mut self, file_id: FileId, size_bytes: u64, now: Duration) {
-        self.register_copy(file_id, size_bytes, now);
-        self.set_integrity(file_id, true, Some(Verification::new(None, size_bytes, now)));
-        self.set_seeded(file_id, true);
-        self.create_pin(file_id, None);
+        self.copies.commit_sealed_copy(file_id, size_bytes, now);
     }
 
     /// Has no effect unless this process is sealing `file_id`, so the copy has never counted toward durability.
     pub fn fail_share(&mut self, file_id: FileId, reason: String, log: &Log) {
         if self.is_sealing(file_id, log.get_file_state(file_id)) {
-            self.update_record(file_id, |record| (record.is_seeded, record.pin) = (false, None));
-            self.set_integrity(file_id, false, None);
-            self.copies.entry(file_id).and_modify(|copy| copy.is_provisional = true);
+            self.copies.discard_sealed_copy(file_id);
             self.set_share_record(file_id, ShareRecord::Failed { reason });
         }
     }
@@ -106,21 +100,21 @@ impl Durability {
                 && !pinners.contains(device_id)
                 && context.now >= contact.last_request_time + ANNOUNCEMENT_TIMEOUT;
         }
-        collection.own_pin_id = self.copies.get(&file_id).and_then(|copy| copy.get_complete_pin_id());
+        collection.own_pin_id = self.copies.get_copy(file_id).and_then(|copy| copy.get_complete_pin_id());
         let (tally, required_copy_count) = (collection.tally_receipts(context.log), collection.required_copy_count);
         // While the file is offered, the copy that is being sealed stands for the sharer's pin.
         let is_own_pin_expected = is_offered && !tally.has_own_pin;
         let shortfall = compute_shortfall(&tally, required_copy_count - usize::from(is_own_pin_expected), context);
         if collection.iter_active_replicas(context.now).next().is_some() {
             // Otherwise every long transfer would end with a reread. The replica checks each piece that it gets.
-            self.extend_verification(file_id, context.now);
+            self.copies.extend_verification(file_id, context.now);
         }
         let is_sufficient =
             |tally: &Tally| compute_shortfall(tally, required_copy_count, context) == Shortfall::default();
         if !is_offered
             && context.refusal != Some(Refusal::WriteFailure)
             && let Some(confirmed) = collection.confirm_receipts(is_sufficient, &mut self.rng, context)
-            && (!confirmed.has_own_pin || self.ensure_verified(file_id, None, context.now))
+            && (!confirmed.has_own_pin || self.copies.ensure_verified(file_id, None, context.now))
         {
             self.set_share_record(file_id, ShareRecord::Saved);
             let (device_ids, expiry_time) = (confirmed.pinning_devices, context.now + ANNOUNCEMENT_TIMEOUT);

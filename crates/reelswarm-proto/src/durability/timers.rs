@@ -1,4 +1,4 @@
-//! A set of keys ordered by deadline.
+//! A set of keys ordered by deadline, and the clock that continues across restarts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,5 +38,18 @@ impl<Key: Copy + Ord> TimerSet<Key> {
         let &(_, key) = self.queue.first().filter(|(deadline, _)| *deadline <= now)?;
         self.cancel_timer(key);
         Some(key)
+    }
+}
+
+/// Measures the total running time of all daemon processes.
+#[derive(Clone, Copy)]
+pub(super) struct UptimeClock {
+    pub start_time: Duration,
+    pub start_uptime: Duration,
+}
+
+impl UptimeClock {
+    pub fn get_uptime(self, now: Duration) -> Duration {
+        self.start_uptime.saturating_add(now.saturating_sub(self.start_time))
     }
 }

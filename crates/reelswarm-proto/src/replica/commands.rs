@@ -54,13 +54,13 @@ impl Replica {
             Command::Reshare(file_id) => author.grant_file(file_id, &mut self.rng)?,
             Command::Seed(file_id) => {
                 self.require_state(file_id, |state| state == FileState::Live)?;
-                self.durability.seed_file(file_id, self.core.get_context())?;
+                self.durability.copies.seed_file(file_id, self.core.get_context())?;
                 self.registers.expedite_holdings(&self.core);
                 Vec::new()
             }
             Command::Unseed(file_id) => {
                 self.require_state(file_id, |state| state.is_listed() || state == FileState::Voided)?;
-                self.durability.unseed_file(file_id);
+                self.durability.copies.unseed_file(file_id);
                 Vec::new()
             }
             Command::Invite { invite, role, root_key } => {
@@ -82,11 +82,11 @@ impl Replica {
                 author.set_device_info(info)?
             }
             Command::ReserveSpace { file_id, size_bytes } => {
-                self.durability.reserve_space(file_id, size_bytes, self.core.now)?;
+                self.durability.copies.reserve_space(file_id, size_bytes, self.core.now)?;
                 Vec::new()
             }
             Command::CollectGarbage => {
-                return Ok((CommandOutput::FreedBytes(self.durability.collect_garbage()), Vec::new()));
+                return Ok((CommandOutput::FreedBytes(self.durability.copies.collect_garbage()), Vec::new()));
             }
             Command::SetDraining(is_draining) => {
                 self.durability.set_draining(is_draining, log);

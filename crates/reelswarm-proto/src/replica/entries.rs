@@ -81,7 +81,7 @@ impl Replica {
             if added.author() == self.core.device_id {
                 self.registers.record_own_entry(added, is_authored_here, self.core.now);
                 if !is_authored_here && added.kind() == EntryKind::Holdings {
-                    self.durability.restore_announced_pins(&self.core.log);
+                    self.durability.copies.restore_announced_pins(&self.core.log);
                 }
             }
         }

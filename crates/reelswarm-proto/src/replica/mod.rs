@@ -166,16 +166,16 @@ impl Replica {
                 self.durability.handle_copy_progress(file_id, completed_bytes, now)
             }
             Event::CopyCompleted { file_id, should_seed } => {
-                self.durability.handle_copy_completed(file_id, should_seed, self.core.get_context());
+                self.durability.copies.handle_copy_completed(file_id, should_seed, self.core.get_context());
             }
             Event::FetchFailed { file_id, is_out_of_space } => {
                 self.durability.handle_fetch_failure(file_id, is_out_of_space, now)
             }
-            Event::CopyVerified(file_id) => self.durability.handle_copy_verified(file_id, now),
-            Event::CopyDamaged(file_id) => self.durability.handle_copy_damaged(file_id, now),
-            Event::CopyPresent(file_id) => self.durability.handle_copy_present(file_id, now),
-            Event::CopyModified(file_id) => self.durability.handle_copy_modified(file_id),
-            Event::FreeSpace { free_bytes } => self.durability.set_free_bytes(free_bytes),
+            Event::CopyVerified(file_id) => self.durability.copies.handle_copy_verified(file_id, now),
+            Event::CopyDamaged(file_id) => self.durability.copies.handle_copy_damaged(file_id, now),
+            Event::CopyPresent(file_id) => self.durability.copies.handle_copy_present(file_id, now),
+            Event::CopyModified(file_id) => self.durability.copies.handle_copy_modified(file_id),
+            Event::FreeSpace { free_bytes } => self.durability.copies.set_free_bytes(free_bytes),
         }
         self.advance_state();
     }
@@ -188,7 +188,7 @@ impl Replica {
 
     /// Ends the lease of one successful [`Command::ReserveSpace`].
     pub fn release_lease(&mut self, file_id: FileId) {
-        self.durability.release_lease(file_id);
+        self.durability.copies.release_lease(file_id);
         self.advance_state();
     }
 

@@ -144,13 +144,15 @@ impl RegisterPublisher {
         // Authoring fails for a removed device and beyond two million holdings. A retry would change neither.
         let author = core.get_author();
         if !std::mem::take(&mut self.needs_full_publication) {
-            let changes =
-                self.published_files.iter().map(|&file_id| (file_id, durability.get_holding(file_id, &core.log)));
+            let changes = self
+                .published_files
+                .iter()
+                .map(|&file_id| (file_id, durability.copies.get_holding(file_id, &core.log)));
             return author.update_holdings(changes).unwrap_or_default();
         }
         // This last publication takes the clone's count to the threshold as well, so that both report the conflict.
         self.is_suspended = self.is_clone_detected();
-        let mut entries = author.set_holdings(durability.list_holdings(&core.log)).unwrap_or_default();
+        let mut entries = author.set_holdings(durability.copies.list_holdings(&core.log)).unwrap_or_default();
         entries.extend(self.device_info.clone().and_then(|info| author.set_device_info(info).ok()).unwrap_or_default());
         entries
     }

@@ -6,18 +6,31 @@ use std::time::Duration;
 
 use reelswarm_crypto::{FileId, MAX_FILE_BYTES};
 
-use super::Durability;
-use super::copies::CopyState;
+use super::{CopyState, CopyTable};
 use crate::error::ReplicaError;
 
-impl Durability {
+impl CopyTable {
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn has_replica_space(&self, file_id: FileId, size_bytes: u64) -> bool {
+        self.select_evictions(file_id, size_bytes, self.get_replica_margin()).is_ok()
+    }
+
+    /// Creates the copy for another device's request. [`Self::has_replica_space`] must have returned `true`.
+    pub fn allocate_replica(&mut self, file_id: FileId, size_bytes: u64, now: Duration) {
+        let copy = self.allocate_copy(file_id, size_bytes, self.get_replica_margin(), now);
+        copy.expect("the caller has checked the space").is_provisional = true;
+    }
+
     pub fn set_free_bytes(&mut self, free_bytes: u64) {
         self.free_bytes = free_bytes;
     }
 
     pub fn reserve_space(&mut self, file_id: FileId, size_bytes: u64, now: Duration) -> Result<(), ReplicaError> {
         // The fetch that this module started holds one lease. Any other belongs to a user, whose pieces are kept.
-        let own_lease_count = u32::from(self.fetches.contains_key(&file_id));
+        let own_lease_count = u32::from(self.fetches.contains(&file_id));
         let copy = self.allocate_copy(file_id, size_bytes, 0, now)?;
         copy.lease_count += 1;
         copy.is_provisional &= copy.lease_count <= own_lease_count;
@@ -45,7 +58,7 @@ impl Durability {
     }
 
     /// Returns the copies whose deletion makes room for `file_id`. Nothing is evicted for a copy that cannot fit.
-    pub(super) fn select_evictions(
+    fn select_evictions(
         &self,
         file_id: FileId,
         size_bytes: u64,
@@ -78,23 +91,23 @@ impl Durability {
     }
 
     /// Returns the free space that a new replica must leave: the configured minimum and what running fetches need.
-    pub(super) fn get_replica_margin(&self) -> u64 {
+    fn get_replica_margin(&self) -> u64 {
         let remaining_bytes = self
             .fetches
             .iter()
-            .map(|(file_id, completed_bytes)| self.copies[file_id].record.size_bytes.saturating_sub(*completed_bytes));
+            .map(|&file_id| self.copies[&file_id].size_bytes().saturating_sub(self.get_fetched_bytes(file_id)));
         self.settings.min_free_bytes.saturating_add(remaining_bytes.sum())
     }
 
     /// Returns the space for replicas that is available without eviction.
-    pub(super) fn get_available_bytes(&self) -> u64 {
+    pub fn get_available_bytes(&self) -> u64 {
         let quota_remainder = self.settings.quota_bytes.unwrap_or(u64::MAX).saturating_sub(self.used_bytes);
         quota_remainder.min(self.free_bytes.saturating_sub(self.get_replica_margin()))
     }
 
     /// Returns unseeded copies before seeded ones, and the least recently used first.
     fn list_evictable_copies(&self) -> Vec<(FileId, &CopyState)> {
-        self.list_copies_by_use(|file_id, copy| self.is_evictable(file_id, copy))
+        self.list_copies_by_use(|_, copy| copy.is_evictable())
     }
 
     fn list_copies_by_use(&self, filter: impl Fn(FileId, &CopyState) -> bool) -> Vec<(FileId, &CopyState)> {
@@ -112,7 +125,10 @@ impl Durability {
     }
 
     /// Returns below a lowered quota: evicts cached copies, and requests the release of pins if that is not enough.
-    pub(super) fn enforce_quota(&mut self) {
+    pub fn enforce_limits(&mut self) {
+        if !std::mem::take(&mut self.needs_quota_check) {
+            return;
+        }
         let Some(quota_bytes) = self.settings.quota_bytes.filter(|&quota_bytes| self.used_bytes > quota_bytes) else {
             return;
         };

@@ -1,14 +1,21 @@
-//! The life cycle of a local copy: fetch, verification, damage, grace period and deletion.
+//! The one record of each local copy, through its life cycle: fetch, verification, damage, grace period and deletion.
 
+mod quota;
+mod state;
+mod verification;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
-use reelswarm_crypto::{DeviceId, FileId, MAX_FILE_BYTES};
+use rand::rngs::StdRng;
+use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{EntryKind, FileState, Holding, Log, VerifiedEntry};
 
-use super::records::{CopyRecord, Pin, RecordKey, Retention};
-use super::verification::{Verification, compute_max_fetch_duration};
-use super::{Context, Durability, Nonce, Output, PinId, Refusal};
+use self::state::{CopyRecord, CopyState, Pin, Retention};
+use self::verification::{Verification, compute_max_fetch_duration};
+use super::timers::{TimerSet, UptimeClock};
+use super::{Context, Nonce, Output, PinId, Settings, StoredState};
 use crate::error::ReplicaError;
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -16,75 +23,159 @@ const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 /// `Grant` entries that are kept for the recovery of one retracted file. `Share` entries have the same bound again.
 const MAX_RETAINED_GRANTS: usize = 32;
 
-#[derive(Default)]
-pub(super) struct CopyState {
-    /// Changed only through [`Durability::update_record`].
-    pub record: CopyRecord,
-    pub is_complete: bool,
-    /// When the running reread began.
-    reread_start_time: Option<Duration>,
-    pub lease_count: u32,
-    /// The copy was found without a record. The log tells after reconciliation whether it was pinned.
-    pub is_unrecorded: bool,
-    /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
-    pub is_provisional: bool,
-    /// Until when the fetch continues without a request.
-    pub resume_deadline: Duration,
-    /// Until when the running fetch counts as a verification: it created the copy and has not been interrupted, so it
-    /// hashes every piece. Any other fetch reuses stored pieces without reading them.
-    first_fetch_deadline: Option<Duration>,
-    verification: Option<Verification>,
-    pub is_checking_presence: bool,
-    /// A presence check supports only the decisions that are made when its result arrives.
-    presence_time: Option<Duration>,
-    damage_time: Option<Duration>,
-    fetch_retry_time: Duration,
+pub(crate) struct CopyTable {
+    device_id: DeviceId,
+    settings: Settings,
+    clock: UptimeClock,
+    rng: StdRng,
+    copies: BTreeMap<FileId, CopyState>,
+    /// The files that have an outstanding [`Output::FetchCopy`].
+    fetches: BTreeSet<FileId>,
+    used_bytes: u64,
+    free_bytes: u64,
+    needs_quota_check: bool,
+
+    outputs: Vec<Output>,
+    dirty_files: BTreeSet<FileId>,
+    marked_files: BTreeSet<FileId>,
+    timers: TimerSet<FileId>,
+    has_visible_change: bool,
 }
 
-impl CopyState {
-    pub fn new(record: CopyRecord) -> Self {
-        Self { record: CopyRecord { size_bytes: record.size_bytes.min(MAX_FILE_BYTES), ..record }, ..Self::default() }
+impl CopyTable {
+    pub(super) fn new(
+        device_id: DeviceId,
+        settings: &Settings,
+        records: Vec<(FileId, CopyRecord)>,
+        stored: &StoredState,
+        clock: UptimeClock,
+        rng: StdRng,
+    ) -> Self {
+        let mut copies: BTreeMap<_, _> = records.into_iter().map(|(id, record)| (id, CopyState::new(record))).collect();
+        // Only the piece store decides whether a copy is complete, since it may be older or newer than the records.
+        for info in &stored.copies {
+            let create_copy = || CopyState { is_unrecorded: true, ..CopyState::with_size(info.size_bytes) };
+            copies.entry(info.file_id).or_insert_with(create_copy).is_complete = info.is_committed;
+        }
+        Self {
+            device_id,
+            settings: settings.clone(),
+            clock,
+            rng,
+            fetches: BTreeSet::new(),
+            used_bytes: copies.values().map(CopyState::size_bytes).sum(),
+            free_bytes: stored.free_bytes,
+            needs_quota_check: true,
+            outputs: Vec::new(),
+            dirty_files: BTreeSet::new(),
+            marked_files: copies.keys().copied().collect(),
+            timers: TimerSet::default(),
+            has_visible_change: false,
+            copies,
+        }
     }
 
-    pub fn without_record(size_bytes: u64) -> Self {
-        Self { is_unrecorded: true, ..Self::new(CopyRecord { size_bytes, ..CopyRecord::default() }) }
+    pub(super) fn take_outputs(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.outputs)
     }
 
-    pub fn is_verifying(&self) -> bool {
-        self.reread_start_time.is_some()
+    pub(super) fn take_visible_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_visible_change)
     }
 
-    pub fn is_pinned(&self) -> bool {
-        self.record.pin.is_some()
+    /// Returns the files that need an evaluation, because their copies have changed or their timers are due.
+    pub(super) fn take_marked_files(&mut self, now: Duration) -> BTreeSet<FileId> {
+        self.marked_files.extend(std::iter::from_fn(|| self.timers.pop_due(now)));
+        std::mem::take(&mut self.marked_files)
     }
 
-    /// Returns the ID of the pin if the ciphertext behind it is complete.
-    pub fn get_complete_pin_id(&self) -> Option<PinId> {
-        self.record.pin.filter(|_| self.is_complete).map(|pin| pin.pin_id)
+    pub(super) fn get_next_deadline(&self) -> Option<Duration> {
+        self.timers.get_next_deadline()
     }
-}
 
-impl Durability {
+    pub(super) fn has_dirty_records(&self) -> bool {
+        !self.dirty_files.is_empty()
+    }
+
+    /// Returns the files whose records have changed since the last call.
+    pub(super) fn take_dirty_files(&mut self) -> BTreeSet<FileId> {
+        std::mem::take(&mut self.dirty_files)
+    }
+
+    pub(super) fn get_uptime(&self, now: Duration) -> Duration {
+        self.clock.get_uptime(now)
+    }
+
+    /// Counts a downtime of `duration`, which ended at `since_uptime`, toward the grace periods that began before it.
+    pub(super) fn credit_downtime(&mut self, duration: Duration, since_uptime: Duration) {
+        self.clock.start_uptime = self.clock.start_uptime.saturating_add(duration);
+        let retained = self.iter_copies().filter(|(_, copy)| copy.record.retention.is_some());
+        for file_id in retained.map(|(file_id, _)| file_id).collect::<Vec<_>>() {
+            self.update_record(file_id, |record| {
+                if let Some(retention) = record.retention.as_mut().filter(|other| other.start_uptime > since_uptime) {
+                    retention.start_uptime = retention.start_uptime.saturating_add(duration);
+                }
+            });
+        }
+    }
+
+    pub(super) fn get_copy(&self, file_id: FileId) -> Option<&CopyState> {
+        self.copies.get(&file_id)
+    }
+
+    pub(super) fn has_copy(&self, file_id: FileId) -> bool {
+        self.copies.contains_key(&file_id)
+    }
+
+    pub(super) fn iter_copies(&self) -> impl Iterator<Item = (FileId, &CopyState)> + Clone {
+        self.copies.iter().map(|(&file_id, copy)| (file_id, copy))
+    }
+
+    pub(super) fn iter_file_ids(&self) -> impl Iterator<Item = FileId> {
+        self.copies.keys().copied()
+    }
+
+    pub(super) fn fetch_count(&self) -> usize {
+        self.fetches.len()
+    }
+
+    pub(super) fn get_fetched_bytes(&self, file_id: FileId) -> u64 {
+        self.get_copy(file_id).and_then(|copy| copy.fetched_bytes).unwrap_or(0)
+    }
+
+    /// Whether this device should hand over its pin of `file_id`. The result can return to `false`.
+    pub(super) fn should_release_pin(&self, file_id: FileId) -> bool {
+        self.get_copy(file_id).is_some_and(|copy| copy.is_pinned() && copy.is_given_up())
+    }
+
+    fn mark_file(&mut self, file_id: FileId) {
+        self.marked_files.insert(file_id);
+    }
+
+    fn mark_record(&mut self, file_id: FileId) {
+        self.dirty_files.insert(file_id);
+        self.has_visible_change = true;
+        self.mark_file(file_id);
+    }
+
     /// Applies `update` to the record of `file_id`, if it has one, and schedules the write of a change.
-    pub(super) fn update_record(&mut self, file_id: FileId, update: impl FnOnce(&mut CopyRecord)) {
+    fn update_record(&mut self, file_id: FileId, update: impl FnOnce(&mut CopyRecord)) {
         let Some(copy) = self.copies.get_mut(&file_id) else { return };
         let previous = copy.record.clone();
         update(&mut copy.record);
         if copy.record != previous {
-            self.mark_record(RecordKey::Copy(file_id));
-            self.mark_file(file_id);
+            self.mark_record(file_id);
         }
     }
 
     /// Returns the copy of `file_id`, which is created if necessary and becomes the most recently used one.
-    pub(super) fn register_copy(&mut self, file_id: FileId, size_bytes: u64, now: Duration) -> &mut CopyState {
-        let uptime = self.get_uptime(now);
-        self.mark_record(RecordKey::Copy(file_id));
-        self.mark_file(file_id);
+    fn register_copy(&mut self, file_id: FileId, size_bytes: u64, now: Duration) -> &mut CopyState {
+        let uptime = self.clock.get_uptime(now);
+        self.mark_record(file_id);
         let copy = self.copies.entry(file_id).or_insert_with(|| {
             self.used_bytes += size_bytes;
             let first_fetch_deadline = Some(now + compute_max_fetch_duration(size_bytes));
-            CopyState { first_fetch_deadline, ..CopyState::new(CopyRecord { size_bytes, ..CopyRecord::default() }) }
+            CopyState { first_fetch_deadline, ..CopyState::with_size(size_bytes) }
         });
         copy.record.last_use_uptime = uptime;
         copy
@@ -101,7 +192,33 @@ impl Durability {
         });
     }
 
-    pub(super) fn set_seeded(&mut self, file_id: FileId, is_seeded: bool) {
+    /// The caller must have the receipts for a release. The copy stays as cache.
+    pub(super) fn end_pin(&mut self, file_id: FileId) {
+        self.update_record(file_id, |record| record.pin = None);
+        self.needs_quota_check = true;
+    }
+
+    /// Seeds and pins the copy that sealing has committed.
+    pub(super) fn commit_sealed_copy(&mut self, file_id: FileId, size_bytes: u64, now: Duration) {
+        self.register_copy(file_id, size_bytes, now);
+        self.set_integrity(file_id, true, Some(Verification::new(None, size_bytes, now)));
+        self.set_seeded(file_id, true);
+        self.create_pin(file_id, None);
+    }
+
+    /// Deletes the copy of a share that was never published, once its lease ends.
+    pub(super) fn discard_sealed_copy(&mut self, file_id: FileId) {
+        self.update_record(file_id, |record| (record.is_seeded, record.pin) = (false, None));
+        self.set_integrity(file_id, false, None);
+        self.copies.entry(file_id).and_modify(|copy| copy.is_provisional = true);
+    }
+
+    /// Lets the fetch of `file_id` continue until `deadline` without a request.
+    pub(super) fn defer_cancellation(&mut self, file_id: FileId, deadline: Duration) {
+        self.copies.entry(file_id).and_modify(|copy| copy.resume_deadline = deadline);
+    }
+
+    fn set_seeded(&mut self, file_id: FileId, is_seeded: bool) {
         self.update_record(file_id, |record| {
             record.is_seeded = is_seeded;
             record.is_release_requested = !is_seeded;
@@ -120,13 +237,16 @@ impl Durability {
         self.set_seeded(file_id, false);
     }
 
-    pub fn handle_copy_progress(&mut self, file_id: FileId, completed_bytes: u64, now: Duration) {
-        if let Some(previous_bytes) = self.fetches.get_mut(&file_id)
-            && completed_bytes > std::mem::replace(previous_bytes, completed_bytes)
-        {
-            // The fetch outlives its requester as long as other devices supply pieces.
-            self.requests.renew_requests(file_id, now);
-        }
+    /// Returns whether the fetch of `file_id` has advanced.
+    pub(super) fn record_progress(&mut self, file_id: FileId, completed_bytes: u64) -> bool {
+        let fetched_bytes = self.copies.get_mut(&file_id).and_then(|copy| copy.fetched_bytes.as_mut());
+        fetched_bytes.is_some_and(|bytes| completed_bytes > std::mem::replace(bytes, completed_bytes))
+    }
+
+    /// Returns whether a fetch of `file_id` was running.
+    fn end_fetch(&mut self, file_id: FileId) -> bool {
+        self.copies.entry(file_id).and_modify(|copy| copy.fetched_bytes = None);
+        self.fetches.remove(&file_id)
     }
 
     pub fn handle_copy_completed(&mut self, file_id: FileId, should_seed: bool, context: Context) {
@@ -143,7 +263,7 @@ impl Durability {
         if should_seed || copy.is_none() {
             self.register_copy(file_id, size_bytes, context.now);
         }
-        self.fetches.remove(&file_id);
+        self.end_fetch(file_id);
         if !was_complete {
             self.set_integrity(file_id, true, is_first_fetch.then(|| Verification::new(None, size_bytes, context.now)));
         }
@@ -157,7 +277,7 @@ impl Durability {
     }
 
     pub fn handle_copy_verified(&mut self, file_id: FileId, now: Duration) {
-        if let Some(copy) = self.copies.get(&file_id).filter(|copy| copy.is_verifying()) {
+        if let Some(copy) = self.copies.get(&file_id).filter(|copy| copy.reread_start_time.is_some()) {
             let mut verification = Verification::new(copy.verification, copy.record.size_bytes, now);
             verification.reread_start_time = copy.reread_start_time;
             self.set_integrity(file_id, true, Some(verification));
@@ -172,7 +292,7 @@ impl Durability {
         self.set_integrity(file_id, false, None);
     }
 
-    pub(super) fn set_integrity(&mut self, file_id: FileId, is_complete: bool, verification: Option<Verification>) {
+    fn set_integrity(&mut self, file_id: FileId, is_complete: bool, verification: Option<Verification>) {
         if let Some(copy) = self.copies.get_mut(&file_id) {
             self.has_visible_change |= copy.is_complete != is_complete;
             copy.is_complete = is_complete;
@@ -184,13 +304,15 @@ impl Durability {
         }
     }
 
-    pub fn handle_fetch_failure(&mut self, file_id: FileId, is_out_of_space: bool, now: Duration) {
-        if self.fetches.remove(&file_id).is_some() {
+    /// Returns whether a fetch of `file_id` was running.
+    pub(super) fn record_fetch_failure(&mut self, file_id: FileId, now: Duration) -> bool {
+        let was_running = self.end_fetch(file_id);
+        if was_running {
             self.copies.entry(file_id).and_modify(|copy| copy.fetch_retry_time = now + FETCH_RETRY_DELAY);
-            self.refuse_pin_requests(file_id, if is_out_of_space { Refusal::NoSpace } else { Refusal::FetchFailure });
             self.has_visible_change = true;
             self.mark_file(file_id);
         }
+        was_running
     }
 
     pub(super) fn get_size(&self, file_id: FileId, log: &Log) -> Option<u64> {
@@ -251,6 +373,7 @@ impl Durability {
         };
         let Some(file_id) = entry.file_id() else { return };
         self.apply_file_state(file_id, context.log.get_file_state(file_id), context);
+        self.marked_files.extend(self.has_copy(file_id).then_some(file_id));
         self.update_record(file_id, |record| {
             if let Some(retention) =
                 record.retention.as_mut().filter(|retention| retention.entries.len() < max_entry_count)
@@ -273,8 +396,9 @@ impl Durability {
         }
     }
 
-    /// Starts, ends or cancels the grace period, and restores the record of an unrecorded copy.
+    /// Begins an evaluation. Starts, ends or cancels the grace period, and restores the record of an unrecorded copy.
     pub(super) fn apply_file_state(&mut self, file_id: FileId, state: FileState, context: Context) {
+        self.timers.cancel_timer(file_id);
         let Some(copy) = self.copies.get_mut(&file_id) else { return };
         // The only device of its log has reconciled with nobody, so a file that it does not know may still be live.
         let is_log_recent = context.has_reconciled && (context.log.current_device_count() > 1 || state.is_listed());
@@ -292,14 +416,13 @@ impl Durability {
             self.update_record(file_id, |record| record.retention = None);
             return;
         }
-        let (record, uptime) = (&self.copies[&file_id].record, self.get_uptime(context.now));
+        let (record, uptime) = (&self.copies[&file_id].record, self.clock.get_uptime(context.now));
         if record.pin.is_none() {
             return;
         }
         let Some(retention) = &record.retention else {
             let retention = Retention { start_uptime: uptime, entries: Vec::new() };
             self.update_record(file_id, |record| record.retention = Some(retention));
-            self.mark_record(RecordKey::Device);
             return;
         };
         match self.get_remaining_grace_period(retention, context.now) {
@@ -309,46 +432,34 @@ impl Durability {
     }
 
     pub(super) fn get_remaining_grace_period(&self, retention: &Retention, now: Duration) -> Duration {
-        self.settings.grace_period.saturating_sub(self.get_uptime(now).saturating_sub(retention.start_uptime))
+        self.settings.grace_period.saturating_sub(self.clock.get_uptime(now).saturating_sub(retention.start_uptime))
     }
 
     /// Runs a fetch exactly while an incomplete copy is seeded, pinned or requested.
-    pub(super) fn update_fetch(&mut self, file_id: FileId, state: FileState, now: Duration) {
-        let Some(copy) = self.copies.get(&file_id) else { return };
+    pub(super) fn update_fetch(&mut self, file_id: FileId, state: FileState, is_requested: bool, now: Duration) {
+        let Some(copy) = self.copies.get_mut(&file_id) else { return };
+        copy.is_requested = is_requested;
         let may_resume = now < copy.resume_deadline;
         if may_resume {
             self.timers.schedule_timer(file_id, copy.resume_deadline);
         }
         let is_needed = !copy.is_complete
-            && matches!(state, FileState::Offered | FileState::Live)
-            && (copy.record.is_seeded || copy.is_pinned() || may_resume || self.requests.has_accepted_request(file_id));
+            && (matches!(state, FileState::Offered | FileState::Live) || state.is_restorable())
+            && (copy.record.is_seeded || copy.is_pinned() || may_resume || is_requested);
         if !is_needed {
-            if self.fetches.remove(&file_id).is_some() {
+            if self.fetches.remove(&file_id) {
+                copy.fetched_bytes = None;
                 self.outputs.push(Output::CancelFetch(file_id));
             }
         } else if now < copy.fetch_retry_time {
             self.timers.schedule_timer(file_id, copy.fetch_retry_time);
-        } else {
-            self.fetches.entry(file_id).or_insert_with(|| {
-                self.outputs.push(Output::FetchCopy(file_id));
-                0
-            });
+        } else if self.fetches.insert(file_id) {
+            copy.fetched_bytes = Some(0);
+            self.outputs.push(Output::FetchCopy(file_id));
         }
-        if let Some(copy) = self.copies.get_mut(&file_id)
-            && copy.lease_count == 0
-            && !self.fetches.contains_key(&file_id)
-        {
+        if copy.lease_count == 0 && copy.fetched_bytes.is_none() {
             copy.first_fetch_deadline = None;
         }
-    }
-
-    pub(super) fn is_evictable(&self, file_id: FileId, copy: &CopyState) -> bool {
-        !(copy.is_pinned()
-            || copy.is_unrecorded
-            || copy.is_verifying()
-            || copy.lease_count > 0
-            || self.fetches.contains_key(&file_id)
-            || self.requests.has_accepted_request(file_id))
     }
 
     pub(super) fn delete_obsolete_copy(&mut self, file_id: FileId, state: FileState) {
@@ -357,22 +468,21 @@ impl Durability {
         let is_obsolete = state == FileState::Retracted
             || (state == FileState::Abandoned && !copy.is_complete)
             || (copy.is_provisional && !copy.record.is_seeded);
-        if is_obsolete && self.is_evictable(file_id, copy) {
+        if is_obsolete && copy.is_evictable() {
             self.delete_copy(file_id);
         }
     }
 
     /// Returns the size of the copy. Deletion does not wait for a write, so it works on a full disk: if a crash
     /// restores the record, the next start finds the copy incomplete and announces nothing.
-    pub(super) fn delete_copy(&mut self, file_id: FileId) -> u64 {
+    fn delete_copy(&mut self, file_id: FileId) -> u64 {
         let copy = self.copies.remove(&file_id).expect("callers delete only stored copies");
         assert!(!copy.is_pinned(), "copy of {file_id} is deleted while it is pinned");
         self.used_bytes -= copy.record.size_bytes;
         if copy.is_complete {
             self.free_bytes = self.free_bytes.saturating_add(copy.record.size_bytes);
         }
-        self.mark_record(RecordKey::Copy(file_id));
-        self.mark_file(file_id);
+        self.mark_record(file_id);
         self.outputs.push(Output::DeleteCopy(file_id));
         copy.record.size_bytes
     }

@@ -1,0 +1,131 @@
+//! Everything that a device knows about one of its copies. Only the `CopyTable` changes it.
+
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, MAX_FILE_BYTES};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::verification::Verification;
+use crate::durability::{Nonce, PinId};
+
+/// The durable part of a copy's state. `docs/formats/durability.md` specifies its encoding.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyRecord {
+    pub size_bytes: u64,
+    pub last_use_uptime: Duration,
+    pub is_seeded: bool,
+    pub pin: Option<Pin>,
+    /// Set by `unseed` and by the quota.
+    pub is_release_requested: bool,
+    pub retention: Option<Retention>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub pin_id: PinId,
+    /// The only releaser and nonce for which this pin yields a takeover receipt.
+    pub takeover: Option<(DeviceId, Nonce)>,
+}
+
+/// The grace period of a pinned copy whose file is retracted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub start_uptime: Duration,
+    /// The `Share` and `Grant` entries that compaction dropped, which recovery needs.
+    pub entries: Vec<ByteBuf>,
+}
+
+#[derive(Default)]
+pub struct CopyState {
+    /// Changed only through `CopyTable::update_record`.
+    pub(super) record: CopyRecord,
+    pub(super) is_complete: bool,
+    /// The completed bytes of the outstanding `Output::FetchCopy`.
+    pub(super) fetched_bytes: Option<u64>,
+    /// When the running reread began.
+    pub(super) reread_start_time: Option<Duration>,
+    pub(super) lease_count: u32,
+    /// The copy was found without a record. The log tells after reconciliation whether it was pinned.
+    pub(super) is_unrecorded: bool,
+    /// This device has accepted another device's request to pin the copy.
+    pub(super) is_requested: bool,
+    /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
+    pub(super) is_provisional: bool,
+    /// Until when the fetch continues without a request.
+    pub(super) resume_deadline: Duration,
+    /// Until when the running fetch counts as a verification: it created the copy and has not been interrupted, so it
+    /// hashes every piece. Any other fetch reuses stored pieces without reading them.
+    pub(super) first_fetch_deadline: Option<Duration>,
+    pub(super) verification: Option<Verification>,
+    pub(super) is_checking_presence: bool,
+    /// A presence check supports only the decisions that are made when its result arrives.
+    pub(super) presence_time: Option<Duration>,
+    pub(super) damage_time: Option<Duration>,
+    pub(super) fetch_retry_time: Duration,
+}
+
+impl CopyState {
+    pub(super) fn new(record: CopyRecord) -> Self {
+        Self { record: CopyRecord { size_bytes: record.size_bytes.min(MAX_FILE_BYTES), ..record }, ..Self::default() }
+    }
+
+    pub(super) fn with_size(size_bytes: u64) -> Self {
+        Self::new(CopyRecord { size_bytes, ..CopyRecord::default() })
+    }
+
+    pub fn record(&self) -> &CopyRecord {
+        &self.record
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.record.size_bytes
+    }
+
+    pub fn pin(&self) -> Option<Pin> {
+        self.record.pin
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    pub fn is_seeded(&self) -> bool {
+        self.record.is_seeded
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.record.pin.is_some()
+    }
+
+    /// Whether the user has run `unseed` since the copy was last seeded or pinned.
+    pub fn is_given_up(&self) -> bool {
+        self.record.is_release_requested
+    }
+
+    pub fn is_unrecorded(&self) -> bool {
+        self.is_unrecorded
+    }
+
+    pub fn is_checking_presence(&self) -> bool {
+        self.is_checking_presence
+    }
+
+    pub fn is_stored_or_arriving(&self) -> bool {
+        self.is_complete || self.lease_count > 0 || self.is_provisional
+    }
+
+    /// Returns the ID of the pin if the ciphertext behind it is complete.
+    pub fn get_complete_pin_id(&self) -> Option<PinId> {
+        self.record.pin.filter(|_| self.is_complete).map(|pin| pin.pin_id)
+    }
+
+    pub(super) fn is_evictable(&self) -> bool {
+        !(self.is_pinned()
+            || self.is_unrecorded
+            || self.reread_start_time.is_some()
+            || self.lease_count > 0
+            || self.fetched_bytes.is_some()
+            || self.is_requested)
+    }
+}
