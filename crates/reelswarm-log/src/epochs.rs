@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use reelswarm_crypto::DeviceId;
+use reelswarm_crypto::{DeviceId, FileId};
 
 use crate::interner::{DeviceIndex, DeviceInterner};
 use crate::membership::Membership;
@@ -50,6 +50,8 @@ pub(crate) struct EpochGraph {
     arrival_order: Vec<VerifiedEntry>,
     /// The resolved epochs, parents first.
     topological_order: Vec<usize>,
+    /// The devices whose admission passed a file key on to them.
+    file_inheritors: HashMap<FileId, Vec<DeviceIndex>>,
 }
 
 impl EpochGraph {
@@ -84,6 +86,35 @@ impl EpochGraph {
             let index = self.intern_epoch(*epoch_id);
             self.nodes[index].inheritances.push((inviter, joiner));
         }
+        for (file_id, _) in &admit.inherited_files {
+            self.file_inheritors.entry(*file_id).or_default().push(joiner);
+        }
+    }
+
+    pub fn iter_file_inheritors(&self, file_id: FileId) -> impl Iterator<Item = DeviceId> {
+        let indexes = self.file_inheritors.get(&file_id).into_iter().flatten();
+        indexes.map(|index| self.interner.device_ids()[*index as usize])
+    }
+
+    /// Returns for each epoch the set of devices that can derive its key. `build_set` receives the devices to which the
+    /// key was wrapped directly, and `add_all` adds the set of a parent.
+    pub fn fold_recipients<S: Clone>(
+        &self,
+        build_set: impl Fn(Vec<DeviceId>) -> S,
+        add_all: impl Fn(&mut S, &S),
+    ) -> HashMap<EntryId, S> {
+        let list_recipients = |node: &EpochNode| {
+            let indexes = node.recipients.iter().chain(node.inheritances.iter().map(|(_, joiner)| joiner));
+            indexes.map(|index| self.interner.device_ids()[*index as usize]).collect()
+        };
+        let mut sets: Vec<S> = self.nodes.iter().map(|node| build_set(list_recipients(node))).collect();
+        for &index in &self.topological_order {
+            for &parent in &self.nodes[index].parents {
+                let [set, parent_set] = sets.get_disjoint_mut([index, parent]).expect("the graph is acyclic");
+                add_all(set, parent_set);
+            }
+        }
+        self.node_indexes.iter().map(|(epoch_id, index)| (*epoch_id, sets[*index].clone())).collect()
     }
 
     fn intern_epoch(&mut self, epoch_id: EntryId) -> usize {

@@ -17,6 +17,7 @@ mod holdings;
 mod ids;
 mod interner;
 mod invitations;
+mod key_holders;
 mod keyring;
 mod limits;
 mod membership;
@@ -38,6 +39,7 @@ pub use error::{AuthorError, EntryError, ResolveError};
 pub use files::FileState;
 pub use fold::{InsertOutcome, Log, LogChange};
 pub use ids::{EntryId, FileRef, GroupId, MachineId, MemberId, TokenId};
+pub use key_holders::{KeyHolderIndex, KeyHolderSet};
 pub use keyring::Keyring;
 pub use limits::*;
 pub use payload::{

@@ -93,6 +93,11 @@ impl Log {
         self.machine_ids.get(&device_id).map(|register| register.value)
     }
 
+    /// Also answers for a device that is not current, as long as its entry is retained.
+    pub fn get_last_device_info(&self, device_id: DeviceId) -> Option<&DeviceInfo> {
+        self.device_infos.get(&device_id).map(|register| &register.value)
+    }
+
     /// Returns the signed entry behind `get_device_info`.
     pub fn get_device_info_entry(&self, device_id: DeviceId) -> Option<&VerifiedEntry> {
         self.device_infos.get(&device_id).filter(|_| self.is_current(device_id)).map(|register| &register.entry)

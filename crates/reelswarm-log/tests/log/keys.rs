@@ -109,6 +109,35 @@ fn wraps_cover_exactly_the_current_devices_of_the_sharers_view() {
 }
 
 #[test]
+fn key_holder_index_names_exactly_the_current_devices_that_unwrap_the_key() {
+    let (mut holder_count, mut other_count) = (0, 0);
+    for rng_seed in 0..6 {
+        let mut group = create_mixed_group(rng_seed);
+        for _ in 0..160 {
+            let index = choose_node(&mut group);
+            run_honest_step(&mut group, index);
+        }
+        group.sync_all();
+        let log = &group.nodes[ADMIN].log;
+        let index = KeyHolderIndex::new(log);
+        for File { file_id, .. } in log.list_files() {
+            let holders = index.get_holders(log, file_id);
+            let mut expected_members = BTreeSet::new();
+            for node in &group.nodes {
+                let is_holder = log.is_current(node.device_id) && node.has_file_key(file_id);
+                let expected = log.get_member_id(node.device_id).filter(|_| is_holder);
+                assert_eq!(index.find_member(&holders, node.device_id), expected, "rng_seed={rng_seed}, {file_id:?}");
+                expected_members.extend(expected);
+                holder_count += usize::from(is_holder);
+                other_count += usize::from(!is_holder && log.is_current(node.device_id));
+            }
+            assert_eq!(index.list_members(&holders), Vec::from_iter(expected_members));
+        }
+    }
+    assert!(holder_count > 50 && other_count > 10, "too few cases: {holder_count} holders, {other_count} others");
+}
+
+#[test]
 fn later_joiner_gets_an_earlier_key_only_from_a_grant() {
     let mut group = Group::new(1, 2);
     let (earlier_id, granted_id) = (group.share_file(1), group.share_file(1));
