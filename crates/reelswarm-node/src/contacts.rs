@@ -73,6 +73,10 @@ impl<'a> ContactSelector<'a> {
         Self { log, candidates, selected_devices: BTreeSet::from([owner]) }
     }
 
+    pub fn into_candidates(self) -> Vec<(DeviceId, &'a DeviceInfo)> {
+        self.candidates
+    }
+
     pub fn has_candidate(&self, is_eligible: impl Fn(DeviceId, &DeviceInfo) -> bool) -> bool {
         self.candidates.iter().any(|(id, info)| is_eligible(*id, info))
     }

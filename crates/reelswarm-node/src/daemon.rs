@@ -13,10 +13,13 @@ use tokio::time::timeout;
 
 use crate::api::{self, ApiContext};
 use crate::config::Config;
-use crate::control::{Control, run_audit_writer, run_driver, start_maintenance, update_contacts};
+use crate::control::{
+    Control, run_audit_writer, run_driver, run_reinstatement_polls, start_maintenance, update_contacts,
+};
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::identity::DeviceIdentity;
+use crate::rescue::{run_rescue_receiver, run_rescue_uploader};
 use crate::setup::delete_setup_seed;
 use crate::transfer::{TransferContext, Transfers};
 use crate::transport::{RateLimits, Transport};
@@ -76,6 +79,9 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
         stop_signal,
     ));
     tokio::spawn(run_audit_writer(control.clone()));
+    tokio::spawn(run_reinstatement_polls(control.clone()));
+    tokio::spawn(run_rescue_uploader(control.clone(), transport.clone()));
+    tokio::spawn(run_rescue_receiver(control.clone(), transfers.clone(), events.uploads));
     start_maintenance(&control, directory, config, scrub_progress);
     tracing::info!(device_id = %control.device_id(), site = ?config.site, listen = %config.listen, "daemon started");
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use reelswarm_crypto::{DeviceId, SigningKey};
+use reelswarm_crypto::{DeviceId, FileId, SigningKey};
 use reelswarm_log::{GroupId, Invitation, JoinRequest};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,10 @@ pub(crate) enum GuestMessage {
     Present(EntryList),
     /// Tests reachability. The reply is empty.
     Ping,
+    /// Asks which of these files the receiver holds. Only a current device gets a positive [`CopyReply`].
+    QueryCopies(Vec<FileId>),
+    /// The reply proves that the sender's removal was undone, or is empty.
+    QueryReinstatement,
 }
 
 impl Record for GuestMessage {
@@ -47,11 +51,27 @@ impl Record for GuestReply {
     const TYPE_NAME: &'static str = "guest-reply";
 }
 
+pub(crate) type CopyReply = Result<Vec<bool>, NodeError>;
+
+impl Record for CopyReply {
+    const TYPE_NAME: &'static str = "copy-reply";
+}
+
 impl GuestMessage {
     /// After an I/O error the peer may or may not have acted on the message. Every message may be sent again.
     pub async fn send(&self, signing_key: &SigningKey, peer: DeviceId, addresses: &[String]) -> io::Result<GuestReply> {
+        self.request_reply(signing_key, peer, addresses).await
+    }
+
+    /// As [`Self::send`], for any type of reply.
+    pub async fn request_reply<R: Record>(
+        &self,
+        signing_key: &SigningKey,
+        peer: DeviceId,
+        addresses: &[String],
+    ) -> io::Result<R> {
         let reply = request_as_guest(signing_key, addresses, peer, &self.encode()).await?;
-        GuestReply::decode(&reply).map_err(|error| io::Error::other(format!("cannot decode the reply: {error}")))
+        R::decode(&reply).map_err(|error| io::Error::other(format!("cannot decode the reply: {error}")))
     }
 }
 
@@ -72,6 +92,8 @@ mod tests {
             JoinRequest::sign(&signing_key, agreement_key.public_key(), group_id, inviter, invitation.clone());
         fuzz_record(&Token { group_id, inviter, inviter_addresses: vec!["127.0.0.1:7400".into()], invitation, secret });
         fuzz_record(&GuestMessage::Join { secret, request: Box::new(request), site: "london".into() });
+        fuzz_record(&GuestMessage::QueryCopies(vec![FileId::from_bytes([5; FileId::LENGTH])]));
+        fuzz_record(&CopyReply::Ok(vec![true]));
         fuzz_record(&GuestReply::Err(NodeError::other("refused")));
     }
 }

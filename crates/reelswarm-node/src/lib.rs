@@ -20,6 +20,7 @@ mod json_record;
 mod local_path;
 mod quantity;
 mod record;
+mod rescue;
 pub mod setup;
 mod store_volume;
 pub mod text;

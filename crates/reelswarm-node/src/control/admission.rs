@@ -1,7 +1,7 @@
 //! Both sides of the guest protocol in a running daemon: serving joiners, and answering a peer that refuses this device.
 //!
 //! Invariant: a guest can add only its own admission chain and `DeviceInfo` to the log, and only if no removal that
-//! this device knows covers them. Without a valid token, it learns nothing but its own removal.
+//! this device knows covers them. Without a valid token, it learns nothing but its own removal or reinstatement.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -47,7 +47,13 @@ pub(super) async fn serve_guests(control: Control, mut requests: mpsc::Receiver<
         }
         let control = control.clone();
         handlers.spawn(async move {
-            let result = control.answer_guest(peer, &payload).await;
+            let result = match GuestMessage::decode(&payload) {
+                Ok(GuestMessage::QueryCopies(file_ids)) if control.is_current(peer) && !control.is_removed() => {
+                    return drop(reply.send(control.check_held_copies(file_ids).await.encode()));
+                }
+                Ok(message) => control.answer_guest(peer, message).await,
+                Err(error) => Err(NodeError::other(format!("the other device cannot decode the request: {error}"))),
+            };
             if let Err(error) = &result {
                 tracing::debug!(%peer, %remote_address, %error, "refused a guest request");
             }
@@ -58,9 +64,7 @@ pub(super) async fn serve_guests(control: Control, mut requests: mpsc::Receiver<
 }
 
 impl Control {
-    async fn answer_guest(&self, peer: DeviceId, payload: &[u8]) -> GuestReply {
-        let message = GuestMessage::decode(payload)
-            .map_err(|error| NodeError::other(format!("the other device cannot decode the request: {error}")))?;
+    async fn answer_guest(&self, peer: DeviceId, message: GuestMessage) -> GuestReply {
         match message {
             GuestMessage::Join { secret, request, site } if request.device_id == peer => {
                 self.admit_joiner(&secret, *request).await?;
@@ -69,6 +73,12 @@ impl Control {
             GuestMessage::Join { .. } => Err(refuse_guest("the join request names another device than the connection")),
             GuestMessage::Present(entries) => self.accept_credentials(peer, entries).await,
             GuestMessage::Ping => Ok(EntryList::default()),
+            GuestMessage::QueryCopies(_) => Err(refuse_guest("only current devices exchange their holdings")),
+            GuestMessage::QueryReinstatement => {
+                let replica = self.lock_replica();
+                let proof = replica.log().is_current(peer).then(|| replica.log().list_removal_proof(peer));
+                Ok(proof.into_iter().flatten().collect())
+            }
         }
     }
 
@@ -138,8 +148,16 @@ impl Control {
     }
 
     pub(super) async fn send_guest_message(&self, peer: DeviceId, message: GuestMessage) -> GuestReply {
-        let addresses = self.locate_peer(peer).unwrap_or_default().addresses;
-        message.send(&self.0.signing_key, peer, &addresses).await.map_err(NodeError::other)?
+        self.request_guest_reply::<GuestReply>(peer, message).await?
+    }
+
+    pub(super) async fn request_guest_reply<R: Record>(
+        &self,
+        peer: DeviceId,
+        message: GuestMessage,
+    ) -> Result<R, NodeError> {
+        let addresses = self.lock_replica().log().get_last_device_info(peer).map(|info| info.addresses.clone());
+        message.request_reply(&self.0.signing_key, peer, &addresses.unwrap_or_default()).await.map_err(NodeError::other)
     }
 }
 

@@ -168,8 +168,14 @@ impl Control {
                 (ShareState::Unknown, Some("only the sharing device collects the receipts of a share".to_owned()))
             }
         };
-        let mut status =
-            ShareStatus { file_id, state, reason, required_copy_count: 0, copies_by_site: BTreeMap::new() };
+        let mut status = ShareStatus {
+            file_id,
+            state,
+            reason,
+            required_copy_count: 0,
+            copies_by_site: BTreeMap::new(),
+            key_holders: None,
+        };
         if let Some(durability) = replica.get_file_durability(file_id) {
             status.required_copy_count = durability.required_copy_count;
             for copy in durability.copies.into_iter().filter(|copy| copy.is_pinned) {
@@ -201,16 +207,7 @@ impl Control {
             MutexGuard::unlock_fair(replica);
         }
         files.sort_by_cached_key(|file| (file.pinned_copy_count, file.name.clone(), file.file_id));
-        files
-            .into_iter()
-            .map(|file| AtRiskFile {
-                file_id: file.file_id,
-                name: file.name,
-                size_bytes: file.size_bytes,
-                copy_count: file.pinned_copy_count,
-                required_copy_count: file.required_copy_count,
-            })
-            .collect()
+        files.into_iter().map(AtRiskFile::from).collect()
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use reelswarm_crypto::{DeviceId, SigningKey};
-use reelswarm_log::{Device, DeviceInfo, FileState, Log, Member, RemovalTarget, Role};
+use reelswarm_log::{Device, DeviceInfo, Member, RemovalTarget, Role};
 use reelswarm_proto::replica::Command;
 
 use super::selector::{CandidateKind, select_candidate};
@@ -49,7 +49,7 @@ impl Control {
     }
 
     /// Removes the member with the name or ID prefix `member`, or only the device with the ID prefix `device`.
-    /// `is_forced` permits a removal that leaves a live file without a holder.
+    /// `is_forced` skips [`Self::check_removal`].
     pub async fn remove_member(
         &self,
         member: Option<&str>,
@@ -74,7 +74,7 @@ impl Control {
             return Err(NodeError::new(ErrorKind::NotPermitted, message));
         }
         if !is_forced {
-            check_remaining_copies(self.lock_replica().log(), &device_ids)?;
+            self.check_removal(&BTreeSet::from_iter(device_ids)).await?;
         }
         self.run_command(Command::Remove { target, root_key: self.load_root_key().await }).await?;
         tracing::info!(%target, "removed from the group");
@@ -87,23 +87,6 @@ impl Control {
         let result = run_blocking(move || read_root_key(&path)).await;
         result.inspect_err(|error| tracing::warn!(%error, "ignoring the root key")).ok()?.map(Arc::new)
     }
-}
-
-/// Fails if `removed_ids` have every copy of a live file. Only the sharer knows whether that file was saved.
-fn check_remaining_copies(log: &Log, removed_ids: &[DeviceId]) -> Result<(), NodeError> {
-    let holdings = removed_ids.iter().flat_map(|&device_id| log.list_holdings(device_id));
-    let mut file_ids: BTreeSet<_> = holdings.map(|(file_id, _)| file_id).collect();
-    file_ids.retain(|&file_id| log.list_holders(file_id).iter().all(|(device_id, _)| removed_ids.contains(device_id)));
-    let mut files =
-        file_ids.into_iter().filter_map(|file_id| log.get_file(file_id)).filter(|file| file.state == FileState::Live);
-    let Some(first_file) = files.next() else { return Ok(()) };
-    Err(NodeError::other(format!(
-        "the removal would lose every copy of {:?} (affected files: {}); first run `reelswarm drain` on one of the \
-         member's devices or `reelswarm seed {}` on another member's device, or pass --force to accept the loss",
-        first_file.description.name,
-        1 + files.count(),
-        first_file.file_id
-    )))
 }
 
 fn summarize_device(device: Device) -> DeviceSummary {

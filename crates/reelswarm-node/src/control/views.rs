@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_proto::replica::FileDurability;
 use serde::{Deserialize, Serialize};
 
 /// Whether the local index can be trusted to be recent.
@@ -100,9 +101,29 @@ pub struct ShareStatus {
     pub required_copy_count: usize,
     /// Pinned copies on current devices.
     pub copies_by_site: BTreeMap<String, usize>,
+    /// Present only after a probe, which `status FILE` makes for a live file that is not pending.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_holders: Option<KeyHolders>,
 }
 
-/// A file with fewer pinned copies than its sharer required.
+/// The current members that can derive the key of a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyHolders {
+    pub member_count: usize,
+    /// Those with such a device that answers. The probe stops at `required_member_count`.
+    pub reachable_member_count: usize,
+    pub required_member_count: usize,
+    /// The cause and the remedy, if too few are reachable.
+    pub advice: Option<String>,
+}
+
+impl KeyHolders {
+    pub fn is_at_risk(&self) -> bool {
+        self.reachable_member_count < self.required_member_count
+    }
+}
+
+/// A file with fewer pinned copies than its sharer required, or with too few key holders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AtRiskFile {
     pub file_id: FileId,
@@ -110,6 +131,15 @@ pub struct AtRiskFile {
     pub size_bytes: u64,
     pub copy_count: usize,
     pub required_copy_count: usize,
+    /// `None` unless the file is live.
+    pub key_holders: Option<KeyHolders>,
+}
+
+impl From<FileDurability> for AtRiskFile {
+    fn from(file: FileDurability) -> Self {
+        let FileDurability { file_id, name, size_bytes, required_copy_count, pinned_copy_count, .. } = file;
+        Self { file_id, name, size_bytes, copy_count: pinned_copy_count, required_copy_count, key_holders: None }
+    }
 }
 
 /// A retracted file whose pinned copy this device keeps until the grace period ends.

@@ -8,6 +8,7 @@ mod directory;
 mod engine;
 mod fetch;
 mod fetcher_count;
+mod import;
 mod open_file;
 mod piece_cache;
 mod piece_io;
@@ -28,6 +29,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use self::engine::{Engine, EngineEvent, EngineSender};
 pub use self::fetch::PreparedOutput;
+pub use self::import::CopyImport;
 use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;

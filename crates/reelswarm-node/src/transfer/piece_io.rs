@@ -58,7 +58,7 @@ pub fn queue_piece(session: &Arc<Session>, piece: ReceivedPiece) {
 }
 
 /// Checks each piece against a hash that the sharer signed, stores it, and decrypts it into every output.
-fn store_pieces(session: &Session, pieces: Vec<ReceivedPiece>) -> impl Iterator<Item = SessionEvent> {
+pub fn store_pieces(session: &Session, pieces: Vec<ReceivedPiece>) -> impl Iterator<Item = SessionEvent> {
     let (file_id, layout) = (session.file_id, session.copy.layout());
     let hashes: Vec<(u32, SignedHash)> = (pieces.iter())
         .map(|piece| (piece.index, SignedHash { hash: hash_piece(&piece.ciphertext), signature: piece.signature }))

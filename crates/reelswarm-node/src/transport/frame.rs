@@ -15,6 +15,8 @@ const MAX_GUEST_RESPONSE_BYTES: usize = 4 << 20;
 const MAX_HANDSHAKE_BYTES: usize = 1024;
 /// Holds the most fragmented piece set of the largest file.
 const MAX_SWARM_MESSAGE_BYTES: usize = 1 << 20;
+/// Holds an offer of file IDs.
+const MAX_UPLOAD_MESSAGE_BYTES: usize = 8 << 10;
 
 pub const FRAME_HEADER_BYTES: usize = 4;
 
@@ -29,6 +31,8 @@ pub enum FrameKind {
     /// Always followed by `PiecePayload` on the same connection.
     PieceHeader = 6,
     PiecePayload = 7,
+    /// A message of an `UploadStream`.
+    Upload = 8,
 }
 
 impl FrameKind {
@@ -41,6 +45,7 @@ impl FrameKind {
             Self::Control => MAX_CONTROL_MESSAGE_BYTES,
             Self::Swarm | Self::PieceHeader => MAX_SWARM_MESSAGE_BYTES,
             Self::PiecePayload => MAX_PIECE_BYTES + TAG_BYTES,
+            Self::Upload => MAX_UPLOAD_MESSAGE_BYTES,
         }
     }
 

@@ -31,6 +31,7 @@ pub enum Hello {
     Primary(LinkNonce),
     Lane(LinkNonce),
     Guest,
+    Upload,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ pub async fn read_handshake<T: DeserializeOwned>(stream: &mut TlsStream) -> io::
 }
 
 /// Dials all `addresses` concurrently and sends `hello` on the first one that proves to be `peer`.
-async fn connect(tls: &TlsIdentity, addresses: &[String], peer: DeviceId, hello: Hello) -> io::Result<TlsStream> {
+pub async fn connect(tls: &TlsIdentity, addresses: &[String], peer: DeviceId, hello: Hello) -> io::Result<TlsStream> {
     if addresses.is_empty() {
         return Err(io::Error::other(format!("device {peer} has no known address")));
     }

@@ -1,4 +1,4 @@
-//! Accepts connections and hands each one to a link or to the guest handler.
+//! Accepts connections and hands each one to a link, the guest handler or the upload handler.
 
 use std::collections::VecDeque;
 use std::io;
@@ -15,7 +15,7 @@ use super::frame::{FrameKind, read_payload, write_frame};
 use super::handshake::{GUEST_TIMEOUT, HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, write_handshake};
 use super::link::{self, Connection};
 use super::socket::configure_socket;
-use super::{GuestRequest, Shared};
+use super::{GuestRequest, Shared, UploadStream};
 
 /// Connections that have not proved membership yet. At the limit the oldest one is closed, so
 /// connections that stay silent cannot lock members out.
@@ -69,6 +69,10 @@ async fn handle_connection(shared: &Arc<Shared>, socket: TcpStream) -> io::Resul
                 stream.shutdown().await
             };
             timeout(GUEST_TIMEOUT, exchange).await?
+        }
+        Hello::Upload => {
+            let result = shared.uploads.try_send(UploadStream::new(shared, stream, peer));
+            result.map_err(|error| io::Error::other(error.to_string()))
         }
         _ if !shared.directory.is_current(peer) => write_handshake(&mut stream, HelloReply::Refused).await,
         hello @ (Hello::Primary(peer_nonce) | Hello::Lane(peer_nonce)) => {

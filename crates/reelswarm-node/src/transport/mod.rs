@@ -6,7 +6,7 @@
 //! message is followed by [`LinkEvent::Disconnected`].
 //!
 //! Invariant: only a device that [`PeerDirectory::is_current`] accepts gets a link. Any other
-//! device gets at most one bounded request and response as a *guest*.
+//! device gets at most one bounded request and response as a *guest*, or an [`UploadStream`].
 
 mod connection;
 mod event_loop;
@@ -22,6 +22,7 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod upload;
 #[cfg(test)]
 mod vector_tests;
 
@@ -48,6 +49,7 @@ pub use self::link_state::MAX_PRIMARY_PIECE_BYTES;
 use self::rate_limit::RateLimiters;
 pub use self::rate_limit::RateLimits;
 pub use self::socket::MAX_UNSENT_BYTES;
+pub use self::upload::UploadStream;
 
 /// Capacity of each event channel. When one is full, connections stop reading from their sockets.
 const EVENT_QUEUE_LENGTH: usize = 64;
@@ -110,6 +112,7 @@ pub struct TransportEvents {
     pub control: mpsc::Receiver<LinkEvent>,
     pub swarm: mpsc::Receiver<SwarmEvent>,
     pub guests: mpsc::Receiver<GuestRequest>,
+    pub uploads: mpsc::Receiver<UploadStream>,
 }
 
 /// Totals since the start of the daemon, without TLS and TCP overhead.
@@ -140,6 +143,7 @@ struct Shared {
     control_events: mpsc::Sender<LinkEvent>,
     swarm_events: mpsc::Sender<SwarmEvent>,
     guest_requests: mpsc::Sender<GuestRequest>,
+    uploads: mpsc::Sender<UploadStream>,
     /// Runs the lanes, whose encryption needs more than one core.
     lane_runtime: tokio::runtime::Handle,
 }
@@ -158,6 +162,7 @@ impl Transport {
         let (control_events, control) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (swarm_events, swarm) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (guest_requests, guests) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let (upload_sender, uploads) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let shared = Arc::new(Shared {
             tls: tls::TlsIdentity::new(signing_key),
@@ -170,10 +175,11 @@ impl Transport {
             control_events,
             swarm_events,
             guest_requests,
+            uploads: upload_sender,
             lane_runtime: tokio::runtime::Handle::current(),
         });
         spawn_on_event_loop(listener::accept_connections(shared.clone(), listener));
-        (Self(shared), TransportEvents { control, swarm, guests })
+        (Self(shared), TransportEvents { control, swarm, guests, uploads })
     }
 
     /// Queues a message of at most [`MAX_CONTROL_MESSAGE_BYTES`]. Never blocks and never calls the

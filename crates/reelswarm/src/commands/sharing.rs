@@ -12,7 +12,7 @@ use crate::arguments::ShareArguments;
 use crate::output::Failure;
 use crate::output::progress::Progress;
 use crate::output::table::render_fields;
-use crate::output::text::format_variant;
+use crate::output::text::{format_count, format_variant};
 use crate::session::{Session, confirm_action};
 
 pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {
@@ -70,6 +70,10 @@ fn render_share_status(status: &ShareStatus) -> String {
     if copy_count > 0 {
         let sites: Vec<_> = status.copies_by_site.iter().map(|(site, count)| format!("{site} ({count})")).collect();
         fields.push(("Sites", sites.join(", ")));
+    }
+    if let Some(holders) = &status.key_holders {
+        fields.push(("Key holders", format_count(holders.member_count, "member")));
+        fields.extend(holders.advice.clone().map(|advice| ("At risk", advice)));
     }
     render_fields(fields)
 }

@@ -51,9 +51,12 @@ pub async fn list_at_risk_files(session: &Session) -> CommandResult {
     session.format.print_result(&reply, |reply| {
         let rows = reply.files.iter().map(|file| {
             let copies = format!("{} of {}", file.copy_count, file.required_copy_count);
-            [abbreviate_id(file.file_id), file.name.clone(), format_size(file.size_bytes), copies]
+            let key_holders = file.key_holders.as_ref().map_or_else(String::new, |holders| {
+                holders.advice.clone().unwrap_or_else(|| format_count(holders.member_count, "member"))
+            });
+            [abbreviate_id(file.file_id), file.name.clone(), format_size(file.size_bytes), copies, key_holders]
         });
-        render_table(["ID", "NAME", "SIZE", "COPIES"], rows, "No file is at risk.")
+        render_table(["ID", "NAME", "SIZE", "COPIES", "KEY HOLDERS"], rows, "No file is at risk.")
     })
 }
 

@@ -70,11 +70,11 @@ fn changes_on_both_sides_of_a_partition_merge_into_one_membership() {
     let mut admin = workspace.add_node("admin", &founder, &["admin", "--admin"]);
     wait_for_equal_indexes(&[&founder, &admin, &bob, &carol]);
     [&mut admin, &mut bob, &mut carol].into_iter().for_each(Node::stop_daemon);
-    founder.run_json(&["remove", "bob"]);
+    founder.run_json(&["remove", "bob", "--force"]);
     let mut dave = workspace.add_node("dave", &founder, &["dave"]);
     [&mut founder, &mut dave].into_iter().for_each(Node::stop_daemon);
     admin.start_daemon();
-    admin.run_json(&["remove", "carol"]);
+    admin.run_json(&["remove", "carol", "--force"]);
     let erin = workspace.add_node("erin", &admin, &["erin"]);
 
     [&mut founder, &mut dave, &mut bob, &mut carol].into_iter().for_each(Node::start_daemon);
@@ -98,7 +98,7 @@ fn entries_of_a_removed_admin_are_void_although_a_member_relays_them() {
     let mut removed_admin = workspace.add_node("removed", &founder, &["removed", "--admin"]);
     wait_for_equal_indexes(&[&founder, &relay, &victim, &removed_admin]);
     [&mut removed_admin, &mut relay, &mut victim].into_iter().for_each(Node::stop_daemon);
-    founder.run_json(&["remove", "removed"]);
+    founder.run_json(&["remove", "removed", "--force"]);
     founder.stop_daemon();
 
     [&mut removed_admin, &mut relay].into_iter().for_each(Node::start_daemon);
@@ -127,7 +127,7 @@ fn returning_device_revives_neither_a_retracted_file_nor_a_removed_member() {
     let file_id = admin.save_file("cut.mov");
     [&mut sleeper, &mut removed].into_iter().for_each(Node::stop_daemon);
     admin.run_json(&["retract", &file_id]);
-    admin.run_json(&["remove", "removed"]);
+    admin.run_json(&["remove", "removed", "--force"]);
     admin.stop_daemon();
 
     sleeper.start_daemon();

@@ -84,7 +84,7 @@ fn admin_restores_a_share_that_a_removal_missed() {
     sharer.stop_daemon();
     holder.stop_daemon();
     admin.start_daemon();
-    admin.run_json(&["remove", "sharer"]);
+    admin.run_json(&["remove", "sharer", "--force"]);
     holder.start_daemon();
 
     admin.wait_for_json(&["voided"], |reply| collect_field(&reply["files"], "name") == ["cut.mov"]);

@@ -34,10 +34,13 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
     let site_devices = control.list_site_devices();
     checks.extend(check_site_names(site_devices.keys()));
     let probes = stream::iter(site_devices).map(|(site, devices)| probe_site(control, site, devices));
-    let (address_check, site_checks) =
-        tokio::join!(check_address(services), probes.buffered(CONCURRENT_SITE_COUNT).collect::<Vec<_>>());
+    let (address_check, site_checks, key_check) = tokio::join!(
+        check_address(services),
+        probes.buffered(CONCURRENT_SITE_COUNT).collect::<Vec<_>>(),
+        check_key_holders(control)
+    );
     checks.push(address_check?);
-    checks.extend(site_checks.into_iter().flatten());
+    checks.extend(site_checks.into_iter().flatten().chain(key_check));
     checks.extend(check_space(control, &status).await);
     checks
         .extend(services.automation.list_errors().into_iter().map(|error| Check::new("rules", Severity::Error, error)));
@@ -74,6 +77,14 @@ fn check_site_names<'a>(sites: impl Iterator<Item = &'a String>) -> Vec<Check> {
         Some(Check::new("sites", Severity::Warning, message))
     });
     checks.collect()
+}
+
+/// Returns `None` if every live file has enough key holders.
+async fn check_key_holders(control: &Control) -> Option<Check> {
+    let file_count = control.probe_all_key_holders().await.values().filter(|holders| holders.is_at_risk()).count();
+    let message =
+        format!("files that too few reachable members can read: {file_count}; `reelswarm at-risk` shows the remedies");
+    (file_count > 0).then(|| Check::new("keys", Severity::Warning, message))
 }
 
 /// Dials this device at its advertised address. The handshake proves that this daemon answered, and no other program.

@@ -5,7 +5,7 @@ use reelswarm_proto::replica::MIN_COPY_COUNT;
 use super::Deadline;
 use crate::api::Services;
 use crate::api::messages::{FileReference, GetShareStatus, ReshareFile, RetractFile, ShareFile};
-use crate::control::ShareStatus;
+use crate::control::{ShareState, ShareStatus};
 use crate::error::NodeError;
 use crate::transfer::ShareOptions;
 
@@ -26,7 +26,11 @@ pub async fn get_share_status(services: &Services, request: GetShareStatus) -> R
     {
         return result;
     }
-    services.control.get_share_status(file_id)
+    let mut status = services.control.get_share_status(file_id)?;
+    if status.state != ShareState::Pending {
+        status.key_holders = deadline.run_future(services.control.probe_key_holders(file_id)).await.flatten();
+    }
+    Ok(status)
 }
 
 pub async fn retract_file(services: &Services, request: RetractFile) -> Result<FileReference, NodeError> {

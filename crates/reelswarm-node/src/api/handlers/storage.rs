@@ -37,7 +37,9 @@ pub async fn scrub_store(services: &Services, _: ScrubStore) -> Result<ScrubRepo
 
 pub async fn list_at_risk_files(services: &Services, _: ListAtRiskFiles) -> Result<FileList<AtRiskFile>, NodeError> {
     services.control.wait_until_synced().await;
-    Ok(FileList { files: services.control.list_at_risk_files() })
+    let mut files = services.control.list_at_risk_files();
+    services.control.add_key_risks(&mut files).await;
+    Ok(FileList { files })
 }
 
 pub async fn set_draining(services: &Services, request: SetDraining) -> Result<DrainStatus, NodeError> {

@@ -118,7 +118,7 @@ function renderSummary(file) {
   );
 }
 
-function renderDurability({ state: shareState, reason, required_copy_count, copies_by_site }) {
+function renderDurability({ state: shareState, reason, required_copy_count, copies_by_site, key_holders }) {
   const sites = Object.entries(copies_by_site);
   const copyCount = sites.reduce((sum, [, count]) => sum + count, 0);
   // Only the sharing device has the receipts that decide between pending and saved.
@@ -127,6 +127,7 @@ function renderDurability({ state: shareState, reason, required_copy_count, copi
   return [
     createElement("div.inline", {}, heading, isStateKnown && createBadge(shareState)),
     isStateKnown && reason && createHint(capitalizeText(reason)),
+    key_holders?.advice && createHint(capitalizeText(key_holders.advice)),
     sites.map(([site, count]) => renderSiteValue(site, formatCount(count, "copy", "copies"))),
   ];
 }

@@ -1,0 +1,89 @@
+//! A removed device asks from time to time whether its removal has been undone.
+//!
+//! Its synchronizer keeps dialing the devices that it knows as current. That is not enough if most of them were suspended
+//! together with it, so it also asks devices that it knows as removed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use reelswarm_crypto::DeviceId;
+use reelswarm_log::{Log, Role};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::Control;
+use super::admission::MAX_PRESENTED_ENTRY_COUNT;
+use crate::blocking::run_blocking;
+use crate::contacts::EntryList;
+use crate::error::NodeError;
+use crate::guest::GuestMessage;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+
+impl Control {
+    /// Waits until this device is removed, then runs `task` until it is current again.
+    pub(crate) async fn run_while_removed(&self, task: impl Future<Output = ()>) {
+        self.wait_until(|| self.is_removed().then_some(())).await;
+        tokio::select! {
+            () = task => {}
+            () = self.wait_until(|| (!self.is_removed()).then_some(())) => {}
+        }
+    }
+}
+
+pub(crate) async fn run_reinstatement_polls(control: Control) {
+    loop {
+        control.run_while_removed(poll_devices(&control)).await;
+    }
+}
+
+async fn poll_devices(control: &Control) {
+    // The timeouts of the transport bound the number of requests.
+    let mut requests = JoinSet::new();
+    loop {
+        for peer in select_devices(control) {
+            requests.spawn(request_reinstatement(control.clone(), peer));
+        }
+        sleep(POLL_INTERVAL).await;
+        while requests.try_join_next().is_some() {}
+    }
+}
+
+/// Draws an admin's device, a storage device and two of any kind. The first two kinds are few and every suspended device
+/// asks them, so the news takes a few rounds in a group of any size.
+fn select_devices(control: &Control) -> BTreeSet<DeviceId> {
+    let (replica, rng) = (control.lock_replica(), &mut rand::rng());
+    let log = replica.log();
+    let device_ids = log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| *id != control.device_id());
+    let devices: Vec<_> = device_ids.filter_map(|id| Some((id, log.get_last_device_info(id)?))).collect();
+    let is_admin = |id| log.get_device(id).is_some_and(|device| device.is_current && device.role == Role::Admin);
+    let mut selection = devices.iter().sample(rng, 2);
+    selection.extend(devices.iter().filter(|(id, _)| is_admin(*id)).choose(rng));
+    selection.extend(devices.iter().filter(|(_, info)| info.is_storage).choose(rng));
+    selection.into_iter().map(|(device_id, _)| *device_id).collect()
+}
+
+async fn request_reinstatement(control: Control, peer: DeviceId) -> Result<(), NodeError> {
+    let proof: EntryList = control.send_guest_message(peer, GuestMessage::QueryReinstatement).await?;
+    if !(1..=MAX_PRESENTED_ENTRY_COUNT).contains(&proof.len()) {
+        return Ok(());
+    }
+    run_blocking(move || {
+        // `peer` may be removed itself, so its entries are first folded apart from the log, with what that knows of their
+        // authors. Only those that make this device current are taken.
+        let (own_id, group_id) = (control.device_id(), control.0.group_id);
+        let mut entries = proof.verify(group_id).map_err(NodeError::other)?;
+        for device_id in BTreeSet::from_iter(entries.iter().map(|entry| entry.author()).chain([own_id])) {
+            let replica = control.lock_replica();
+            entries.extend(replica.log().list_admission_chain(device_id));
+            entries.extend(replica.log().list_removal_proof(device_id));
+        }
+        let log = Log::load(group_id, entries);
+        if log.is_current(own_id) {
+            control.receive_entries(log.list_removal_proof(own_id).into_iter().collect());
+        }
+        Ok::<_, NodeError>(())
+    })
+    .await
+}

@@ -1,0 +1,69 @@
+//! Asks devices one after another, with overlapping requests, until their answers suffice.
+//!
+//! The log lists what devices once announced. Only an answer shows that a device still runs.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use reelswarm_crypto::DeviceId;
+use reelswarm_log::Log;
+use tokio::time::sleep;
+
+use super::Control;
+
+/// A survey of 2,000 sleeping devices takes 20 s and one timeout. One that the first devices satisfy dials few others.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
+/// Each request takes a descriptor.
+const MAX_PENDING_REQUEST_COUNT: usize = 512;
+/// About 1 ms of work. Transfers wait while a query holds the replica's lock.
+const ITEMS_PER_LOCK: usize = 256;
+
+pub(super) trait Survey {
+    type Answer;
+
+    fn is_complete(&self) -> bool;
+    /// Returns `None` if no answer of `device_id` could change the result.
+    fn create_request(&self, device_id: DeviceId) -> Option<BoxFuture<'static, Self::Answer>>;
+    fn record_answer(&mut self, answer: Self::Answer);
+}
+
+/// Asks this device first, then those that are most likely to answer.
+pub(super) async fn run_survey(control: &Control, survey: &mut impl Survey, mut device_ids: Vec<DeviceId>) {
+    device_ids.shuffle(&mut rand::rng());
+    {
+        let replica = control.lock_replica();
+        device_ids.sort_by_cached_key(|&device_id| {
+            let is_storage = replica.log().get_device_info(device_id).is_some_and(|info| info.is_storage);
+            (device_id != control.device_id(), replica.synchronizer().get_presence(device_id), !is_storage)
+        });
+    }
+    let (mut device_ids, mut requests) = (device_ids.into_iter(), FuturesUnordered::new());
+    while !survey.is_complete() {
+        if requests.len() < MAX_PENDING_REQUEST_COUNT {
+            requests.extend(device_ids.find_map(|device_id| survey.create_request(device_id)));
+        }
+        tokio::select! {
+            biased;
+            answer = requests.next() => match answer {
+                Some(answer) => survey.record_answer(answer),
+                None => return,
+            },
+            () = sleep(REQUEST_INTERVAL), if device_ids.len() > 0 => {}
+        }
+    }
+}
+
+/// Calls `visit` for each of `items`, and releases the replica's lock in between.
+pub(super) async fn visit_with_log<T: Copy>(control: &Control, items: &[T], mut visit: impl FnMut(&Log, T)) {
+    for items in items.chunks(ITEMS_PER_LOCK) {
+        {
+            let replica = control.lock_replica();
+            items.iter().for_each(|item| visit(replica.log(), *item));
+            parking_lot::MutexGuard::unlock_fair(replica);
+        }
+        tokio::task::yield_now().await;
+    }
+}

@@ -1,0 +1,150 @@
+//! A current device's side of a rescue: decides whether the group needs an offered file, and stores it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::FileState;
+use reelswarm_proto::rate_limit::{Rate, TokenBucket};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout};
+
+use super::{BATCH_BYTES, MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply, run_step};
+use crate::control::Control;
+use crate::error::NodeError;
+use crate::transfer::{CopyImport, Transfers};
+use crate::transport::UploadStream;
+
+/// Each uploader has one connection, one reservation and one batch in memory. A further one tries another device.
+const MAX_UPLOADER_COUNT: usize = 8;
+const OFFER_RATE: Rate = Rate { burst_tokens: 4 * OFFERS_PER_SECOND, tokens_per_second: OFFERS_PER_SECOND };
+const OFFER_TIMEOUT: Duration = Duration::from_secs(10);
+/// For this long after an uploader began a file and did not finish it, it may only resume that file. Each reservation
+/// can evict cached copies, so it could otherwise empty the cache without sending a piece.
+const ABANDONMENT_DELAY: Duration = Duration::from_mins(10);
+
+/// The file that an uploader has begun and not finished, and when it last did so.
+type UnfinishedUpload = Arc<Mutex<Option<(FileId, Instant)>>>;
+
+pub(crate) async fn run_rescue_receiver(
+    control: Control,
+    transfers: Transfers,
+    mut streams: mpsc::Receiver<UploadStream>,
+) {
+    let start_time = Instant::now();
+    // Only devices that the log knows get a record.
+    let mut uploaders = HashMap::<DeviceId, (TokenBucket, UnfinishedUpload)>::new();
+    let mut tasks = HashMap::<DeviceId, JoinHandle<()>>::new();
+    while let Some(stream) = streams.recv().await {
+        let peer = stream.peer();
+        tasks.retain(|_, task| !task.is_finished());
+        let has_capacity = tasks.len() < MAX_UPLOADER_COUNT || tasks.contains_key(&peer);
+        if !has_capacity || control.is_removed() || !control.lock_replica().log().is_removed(peer) {
+            continue;
+        }
+        let (offer_budget, unfinished_upload) = uploaders.entry(peer).or_default();
+        if !offer_budget.take_tokens(OFFER_RATE, 1, start_time.elapsed()) {
+            continue;
+        }
+        let (control, transfers, unfinished_upload) = (control.clone(), transfers.clone(), unfinished_upload.clone());
+        let task = tokio::spawn(async move {
+            if let Err(error) = answer_offer(&control, &transfers, stream, &unfinished_upload).await {
+                tracing::debug!(%peer, %error, "ended the upload of a removed device");
+            }
+        });
+        // An uploader that has restarted may have left its earlier connection open.
+        if let Some(previous_task) = tasks.insert(peer, task) {
+            previous_task.abort();
+        }
+    }
+}
+
+async fn answer_offer(
+    control: &Control,
+    transfers: &Transfers,
+    mut stream: UploadStream,
+    unfinished_upload: &UnfinishedUpload,
+) -> Result<(), NodeError> {
+    let offer = timeout(OFFER_TIMEOUT, stream.read_message::<Vec<FileId>>()).await;
+    let mut file_ids = offer.map_err(NodeError::other)?.map_err(NodeError::other)?;
+    file_ids.truncate(MAX_OFFERED_FILE_COUNT);
+    let sizes: HashMap<_, _> = file_ids.into_iter().filter_map(|id| Some((id, get_kept_size(control, id)?))).collect();
+    let needed_ids = control.list_unavailable_files(sizes.keys().copied().collect(), &Default::default()).await;
+    let previous_upload = *unfinished_upload.lock();
+    let Some(file_id) = select_file(&needed_ids, previous_upload.map(|(id, time)| (id, time.elapsed())))? else {
+        return run_step(stream.write_message(OfferReply::Declined)).await;
+    };
+
+    let import = transfers.start_import(file_id, sizes[&file_id]).await?;
+    *unfinished_upload.lock() = Some((file_id, Instant::now()));
+    run_step(stream.write_message(OfferReply::Accepted { file_id, first_index: import.next_index() })).await?;
+    receive_pieces(&mut stream, import).await?;
+    *unfinished_upload.lock() = None;
+    tracing::info!(%file_id, peer = %stream.peer(), "stored a copy that a removed device uploaded");
+    run_step(stream.write_message(())).await
+}
+
+/// Returns the size of a file whose copies the group keeps.
+fn get_kept_size(control: &Control, file_id: FileId) -> Option<u64> {
+    let file = control.lock_replica().log().get_file(file_id)?;
+    let is_kept = (file.state == FileState::Live || file.state.is_restorable()) && file.manifest.is_some();
+    is_kept.then_some(file.description.size_bytes)
+}
+
+/// `unfinished_upload` is a file and the time since the uploader last began it.
+fn select_file(
+    needed_ids: &[FileId],
+    unfinished_upload: Option<(FileId, Duration)>,
+) -> Result<Option<FileId>, NodeError> {
+    match unfinished_upload {
+        Some((file_id, _)) if needed_ids.contains(&file_id) => Ok(Some(file_id)),
+        Some((file_id, age)) if age < ABANDONMENT_DELAY && !needed_ids.is_empty() => {
+            Err(NodeError::other(format!("its upload of {file_id} is unfinished")))
+        }
+        // A fixed choice would let one file that does not fit block the others.
+        _ => Ok(needed_ids.choose(&mut rand::rng()).copied()),
+    }
+}
+
+async fn receive_pieces(stream: &mut UploadStream, mut import: CopyImport) -> Result<(), NodeError> {
+    let layout = import.layout();
+    while import.next_index() < layout.piece_count() {
+        let indexes = (import.next_index()..layout.piece_count()).take(BATCH_BYTES.div_ceil(layout.piece_bytes()));
+        let read_batch = async {
+            let mut pieces = Vec::new();
+            for index in indexes {
+                let (signature, ciphertext) = stream.read_piece().await.map_err(NodeError::other)?;
+                let (actual, expected) = (ciphertext.len(), layout.ciphertext_len(index));
+                if actual != expected {
+                    return Err(NodeError::other(format!("piece {index} has {actual} bytes, expected {expected}")));
+                }
+                pieces.push((signature, ciphertext));
+            }
+            Ok(pieces)
+        };
+        let pieces = run_step(read_batch).await?;
+        import.append_pieces(stream.peer(), pieces).await?;
+    }
+    run_step(import.commit_copy()).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uploader_resumes_its_unfinished_file_and_starts_no_other_before_the_delay() {
+        let [first_id, second_id] = [1, 2].map(|byte| FileId::from_bytes([byte; FileId::LENGTH]));
+        let (recent, expired) = (Some((second_id, Duration::ZERO)), Some((second_id, ABANDONMENT_DELAY)));
+        assert_eq!(select_file(&[first_id], None), Ok(Some(first_id)));
+        assert_eq!(select_file(&[first_id, second_id], recent), Ok(Some(second_id)));
+        assert_eq!(select_file(&[first_id, second_id], expired), Ok(Some(second_id)));
+        assert!(select_file(&[first_id], recent).is_err());
+        assert_eq!(select_file(&[first_id], expired), Ok(Some(first_id)));
+        assert_eq!(select_file(&[], recent), Ok(None));
+    }
+}

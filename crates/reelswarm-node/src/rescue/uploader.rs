@@ -1,0 +1,121 @@
+//! A removed device's side of a rescue. It cannot learn when a holder dies, so it repeats its offers for as long as it runs.
+
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use tokio::time::sleep;
+
+use super::{BATCH_BYTES, MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply, run_step};
+use crate::blocking::run_blocking;
+use crate::contacts::ContactSelector;
+use crate::control::Control;
+use crate::error::NodeError;
+use crate::transport::{Transport, UploadStream};
+
+/// The pause after a round doubles between these values. It is multiplied by the number of offers in the round, so that
+/// a device with many pins causes no more traffic than one with few.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(30);
+/// Receivers that have to decline an offer. One alone may be cut off from the group, and not know the file.
+const DECLINING_RECEIVER_COUNT: usize = 2;
+const OFFER_INTERVAL: Duration = Duration::from_millis(1000 / OFFERS_PER_SECOND);
+/// An interrupted upload is resumed this many times before another receiver starts it anew.
+const MAX_RESUMPTION_COUNT: usize = 3;
+
+struct Uploader {
+    control: Control,
+    transport: Transport,
+}
+
+pub(crate) async fn run_rescue_uploader(control: Control, transport: Transport) {
+    let uploader = Uploader { control: control.clone(), transport };
+    loop {
+        control.run_while_removed(uploader.run_rounds()).await;
+    }
+}
+
+impl Uploader {
+    async fn run_rounds(&self) {
+        let mut interval = MIN_ROUND_INTERVAL;
+        loop {
+            let copies = self.control.lock_replica().list_local_copies().into_iter();
+            let file_ids: Vec<_> =
+                copies.filter(|copy| copy.is_pinned && copy.is_complete).map(|copy| copy.file_id).collect();
+            for file_ids in file_ids.chunks(MAX_OFFERED_FILE_COUNT) {
+                self.offer_to_group(file_ids.to_vec()).await;
+            }
+            sleep(interval * file_ids.len().div_ceil(MAX_OFFERED_FILE_COUNT).max(1) as u32).await;
+            interval = MAX_ROUND_INTERVAL.min(2 * interval);
+        }
+    }
+
+    /// Returns the devices that were current when this one last heard of them: storage devices first, then its own site.
+    /// The order survives a restart, so an upload returns to the receiver that has its first pieces.
+    fn rank_receivers(&self) -> Vec<DeviceId> {
+        let own_site = self.control.get_site(self.control.device_id());
+        let replica = self.control.lock_replica();
+        let mut candidates = ContactSelector::new(replica.log(), self.control.device_id()).into_candidates();
+        candidates.sort_by_key(|(_, info)| (!info.is_storage, Some(&info.site) != own_site.as_ref()));
+        candidates.into_iter().map(|(device_id, _)| device_id).collect()
+    }
+
+    async fn offer_to_group(&self, mut file_ids: Vec<FileId>) {
+        let mut decline_count = 0;
+        for receiver in self.rank_receivers() {
+            match self.offer_to_device(receiver, &mut file_ids).await {
+                Ok(()) => decline_count += 1,
+                Err(error) => tracing::debug!(%receiver, %error, "cannot offer the pinned copies"),
+            }
+            if file_ids.is_empty() || decline_count == DECLINING_RECEIVER_COUNT {
+                return;
+            }
+        }
+    }
+
+    /// Uploads files, and deletes them from `file_ids`, until `receiver` declines the others.
+    async fn offer_to_device(&self, receiver: DeviceId, file_ids: &mut Vec<FileId>) -> Result<(), NodeError> {
+        let mut resumption_count = 0;
+        while !file_ids.is_empty() {
+            sleep(OFFER_INTERVAL).await;
+            let mut stream = run_step(self.transport.open_upload(receiver)).await?;
+            run_step(stream.write_message(&*file_ids)).await?;
+            let OfferReply::Accepted { file_id, first_index } = run_step(stream.read_message()).await? else { break };
+            if !file_ids.contains(&file_id) {
+                return Err(NodeError::other(format!("the receiver accepted {file_id}, which was not offered")));
+            }
+            match self.send_pieces(stream, file_id, first_index).await {
+                Ok(()) => {
+                    tracing::info!(%file_id, %receiver, "uploaded a pinned copy that the group lacked");
+                    file_ids.retain(|other_id| *other_id != file_id);
+                }
+                Err(_) if resumption_count < MAX_RESUMPTION_COUNT => resumption_count += 1,
+                Err(error) => return Err(error),
+            }
+            let replica = self.control.lock_replica();
+            file_ids.retain(|file_id| replica.get_local_copy(*file_id).is_some_and(|copy| copy.is_complete));
+        }
+        Ok(())
+    }
+
+    async fn send_pieces(&self, mut stream: UploadStream, file_id: FileId, first_index: u32) -> Result<(), NodeError> {
+        let store = self.control.store().clone();
+        let Some(copy) = run_blocking(move || store.open_copy(file_id)).await? else {
+            self.control.report_copy_damaged(file_id);
+            return Err(NodeError::other(format!("the stored copy of {file_id} was lost")));
+        };
+        let layout = copy.layout();
+        let batch_piece_count = BATCH_BYTES.div_ceil(layout.piece_bytes());
+        for batch_index in (first_index..layout.piece_count()).step_by(batch_piece_count) {
+            let (batch_copy, indexes) = (copy.clone(), (batch_index..layout.piece_count()).take(batch_piece_count));
+            let read_batch = move || indexes.map(|index| batch_copy.read_piece(index)).collect::<Result<Vec<_>, _>>();
+            let pieces = run_blocking(read_batch).await;
+            if !copy.is_complete() {
+                self.control.report_copy_damaged(file_id);
+            }
+            for (ciphertext, signed_hash) in pieces? {
+                run_step(stream.write_piece(signed_hash.signature, &ciphertext)).await?;
+            }
+        }
+        run_step(stream.read_message()).await
+    }
+}

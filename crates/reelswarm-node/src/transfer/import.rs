@@ -1,0 +1,78 @@
+//! Adds pieces that arrive outside the swarm to an otherwise ordinary fetch.
+
+use reelswarm_crypto::{DeviceId, FileId, PieceLayout, Signature};
+use reelswarm_store::PooledBuffer;
+
+use super::piece_io::{ReceivedPiece, store_pieces};
+use super::session::{PieceVerdict, SessionEvent, SessionGuard};
+use super::{Phase, Transfers};
+use crate::blocking::run_blocking;
+use crate::control::CopyLease;
+use crate::error::NodeError;
+
+/// Takes the pieces of one file in order. Dropping it keeps the verified pieces, as a cancelled fetch does.
+pub struct CopyImport {
+    transfers: Transfers,
+    guard: SessionGuard,
+    next_index: u32,
+    _lease: CopyLease,
+}
+
+impl Transfers {
+    /// Reserves the space for the whole copy.
+    pub async fn start_import(&self, file_id: FileId, size_bytes: u64) -> Result<CopyImport, NodeError> {
+        let (store, layout) = (self.context.store.clone(), PieceLayout::new(size_bytes).map_err(NodeError::other)?);
+        let lease = self.context.control.reserve_space(file_id, size_bytes).await?;
+        let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
+        let present_indexes = copy.list_present_pieces().into_iter();
+        let next_index = present_indexes.zip(0..).take_while(|(index, expected)| index == expected).count() as u32;
+        let guard = self.acquire_session(file_id, copy, Phase::Fetching).await?;
+        Ok(CopyImport { transfers: self.clone(), guard, next_index, _lease: lease })
+    }
+}
+
+impl CopyImport {
+    pub fn layout(&self) -> PieceLayout {
+        self.guard.session.copy.layout()
+    }
+
+    /// The copy has every piece before this one.
+    pub fn next_index(&self) -> u32 {
+        self.next_index
+    }
+
+    /// Verifies and stores `pieces`, the first of which has [`Self::next_index`]. Drop the import after an error.
+    pub async fn append_pieces(
+        &mut self,
+        peer: DeviceId,
+        pieces: Vec<(Signature, PooledBuffer)>,
+    ) -> Result<(), NodeError> {
+        let pieces: Vec<_> = (pieces.into_iter().zip(self.next_index..))
+            .map(|((signature, ciphertext), index)| ReceivedPiece { peer, index, signature, ciphertext })
+            .collect();
+        self.next_index += pieces.len() as u32;
+        let session = self.guard.session.clone();
+        run_blocking(move || {
+            store_pieces(&session, pieces).try_for_each(|event| {
+                let result = match &event {
+                    SessionEvent::Received { index, result: Ok(PieceVerdict::Invalid), .. } => {
+                        return Err(NodeError::other(format!("piece {index} does not match its signed hash")));
+                    }
+                    SessionEvent::Received { result: Err(error), .. } => Err(error.clone()),
+                    _ => Ok(()),
+                };
+                session.report_event(event);
+                result
+            })
+        })
+        .await
+    }
+
+    /// Checks the complete copy against the manifest root, syncs it and seeds it.
+    pub async fn commit_copy(self) -> Result<(), NodeError> {
+        let file_id = self.guard.session.file_id;
+        self.transfers.fetch_ciphertext(file_id).await?;
+        self.transfers.context.control.report_copy_complete(file_id, true).await;
+        Ok(())
+    }
+}
