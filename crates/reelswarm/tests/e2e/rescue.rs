@@ -75,7 +75,7 @@ fn interrupted_upload_resumes_at_the_first_missing_piece() {
     admin.wait_for_seeders(&file_id, &["admin", "sharer"]);
 
     let metrics = holder.run_text(&["metrics"]);
-    let line = metrics.lines().find(|line| line.starts_with("SENTMETRIC")).unwrap();
+    let line = metrics.lines().find(|line| line.contains(r#"sent_bytes_total{kind="piece"}"#)).unwrap();
     let sent_bytes: u64 = line.rsplit(' ').next().unwrap().parse().unwrap();
     let missing_bytes = SIZE_BYTES - transfer["completed_bytes"].as_u64().unwrap();
     assert!((1..missing_bytes + missing_bytes / 100).contains(&sent_bytes), "sent {sent_bytes} of {missing_bytes}");
