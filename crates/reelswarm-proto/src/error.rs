@@ -22,8 +22,17 @@ pub enum ReplicaError {
          the cached copies; raise the quota or unseed pinned files"
     )]
     QuotaExceeded { size_bytes: u64, missing_bytes: u64, quota_bytes: u64 },
-    #[error("a copy of {size_bytes} bytes needs {missing_bytes} more bytes on the store's volume; free some space")]
-    VolumeFull { size_bytes: u64, missing_bytes: u64 },
+    #[error(
+        "not enough space on the store's volume: {needed_bytes} bytes needed, {available_bytes} bytes available after \
+         evicting the cache and leaving {margin_bytes} bytes free; free some space, or run `reelswarm drain` to move \
+         the pinned copies to other devices"
+    )]
+    VolumeFull { needed_bytes: u64, available_bytes: u64, margin_bytes: u64 },
+    #[error(
+        "not enough space on the output's volume: {needed_bytes} bytes needed, {available_bytes} bytes available; \
+         free some space and retry"
+    )]
+    OutputVolumeFull { needed_bytes: u64, available_bytes: u64 },
     #[error("the entry database cannot be written: {reason}")]
     WriteFailed { reason: String, is_out_of_space: bool },
     #[error("{0} commands are waiting for the disk; try again later")]
@@ -51,9 +60,10 @@ impl ReplicaError {
             Self::Author(AuthorError::UnexpectedFileState { .. })
             | Self::FileNotLive { .. }
             | Self::NotRecoverable(_) => ErrorClass::UnknownFile,
-            Self::QuotaExceeded { .. } | Self::VolumeFull { .. } | Self::WriteFailed { is_out_of_space: true, .. } => {
-                ErrorClass::NoSpace
-            }
+            Self::QuotaExceeded { .. }
+            | Self::VolumeFull { .. }
+            | Self::OutputVolumeFull { .. }
+            | Self::WriteFailed { is_out_of_space: true, .. } => ErrorClass::NoSpace,
             _ => ErrorClass::Other,
         }
     }

@@ -26,7 +26,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (file_id, layout) = (FileId::from_bytes([0; FileId::LENGTH]), PieceLayout::new(source.size_bytes())?);
     let store = PieceStore::open(directory.path().join("pieces"))?;
     let output_path = directory.path().join("output");
-    let output = timer.measure_call("output", || store.stage_output(file_id, layout, source.kind(), &output_path))?;
+    let output =
+        timer.measure_call("output", || store.stage_output(&output_path, source.kind(), layout.size_bytes()))?;
     let copy = timer.measure_call("store", || store.create_copy(file_id, layout))?;
     let mut buffer = vec![0; layout.piece_bytes() + TAG_BYTES];
     let signed_hash = SignedHash { hash: hash_piece(b""), signature: Signature::from_bytes([0; 64]) };

@@ -13,11 +13,6 @@ pub enum StoreError {
     OutputExists { path: PathBuf },
     #[error("output path {path:?} ends with a slash, but the share is a file; add the file's name to the path")]
     OutputNamesDirectory { path: PathBuf },
-    #[error(
-        "not enough space on the volume of {path:?}: {needed_bytes} bytes needed, {available_bytes} bytes available; \
-         free some space and retry"
-    )]
-    InsufficientSpace { path: PathBuf, needed_bytes: u64, available_bytes: u64 },
     #[error("cannot {operation} {path:?}: the volume is full or over its quota; free some space and retry")]
     VolumeFull { operation: &'static str, path: PathBuf },
     #[error("the file system of {path:?} has no atomic no-replace operation for this output; fetch to another volume")]
@@ -67,7 +62,7 @@ pub enum StoreError {
 
 impl StoreError {
     pub fn is_out_of_space(&self) -> bool {
-        matches!(self, Self::InsufficientSpace { .. } | Self::VolumeFull { .. })
+        matches!(self, Self::VolumeFull { .. })
     }
 
     /// Whether a stored copy lost data and needs repair.

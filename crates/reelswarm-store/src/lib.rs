@@ -28,6 +28,6 @@ pub use file_io::{create_file, delete_file, replace_file, sync_parent_directory}
 pub use fingerprint::{Fingerprint, compute_fingerprint};
 pub use mhl::{compute_media_fingerprint, write_mhl_manifest};
 pub use output::{StagedOutput, WriteOutcome};
-pub use pieces::{CopySummary, PieceStore, StoredCopy};
-pub use platform::{limit_unsent_bytes, set_receive_threshold};
+pub use pieces::{CopySummary, PieceStore, StoredCopy, VolumeUsage};
+pub use platform::{limit_unsent_bytes, read_volume_size, set_receive_threshold};
 pub use source::Source;

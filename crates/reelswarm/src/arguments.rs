@@ -158,7 +158,7 @@ pub enum ClientCommand {
     },
     /// Verify every stored piece and repair damaged copies
     Scrub,
-    /// Free stored ciphertext that is neither seeded nor pinned
+    /// Free cached ciphertext, except that of files kept with `seed`
     Gc,
     /// Export the shares, fetches, retractions and membership changes that this device made or saw
     Audit {

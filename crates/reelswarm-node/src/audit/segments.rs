@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
-use reelswarm_store::sync_parent_directory;
+use reelswarm_store::{read_volume_size, sync_parent_directory};
 
 use super::AuditRecord;
 use crate::data_directory::{create_private_directory, describe_io_error};
@@ -15,6 +15,14 @@ use crate::json_record::{decode_json_records, encode_json_record};
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// Older segments are deleted. 1 GiB holds about 2.5 million records.
 const MAX_SEGMENT_COUNT: u64 = 256;
+/// On a volume below 100 GiB, this share of it bounds the record instead.
+const MAX_VOLUME_PERCENT: u64 = 1;
+
+/// Keeps at least one full segment beside the open one. `volume_bytes` is 0 for a volume without a known size.
+fn compute_max_segment_count(volume_bytes: u64) -> u64 {
+    let segment_count = (volume_bytes / 100 * MAX_VOLUME_PERCENT / SEGMENT_BYTES).clamp(2, MAX_SEGMENT_COUNT);
+    if volume_bytes == 0 { MAX_SEGMENT_COUNT } else { segment_count }
+}
 
 pub(super) struct Segments {
     directory: PathBuf,
@@ -58,7 +66,8 @@ impl Segments {
         }
         if size_bytes >= SEGMENT_BYTES {
             number += 1;
-            for expired_number in self.list_numbers()?.into_iter().filter(|other| other + MAX_SEGMENT_COUNT <= number) {
+            let max_count = compute_max_segment_count(read_volume_size(&self.directory).map_err(io::Error::other)?.0);
+            for expired_number in self.list_numbers()?.into_iter().filter(|other| other + max_count <= number) {
                 fs::remove_file(self.get_path(expired_number))?;
             }
         }
@@ -97,6 +106,11 @@ mod tests {
 
     use super::*;
     use crate::audit::AuditAction;
+
+    #[test]
+    fn record_is_bounded_by_its_volume() {
+        assert_eq!([100 << 20, 10 << 30, 100 << 40, 0].map(compute_max_segment_count), [2, 25, 256, 256]);
+    }
 
     #[test]
     fn pages_skip_torn_lines_and_expired_segments() {

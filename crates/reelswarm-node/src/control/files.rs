@@ -57,6 +57,15 @@ pub struct ShareDescription {
 /// Queries.
 impl Control {
     pub fn get_file(&self, file_id: FileId) -> FileLookup {
+        self.look_up_file(file_id, false)
+    }
+
+    /// As [`Self::get_file`], but a file that an admin can restore counts as shared, because it is still replicated.
+    pub fn get_replicated_file(&self, file_id: FileId) -> FileLookup {
+        self.look_up_file(file_id, true)
+    }
+
+    fn look_up_file(&self, file_id: FileId, includes_restorable: bool) -> FileLookup {
         let replica = self.lock_replica();
         let describe_file = |File { description, manifest, .. }| FileInfo {
             name: description.name,
@@ -69,6 +78,9 @@ impl Control {
             FileState::Unknown => FileLookup::Unknown,
             FileState::Offered => info.map_or(FileLookup::Unknown, FileLookup::Offered),
             FileState::Live => info.map_or(FileLookup::Unknown, FileLookup::Shared),
+            state if includes_restorable && state.is_restorable() => {
+                info.map_or(FileLookup::Withdrawn, FileLookup::Shared)
+            }
             FileState::Conflicted => FileLookup::Conflicted,
             FileState::Abandoned | FileState::Retracted | FileState::Voided | FileState::Withdrawn => {
                 FileLookup::Withdrawn

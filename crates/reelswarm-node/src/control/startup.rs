@@ -14,6 +14,7 @@ use tokio::sync::{Notify, broadcast, watch};
 use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
 use super::maintenance::ScrubProgress;
+use super::storage::convert_usage;
 use super::{Control, Shared};
 use crate::audit::AuditLog;
 use crate::config::Config;
@@ -54,7 +55,7 @@ impl Control {
             is_committed,
         };
         let copies = store.list_copies()?.into_iter().map(describe_copy).collect();
-        let stored_state = StoredState { log, local_records, copies, free_bytes: store.get_free_bytes()? };
+        let stored_state = StoredState { log, local_records, copies, volume: convert_usage(store.measure_volume()?) };
         let signing_key = Arc::new(identity.to_signing_key());
         let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
         let replica = Replica::new(keys, build_settings(config), stored_state, rand::make_rng(), Duration::ZERO)?;

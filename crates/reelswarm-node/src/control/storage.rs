@@ -1,10 +1,11 @@
 //! Queries and commands about the copies in this device's piece store.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use reelswarm_crypto::{FileId, FileKey};
-use reelswarm_proto::replica::{Command, CommandOutput, Event};
-use reelswarm_store::PieceStore;
+use reelswarm_proto::replica::{Command, CommandOutput, Event, SpaceLease, SpacePurpose, VolumeSpace};
+use reelswarm_store::{PieceStore, VolumeUsage};
 
 use super::selector::{CandidateKind, select_candidate};
 use super::{Control, DrainStatus, FileInfo, RecoverableFile};
@@ -14,16 +15,21 @@ use crate::error::{ErrorKind, NodeError};
 const RECOVERABLE_FILES: CandidateKind =
     CandidateKind { noun: "recoverable file", list_command: "recover", error_kind: ErrorKind::UnknownFile };
 
-/// Protects a copy from eviction and garbage collection until it is dropped.
+/// Releases its [`SpaceLease`] when it is dropped.
 pub struct CopyLease {
     control: Control,
-    file_id: FileId,
+    lease: Option<SpaceLease>,
 }
 
 impl Drop for CopyLease {
     fn drop(&mut self) {
-        self.control.update_replica(|replica, _| replica.release_lease(self.file_id));
+        let lease = self.lease.take().expect("only `drop` takes the lease");
+        self.control.update_replica(|replica, _| replica.release_lease(lease));
     }
+}
+
+pub(super) fn convert_usage(VolumeUsage { total_bytes, free_bytes, allocated_bytes }: VolumeUsage) -> VolumeSpace {
+    VolumeSpace { total_bytes, free_bytes, allocated_bytes }
 }
 
 impl Control {
@@ -31,15 +37,41 @@ impl Control {
         &self.0.store
     }
 
-    /// Applies the quota. Returns after the evicted copies, and any earlier copy of `file_id`, are deleted.
-    pub async fn reserve_space(&self, file_id: FileId, size_bytes: u64) -> Result<CopyLease, NodeError> {
+    /// Returns after the evicted copies, and any earlier copy of `file_id`, are deleted.
+    pub async fn reserve_space(
+        &self,
+        file_id: FileId,
+        size_bytes: u64,
+        purpose: SpacePurpose,
+    ) -> Result<CopyLease, NodeError> {
         self.report_free_space().await?;
         // In a task of its own, the lease is created and released even if the caller stops waiting.
-        let (control, reservation) = (self.clone(), self.run_command(Command::ReserveSpace { file_id, size_bytes }));
-        let task = tokio::spawn(async move { reservation.await.map(|_| CopyLease { control, file_id }) });
+        let (control, reservation) =
+            (self.clone(), self.run_command(Command::ReserveSpace { file_id, size_bytes, purpose }));
+        let task = tokio::spawn(async move {
+            reservation.await.map(|output| match output {
+                CommandOutput::SpaceReserved(lease) => CopyLease { control, lease: Some(lease) },
+                output => unreachable!("ReserveSpace returned {output:?}"),
+            })
+        });
         let lease = task.await.map_err(NodeError::other)??;
         self.wait_for_deletions().await;
         Ok(lease)
+    }
+
+    /// Reserves the copy together with its plaintext at `output_path`. Evicts nothing if `output_path` exists.
+    pub async fn reserve_fetch_space(
+        &self,
+        file_id: FileId,
+        size_bytes: u64,
+        output_path: PathBuf,
+    ) -> Result<CopyLease, NodeError> {
+        let store = self.store().clone();
+        let purpose = match run_blocking(move || store.measure_output_volume(&output_path)).await? {
+            Some((volume_id, usage)) => SpacePurpose::FetchToVolume { volume_id, space: convert_usage(usage) },
+            None => SpacePurpose::Fetch,
+        };
+        self.reserve_space(file_id, size_bytes, purpose).await
     }
 
     /// The copy must match the share's manifest root and be synced.
@@ -57,13 +89,11 @@ impl Control {
     }
 
     pub(crate) async fn report_free_space(&self) -> Result<(), NodeError> {
-        // The replica has already counted these bytes as free, and would evict more copies if they were not.
-        self.wait_for_deletions().await;
         let store = self.store().clone();
-        let result = run_blocking(move || store.get_free_bytes()).await;
+        let result = run_blocking(move || store.measure_volume()).await;
         *self.0.store_error.lock() = result.as_ref().err().map(NodeError::to_string);
         // An unavailable store is not reported as full, which would evict its copies.
-        self.report_event(Event::FreeSpace { free_bytes: result? });
+        self.report_event(Event::VolumeMeasured(convert_usage(result?)));
         Ok(())
     }
 

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reelswarm_crypto::{FileId, FileKey, PieceLayout, SealedDigest};
-use reelswarm_store::{StoreError, StoredCopy};
+use reelswarm_proto::replica::SpacePurpose;
+use reelswarm_store::{StagedOutput, StoreError, StoredCopy};
 use tokio::task::{JoinError, spawn_blocking};
 
 use super::plaintext::PlaintextWriter;
 use super::session::{Session, SessionEvent};
 use super::{FetchOutcome, Phase, Transfers, WORKER_COUNT, run_blocking};
-use crate::control::{FileInfo, FileLookup};
+use crate::control::{Control, CopyLease, FileInfo, FileLookup};
 use crate::error::{ErrorKind, NodeError};
 
 /// A copy that loses pieces this many times during one fetch is on a failing disk.
@@ -19,27 +20,39 @@ const MAX_ATTEMPT_COUNT: usize = 4;
 /// Stored pieces are decrypted in jobs of this size, between which a fetch can be cancelled.
 const PIECES_PER_JOB: usize = 16;
 
+/// A staged output and its space.
+struct LeasedOutput {
+    writer: Arc<PlaintextWriter>,
+    /// Dropped before `_output`, because the store counts an output that is no longer staged as other data.
+    _lease: CopyLease,
+    _output: Arc<StagedOutput>,
+}
+
 /// A fully written output that is not visible yet. Dropping it removes the staged data.
 pub struct PreparedOutput {
-    writer: Arc<PlaintextWriter>,
+    output: LeasedOutput,
     expected: FetchOutcome,
 }
 
 impl PreparedOutput {
     fn new(
-        writer: Arc<PlaintextWriter>,
+        output: LeasedOutput,
         info: &FileInfo,
         file_key: &FileKey,
         sealed_digest: &SealedDigest,
     ) -> Result<Self, NodeError> {
         let digest = file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
-        Ok(Self { writer, expected: FetchOutcome { size_bytes: info.size_bytes, digest } })
+        Ok(Self { output, expected: FetchOutcome { size_bytes: info.size_bytes, digest } })
     }
 
     /// Checks the digest and makes the output visible. Dropping the future does not stop the publication, so a caller
     /// that reports the result must not run it under a timeout or a cancellation.
     pub async fn publish(self) -> Result<FetchOutcome, NodeError> {
-        run_blocking(move || self.writer.publish(self.expected.digest).map(|()| self.expected)).await
+        run_blocking(move || {
+            let Self { output, expected } = self;
+            output.writer.publish(expected.digest).map(|()| expected)
+        })
+        .await
     }
 }
 
@@ -69,21 +82,30 @@ impl Transfers {
             let info = self.wait_for_file(file_id, Some).await;
             let file_key =
                 self.context.control.wait_until(|| self.context.control.unwrap_file_key(file_id).transpose()).await?;
-            let writer = self.create_writer(file_id, output_path, &info, &file_key).await?;
+            let output = self.stage_output(file_id, output_path, &info, &file_key).await?;
             let sealed_digest = tokio::select! {
-                result = self.complete_copy(file_id, &info, Some(&writer)) => result?,
-                error = writer.error.wait() => return Err(error.clone()),
+                result = self.complete_copy(file_id, &info, Some(&output.writer)) => result?,
+                error = output.writer.error.wait() => return Err(error.clone()),
             };
-            Ok((writer, info, file_key, sealed_digest))
+            Ok((output, info, file_key, sealed_digest))
         };
-        let (writer, info, file_key, sealed_digest) = self.run_until_withdrawn(file_id, download).await?;
-        PreparedOutput::new(writer, &info, &file_key, &sealed_digest)
+        let (output, info, file_key, sealed_digest) = self.run_until_withdrawn(file_id, download).await?;
+        PreparedOutput::new(output, &info, &file_key, &sealed_digest)
     }
 
     /// Completes or repairs the stored copy. On success, it is verified and synced.
     pub async fn fetch_ciphertext(&self, file_id: FileId) -> Result<(), NodeError> {
-        let download = async { self.complete_copy(file_id, &self.wait_for_file(file_id, Some).await, None).await };
-        self.run_until_withdrawn(file_id, download).await.map(drop)
+        let download = async {
+            let info = self.wait_for_file(file_id, Some).await;
+            let _lease = self.context.control.reserve_space(file_id, info.size_bytes, SpacePurpose::Store).await?;
+            self.complete_copy(file_id, &info, None).await
+        };
+        self.run_while_available(file_id, Control::get_replicated_file, download).await.map(drop)
+    }
+
+    /// As [`Self::fetch_ciphertext`], but only for a file that users may fetch.
+    pub async fn fetch_live_ciphertext(&self, file_id: FileId) -> Result<(), NodeError> {
+        self.run_until_withdrawn(file_id, self.fetch_ciphertext(file_id)).await
     }
 
     /// Decrypts the local copy of a file that is no longer in the index.
@@ -103,9 +125,9 @@ impl Transfers {
                 format!("this device has no complete copy of {file_id}"),
             ));
         };
-        let writer = self.create_writer(file_id, output_path, &info, &file_key).await?;
-        decrypt_remaining_pieces(&copy, &writer).await.map_err(|failure| failure.error)?;
-        PreparedOutput::new(writer, &info, &file_key, sealed_digest)?.publish().await
+        let output = self.stage_output(file_id, output_path, &info, &file_key).await?;
+        decrypt_remaining_pieces(&copy, &output.writer).await.map_err(|failure| failure.error)?;
+        PreparedOutput::new(output, &info, &file_key, sealed_digest)?.publish().await
     }
 
     /// Cancels `job` if the file is retracted or conflicted, or this device is removed.
@@ -114,9 +136,18 @@ impl Transfers {
         file_id: FileId,
         job: impl Future<Output = Result<T, NodeError>>,
     ) -> Result<T, NodeError> {
+        self.run_while_available(file_id, Control::get_file, job).await
+    }
+
+    async fn run_while_available<T>(
+        &self,
+        file_id: FileId,
+        look_up_file: fn(&Control, FileId) -> FileLookup,
+        job: impl Future<Output = Result<T, NodeError>>,
+    ) -> Result<T, NodeError> {
         let control = &self.context.control;
         let withdrawal = self.context.control.wait_until(|| {
-            let (kind, reason) = match control.get_file(file_id) {
+            let (kind, reason) = match look_up_file(control, file_id) {
                 _ if control.is_removed() => (ErrorKind::NotPermitted, "this device was removed from the group"),
                 FileLookup::Withdrawn => (ErrorKind::UnknownFile, "it was retracted, or its share failed"),
                 FileLookup::Conflicted => (ErrorKind::UnknownFile, "its sharer signed two different contents for it"),
@@ -134,26 +165,29 @@ impl Transfers {
     async fn wait_for_file<T>(&self, file_id: FileId, select: fn(FileInfo) -> Option<T>) -> T {
         self.context
             .control
-            .wait_until(|| match self.context.control.get_file(file_id) {
+            .wait_until(|| match self.context.control.get_replicated_file(file_id) {
                 FileLookup::Offered(info) | FileLookup::Shared(info) => select(info),
                 _ => None,
             })
             .await
     }
 
-    async fn create_writer(
+    async fn stage_output(
         &self,
         file_id: FileId,
         path: PathBuf,
         info: &FileInfo,
         file_key: &FileKey,
-    ) -> Result<Arc<PlaintextWriter>, NodeError> {
+    ) -> Result<LeasedOutput, NodeError> {
         let (kind, layout) = (info.kind, PieceLayout::new(info.size_bytes).map_err(NodeError::other)?);
         let store = self.context.store.clone();
-        let output = run_blocking(move || store.stage_output(file_id, layout, kind, &path)).await?;
-        Ok(Arc::new(PlaintextWriter::new(output, layout, file_key)))
+        let lease = self.context.control.reserve_fetch_space(file_id, info.size_bytes, path.clone()).await?;
+        let output = run_blocking(move || store.stage_output(&path, kind, layout.size_bytes())).await?;
+        let writer = Arc::new(PlaintextWriter::new(output.clone(), layout, file_key));
+        Ok(LeasedOutput { writer, _lease: lease, _output: output })
     }
 
+    /// The caller holds a lease on the copy.
     async fn complete_copy(
         &self,
         file_id: FileId,
@@ -161,7 +195,6 @@ impl Transfers {
         writer: Option<&Arc<PlaintextWriter>>,
     ) -> Result<SealedDigest, NodeError> {
         let (control, layout) = (&self.context.control, PieceLayout::new(info.size_bytes).map_err(NodeError::other)?);
-        let _lease = control.reserve_space(file_id, info.size_bytes).await?;
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;

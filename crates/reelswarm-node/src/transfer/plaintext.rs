@@ -1,5 +1,6 @@
 //! Decrypts pieces, in any order, into one staged output, and publishes it (invariant I9).
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::{Mutex, RwLock};
@@ -15,7 +16,7 @@ pub struct PlaintextWriter {
     layout: PieceLayout,
     cipher: PieceCipher,
     /// `None` once published, so that a duplicate piece cannot write to the user's file.
-    output: RwLock<Option<StagedOutput>>,
+    output: RwLock<Option<Arc<StagedOutput>>>,
     /// The hash of each piece that has been written.
     subtree_hashes: Mutex<Vec<Option<SubtreeHash>>>,
     /// The first failure. It ends this output, and not the download, which other outputs may share.
@@ -26,7 +27,7 @@ pub struct PlaintextWriter {
 }
 
 impl PlaintextWriter {
-    pub fn new(output: StagedOutput, layout: PieceLayout, file_key: &FileKey) -> Self {
+    pub fn new(output: Arc<StagedOutput>, layout: PieceLayout, file_key: &FileKey) -> Self {
         Self {
             layout,
             cipher: PieceCipher::new(file_key),
@@ -82,7 +83,7 @@ impl PlaintextWriter {
     }
 
     fn use_output(&self, action: impl FnOnce(&StagedOutput) -> Result<(), NodeError>) {
-        if let Some(Err(error)) = self.output.read().as_ref().map(action) {
+        if let Some(Err(error)) = self.output.read().as_deref().map(action) {
             let _ = self.error.set(error);
         }
     }

@@ -9,6 +9,7 @@ use reelswarm_crypto::{
     FileId, FileKey, PieceCipher, PieceLayout, SignedHash, SigningKey, SubtreeHash, combine_subtrees, hash_piece,
     hash_plaintext_piece,
 };
+use reelswarm_proto::replica::SpacePurpose;
 use reelswarm_store::{PooledBuffer, Source};
 
 use super::piece_cache::VerifiedPiece;
@@ -55,7 +56,7 @@ impl Transfers {
         on_start: impl FnOnce(),
     ) -> Result<(), NodeError> {
         let (control, store) = (&self.context.control, self.context.store.clone());
-        let _lease = control.reserve_space(file_id, layout.size_bytes()).await?;
+        let _lease = control.reserve_space(file_id, layout.size_bytes(), SpacePurpose::Share).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
         let guard = self.acquire_session(file_id, copy.clone(), Phase::Sealing).await?;
         on_start();

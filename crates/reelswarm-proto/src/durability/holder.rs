@@ -198,9 +198,7 @@ impl Durability {
             context.refusal
         } else if self.is_draining || is_declined_takeover {
             Some(Refusal::Releasing)
-        } else if self.copies.has_copy(file_id) {
-            None
-        } else if self.copies.fetch_count() >= MAX_REPLICA_FETCHES {
+        } else if !self.copies.has_copy(file_id) && self.copies.fetch_count() >= MAX_REPLICA_FETCHES {
             Some(Refusal::Busy)
         } else {
             let size_bytes = self.copies.get_size(file_id, context.log).unwrap_or(request.size_bytes);

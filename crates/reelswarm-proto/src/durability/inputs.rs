@@ -5,13 +5,13 @@ use std::time::Duration;
 use reelswarm_crypto::FileId;
 use reelswarm_log::Log;
 
+use super::VolumeSpace;
+
 /// Local storage policy. The site and the storage role come from the device's `DeviceInfo`.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Upper bound on the total size of stored copies. `None` leaves only the bound of the volume.
     pub quota_bytes: Option<u64>,
-    /// Replicas are refused if they would leave less free space than this on the store's volume.
-    pub min_free_bytes: u64,
     /// Daemon uptime for which a pinned copy outlives the retraction of its file.
     pub grace_period: Duration,
     /// Daemon uptime for which a workstation may be unreachable before its pinned copies are replaced.
@@ -24,7 +24,6 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             quota_bytes: None,
-            min_free_bytes: 16 << 20,
             grace_period: Duration::from_hours(7 * 24),
             absence_delay: Duration::from_hours(72),
             storage_absence_delay: Duration::from_hours(1),
@@ -40,8 +39,8 @@ pub struct StoredState {
     pub local_records: Vec<(Vec<u8>, Vec<u8>)>,
     /// Every copy in the piece store.
     pub copies: Vec<StoredCopyInfo>,
-    /// Free space on the piece store's volume.
-    pub free_bytes: u64,
+    /// The piece store's volume.
+    pub volume: VolumeSpace,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -35,7 +35,9 @@ use reelswarm_crypto::{DeviceId, FileId, SigningKey};
 use reelswarm_log::{EntryKind, Keyring, Log, LogChange, Payload, VerifiedEntry};
 
 use self::absence::AbsenceMonitor;
-use self::copies::CopyTable;
+pub(crate) use self::copies::SeedIntent;
+use self::copies::{CopyRecord, CopyTable};
+pub use self::copies::{SpaceLease, SpacePurpose, VolumeSpace};
 use self::holder::RequestTable;
 pub use self::inputs::{Settings, StoredCopyInfo, StoredState};
 pub use self::message::{
@@ -145,7 +147,7 @@ impl Durability {
         for (key, value) in &stored.local_records {
             match RecordKey::decode_key(key)? {
                 Some(RecordKey::Device) => device = decode_record(value)?,
-                Some(RecordKey::Copy(file_id)) => copy_records.push((file_id, decode_record(value)?)),
+                Some(RecordKey::Copy(file_id)) => copy_records.push((file_id, CopyRecord::from_bytes(value)?)),
                 Some(RecordKey::Share(file_id)) => _ = shares.insert(file_id, decode_record(value)?),
                 None => {}
             }
@@ -305,10 +307,8 @@ impl Durability {
             self.mark_file(file_id);
         }
         self.evaluate_marked_files(context);
-        if context.has_reconciled {
-            self.copies.enforce_limits();
-            self.evaluate_marked_files(context);
-        }
+        self.copies.enforce_limits(context);
+        self.evaluate_marked_files(context);
     }
 
     fn evaluate_marked_files(&mut self, context: Context) {

@@ -20,7 +20,7 @@ impl Durability {
             file_id,
             size_bytes: copy.size_bytes(),
             is_complete: copy.is_complete(),
-            is_seeded: copy.is_seeded() && copy.record().retention.is_none(),
+            is_seeded: copy.is_seeded() && copy.retention().is_none(),
             is_pinned: copy.is_pinned(),
         })
     }
@@ -102,7 +102,7 @@ impl Durability {
         context: Context,
     ) -> Option<(RecoverableFile, Vec<VerifiedEntry>)> {
         // Reported damage may have been a transient read error, so only the recovery itself decides completeness.
-        let retention = self.copies.get_copy(file_id)?.record().retention.as_ref()?;
+        let retention = self.copies.get_copy(file_id)?.retention()?;
         // A sibling's retraction leaves the entries in the log.
         let mut entries = context.log.list_file_entries(file_id);
         entries.extend(retention.entries.iter().filter_map(|bytes| VerifiedEntry::from_trusted_bytes(bytes).ok()));

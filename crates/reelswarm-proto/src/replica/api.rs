@@ -7,7 +7,7 @@ use reelswarm_log::{
     DeviceInfo, EntryId, FileDescription, Invite, JoinRequest, LogChange, RemovalTarget, Role, TokenId, VerifiedEntry,
 };
 
-use super::{ReplicaError, VerificationJob, VerifiedBatch};
+use super::{ReplicaError, SpaceLease, SpacePurpose, VerificationJob, VerifiedBatch, VolumeSpace};
 
 /// The secret keys of this device.
 #[derive(Clone)]
@@ -21,7 +21,7 @@ pub struct Identity {
 pub struct CommandId(pub u64);
 
 /// A request of the local user. Except for `ReserveSpace` and `CollectGarbage`, which must work on a full disk, it
-/// succeeds only after its effects are durable.
+/// succeeds only after its effects are durable. If it fails, it has no effect; only `SetDeviceInfo` is retried.
 pub enum Command {
     /// Publishes an offer. Output: [`CommandOutput::ShareBegun`].
     BeginShare(FileDescription),
@@ -66,10 +66,11 @@ pub enum Command {
     },
     /// Sets the site, addresses and storage role. Send it at every start; it publishes only a difference.
     SetDeviceInfo(DeviceInfo),
-    /// Applies the quota, evicting cached copies, and takes a lease that protects the copy from deletion.
+    /// Makes room for a copy and its plaintext by evicting cached copies. Output: [`CommandOutput::SpaceReserved`].
     ReserveSpace {
         file_id: FileId,
         size_bytes: u64,
+        purpose: SpacePurpose,
     },
     /// Output: [`CommandOutput::FreedBytes`].
     CollectGarbage,
@@ -82,6 +83,7 @@ pub enum CommandOutput {
     Done,
     ShareBegun { file_id: FileId, file_key: FileKey },
     FreedBytes(u64),
+    SpaceReserved(SpaceLease),
 }
 
 /// An observation of the driver.
@@ -128,10 +130,8 @@ pub enum Event {
     CopyPresent(FileId),
     /// The answer to [`Action::CheckCopyPresence`] for a committed copy whose file has changed since it was verified.
     CopyModified(FileId),
-    /// Free space on the piece store's volume. Report it every few seconds and before [`Command::ReserveSpace`].
-    FreeSpace {
-        free_bytes: u64,
-    },
+    /// The piece store's volume. Report it every few seconds and before [`Command::ReserveSpace`].
+    VolumeMeasured(VolumeSpace),
 }
 
 /// An obligation of the driver. Actions on one copy must take effect in order.

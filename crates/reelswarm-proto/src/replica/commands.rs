@@ -6,12 +6,19 @@ use reelswarm_crypto::{FileId, FileKey, MAX_FILE_BYTES, SigningKey};
 use reelswarm_log::{Author, AuthorError, FileDescription, FileState, Manifest, VerifiedEntry};
 
 use super::{Action, Command, CommandId, CommandOutput, MAX_COPY_COUNT, MIN_COPY_COUNT, Replica, ReplicaError};
+use crate::durability::SeedIntent;
 
 /// Commands that wait for the disk. Further ones fail.
 const MAX_QUEUED_COMMANDS: usize = 4096;
 
 /// The reply to a command, and the entries that have to be durable before it.
 type CommandResult = Result<(CommandOutput, Vec<VerifiedEntry>), ReplicaError>;
+
+/// The local state before a command that changes it ahead of its write.
+pub(super) enum Rollback {
+    Seeding(FileId, SeedIntent),
+    Draining(bool),
+}
 
 fn attach_root_key<'a>(author: Author<'a>, root_key: Option<&'a SigningKey>) -> Author<'a> {
     root_key.map_or(author, |root_key| author.with_root_key(root_key))
@@ -33,6 +40,23 @@ impl Replica {
 
     pub(super) fn complete_command(&mut self, command_id: CommandId, result: Result<CommandOutput, ReplicaError>) {
         self.actions.push_back(Action::CompleteCommand { command_id, result });
+    }
+
+    pub(super) fn prepare_rollback(&self, command: &Command) -> Option<Rollback> {
+        match *command {
+            Command::Seed(file_id) | Command::Unseed(file_id) => {
+                Some(Rollback::Seeding(file_id, self.durability.copies.get_seed_intent(file_id)))
+            }
+            Command::SetDraining(_) => Some(Rollback::Draining(self.get_storage_status().is_draining)),
+            _ => None,
+        }
+    }
+
+    pub(super) fn apply_rollback(&mut self, rollback: Rollback) {
+        match rollback {
+            Rollback::Seeding(file_id, intent) => self.durability.copies.set_seed_intent(file_id, intent),
+            Rollback::Draining(is_draining) => self.durability.set_draining(is_draining, &self.core.log),
+        }
     }
 
     pub(super) fn execute_command(&mut self, command: Command) -> CommandResult {
@@ -81,9 +105,9 @@ impl Replica {
                 self.registers.set_device_info(info.clone());
                 author.set_device_info(info)?
             }
-            Command::ReserveSpace { file_id, size_bytes } => {
-                self.durability.copies.reserve_space(file_id, size_bytes, self.core.now)?;
-                Vec::new()
+            Command::ReserveSpace { file_id, size_bytes, purpose } => {
+                let lease = self.durability.copies.reserve_space(file_id, size_bytes, purpose, self.core.now)?;
+                return Ok((CommandOutput::SpaceReserved(lease), Vec::new()));
             }
             Command::CollectGarbage => {
                 return Ok((CommandOutput::FreedBytes(self.durability.copies.collect_garbage()), Vec::new()));

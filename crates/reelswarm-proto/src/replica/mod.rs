@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use reelswarm_crypto::{DeviceId, FileId, ShareNumber, SigningKey};
+use reelswarm_crypto::{DeviceId, ShareNumber, SigningKey};
 use reelswarm_log::{Author, Keyring, Log, LogChange};
 pub use reelswarm_log::{MAX_COPY_COUNT, MIN_COPY_COUNT};
 
@@ -33,8 +33,8 @@ use self::registers::RegisterPublisher;
 use self::writer::Writer;
 use crate::durability::{Context, Durability, Output, Refusal};
 pub use crate::durability::{
-    CopyLocation, FileDurability, LocalCopy, RecoverableFile, Settings, ShareState, ShareStatus, StorageStatus,
-    StoredCopyInfo, StoredState,
+    CopyLocation, FileDurability, LocalCopy, RecoverableFile, Settings, ShareState, ShareStatus, SpaceLease,
+    SpacePurpose, StorageStatus, StoredCopyInfo, StoredState, VolumeSpace,
 };
 pub use crate::error::{ErrorClass, ReplicaError};
 use crate::rate_limit::{Rate, RateLimiter};
@@ -175,7 +175,7 @@ impl Replica {
             Event::CopyDamaged(file_id) => self.durability.copies.handle_copy_damaged(file_id, now),
             Event::CopyPresent(file_id) => self.durability.copies.handle_copy_present(file_id, now),
             Event::CopyModified(file_id) => self.durability.copies.handle_copy_modified(file_id),
-            Event::FreeSpace { free_bytes } => self.durability.copies.set_free_bytes(free_bytes),
+            Event::VolumeMeasured(space) => self.durability.copies.handle_measurement(space),
         }
         self.advance_state();
     }
@@ -187,8 +187,8 @@ impl Replica {
     }
 
     /// Ends the lease of one successful [`Command::ReserveSpace`].
-    pub fn release_lease(&mut self, file_id: FileId) {
-        self.durability.copies.release_lease(file_id);
+    pub fn release_lease(&mut self, lease: SpaceLease) {
+        self.durability.copies.release_lease(lease, self.core.now);
         self.advance_state();
     }
 

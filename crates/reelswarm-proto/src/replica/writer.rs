@@ -6,6 +6,7 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::{EntryId, EntryKind, VerifiedEntry};
 
+use super::commands::Rollback;
 use super::{Action, CommandId, CommandOutput, ControlMessage, Replica, ReplicaError, WriteBatch};
 use crate::sync::EntryOrigin;
 
@@ -23,6 +24,8 @@ struct Transaction {
     authored_entries: Vec<VerifiedEntry>,
     deferred_messages: Vec<(DeviceId, ControlMessage)>,
     command: Option<(CommandId, CommandOutput)>,
+    /// Undoes `command` if the write fails.
+    rollback: Option<Rollback>,
 }
 
 #[derive(Default)]
@@ -83,8 +86,10 @@ impl Replica {
         if authored_entries.is_empty()
             && let Some((command_id, command)) = self.commands.pop_front()
         {
+            let rollback = self.prepare_rollback(&command);
             match self.execute_command(command) {
                 Ok((output, entries)) => {
+                    self.writer.next.rollback = rollback;
                     (self.writer.next.command, authored_entries) = (Some((command_id, output)), entries)
                 }
                 Err(error) => self.complete_command(command_id, Err(error)),
@@ -133,7 +138,7 @@ impl Replica {
         }
     }
 
-    /// Discards the receipts and authored entries of the failed write, and keeps its other changes for the next one.
+    /// Discards the command, receipts and authored entries of the failed write. Its other changes join the next one.
     pub(super) fn fail_write(&mut self, reason: String, is_out_of_space: bool) {
         let mut transaction =
             self.writer.outstanding.take().expect("the driver reports only a write that it was given");
@@ -142,6 +147,9 @@ impl Replica {
         transaction.entry_changes.append(&mut self.writer.next.entry_changes);
         self.writer.next = Transaction { entry_changes: transaction.entry_changes, ..Transaction::default() };
         self.durability.finish_write(false);
+        if let Some(rollback) = transaction.rollback {
+            self.apply_rollback(rollback);
+        }
         for entry in &transaction.authored_entries {
             // A commit whose sync failed may still reach the disk.
             self.writer.next.entry_changes.insert(entry.id(), self.core.log.get_entry(entry.id()).cloned());

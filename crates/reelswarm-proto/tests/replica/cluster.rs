@@ -12,6 +12,7 @@ use reelswarm_log::{
 };
 use reelswarm_proto::replica::{
     Command, CommandId, CommandOutput, ControlMessage, Event, Identity, Replica, ReplicaError, ShareState, ShareStatus,
+    SpaceLease, SpacePurpose,
 };
 use reelswarm_proto::sync::SyncState;
 
@@ -257,6 +258,19 @@ impl Cluster {
         let copy = StoredCopy { size_bytes, completed_bytes: size_bytes, is_committed: true, is_corrupt: false };
         self.nodes[index].disk.copies.insert(file_id, copy);
         file_id
+    }
+
+    pub fn reserve_space(
+        &mut self,
+        index: usize,
+        file_id: FileId,
+        size_bytes: u64,
+        purpose: SpacePurpose,
+    ) -> Result<SpaceLease, ReplicaError> {
+        match self.run_command(index, Command::ReserveSpace { file_id, size_bytes, purpose })? {
+            CommandOutput::SpaceReserved(lease) => Ok(lease),
+            output => panic!("unexpected output {output:?}"),
+        }
     }
 
     pub fn build_finish_command(&self, index: usize, file_id: FileId) -> Command {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use reelswarm_crypto::FileId;
 use reelswarm_proto::durability::{DurabilityMessage, Nonce, Operation};
-use reelswarm_proto::replica::{Command, ControlMessage, Event};
+use reelswarm_proto::replica::{Command, ControlMessage, Event, SpacePurpose};
 
 use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT};
 use crate::node::{Disk, Node};
@@ -155,7 +155,7 @@ fn drain_survives_a_restart_and_refuses_new_pins() {
 fn drain_is_incomplete_during_sealing() {
     let mut cluster = Cluster::new("aaab", 3);
     let file_id = cluster.begin_share(0, 1000, 2);
-    cluster.run_command(0, Command::ReserveSpace { file_id, size_bytes: 1000 }).unwrap();
+    let _lease = cluster.reserve_space(0, file_id, 1000, SpacePurpose::Share).unwrap();
     cluster.run_command(0, Command::SetDraining(true)).unwrap();
     assert_eq!(cluster.get_replica(0).get_storage_status().pinned_copy_count, 1);
     cluster.finish_share(0, file_id);

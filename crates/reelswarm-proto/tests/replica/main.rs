@@ -8,5 +8,6 @@ mod log;
 mod node;
 mod repair;
 mod saving;
+mod space;
 mod storage;
 mod successors;

@@ -9,7 +9,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{DeviceInfo, EntryId, EntryKind, GroupId, Log, VerifiedEntry};
 use reelswarm_proto::replica::{
     Action, Command, CommandId, CommandOutput, Event, Identity, Replica, ReplicaError, Settings, StoredCopyInfo,
-    StoredState, WriteBatch,
+    StoredState, VolumeSpace, WriteBatch,
 };
 
 #[derive(Clone, Copy, Default)]
@@ -50,7 +50,7 @@ impl Disk {
             log: Log::load(group_id, self.entries.values().cloned()),
             local_records: self.records.clone().into_iter().collect(),
             copies: self.copies.iter().map(describe_copy).collect(),
-            free_bytes: 1 << 40,
+            volume: VolumeSpace::new_empty(1 << 40),
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reelswarm_log::FileState;
 use reelswarm_proto::durability::DurabilityMessage;
-use reelswarm_proto::replica::{Command, ControlMessage, ErrorClass, ReplicaError, ShareState};
+use reelswarm_proto::replica::{Command, ControlMessage, ErrorClass, ReplicaError, ShareState, SpacePurpose};
 
 use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT, describe_file};
 use crate::node::{DiskMode, StoredCopy};
@@ -268,11 +268,11 @@ fn long_replica_transfer_causes_no_reread() {
 fn pieces_of_a_cancelled_fetch_are_verified_before_a_receipt() {
     let mut cluster = Cluster::new("aab", 16);
     let (file_id, replica) = cluster.save_file(0);
-    cluster.run_command(1, Command::ReserveSpace { file_id, size_bytes: FILE_BYTES }).unwrap();
+    let lease = cluster.reserve_space(1, file_id, FILE_BYTES, SpacePurpose::Fetch).unwrap();
     let copy =
         StoredCopy { size_bytes: FILE_BYTES, completed_bytes: FILE_BYTES / 2, is_committed: false, is_corrupt: true };
     cluster.nodes[1].disk.copies.insert(file_id, copy);
-    cluster.get_process(1).replica.release_lease(file_id);
+    cluster.get_process(1).replica.release_lease(lease);
     cluster.run_command(replica, Command::Unseed(file_id)).unwrap();
     cluster.wait_until(|cluster| !cluster.list_pinners(file_id).contains(&replica));
     assert_eq!(cluster.list_pinners(file_id), [0, 1]);

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use reelswarm_proto::durability::Operation;
-use reelswarm_proto::replica::{Command, CommandOutput, Event, ReplicaError};
+use reelswarm_proto::replica::{Command, CommandOutput, Event, ReplicaError, SpacePurpose, VolumeSpace};
 
 use crate::cluster::{Cluster, FILE_BYTES, STEP};
 use crate::handover::build_request;
+use crate::space::set_capacity;
 
 #[test]
 fn quota_evicts_the_least_recently_used_copy_that_is_neither_pinned_nor_leased() {
@@ -14,18 +15,19 @@ fn quota_evicts_the_least_recently_used_copy_that_is_neither_pinned_nor_leased()
     cluster.reconfigure_nodes([1], |node| node.settings.quota_bytes = Some(4 * FILE_BYTES));
     let (pinned_id, _) = cluster.save_file(1);
     let [leased_id, old_id, recent_id, new_id, large_id] = [(); 5].map(|()| cluster.save_file(0).0);
-    cluster.run_command(1, Command::ReserveSpace { file_id: leased_id, size_bytes: FILE_BYTES }).unwrap();
+    let lease = cluster.reserve_space(1, leased_id, FILE_BYTES, SpacePurpose::Store).unwrap();
     [leased_id, old_id, recent_id, new_id].into_iter().for_each(|file_id| cluster.seed_file(1, file_id));
     let list_presence = |cluster: &Cluster| {
         [pinned_id, leased_id, old_id, recent_id, new_id].map(|file_id| cluster.nodes[1].disk.has_intact_copy(file_id))
     };
-    let reserve_large_file = || Command::ReserveSpace { file_id: large_id, size_bytes: 3 * FILE_BYTES };
+    let reserve_large_file =
+        || Command::ReserveSpace { file_id: large_id, size_bytes: 3 * FILE_BYTES, purpose: SpacePurpose::Fetch };
     let result = cluster.run_command(1, reserve_large_file());
     assert!(matches!(result, Err(ReplicaError::QuotaExceeded { missing_bytes: FILE_BYTES, .. })), "{result:?}");
     assert_eq!(list_presence(&cluster), [true, true, false, true, true]);
     assert!(!cluster.is_listed_seeder(1, 1, old_id));
 
-    cluster.get_process(1).replica.release_lease(leased_id);
+    cluster.get_process(1).replica.release_lease(lease);
     cluster.run_command(1, reserve_large_file()).unwrap();
     assert_eq!(list_presence(&cluster), [true, false, false, false, false]);
 }
@@ -33,10 +35,11 @@ fn quota_evicts_the_least_recently_used_copy_that_is_neither_pinned_nor_leased()
 #[test]
 fn full_volume_refuses_replicas_and_reports_the_missing_bytes() {
     let mut cluster = Cluster::new("aab", 2);
-    cluster.send_event(2, Event::FreeSpace { free_bytes: FILE_BYTES - 5 });
+    cluster.send_event(2, Event::VolumeMeasured(VolumeSpace::new_empty(FILE_BYTES)));
     let (file_id, replica) = cluster.save_file(0);
     assert_eq!(replica, 1);
-    let expected = ReplicaError::VolumeFull { size_bytes: FILE_BYTES, missing_bytes: 5 };
+    let expected =
+        ReplicaError::VolumeFull { needed_bytes: FILE_BYTES, available_bytes: 7_750_000, margin_bytes: 2_250_000 };
     assert_eq!(cluster.run_command(2, Command::Seed(file_id)).unwrap_err(), expected);
 }
 
@@ -115,10 +118,8 @@ fn replica_that_awaits_its_restarted_requester_keeps_its_space() {
     let mut cluster = Cluster::new("abc", 1);
     let file_ids = [(); 2].map(|()| cluster.save_file(0).0);
     let index = cluster.add_member("d");
-    cluster.reconfigure_nodes([index], |node| {
-        node.settings.min_free_bytes = (1 << 40) - FILE_BYTES * 3 / 2;
-        node.fetch_bytes_per_second = 1000;
-    });
+    cluster.reconfigure_nodes([index], |node| node.fetch_bytes_per_second = 1000);
+    set_capacity(&mut cluster, index, 4);
     for (file_index, operation) in
         [(0, Operation::Store), (0, Operation::Query), (1, Operation::Store), (0, Operation::Store)]
     {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 use reelswarm_log::{DeviceInfo, EntryId, GroupId, Keyring, Log, MemberId, VerifiedEntry};
-use reelswarm_proto::replica::{CommandId, Identity, Replica, Settings, StoredCopyInfo, StoredState, WriteBatch};
+use reelswarm_proto::replica::{
+    CommandId, Identity, Replica, Settings, StoredCopyInfo, StoredState, VolumeSpace, WriteBatch,
+};
 
 use super::Scenario;
 use super::world::ProcessEvent;
@@ -163,6 +165,13 @@ impl<S: Scenario> Machine<S> {
         if self.is_disk_full { 0 } else { self.volume_bytes - self.user_bytes - copy_bytes }
     }
 
+    /// With `is_disk_full` the volume has no size and hence no reserve: it refuses new copies and evicts nothing.
+    pub fn measure_volume(&self) -> VolumeSpace {
+        let allocated_bytes = self.disk.copies.values().map(|copy| copy.layout.size_bytes()).sum();
+        let total_bytes = if self.is_disk_full { 0 } else { self.volume_bytes };
+        VolumeSpace { total_bytes, free_bytes: self.get_free_bytes(), allocated_bytes }
+    }
+
     pub fn load_stored_state(&self, group_id: GroupId) -> StoredState {
         let describe_copy = |(&file_id, copy): (&FileId, &StoredCopy)| StoredCopyInfo {
             file_id,
@@ -173,7 +182,7 @@ impl<S: Scenario> Machine<S> {
             log: self.disk.load_log(group_id),
             local_records: self.disk.local_records.clone().into_iter().collect(),
             copies: self.disk.copies.iter().map(describe_copy).collect(),
-            free_bytes: self.get_free_bytes(),
+            volume: self.measure_volume(),
         }
     }
 }

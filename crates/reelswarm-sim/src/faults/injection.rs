@@ -140,7 +140,7 @@ impl World {
         let machine = &mut self.machines[machine_index];
         machine.is_disk_full = is_disk_full;
         if machine.process.is_some() {
-            let event = Event::FreeSpace { free_bytes: machine.get_free_bytes() };
+            let event = Event::VolumeMeasured(machine.measure_volume());
             self.schedule_process_event(machine_index, Duration::ZERO, ProcessEvent::Replica(event));
         }
     }

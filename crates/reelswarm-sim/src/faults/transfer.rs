@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 use reelswarm_log::{FileState, Manifest};
-use reelswarm_proto::replica::{Command, Event, Replica};
+use reelswarm_proto::replica::{Command, CommandOutput, Event, Replica, SpaceLease, SpacePurpose};
 use reelswarm_proto::swarm::{
     PieceHeader, Role, Swarm, SwarmAction, SwarmDirectory, SwarmId, SwarmMessage, TICK_INTERVAL,
 };
@@ -83,6 +83,7 @@ pub(super) struct Transfers {
     pub swarm: Swarm<Directory>,
     directory: Directory,
     jobs: BTreeMap<JobKey, JobPhase>,
+    leases: BTreeMap<JobKey, SpaceLease>,
     /// The files in the swarm, with the simulated time of their last use.
     open_files: BTreeMap<FileId, Duration>,
     verifications: BTreeSet<FileId>,
@@ -96,6 +97,7 @@ impl Transfers {
             swarm: Swarm::new(device_id, directory.clone(), rng),
             directory,
             jobs: BTreeMap::new(),
+            leases: BTreeMap::new(),
             open_files: BTreeMap::new(),
             verifications: BTreeSet::new(),
             is_tick_scheduled: false,
@@ -143,8 +145,9 @@ impl World {
     pub fn end_job(&mut self, machine_index: usize, (file_id, kind): JobKey) {
         let machine = &mut self.machines[machine_index];
         let (is_complete, process) = (machine.disk.has_committed_copy(file_id), machine.get_process());
-        if process.transfers.jobs.remove(&(file_id, kind)) >= Some(JobPhase::Running) {
-            process.replica.release_lease(file_id);
+        process.transfers.jobs.remove(&(file_id, kind));
+        if let Some(lease) = process.transfers.leases.remove(&(file_id, kind)) {
+            process.replica.release_lease(lease);
         }
         if !is_complete && !process.transfers.has_job(file_id) {
             self.close_file(machine_index, file_id);
@@ -167,13 +170,19 @@ impl World {
     }
 
     /// Continues a job after its `ReserveSpace` command.
-    pub fn handle_reservation(&mut self, machine_index: usize, (file_id, kind): JobKey, is_granted: bool) {
+    pub fn handle_reservation(&mut self, machine_index: usize, (file_id, kind): JobKey, output: Option<CommandOutput>) {
         let process = self.machines[machine_index].get_process();
-        match process.transfers.jobs.get_mut(&(file_id, kind)) {
-            None if is_granted => return process.replica.release_lease(file_id),
-            None => return,
-            Some(phase) if is_granted => *phase = JobPhase::Running,
-            Some(_) => return self.fail_job(machine_index, (file_id, kind), true),
+        match (process.transfers.jobs.get_mut(&(file_id, kind)), output) {
+            (None, Some(CommandOutput::SpaceReserved(lease))) => return process.replica.release_lease(lease),
+            (None, _) => return,
+            (Some(phase), Some(CommandOutput::SpaceReserved(lease))) => {
+                *phase = JobPhase::Running;
+                // A job that was cancelled and started again while it was reserving gets two leases.
+                if let Some(previous_lease) = process.transfers.leases.insert((file_id, kind), lease) {
+                    process.replica.release_lease(previous_lease);
+                }
+            }
+            (Some(_), _) => return self.fail_job(machine_index, (file_id, kind), true),
         }
         let layout = PieceLayout::new(self.oracle.files[&file_id].description.size_bytes).expect("the file is small");
         self.machines[machine_index].disk.copies.entry(file_id).or_insert(StoredCopy::new(layout));
@@ -302,7 +311,8 @@ impl World {
             (JobPhase::AwaitingEntry, FileState::Offered | FileState::Live) => {
                 self.get_transfers(machine_index).jobs.insert(key, JobPhase::Reserving);
                 let size_bytes = self.oracle.files[&file_id].description.size_bytes;
-                let command = Command::ReserveSpace { file_id, size_bytes };
+                let purpose = if kind == JobKind::Seal { SpacePurpose::Share } else { SpacePurpose::Store };
+                let command = Command::ReserveSpace { file_id, size_bytes, purpose };
                 self.submit_command(machine_index, command, Continuation::ReserveSpace(key));
             }
             (JobPhase::Running, FileState::Offered | FileState::Live) if !machine.is_disk_full => {

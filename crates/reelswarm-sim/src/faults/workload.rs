@@ -202,7 +202,7 @@ impl World {
                 require!(self.oracle.files.insert(file_id, file).is_none(), "I8: file ID {file_id} is used twice");
                 self.start_seal(machine_index, file_id);
             }
-            (Continuation::ReserveSpace(key), result) => self.handle_reservation(machine_index, key, result.is_ok()),
+            (Continuation::ReserveSpace(key), result) => self.handle_reservation(machine_index, key, result.ok()),
             (Continuation::FinishShare(file_id), Ok(_)) => {
                 let is_stored = !matches!(get_stored_state(file_id), FileState::Unknown | FileState::Offered);
                 require!(is_stored, "machine {machine_index} confirms the share of {file_id} before it is on disk");

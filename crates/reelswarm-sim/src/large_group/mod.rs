@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use reelswarm_crypto::{Digest, FileId, ShareKind, SigningKey};
 use reelswarm_log::{FileDescription, FileState, GroupId, Payload, Retract, compute_entry_id, sign_entry};
-use reelswarm_proto::replica::{Command, CommandId, CommandOutput, ControlMessage, ShareState};
+use reelswarm_proto::replica::{Command, CommandId, CommandOutput, ControlMessage, ShareState, SpacePurpose};
 use reelswarm_proto::sync::{PushedEntry, SyncMessage, SyncState};
 use serde::Serialize;
 
@@ -213,10 +213,18 @@ impl Scenario {
                 let file_id = *scenario.saved_files.choose(&mut scenario.rng).expect("a share was saved");
                 let seeder = number / 2 % scenario.replica_keys.len();
                 // As in the daemon, the command follows the fetch, so that the announcement is not delayed.
-                scenario.run_command(seeder, Command::ReserveSpace { file_id, size_bytes: FILE_BYTES });
+                scenario.run_command(
+                    seeder,
+                    Command::ReserveSpace { file_id, size_bytes: FILE_BYTES, purpose: SpacePurpose::Store },
+                );
+                let mut output = None;
+                scenario.network.update_replica(seeder, |node, _| output = node.last_output.take());
+                let Some(CommandOutput::SpaceReserved(lease)) = output else {
+                    panic!("ReserveSpace returned {output:?}")
+                };
                 scenario.network.finish_fetch(seeder, file_id);
                 scenario.run_command(seeder, Command::Seed(file_id));
-                scenario.network.update_replica(seeder, |node, _| node.replica.release_lease(file_id));
+                scenario.network.update_replica(seeder, |node, _| node.replica.release_lease(lease));
                 seedings.push_back((seeder, file_id));
             } else if seedings.len() > SEEDING_PAIR_COUNT
                 && let Some((seeder, file_id)) = seedings.pop_front()

@@ -219,7 +219,7 @@ impl World {
                 self.oracle.pending_shares.insert((machine_index, file_id));
                 self.start_job(machine_index, (file_id, JobKind::Seal));
             }
-            (Continuation::ReserveSpace(key), result) => self.handle_reservation(machine_index, key, result.is_ok()),
+            (Continuation::ReserveSpace(key), result) => self.handle_reservation(machine_index, key, result.ok()),
             (Continuation::FinishShare(file_id), Ok(_)) => {
                 self.end_job(machine_index, (file_id, JobKind::Seal));
                 self.schedule_retraction(machine_index, file_id);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::{FileId, PieceLayout};
 use reelswarm_log::{FileState, Manifest};
-use reelswarm_proto::replica::{Command, Event};
+use reelswarm_proto::replica::{Command, CommandOutput, Event, SpaceLease, SpacePurpose};
 
 use super::DAY;
 use super::operations::{Continuation, Operation};
@@ -41,6 +41,7 @@ enum JobPhase {
 struct Job {
     phase: JobPhase,
     start_time: Duration,
+    lease: Option<SpaceLease>,
 }
 
 #[derive(Default)]
@@ -67,19 +68,26 @@ impl World {
     }
 
     pub fn report_free_space(&mut self, machine_index: usize) {
-        let free_bytes = self.machines[machine_index].get_free_bytes();
-        self.report_event(machine_index, Event::FreeSpace { free_bytes });
+        let machine = &mut self.machines[machine_index];
+        let mut space = machine.measure_volume();
+        for (&(file_id, kind), job) in &machine.get_process().transfers.jobs {
+            if kind == JobKind::UserFetch && job.lease.is_some() {
+                space.allocated_bytes += self.oracle.get_size(file_id);
+            }
+        }
+        self.report_event(machine_index, Event::VolumeMeasured(space));
     }
 
     pub fn start_job(&mut self, machine_index: usize, key: JobKey) {
-        let job = Job { phase: JobPhase::AwaitingEntry, start_time: self.now };
+        let job = Job { phase: JobPhase::AwaitingEntry, start_time: self.now, lease: None };
         self.get_transfers(machine_index).jobs.entry(key).or_insert(job);
     }
 
-    pub fn end_job(&mut self, machine_index: usize, key @ (file_id, _): JobKey) {
+    pub fn end_job(&mut self, machine_index: usize, key: JobKey) {
         let process = self.machines[machine_index].get_process();
-        if process.transfers.jobs.remove(&key).is_some_and(|job| job.phase >= JobPhase::Running) {
-            process.replica.release_lease(file_id);
+        if let Some(lease) = process.transfers.jobs.remove(&key).and_then(|job| job.lease) {
+            process.replica.release_lease(lease);
+            self.request_transfer_tick(machine_index);
         }
     }
 
@@ -104,13 +112,20 @@ impl World {
     }
 
     /// Continues a job after its `ReserveSpace` command, and preallocates its files.
-    pub fn handle_reservation(&mut self, machine_index: usize, key @ (file_id, kind): JobKey, is_granted: bool) {
+    pub fn handle_reservation(
+        &mut self,
+        machine_index: usize,
+        key @ (file_id, kind): JobKey,
+        output: Option<CommandOutput>,
+    ) {
         let process = self.machines[machine_index].get_process();
-        match process.transfers.jobs.get_mut(&key) {
-            None if is_granted => return process.replica.release_lease(file_id),
-            None => return,
-            Some(job) if is_granted => job.phase = JobPhase::Running,
-            Some(_) => return self.fail_job(machine_index, key, true),
+        match (process.transfers.jobs.get_mut(&key).filter(|job| job.lease.is_none()), output) {
+            (None, Some(CommandOutput::SpaceReserved(lease))) => return process.replica.release_lease(lease),
+            (None, _) => return,
+            (Some(job), Some(CommandOutput::SpaceReserved(lease))) => {
+                (job.phase, job.lease) = (JobPhase::Running, Some(lease))
+            }
+            (Some(_), _) => return self.fail_job(machine_index, key, true),
         }
         let (size_bytes, required_bytes) = (self.oracle.get_size(file_id), self.get_required_bytes(machine_index, key));
         let machine = &mut self.machines[machine_index];
@@ -191,7 +206,12 @@ impl World {
             _ if is_expired || !is_available => self.fail_job(machine_index, key, false),
             JobPhase::AwaitingEntry => {
                 self.set_job_phase(machine_index, key, JobPhase::Reserving);
-                let command = Command::ReserveSpace { file_id, size_bytes: self.oracle.get_size(file_id) };
+                let purpose = match kind {
+                    JobKind::Seal => SpacePurpose::Share,
+                    JobKind::ReplicaFetch => SpacePurpose::Store,
+                    JobKind::UserFetch => SpacePurpose::Fetch,
+                };
+                let command = Command::ReserveSpace { file_id, size_bytes: self.oracle.get_size(file_id), purpose };
                 self.submit_command(machine_index, command, Continuation::ReserveSpace(key));
             }
             JobPhase::Running => {

@@ -59,7 +59,7 @@ impl StagedOutput {
         Self::create_registered(path.as_ref(), kind, size_bytes, None)
     }
 
-    /// Fails if `path` exists, if `size_bytes` do not fit, or if the volume cannot publish atomically.
+    /// Fails if `path` exists, or if the volume cannot publish atomically.
     /// Records named staging in `registry_directory`, for [`remove_registered_staging`].
     pub(crate) fn create_registered(
         path: &Path,
@@ -88,7 +88,6 @@ impl StagedOutput {
                 (Some(staging), content.add_context("stage", &path)?)
             }
         };
-        platform::check_free_space(&parent_directory, size_bytes)?;
         if let Content::File(file) = &content {
             platform::allocate_file(file, size_bytes).add_context("allocate", &path)?;
         }
@@ -105,6 +104,13 @@ impl StagedOutput {
             has_sync_failed,
             writer,
         })
+    }
+
+    /// Returns the part of the size that is preallocated or written.
+    pub(crate) fn count_allocated_bytes(&self) -> u64 {
+        let written_bytes = self.written_ranges.lock().count_bytes();
+        let Content::File(file) = &self.content else { return written_bytes };
+        platform::get_allocated_bytes(file.metadata()).clamp(written_bytes, self.size_bytes)
     }
 
     /// Writes `bytes` at `offset` of the file or of the directory's packed stream.

@@ -6,7 +6,6 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::time::{Duration, SystemTime};
 
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
-use reelswarm_crypto::{FileId, PieceLayout};
 use rustix::io::Errno;
 
 use super::*;
@@ -136,8 +135,6 @@ fn volume_without_atomic_publish_is_refused_early() {
 #[test]
 fn full_volume_or_failed_sync_leaves_nothing() {
     run_with_each_method(|directory, path| {
-        FREE_BYTES.set(Some(3));
-        assert_error!(stage_file(path, b"1234"), InsufficientSpace);
         let output = stage_file(path, b"123").unwrap();
         fail_calls(&[Write, Sync], Errno::NOSPC);
         assert_error!(output.write_at(0, b"123"), VolumeFull);
@@ -167,9 +164,8 @@ fn staging_is_removed_after_a_crash_but_not_while_locked() {
     let open_store = || drop(PieceStore::open(&store_directory).unwrap());
     let stage_another = || drop(StagedOutput::create(&path, ShareKind::Directory, 1).unwrap());
     for run_cleanup in [&stage_another as &dyn Fn(), &open_store] {
-        let (file_id, layout) = (FileId::from_bytes([1; FileId::LENGTH]), PieceLayout::new(1).unwrap());
         let store = PieceStore::open(&store_directory).unwrap();
-        let output = store.stage_output(file_id, layout, ShareKind::Directory, &path).unwrap();
+        let output = store.stage_output(&path, ShareKind::Directory, 1).unwrap();
         run_cleanup();
         let lock_path = directory.path().join(&list_names(directory.path())[0]).join("lock");
         // A crash skips `Drop` and leaves an unlocked lock file.

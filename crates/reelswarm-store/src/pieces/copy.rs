@@ -190,6 +190,13 @@ impl StoredCopy {
         drop(self.log_end.lock());
     }
 
+    /// Frees the blocks of the deleted file, which would otherwise last until every upload has dropped its handle.
+    pub(super) fn free_blocks(&self) {
+        if self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
+            let _ = self.file.set_len(0);
+        }
+    }
+
     fn mark_invalid(&self) {
         self.is_invalid.store(true, Ordering::Release);
     }

@@ -23,8 +23,6 @@ const LOG_ALIGNMENT_BYTES: u64 = 4096;
 const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 /// An encoded item has at most 119 bytes, so a record stays under `MAX_PAYLOAD_BYTES`.
 pub(super) const MAX_RECORD_ITEM_COUNT: usize = 1024;
-/// An upper bound on the log bytes of one piece: its index, tag, hash and signature, and its part of the framing.
-const LOG_BYTES_PER_PIECE: u64 = 128;
 const MARKER_FRAME_BYTES: u64 = (LENGTH_BYTES + 1 + CHECKSUM_BYTES) as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,11 +47,6 @@ pub(super) fn get_piece_offset(layout: PieceLayout, piece_index: u32) -> u64 {
 /// At least one byte separates the data from the log, so no piece write can restore the length of a truncated file.
 pub(super) fn get_log_offset(layout: PieceLayout) -> u64 {
     (get_piece_offset(layout, 0) + layout.size_bytes() + 1).next_multiple_of(LOG_ALIGNMENT_BYTES)
-}
-
-/// Returns the disk space of a complete copy, with its metadata.
-pub fn estimate_copy_bytes(layout: PieceLayout) -> u64 {
-    get_log_offset(layout) + u64::from(layout.piece_count()) * LOG_BYTES_PER_PIECE + LOG_ALIGNMENT_BYTES
 }
 
 pub(super) fn encode_header(file_id: FileId, layout: PieceLayout) -> Vec<u8> {

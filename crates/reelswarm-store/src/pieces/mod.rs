@@ -8,6 +8,7 @@ mod format;
 mod state;
 #[cfg(test)]
 mod tests;
+mod usage;
 #[cfg(test)]
 mod vector_tests;
 
@@ -23,7 +24,8 @@ use reelswarm_crypto::{FileId, PieceLayout, ShareKind};
 use rustix::io::Errno;
 
 pub use self::copy::StoredCopy;
-use self::format::estimate_copy_bytes;
+use self::usage::Allocations;
+pub use self::usage::VolumeUsage;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::open_private_file;
 use crate::output::{self, StagedOutput};
@@ -43,6 +45,10 @@ pub struct PieceStore {
     /// The parent of `directory`, or `directory` if that is a mount point, with its identity when the store opened.
     volume_directory: (PathBuf, FileIdentity),
     shards: [Mutex<OpenCopies>; SHARD_COUNT],
+    /// The store's volume. Its lock is acquired after that of a shard.
+    allocations: Mutex<Allocations>,
+    /// The other volumes that have had outputs, by device number. A hanging one blocks only its own outputs.
+    output_allocations: Mutex<HashMap<u64, Arc<Mutex<Allocations>>>>,
 }
 
 /// What the header and the last record of a stored copy say.
@@ -77,7 +83,13 @@ impl PieceStore {
         let is_mount_point = read_identity(parent)?.0 != read_identity(&directory)?.0;
         let volume_path = if is_mount_point { &directory } else { parent };
         let volume_directory = (volume_path.to_owned(), read_identity(volume_path)?);
-        let store = Self { directory, volume_directory, shards: std::array::from_fn(|_| Mutex::default()) };
+        let store = Self {
+            directory,
+            volume_directory,
+            shards: std::array::from_fn(|_| Mutex::default()),
+            allocations: Mutex::default(),
+            output_allocations: Mutex::default(),
+        };
         // A killed process can leave a commit marker in the page cache. It must be durable before it backs a receipt.
         for file_id in store.list_file_ids()? {
             let path = store.get_copy_path(file_id);
@@ -91,7 +103,7 @@ impl PieceStore {
         Ok(store)
     }
 
-    /// Opens the copy of `file_id`, or creates it. Fails early if the rest of the copy does not fit on the volume.
+    /// Opens the copy of `file_id`, or creates it. The caller has reserved its space.
     pub fn create_copy(&self, file_id: FileId, layout: PieceLayout) -> Result<Arc<StoredCopy>> {
         let mut shard = self.lock_shard(file_id);
         let existing_copy = self.find_copy(&mut shard, file_id)?;
@@ -99,7 +111,8 @@ impl PieceStore {
             let reason = format!("size is {} bytes, expected {}", layout.size_bytes(), copy.layout().size_bytes());
             return Err(StoreError::CopyMismatch { file_id, reason });
         }
-        platform::check_free_space(&self.directory, self.count_unallocated_bytes(file_id, layout))?;
+        let mut allocations = self.allocations.lock();
+        allocations.register_copy(file_id, layout.size_bytes());
         if let Some(copy) = existing_copy {
             return Ok(copy);
         }
@@ -111,6 +124,7 @@ impl PieceStore {
                 .inspect_err(|_| drop(fs::remove_file(&path)))
                 .add_context("allocate", &path)?;
         }
+        drop(allocations);
         platform::write_at(&file, 0, &format::encode_header(file_id, layout)).add_context("write", &path)?;
         Ok(register_copy(&mut shard, StoredCopy::load(file, path, file_id, layout)?))
     }
@@ -121,8 +135,13 @@ impl PieceStore {
     }
 
     /// Lists the copies in file ID order, without replaying their logs. An unreadable copy is listed as uncommitted.
+    /// From then on, [`Self::measure_volume`] counts them.
     pub fn list_copies(&self) -> Result<Vec<CopySummary>> {
-        self.list_file_ids()?.into_iter().filter_map(|file_id| self.get_copy_summary(file_id).transpose()).collect()
+        let summaries =
+            self.list_file_ids()?.into_iter().filter_map(|file_id| self.get_copy_summary(file_id).transpose());
+        let summaries: Vec<CopySummary> = summaries.collect::<Result<_>>()?;
+        summaries.iter().for_each(|summary| self.allocations.lock().register_copy(summary.file_id, summary.size_bytes));
+        Ok(summaries)
     }
 
     pub fn get_copy_summary(&self, file_id: FileId) -> Result<Option<CopySummary>> {
@@ -136,7 +155,11 @@ impl PieceStore {
                 None => (None, None),
             },
         };
-        let Some(metadata) = metadata else { return Ok(None) };
+        let Some(metadata) = metadata else {
+            // Another program may have deleted the file.
+            self.allocations.lock().remove_copy(file_id);
+            return Ok(None);
+        };
         let layout = match file.as_ref().map(|file| format::read_header(file, file_id, &path)) {
             None | Some(Err(StoreError::Io { .. })) => None,
             Some(result) => result?,
@@ -153,46 +176,52 @@ impl PieceStore {
 
     /// Durably deletes the copy of `file_id`, if there is one, and invalidates its handles.
     pub fn delete_copy(&self, file_id: FileId) -> Result<()> {
-        self.check_available()?;
         let mut shard = self.lock_shard(file_id);
-        if let Some(copy) = shard.remove(&file_id).and_then(|copy| copy.upgrade()) {
-            copy.revoke_handle();
-        }
-        let path = self.get_copy_path(file_id);
+        let open_copy = shard.remove(&file_id).and_then(|copy| copy.upgrade()).inspect(|copy| copy.revoke_handle());
+        let (path, mut allocations) = (self.get_copy_path(file_id), self.allocations.lock());
+        allocations.remove_copy(file_id);
+        self.check_available()?;
         allow_missing(fs::remove_file(&path)).add_context("delete", &path)?;
-        drop(shard);
+        if let Some(copy) = open_copy {
+            copy.free_blocks();
+        }
+        drop((allocations, shard));
         platform::sync_directory(&self.directory)
     }
 
     pub fn get_free_bytes(&self) -> Result<u64> {
-        self.check_available()?;
-        platform::get_free_bytes(&self.directory)
+        Ok(self.measure_volume()?.free_bytes)
     }
 
-    /// Checks that the ciphertext that is not yet allocated and the plaintext both fit, as a sum if the store and
-    /// `output_path` are on one volume. Call it before the output is staged.
-    pub fn check_fetch_space(&self, file_id: FileId, layout: PieceLayout, output_path: &Path) -> Result<()> {
+    pub fn measure_volume(&self) -> Result<VolumeUsage> {
         self.check_available()?;
-        let (_, output_directory) = output::resolve_output_path(output_path)?;
-        let ciphertext_bytes = self.count_unallocated_bytes(file_id, layout);
-        if read_identity(&self.directory)?.0 == read_identity(&output_directory)?.0 {
-            return platform::check_free_space(&output_directory, ciphertext_bytes + layout.size_bytes());
-        }
-        platform::check_free_space(&self.directory, ciphertext_bytes)?;
-        platform::check_free_space(&output_directory, layout.size_bytes())
+        self.allocations.lock().measure_volume(&self.directory, |file_id| self.get_copy_path(file_id))
     }
 
-    /// Combines [`Self::check_fetch_space`] and the creation of the output, and records any named staging so that the
-    /// next [`Self::open`] removes it after a crash.
-    pub fn stage_output(
-        &self,
-        file_id: FileId,
-        layout: PieceLayout,
-        kind: ShareKind,
-        output_path: &Path,
-    ) -> Result<StagedOutput> {
-        self.check_fetch_space(file_id, layout, output_path)?;
-        StagedOutput::create_registered(output_path, kind, layout.size_bytes(), Some(&self.directory))
+    /// Returns the device number and the usage of the volume of `output_path`, or `None` if that is the store's volume.
+    /// Fails if `output_path` exists.
+    pub fn measure_output_volume(&self, output_path: &Path) -> Result<Option<(u64, VolumeUsage)>> {
+        let (_, directory) = output::resolve_output_path(output_path)?;
+        let Some((device_number, allocations)) = self.find_other_volume(&directory)? else { return Ok(None) };
+        let usage = allocations.lock().measure_volume(&directory, |file_id| self.get_copy_path(file_id))?;
+        Ok(Some((device_number, usage)))
+    }
+
+    /// Creates an output whose space the caller has reserved. Records any named staging, so that the next
+    /// [`Self::open`] removes it after a crash.
+    pub fn stage_output(&self, output_path: &Path, kind: ShareKind, size_bytes: u64) -> Result<Arc<StagedOutput>> {
+        let other_volume = self.find_other_volume(&output::resolve_output_path(output_path)?.1)?;
+        let mut allocations = other_volume.as_ref().map_or(&self.allocations, |(_, other)| other.as_ref()).lock();
+        let output = Arc::new(StagedOutput::create_registered(output_path, kind, size_bytes, Some(&self.directory))?);
+        allocations.register_output(&output);
+        Ok(output)
+    }
+
+    fn find_other_volume(&self, directory: &Path) -> Result<Option<(u64, Arc<Mutex<Allocations>>)>> {
+        self.check_available()?;
+        let device_number = read_identity(directory)?.0;
+        let find_volume = || (device_number, self.output_allocations.lock().entry(device_number).or_default().clone());
+        Ok((device_number != read_identity(&self.directory)?.0).then(find_volume))
     }
 
     fn find_copy(&self, shard: &mut OpenCopies, file_id: FileId) -> Result<Option<Arc<StoredCopy>>> {
@@ -211,14 +240,6 @@ impl PieceStore {
         self.check_available()?;
         let path = self.get_copy_path(file_id);
         Ok(allow_missing(open_private_file(&path, false)).add_context("open", &path)?.map(|file| (file, path)))
-    }
-
-    /// Returns 0 once the piece data is allocated, so that a full volume does not prevent opening a complete copy.
-    fn count_unallocated_bytes(&self, file_id: FileId, layout: PieceLayout) -> u64 {
-        match fs::metadata(self.get_copy_path(file_id)).map(|metadata| get_allocated_bytes(&metadata)) {
-            Ok(allocated_bytes) if allocated_bytes > layout.size_bytes() => 0,
-            allocated_bytes => estimate_copy_bytes(layout) - allocated_bytes.unwrap_or(0),
-        }
     }
 
     fn list_file_ids(&self) -> Result<Vec<FileId>> {
@@ -287,9 +308,4 @@ fn register_copy(shard: &mut OpenCopies, copy: StoredCopy) -> Arc<StoredCopy> {
     shard.retain(|_, handle| handle.strong_count() > 0);
     shard.insert(copy.file_id(), Arc::downgrade(&copy));
     copy
-}
-
-fn get_allocated_bytes(metadata: &fs::Metadata) -> u64 {
-    const STAT_BLOCK_BYTES: u64 = 512;
-    metadata.blocks() * STAT_BLOCK_BYTES
 }

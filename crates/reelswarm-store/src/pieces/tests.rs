@@ -93,7 +93,10 @@ fn boundary_sizes_round_trip() {
         let fixture = Fixture::new(size_bytes);
         drop(fixture.create_committed_copy());
         assert_eq!(fixture.verify_copy(), (fixture.pieces.len(), true));
-        assert!(fs::metadata(&fixture.copy_path).unwrap().len() <= estimate_copy_bytes(fixture.layout));
+        let max_log_bytes = u64::from(fixture.layout.piece_count()) * 128 + 4096;
+        assert!(
+            fs::metadata(&fixture.copy_path).unwrap().len() <= format::get_log_offset(fixture.layout) + max_log_bytes
+        );
     }
 }
 
@@ -309,23 +312,21 @@ fn unplugged_volume_is_not_recreated() {
 }
 
 #[test]
-fn space_check_adds_ciphertext_and_plaintext_on_one_volume() {
+fn measurement_counts_copies_and_outputs_until_they_are_gone() {
     let fixture = Fixture::new(1_000_000);
-    let expected = estimate_copy_bytes(fixture.layout) + 1_000_000;
-    let check_space =
-        || fixture.store.check_fetch_space(FILE_ID, fixture.layout, &fixture.directory.path().join("out"));
-    platform::fault_injection::FREE_BYTES.set(Some(expected - 1));
-    assert!(
-        matches!(check_space(), Err(StoreError::InsufficientSpace { needed_bytes, .. }) if needed_bytes == expected)
-    );
-    fixture.create_committed_copy();
-    platform::fault_injection::FREE_BYTES.set(Some(1_000_000));
-    check_space().unwrap();
-    assert_error!(
-        fixture.store.create_copy(FileId::from_bytes([2; FileId::LENGTH]), fixture.layout),
-        InsufficientSpace
-    );
-    assert_eq!(fixture.store.list_copies().unwrap().len(), 1);
+    let count_allocated_bytes = || fixture.store.measure_volume().unwrap().allocated_bytes;
+    let (copy, output_path) = (fixture.create_copy(), fixture.directory.path().join("output"));
+    fixture.fill_copy(&copy).unwrap();
+    assert!(fixture.store.measure_output_volume(&output_path).unwrap().is_none());
+    let output = fixture.store.stage_output(&output_path, ShareKind::File, 3).unwrap();
+    output.write_at(0, b"123").unwrap();
+    assert_eq!(count_allocated_bytes(), 1_000_003);
+    drop(output);
+    assert_eq!(count_allocated_bytes(), 1_000_000);
+    let file = File::open(&fixture.copy_path).unwrap();
+    fixture.store.delete_copy(FILE_ID).unwrap();
+    // The blocks are free although `copy` is still open.
+    assert_eq!((count_allocated_bytes(), file.metadata().unwrap().len()), (0, 0));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Makes platform calls fail on the current thread. Compiled only for unit tests.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::io;
 
 use rustix::io::Errno;
@@ -18,8 +18,6 @@ pub(crate) enum SystemCall {
 type Interceptor = Box<dyn FnMut(SystemCall) -> Result<(), Errno>>;
 
 thread_local! {
-    /// Replaces the free space of every volume.
-    pub(crate) static FREE_BYTES: Cell<Option<u64>> = const { Cell::new(None) };
     static INTERCEPTOR: RefCell<Option<Interceptor>> = const { RefCell::new(None) };
 }
 

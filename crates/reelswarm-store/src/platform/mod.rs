@@ -9,13 +9,13 @@ mod system;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use rustix::fs::{CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
-use crate::error::{IoContext, Result, StoreError};
+use crate::error::{IoContext, Result};
 pub(crate) use system::{
     advise_cache, evict_cached_pages, has_visible_writer, link_unnamed_file, probe_lease, protect_dirty_pages,
     start_mapping_search,
@@ -130,23 +130,26 @@ pub(crate) fn create_hard_link(source: &Path, destination: &Path) -> io::Result<
     fs::hard_link(source, destination)
 }
 
-/// Returns the bytes that an unprivileged process can allocate on the volume of `path`.
-pub(crate) fn get_free_bytes(path: &Path) -> Result<u64> {
-    #[cfg(test)]
-    if let Some(free_bytes) = fault_injection::FREE_BYTES.get() {
-        return Ok(free_bytes);
-    }
-    let volume = rustix::fs::statvfs(path).add_context("read the free space of", path)?;
+/// Returns the total and the free bytes of the volume of `path`, without the blocks that only root can allocate.
+pub fn read_volume_size(path: &Path) -> Result<(u64, u64)> {
+    // On macOS, the counts of `statvfs` have 32 bits.
+    #[cfg(target_os = "macos")]
+    let volume = rustix::fs::statfs(path).map(|volume| (u64::from(volume.f_bsize), volume));
+    #[cfg(not(target_os = "macos"))]
+    let volume = rustix::fs::statvfs(path).map(|volume| (volume.f_frsize, volume));
+    let (block_bytes, volume) = volume.add_context("read the free space of", path)?;
     // A volume that reports no capacity (unlimited tmpfs, FUSE without statfs) has no known limit.
-    Ok(if volume.f_blocks == 0 { u64::MAX } else { volume.f_bavail.saturating_mul(volume.f_frsize) })
+    if volume.f_blocks == 0 {
+        return Ok((0, u64::MAX));
+    }
+    let block_count = volume.f_blocks.saturating_sub(volume.f_bfree).saturating_add(volume.f_bavail);
+    Ok((block_count.saturating_mul(block_bytes), volume.f_bavail.saturating_mul(block_bytes)))
 }
 
-pub(crate) fn check_free_space(path: &Path, needed_bytes: u64) -> Result<()> {
-    let available_bytes = get_free_bytes(path)?;
-    if needed_bytes > available_bytes {
-        return Err(StoreError::InsufficientSpace { path: path.to_owned(), needed_bytes, available_bytes });
-    }
-    Ok(())
+/// Returns 0 for a file that cannot be inspected.
+pub(crate) fn get_allocated_bytes(metadata: io::Result<fs::Metadata>) -> u64 {
+    const STAT_BLOCK_BYTES: u64 = 512;
+    metadata.map_or(0, |metadata| metadata.blocks() * STAT_BLOCK_BYTES)
 }
 
 /// Sets `TCP_NOTSENT_LOWAT`, which `socket2` and `rustix` do not offer on macOS.

@@ -186,14 +186,7 @@ fn full_volume_fails_the_fetch_and_a_retry_succeeds() {
     let workspace = Workspace::new();
     let [mut sharer, mut fetcher] = workspace.start_group(["sharer", "fetcher"]);
     sharer.set_config(r#"lan_rate_limit = "1 MB/s""#);
-    workspace.create_directory("volume");
-    let mount_point = workspace.get_path("volume");
-    fetcher.stop_daemon();
-    fetcher.set_config(&format!("store_directory = {:?}", mount_point.join("store")));
-    let store_path = fetcher.data_directory.join("store");
-    let script = format!("mount -t tmpfs -o size=100m tmpfs {mount_point:?} && cp -a {store_path:?} {mount_point:?}");
-    fetcher.start_daemon_after(crate::harness::MOUNT_NAMESPACE_LAUNCHER, &script);
-    let volume = format!("/proc/{}/root{}", fetcher.get_daemon_id().as_raw_nonzero(), mount_point.display());
+    let volume = crate::small_volumes::move_to_small_volume(&workspace, &mut fetcher);
 
     workspace.write_source("cut.mov", 20_000_000);
     let file_id = sharer.publish_file(&["cut.mov"]);

@@ -22,6 +22,7 @@ mod removal_checks;
 mod reports;
 mod rescue;
 mod share_faults;
+mod small_volumes;
 mod storage;
 mod subscriptions;
 mod watches;

@@ -18,7 +18,7 @@ pub async fn seed_file(services: &Services, request: SeedFile) -> Result<FileRef
         let message = format!("file {file_id} is not in the index; `reelswarm list` shows the live files");
         return Err(NodeError::new(ErrorKind::UnknownFile, message));
     }
-    services.run_transfer(file_id, deadline, services.transfers.fetch_ciphertext(file_id)).await?;
+    services.run_transfer(file_id, deadline, services.transfers.fetch_live_ciphertext(file_id)).await?;
     services.control.seed_file(file_id).await.map(|()| FileReference { file_id })
 }
 

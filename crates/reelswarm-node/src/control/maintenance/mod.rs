@@ -16,7 +16,8 @@ use crate::control::Control;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 
-const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(5);
+/// Another program must need longer than this to fill the reserve, or it meets a full volume before the cache is gone.
+const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(2);
 /// A check opens every copy and reads two small blocks of it.
 const MAX_PRESENCE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// Selecting contacts takes time proportional to the group's size, so this much time per device separates two updates.

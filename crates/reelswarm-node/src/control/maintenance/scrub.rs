@@ -128,6 +128,7 @@ async fn scrub_copy(
 #[cfg(test)]
 mod tests {
     use reelswarm_crypto::{PieceLayout, Signature, SignedHash, hash_piece};
+    use reelswarm_proto::replica::SpacePurpose;
 
     use super::*;
     use crate::control::tests::{Admin, start_transfers};
@@ -137,7 +138,8 @@ mod tests {
         let mut admin = Admin::new();
         let (root, control) = admin.admit_member();
         let (_driver, file_id) = (start_transfers(&control).await, admin.deliver_offers(&control, 1)[0]);
-        let (_lease, layout) = (control.reserve_space(file_id, 1).await.unwrap(), PieceLayout::new(1).unwrap());
+        let (_lease, layout) =
+            (control.reserve_space(file_id, 1, SpacePurpose::Store).await.unwrap(), PieceLayout::new(1).unwrap());
         let copy = control.store().create_copy(file_id, layout).unwrap();
         let wrong_hash = SignedHash { hash: hash_piece(b"other"), signature: Signature::from_bytes([0; 64]) };
         copy.write_piece(0, &vec![7; layout.ciphertext_len(0)], wrong_hash).unwrap();

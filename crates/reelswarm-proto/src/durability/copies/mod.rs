@@ -1,6 +1,7 @@
 //! The one record of each local copy, through its life cycle: fetch, verification, damage, grace period and deletion.
 
-mod quota;
+mod eviction;
+mod ledger;
 mod state;
 mod verification;
 
@@ -12,7 +13,10 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{EntryKind, FileState, Holding, Log, VerifiedEntry};
 
-use self::state::{CopyRecord, CopyState, Pin, Retention};
+use self::ledger::SpaceLedger;
+pub use self::ledger::{SpaceLease, SpacePurpose, VolumeSpace};
+pub(crate) use self::state::{CopyRecord, SeedIntent};
+use self::state::{CopyState, Pin, Retention};
 use self::verification::{Verification, compute_max_fetch_duration};
 use super::timers::{TimerSet, UptimeClock};
 use super::{Context, Nonce, Output, PinId, Settings, StoredState};
@@ -25,15 +29,16 @@ const MAX_RETAINED_GRANTS: usize = 32;
 
 pub(crate) struct CopyTable {
     device_id: DeviceId,
-    settings: Settings,
+    grace_period: Duration,
     clock: UptimeClock,
     rng: StdRng,
     copies: BTreeMap<FileId, CopyState>,
-    /// The files that have an outstanding [`Output::FetchCopy`].
-    fetches: BTreeSet<FileId>,
-    used_bytes: u64,
-    free_bytes: u64,
-    needs_quota_check: bool,
+    /// The copies that have an outstanding [`Output::FetchCopy`].
+    fetch_count: usize,
+    ledger: SpaceLedger,
+    needs_limit_check: bool,
+    /// The pins that exceeded the ledger's limit at the last check. It is never stored.
+    excess_pins: BTreeSet<FileId>,
 
     outputs: Vec<Output>,
     dirty_files: BTreeSet<FileId>,
@@ -57,15 +62,16 @@ impl CopyTable {
             let create_copy = || CopyState { is_unrecorded: true, ..CopyState::with_size(info.size_bytes) };
             copies.entry(info.file_id).or_insert_with(create_copy).is_complete = info.is_committed;
         }
+        let copy_bytes = copies.values().map(CopyState::size_bytes).sum();
         Self {
             device_id,
-            settings: settings.clone(),
+            grace_period: settings.grace_period,
             clock,
             rng,
-            fetches: BTreeSet::new(),
-            used_bytes: copies.values().map(CopyState::size_bytes).sum(),
-            free_bytes: stored.free_bytes,
-            needs_quota_check: true,
+            fetch_count: 0,
+            ledger: SpaceLedger::new(settings.quota_bytes, stored.volume, copy_bytes),
+            needs_limit_check: true,
+            excess_pins: BTreeSet::new(),
             outputs: Vec::new(),
             dirty_files: BTreeSet::new(),
             marked_files: copies.keys().copied().collect(),
@@ -136,7 +142,7 @@ impl CopyTable {
     }
 
     pub(super) fn fetch_count(&self) -> usize {
-        self.fetches.len()
+        self.fetch_count
     }
 
     pub(super) fn get_fetched_bytes(&self, file_id: FileId) -> u64 {
@@ -145,7 +151,8 @@ impl CopyTable {
 
     /// Whether this device should hand over its pin of `file_id`. The result can return to `false`.
     pub(super) fn should_release_pin(&self, file_id: FileId) -> bool {
-        self.get_copy(file_id).is_some_and(|copy| copy.is_pinned() && copy.is_given_up())
+        self.get_copy(file_id)
+            .is_some_and(|copy| copy.is_pinned() && (copy.is_given_up() || self.excess_pins.contains(&file_id)))
     }
 
     fn mark_file(&mut self, file_id: FileId) {
@@ -173,7 +180,7 @@ impl CopyTable {
         let uptime = self.clock.get_uptime(now);
         self.mark_record(file_id);
         let copy = self.copies.entry(file_id).or_insert_with(|| {
-            self.used_bytes += size_bytes;
+            self.ledger.add_copy(size_bytes);
             let first_fetch_deadline = Some(now + compute_max_fetch_duration(size_bytes));
             CopyState { first_fetch_deadline, ..CopyState::with_size(size_bytes) }
         });
@@ -195,14 +202,14 @@ impl CopyTable {
     /// The caller must have the receipts for a release. The copy stays as cache.
     pub(super) fn end_pin(&mut self, file_id: FileId) {
         self.update_record(file_id, |record| record.pin = None);
-        self.needs_quota_check = true;
+        self.needs_limit_check = true;
     }
 
     /// Seeds and pins the copy that sealing has committed.
     pub(super) fn commit_sealed_copy(&mut self, file_id: FileId, size_bytes: u64, now: Duration) {
         self.register_copy(file_id, size_bytes, now);
         self.set_integrity(file_id, true, Some(Verification::new(None, size_bytes, now)));
-        self.set_seeded(file_id, true);
+        self.announce_copy(file_id);
         self.create_pin(file_id, None);
     }
 
@@ -218,23 +225,34 @@ impl CopyTable {
         self.copies.entry(file_id).and_modify(|copy| copy.resume_deadline = deadline);
     }
 
-    fn set_seeded(&mut self, file_id: FileId, is_seeded: bool) {
+    /// Announces a copy that the user has fetched or shared.
+    fn announce_copy(&mut self, file_id: FileId) {
+        self.update_record(file_id, |record| (record.is_seeded, record.is_release_requested) = (true, false));
+    }
+
+    pub fn get_seed_intent(&self, file_id: FileId) -> SeedIntent {
+        let Some(copy) = self.get_copy(file_id) else { return SeedIntent::default() };
+        let CopyRecord { is_seeded, is_kept, is_release_requested, .. } = copy.record;
+        SeedIntent { is_seeded, is_kept, is_release_requested }
+    }
+
+    pub fn set_seed_intent(&mut self, file_id: FileId, intent: SeedIntent) {
         self.update_record(file_id, |record| {
-            record.is_seeded = is_seeded;
-            record.is_release_requested = !is_seeded;
+            (record.is_seeded, record.is_kept) = (intent.is_seeded, intent.is_kept);
+            record.is_release_requested = intent.is_release_requested;
         });
     }
 
     pub fn seed_file(&mut self, file_id: FileId, context: Context) -> Result<(), ReplicaError> {
         let file = context.log.get_file(file_id).filter(|file| file.state == FileState::Live);
         let file = file.ok_or(ReplicaError::FileNotLive { file_id, state: context.log.get_file_state(file_id) })?;
-        self.allocate_copy(file_id, file.description.size_bytes, 0, context.now)?;
-        self.set_seeded(file_id, true);
+        self.allocate_copy(file_id, file.description.size_bytes, SpacePurpose::Store, context.now)?;
+        self.set_seed_intent(file_id, SeedIntent { is_seeded: true, is_kept: true, is_release_requested: false });
         Ok(())
     }
 
     pub fn unseed_file(&mut self, file_id: FileId) {
-        self.set_seeded(file_id, false);
+        self.set_seed_intent(file_id, SeedIntent { is_release_requested: true, ..SeedIntent::default() });
     }
 
     /// Returns whether the fetch of `file_id` has advanced.
@@ -245,8 +263,9 @@ impl CopyTable {
 
     /// Returns whether a fetch of `file_id` was running.
     fn end_fetch(&mut self, file_id: FileId) -> bool {
-        self.copies.entry(file_id).and_modify(|copy| copy.fetched_bytes = None);
-        self.fetches.remove(&file_id)
+        let was_running = self.copies.get_mut(&file_id).is_some_and(|copy| copy.fetched_bytes.take().is_some());
+        self.fetch_count -= usize::from(was_running);
+        was_running
     }
 
     pub fn handle_copy_completed(&mut self, file_id: FileId, should_seed: bool, context: Context) {
@@ -272,7 +291,7 @@ impl CopyTable {
             self.ensure_verified(file_id, None, context.now);
         }
         if should_seed {
-            self.set_seeded(file_id, true);
+            self.announce_copy(file_id);
         }
     }
 
@@ -383,6 +402,12 @@ impl CopyTable {
         });
     }
 
+    /// Returns the compacted `Share` and `Grant` entries that the copies keep, whether or not still retracted.
+    #[allow(dead_code)]
+    pub fn iter_retained_entries(&self) -> impl Iterator<Item = (FileId, &[serde_bytes::ByteBuf])> {
+        self.iter_copies().filter_map(|(file_id, copy)| Some((file_id, &copy.record.retention.as_ref()?.entries[..])))
+    }
+
     /// Adopts the pins of a `Holdings` entry that this device signed and has forgotten. The peer of the first
     /// reconciliation may have lacked it, and publishing over it would end those pins without a handover.
     pub fn restore_announced_pins(&mut self, log: &Log) {
@@ -400,6 +425,7 @@ impl CopyTable {
     pub(super) fn apply_file_state(&mut self, file_id: FileId, state: FileState, context: Context) {
         self.timers.cancel_timer(file_id);
         let Some(copy) = self.copies.get_mut(&file_id) else { return };
+        copy.may_expire = state == FileState::Retracted;
         // The only device of its log has reconciled with nobody, so a file that it does not know may still be live.
         let is_log_recent = context.has_reconciled && (context.log.current_device_count() > 1 || state.is_listed());
         if (is_log_recent || state == FileState::Retracted) && std::mem::take(&mut copy.is_unrecorded) {
@@ -412,27 +438,30 @@ impl CopyTable {
             }
         }
         if state != FileState::Retracted {
-            // The removal of a sibling device can void its retraction.
-            self.update_record(file_id, |record| record.retention = None);
+            // The removal of a sibling device can void its retraction. The log may then need the compacted entries.
+            self.update_record(file_id, |record| record.is_retraction_undone = record.retention.is_some());
             return;
         }
-        let (record, uptime) = (&self.copies[&file_id].record, self.clock.get_uptime(context.now));
-        if record.pin.is_none() {
+        let (copy, uptime) = (&self.copies[&file_id], self.clock.get_uptime(context.now));
+        if !copy.is_pinned() {
             return;
         }
-        let Some(retention) = &record.retention else {
-            let retention = Retention { start_uptime: uptime, entries: Vec::new() };
-            self.update_record(file_id, |record| record.retention = Some(retention));
-            return;
+        let Some(retention) = copy.retention() else {
+            return self.update_record(file_id, |record| {
+                let entries = record.retention.take().map_or_else(Vec::new, |retention| retention.entries);
+                record.retention = Some(Retention { start_uptime: uptime, entries });
+                record.is_retraction_undone = false;
+            });
         };
         match self.get_remaining_grace_period(retention, context.now) {
+            Duration::ZERO if !copy.may_expire => {}
             Duration::ZERO => self.update_record(file_id, |record| (record.pin, record.retention) = (None, None)),
             remaining => self.timers.schedule_timer(file_id, context.now.saturating_add(remaining)),
         }
     }
 
     pub(super) fn get_remaining_grace_period(&self, retention: &Retention, now: Duration) -> Duration {
-        self.settings.grace_period.saturating_sub(self.clock.get_uptime(now).saturating_sub(retention.start_uptime))
+        self.grace_period.saturating_sub(self.clock.get_uptime(now).saturating_sub(retention.start_uptime))
     }
 
     /// Runs a fetch exactly while an incomplete copy is seeded, pinned or requested.
@@ -447,13 +476,14 @@ impl CopyTable {
             && (matches!(state, FileState::Offered | FileState::Live) || state.is_restorable())
             && (copy.record.is_seeded || copy.is_pinned() || may_resume || is_requested);
         if !is_needed {
-            if self.fetches.remove(&file_id) {
-                copy.fetched_bytes = None;
+            if copy.fetched_bytes.take().is_some() {
+                self.fetch_count -= 1;
                 self.outputs.push(Output::CancelFetch(file_id));
             }
         } else if now < copy.fetch_retry_time {
             self.timers.schedule_timer(file_id, copy.fetch_retry_time);
-        } else if self.fetches.insert(file_id) {
+        } else if copy.fetched_bytes.is_none() {
+            self.fetch_count += 1;
             copy.fetched_bytes = Some(0);
             self.outputs.push(Output::FetchCopy(file_id));
         }
@@ -478,10 +508,7 @@ impl CopyTable {
     fn delete_copy(&mut self, file_id: FileId) -> u64 {
         let copy = self.copies.remove(&file_id).expect("callers delete only stored copies");
         assert!(!copy.is_pinned(), "copy of {file_id} is deleted while it is pinned");
-        self.used_bytes -= copy.record.size_bytes;
-        if copy.is_complete {
-            self.free_bytes = self.free_bytes.saturating_add(copy.record.size_bytes);
-        }
+        self.ledger.remove_copy(copy.size_bytes());
         self.mark_record(file_id);
         self.outputs.push(Output::DeleteCopy(file_id));
         copy.record.size_bytes

@@ -7,7 +7,12 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::verification::Verification;
+use crate::durability::records::decode_record;
 use crate::durability::{Nonce, PinId};
+use crate::error::ReplicaError;
+
+/// The uptime after its last use for which a partial copy is expected to be resumed.
+const RESUMPTION_PERIOD: Duration = Duration::from_hours(1);
 
 /// The durable part of a copy's state. `docs/formats/durability.md` specifies its encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,9 +21,40 @@ pub struct CopyRecord {
     pub last_use_uptime: Duration,
     pub is_seeded: bool,
     pub pin: Option<Pin>,
-    /// Set by `unseed` and by the quota.
+    /// Set by `unseed`. Release 0.1.0 also set it for a lowered quota, so it is ignored beside `is_seeded`.
     pub is_release_requested: bool,
     pub retention: Option<Retention>,
+    /// The user ran `seed`, as opposed to fetching or sharing the file.
+    pub is_kept: bool,
+    /// The file is no longer retracted, so `retention` only keeps its entries.
+    pub is_retraction_undone: bool,
+}
+
+impl CopyRecord {
+    /// A record of release 0.1.0 ends before the last two fields, which then are `false`.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, ReplicaError> {
+        decode_record(&[bytes, &[0, 0]].concat())
+    }
+}
+
+/// The part of a record that `seed` and `unseed` change.
+#[derive(Clone, Copy, Default)]
+pub struct SeedIntent {
+    pub(super) is_seeded: bool,
+    pub(super) is_kept: bool,
+    pub(super) is_release_requested: bool,
+}
+
+/// The copies that may be deleted for space, from the least to the most valuable.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum EvictionClass {
+    Unseeded,
+    Fetched,
+    /// The pieces of a fetch that was recently paused or interrupted.
+    Resumable,
+    Kept,
+    /// A pin in its grace period.
+    Retained,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +84,8 @@ pub struct CopyState {
     pub(super) lease_count: u32,
     /// The copy was found without a record. The log tells after reconciliation whether it was pinned.
     pub(super) is_unrecorded: bool,
+    /// The file is retracted for good, so its pin may end without a handover.
+    pub(super) may_expire: bool,
     /// This device has accepted another device's request to pin the copy.
     pub(super) is_requested: bool,
     /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
@@ -100,7 +138,12 @@ impl CopyState {
 
     /// Whether the user has run `unseed` since the copy was last seeded or pinned.
     pub fn is_given_up(&self) -> bool {
-        self.record.is_release_requested
+        self.record.is_release_requested && !self.record.is_seeded
+    }
+
+    /// Returns `None` unless the grace period is running.
+    pub fn retention(&self) -> Option<&Retention> {
+        self.record.retention.as_ref().filter(|_| !self.record.is_retraction_undone)
     }
 
     pub fn is_unrecorded(&self) -> bool {
@@ -121,11 +164,45 @@ impl CopyState {
     }
 
     pub(super) fn is_evictable(&self) -> bool {
-        !(self.is_pinned()
-            || self.is_unrecorded
+        !self.is_pinned() && !self.is_in_use()
+    }
+
+    pub(super) fn get_eviction_class(&self, uptime: Duration) -> Option<EvictionClass> {
+        let is_recent = uptime.saturating_sub(self.record.last_use_uptime) < RESUMPTION_PERIOD;
+        match self.record {
+            _ if self.is_in_use() => None,
+            CopyRecord { pin: Some(_), .. } => self.may_expire.then_some(EvictionClass::Retained),
+            CopyRecord { is_kept: true, .. } => Some(EvictionClass::Kept),
+            _ if !self.is_complete && is_recent => Some(EvictionClass::Resumable),
+            CopyRecord { is_seeded: true, .. } => Some(EvictionClass::Fetched),
+            _ => Some(EvictionClass::Unseeded),
+        }
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.is_unrecorded
             || self.reread_start_time.is_some()
             || self.lease_count > 0
             || self.fetched_bytes.is_some()
-            || self.is_requested)
+            || self.is_requested
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::durability::encode_value;
+
+    #[test]
+    fn record_of_release_0_1_0_keeps_its_fields_and_loses_the_quota_flag() {
+        let (pin, last_use_uptime) =
+            (Some(Pin { pin_id: PinId(Default::default()), takeover: None }), Duration::from_secs(9));
+        let retention = Some(Retention { start_uptime: Duration::from_secs(5), entries: vec![vec![1, 2].into()] });
+        let bytes = encode_value(&(1000u64, last_use_uptime, true, pin, true, &retention));
+        let copy = CopyState::new(CopyRecord::from_bytes(&bytes).unwrap());
+        assert_eq!((copy.size_bytes(), copy.pin(), copy.retention()), (1000, pin, retention.as_ref()));
+        assert!(copy.is_seeded() && !copy.is_given_up() && !copy.record.is_kept);
+        let record = CopyRecord { is_kept: true, is_retraction_undone: true, ..copy.record };
+        assert_eq!(CopyRecord::from_bytes(&encode_value(&record)), Ok(record));
     }
 }

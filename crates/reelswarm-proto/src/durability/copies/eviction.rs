@@ -1,0 +1,168 @@
+//! Ranks the copies for the [`SpaceLedger`](super::SpaceLedger), and carries out its decisions.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+
+use super::ledger::Candidate;
+use super::state::EvictionClass;
+use super::{Context, CopyState, CopyTable, SpaceLease, SpacePurpose, VolumeSpace};
+use crate::error::ReplicaError;
+use crate::sync::SyncState;
+
+impl CopyTable {
+    pub fn used_bytes(&self) -> u64 {
+        self.ledger.copy_bytes()
+    }
+
+    pub fn handle_measurement(&mut self, space: VolumeSpace) {
+        self.ledger.record_measurement(space);
+        self.needs_limit_check = true;
+    }
+
+    pub fn reserve_space(
+        &mut self,
+        file_id: FileId,
+        size_bytes: u64,
+        purpose: SpacePurpose,
+        now: Duration,
+    ) -> Result<SpaceLease, ReplicaError> {
+        let copy = self.allocate_copy(file_id, size_bytes, purpose, now)?;
+        copy.lease_count += 1;
+        // The fetch that this table started holds one lease. Any other belongs to a user, whose pieces are kept.
+        copy.is_provisional &= copy.lease_count <= u32::from(copy.fetched_bytes.is_some());
+        Ok(self.ledger.create_lease(file_id, size_bytes, purpose))
+    }
+
+    pub fn release_lease(&mut self, lease: SpaceLease, now: Duration) {
+        // A leased copy is never deleted, so this only renews its time of use.
+        self.register_copy(lease.file_id, 0, now).lease_count -= 1;
+        self.ledger.release_lease(lease);
+        // The volume is checked at its next measurement, which shows whether the output was published or removed.
+        self.needs_limit_check |= self.ledger.is_over_quota();
+    }
+
+    /// Whether this device has room to pin `file_id` for another device, or to go on fetching it for that.
+    pub fn has_replica_space(&self, file_id: FileId, size_bytes: u64) -> bool {
+        let is_within = |limit, bytes| self.used_bytes() <= limit || self.count_pinned_bytes() + bytes <= limit;
+        match self.get_copy(file_id) {
+            None => self.plan_reservation(file_id, size_bytes, SpacePurpose::Store, Duration::ZERO).is_ok(),
+            Some(copy) if copy.is_pinned() => true,
+            Some(copy) if copy.is_requested => is_within(self.ledger.get_copy_limit(), 0),
+            Some(copy) => is_within(self.ledger.get_admission_limit(), copy.size_bytes()),
+        }
+    }
+
+    /// Creates the copy for another device's request. [`Self::has_replica_space`] must have returned `true`.
+    pub fn allocate_replica(&mut self, file_id: FileId, size_bytes: u64, now: Duration) {
+        let copy = self.allocate_copy(file_id, size_bytes, SpacePurpose::Store, now);
+        copy.expect("the caller has checked the space").is_provisional = true;
+    }
+
+    /// Returns the room for further pins, including what the cache occupies.
+    pub fn get_available_bytes(&self) -> u64 {
+        self.ledger.get_admission_limit().saturating_sub(self.count_pinned_bytes())
+    }
+
+    /// Deletes the cached copies that the user did not ask to seed, and returns their total size.
+    pub fn collect_garbage(&mut self) -> u64 {
+        let copies = self.iter_copies().filter(|(_, copy)| copy.is_evictable() && !copy.record.is_kept);
+        let file_ids: Vec<FileId> = copies.map(|(file_id, _)| file_id).collect();
+        file_ids.into_iter().map(|file_id| self.delete_copy(file_id)).sum()
+    }
+
+    /// Returns below the quota and restores the reserve: evicts copies, and derives the pins to hand over.
+    pub fn enforce_limits(&mut self, context: Context) {
+        self.ledger.set_storage_role(context.log.get_device_info(self.device_id).is_some_and(|info| info.is_storage));
+        // After a restore, reconciliation shows which copies are pinned. A device that is offline cannot wait for it.
+        let may_evict = context.has_reconciled || context.synchronizer.get_state() == SyncState::Isolated;
+        if !may_evict || !std::mem::take(&mut self.needs_limit_check) {
+            return;
+        }
+        let uptime = self.clock.get_uptime(context.now);
+        for file_id in self.ledger.plan_evictions(|| self.list_candidates(None, context.now)) {
+            // A fetch that failed because the volume filled up keeps its pieces for the retry.
+            let is_resumable = self.copies[&file_id].get_eviction_class(uptime) == Some(EvictionClass::Resumable);
+            if !is_resumable || self.ledger.is_over_quota() {
+                self.evict_copy(file_id);
+            }
+        }
+        let excess_pins = self.select_excess_pins();
+        self.marked_files.extend(excess_pins.symmetric_difference(&self.excess_pins));
+        self.excess_pins = excess_pins;
+    }
+
+    /// Takes the pins that are leaving anyway first, and this device's own shares last.
+    fn select_excess_pins(&self) -> BTreeSet<FileId> {
+        let (mut excess_pins, limit) = (BTreeSet::new(), self.ledger.get_copy_limit());
+        let mut excess_bytes =
+            if self.used_bytes() > limit { self.count_pinned_bytes().saturating_sub(limit) } else { 0 };
+        if excess_bytes == 0 {
+            return excess_pins;
+        }
+        let mut pins: Vec<_> =
+            self.iter_copies().filter(|(_, copy)| copy.is_pinned() && copy.retention().is_none()).collect();
+        pins.sort_by_key(|(file_id, copy)| {
+            (!copy.is_given_up(), file_id.device() == self.device_id, copy.is_seeded(), copy.record.last_use_uptime)
+        });
+        for (file_id, copy) in pins {
+            if excess_bytes > 0 {
+                excess_bytes = excess_bytes.saturating_sub(copy.size_bytes());
+                excess_pins.insert(file_id);
+            }
+        }
+        excess_pins
+    }
+
+    /// Includes the replicas that are still being fetched.
+    fn count_pinned_bytes(&self) -> u64 {
+        self.copies.values().filter(|copy| copy.is_pinned() || copy.is_requested).map(CopyState::size_bytes).sum()
+    }
+
+    /// Returns the copy of `file_id`, after the evictions that make room for it and for the plaintext of `purpose`.
+    pub(super) fn allocate_copy(
+        &mut self,
+        file_id: FileId,
+        size_bytes: u64,
+        purpose: SpacePurpose,
+        now: Duration,
+    ) -> Result<&mut CopyState, ReplicaError> {
+        for evicted_id in self.plan_reservation(file_id, size_bytes, purpose, now)? {
+            self.evict_copy(evicted_id);
+        }
+        Ok(self.register_copy(file_id, size_bytes, now))
+    }
+
+    /// `now` affects which copies are chosen, but not whether the reservation fits.
+    fn plan_reservation(
+        &self,
+        file_id: FileId,
+        size_bytes: u64,
+        purpose: SpacePurpose,
+        now: Duration,
+    ) -> Result<Vec<FileId>, ReplicaError> {
+        let list_candidates = || self.list_candidates(Some(file_id), now);
+        self.ledger.plan_reservation(size_bytes, !self.has_copy(file_id), purpose, list_candidates)
+    }
+
+    /// Returns the copies that may be deleted, by class, and in each class the least recently used first.
+    fn list_candidates(&self, excluded_id: Option<FileId>, now: Duration) -> Vec<Candidate> {
+        let rank_copy = |(file_id, copy): (FileId, &CopyState)| {
+            let class = copy.get_eviction_class(self.clock.get_uptime(now)).filter(|_| Some(file_id) != excluded_id)?;
+            let uptime = copy.retention().map_or(copy.record.last_use_uptime, |retention| retention.start_uptime);
+            let is_retained = class == EvictionClass::Retained;
+            Some(((class, uptime), Candidate { file_id, size_bytes: copy.size_bytes(), is_retained }))
+        };
+        let mut candidates: Vec<_> = self.iter_copies().filter_map(rank_copy).collect();
+        candidates.sort_by_key(|&(rank, _)| rank);
+        candidates.into_iter().map(|(_, candidate)| candidate).collect()
+    }
+
+    fn evict_copy(&mut self, file_id: FileId) {
+        if self.copies[&file_id].may_expire {
+            self.update_record(file_id, |record| record.pin = None);
+        }
+        self.delete_copy(file_id);
+    }
+}

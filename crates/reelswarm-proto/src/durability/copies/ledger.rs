@@ -1,0 +1,309 @@
+//! The only judgement of free space (invariant I14): whether bytes fit, and which copies have to go for them.
+//!
+//! Every copy and every staged output counts with its full size from its reservation. The ledger compares that sum with
+//! the *capacity*: the free bytes plus those that the copies and outputs occupy. Only other data changes the capacity,
+//! so a preallocation, a transfer or a deletion between two measurements is neither missed nor counted twice.
+
+use std::collections::BTreeMap;
+
+use reelswarm_crypto::{FileId, MAX_FILE_BYTES};
+
+use crate::error::ReplicaError;
+
+/// The reserve is half of the capacity, within these percentages of the volume. A fixed percentage would either leave
+/// an empty workstation too little for a fetch, or refuse every replica on a disk that the user's files mostly fill.
+const MIN_RESERVE_PERCENT: u64 = 2;
+const MAX_RESERVE_PERCENT: u64 = 20;
+const MAX_STORAGE_RESERVE_PERCENT: u64 = 5;
+/// Of the smallest reserve, a fetch or share leaves this much to the entry database and the copies' metadata.
+const MAX_FLOOR_BYTES: u64 = 256 << 20;
+/// A new replica leaves this fraction of the reserve in addition, so that a small write does not start its handover.
+const HYSTERESIS_DIVISOR: u64 = 8;
+
+/// One measurement of a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VolumeSpace {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+    /// The part of the sizes of this device's copies and staged outputs that is already missing from `free_bytes`.
+    pub allocated_bytes: u64,
+}
+
+impl VolumeSpace {
+    pub const fn new_empty(total_bytes: u64) -> Self {
+        Self { total_bytes, free_bytes: total_bytes, allocated_bytes: 0 }
+    }
+}
+
+/// What a reservation covers besides the copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpacePurpose {
+    /// Nothing: a replica or a `seed`. Only this purpose must leave the reserve.
+    Store,
+    /// Nothing: the user's share.
+    Share,
+    /// The plaintext, on the store's volume.
+    Fetch,
+    /// The plaintext, on another volume.
+    FetchToVolume { volume_id: u64, space: VolumeSpace },
+}
+
+/// Protects a copy from eviction, and holds the space of its plaintext, until it is given to `Replica::release_lease`.
+#[derive(Debug)]
+#[must_use]
+pub struct SpaceLease {
+    pub(super) file_id: FileId,
+    size_bytes: u64,
+    purpose: SpacePurpose,
+}
+
+/// A copy that may be deleted.
+pub(super) struct Candidate {
+    pub file_id: FileId,
+    pub size_bytes: u64,
+    /// It is the pin of a retracted file. It cannot be fetched again, so it goes only to restore the smallest reserve.
+    pub is_retained: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Volume {
+    total_bytes: u64,
+    /// The capacity without the reserved outputs. It is negative if other data has taken their space.
+    copy_capacity_bytes: i128,
+}
+
+impl Volume {
+    fn new(space: VolumeSpace, output_bytes: u64) -> Self {
+        let capacity_bytes = i128::from(space.free_bytes) + i128::from(space.allocated_bytes);
+        Self { total_bytes: space.total_bytes, copy_capacity_bytes: capacity_bytes - i128::from(output_bytes) }
+    }
+
+    fn get_min_reserve(self) -> u64 {
+        self.total_bytes / 100 * MIN_RESERVE_PERCENT
+    }
+
+    fn get_floor(self) -> u64 {
+        self.get_min_reserve().min(MAX_FLOOR_BYTES)
+    }
+
+    /// Returns the total size of copies that leaves `margin_bytes` free.
+    fn get_limit(self, margin_bytes: u64) -> u64 {
+        (self.copy_capacity_bytes - i128::from(margin_bytes)).clamp(0, u64::MAX.into()) as u64
+    }
+}
+
+pub(super) struct SpaceLedger {
+    quota_bytes: u64,
+    max_reserve_percent: u64,
+    volume: Volume,
+    copy_bytes: u64,
+    /// The reserved plaintext by volume ID. `None` is the store's volume.
+    output_bytes: BTreeMap<Option<u64>, u64>,
+}
+
+impl SpaceLedger {
+    pub fn new(quota_bytes: Option<u64>, space: VolumeSpace, copy_bytes: u64) -> Self {
+        Self {
+            quota_bytes: quota_bytes.unwrap_or(u64::MAX),
+            max_reserve_percent: MAX_RESERVE_PERCENT,
+            volume: Volume::new(space, 0),
+            copy_bytes,
+            output_bytes: BTreeMap::new(),
+        }
+    }
+
+    pub fn copy_bytes(&self) -> u64 {
+        self.copy_bytes
+    }
+
+    pub fn is_over_quota(&self) -> bool {
+        self.copy_bytes > self.quota_bytes
+    }
+
+    pub fn set_storage_role(&mut self, is_storage: bool) {
+        self.max_reserve_percent = if is_storage { MAX_STORAGE_RESERVE_PERCENT } else { MAX_RESERVE_PERCENT };
+    }
+
+    pub fn record_measurement(&mut self, space: VolumeSpace) {
+        self.volume = Volume::new(space, self.get_output_bytes(None));
+    }
+
+    pub fn add_copy(&mut self, size_bytes: u64) {
+        self.copy_bytes += size_bytes;
+    }
+
+    pub fn remove_copy(&mut self, size_bytes: u64) {
+        self.copy_bytes -= size_bytes;
+    }
+
+    /// [`Self::plan_reservation`] must have accepted the same arguments.
+    pub fn create_lease(&mut self, file_id: FileId, size_bytes: u64, purpose: SpacePurpose) -> SpaceLease {
+        if let Some(output_bytes) = self.find_output_bytes(purpose) {
+            *output_bytes += size_bytes;
+        }
+        self.volume = self.project_volume(size_bytes, purpose);
+        SpaceLease { file_id, size_bytes, purpose }
+    }
+
+    /// The output now counts as other data. The next measurement shows whether it was published.
+    pub fn release_lease(&mut self, lease: SpaceLease) {
+        if let Some(output_bytes) = self.find_output_bytes(lease.purpose) {
+            *output_bytes -= lease.size_bytes;
+        }
+    }
+
+    /// Returns the total size of copies above which cache is evicted and pins are handed over.
+    pub fn get_copy_limit(&self) -> u64 {
+        self.volume.get_limit(self.get_reserve(self.volume)).min(self.quota_bytes)
+    }
+
+    /// Returns the total size of copies up to which replicas are accepted.
+    pub fn get_admission_limit(&self) -> u64 {
+        self.volume.get_limit(self.get_admission_margin(self.volume)).min(self.quota_bytes)
+    }
+
+    /// Returns the copies to delete for a reservation, which includes the ciphertext if `is_new_copy`. Nothing is
+    /// evicted for a reservation that cannot fit. `list_candidates` returns the least valuable copy first.
+    pub fn plan_reservation(
+        &self,
+        size_bytes: u64,
+        is_new_copy: bool,
+        purpose: SpacePurpose,
+        list_candidates: impl FnOnce() -> Vec<Candidate>,
+    ) -> Result<Vec<FileId>, ReplicaError> {
+        if size_bytes > MAX_FILE_BYTES {
+            return Err(ReplicaError::FileTooLarge { size_bytes });
+        }
+        if let SpacePurpose::FetchToVolume { volume_id, space } = purpose {
+            let volume = Volume::new(space, self.get_output_bytes(Some(volume_id)));
+            let available_bytes = volume.get_limit(volume.get_floor());
+            if size_bytes > available_bytes {
+                return Err(ReplicaError::OutputVolumeFull { needed_bytes: size_bytes, available_bytes });
+            }
+        }
+        if !is_new_copy && purpose != SpacePurpose::Fetch {
+            return Ok(Vec::new());
+        }
+        let (volume, is_own_work) = (self.project_volume(size_bytes, purpose), purpose != SpacePurpose::Store);
+        let (new_bytes, margin_bytes) = (if is_new_copy { size_bytes } else { 0 }, self.get_admission_margin(volume));
+        // Another member must not be able to end a grace period by sharing large files.
+        let retained_limit = if is_own_work { volume.get_limit(volume.get_min_reserve()) } else { u64::MAX };
+        let cache_limit = volume.get_limit(margin_bytes).min(self.quota_bytes);
+        let (evictions, copy_bytes) =
+            select_evictions(self.copy_bytes + new_bytes, cache_limit, retained_limit, list_candidates);
+        if is_new_copy && copy_bytes > self.quota_bytes {
+            let (missing_bytes, quota_bytes) = (copy_bytes - self.quota_bytes, self.quota_bytes);
+            return Err(ReplicaError::QuotaExceeded { size_bytes, missing_bytes, quota_bytes });
+        }
+        let (kept_bytes, margin_bytes) =
+            (copy_bytes - new_bytes, if is_own_work { volume.get_floor() } else { margin_bytes });
+        let needed_bytes = new_bytes + if purpose == SpacePurpose::Fetch { size_bytes } else { 0 };
+        let available_bytes = self.volume.get_limit(margin_bytes).saturating_sub(kept_bytes);
+        if needed_bytes > available_bytes {
+            return Err(ReplicaError::VolumeFull { needed_bytes, available_bytes, margin_bytes });
+        }
+        Ok(evictions)
+    }
+
+    /// Returns the copies to delete because the quota was lowered or other data has grown.
+    pub fn plan_evictions(&self, list_candidates: impl FnOnce() -> Vec<Candidate>) -> Vec<FileId> {
+        let retained_limit = self.volume.get_limit(self.volume.get_min_reserve());
+        select_evictions(self.copy_bytes, self.get_copy_limit(), retained_limit, list_candidates).0
+    }
+
+    fn get_reserve(&self, volume: Volume) -> u64 {
+        (volume.get_limit(0) / 2).clamp(volume.get_min_reserve(), volume.total_bytes / 100 * self.max_reserve_percent)
+    }
+
+    fn get_admission_margin(&self, volume: Volume) -> u64 {
+        let reserve_bytes = self.get_reserve(volume);
+        reserve_bytes + reserve_bytes / HYSTERESIS_DIVISOR
+    }
+
+    /// Returns the store's volume after the plaintext of a reservation is written.
+    fn project_volume(&self, size_bytes: u64, purpose: SpacePurpose) -> Volume {
+        let output_bytes = if purpose == SpacePurpose::Fetch { size_bytes } else { 0 };
+        Volume { copy_capacity_bytes: self.volume.copy_capacity_bytes - i128::from(output_bytes), ..self.volume }
+    }
+
+    fn get_output_bytes(&self, volume_id: Option<u64>) -> u64 {
+        self.output_bytes.get(&volume_id).copied().unwrap_or(0)
+    }
+
+    fn find_output_bytes(&mut self, purpose: SpacePurpose) -> Option<&mut u64> {
+        let volume_id = match purpose {
+            SpacePurpose::Store | SpacePurpose::Share => return None,
+            SpacePurpose::Fetch => None,
+            SpacePurpose::FetchToVolume { volume_id, .. } => Some(volume_id),
+        };
+        Some(self.output_bytes.entry(volume_id).or_default())
+    }
+}
+
+/// Returns the candidates that bring `copy_bytes` down to their limit, and the bytes that remain.
+fn select_evictions(
+    mut copy_bytes: u64,
+    cache_limit: u64,
+    retained_limit: u64,
+    list_candidates: impl FnOnce() -> Vec<Candidate>,
+) -> (Vec<FileId>, u64) {
+    let mut evictions = Vec::new();
+    for candidate in (copy_bytes > cache_limit).then(list_candidates).unwrap_or_default() {
+        if copy_bytes > if candidate.is_retained { retained_limit } else { cache_limit } {
+            copy_bytes -= candidate.size_bytes;
+            evictions.push(candidate.file_id);
+        }
+    }
+    (evictions, copy_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE_ID: FileId = FileId::from_bytes([1; FileId::LENGTH]);
+
+    #[test]
+    fn reserve_is_proportional_from_small_volumes_to_large_ones() {
+        for unit_bytes in [1 << 20, 1 << 40] {
+            for (is_storage, free_percent, expected_percent) in
+                [(false, 100, 80), (false, 30, 15), (false, 10, 5), (false, 3, 1), (false, 1, 0), (true, 100, 95)]
+            {
+                let space =
+                    VolumeSpace { free_bytes: free_percent * unit_bytes, ..VolumeSpace::new_empty(100 * unit_bytes) };
+                let mut ledger = SpaceLedger::new(None, space, 0);
+                ledger.set_storage_role(is_storage);
+                assert_eq!(ledger.get_copy_limit(), expected_percent * unit_bytes, "{space:?}");
+            }
+        }
+        let unlimited = VolumeSpace { total_bytes: 0, free_bytes: u64::MAX, allocated_bytes: 1 };
+        assert_eq!(SpaceLedger::new(None, unlimited, 1).get_admission_limit(), u64::MAX);
+    }
+
+    #[test]
+    fn reserved_bytes_count_once_whether_or_not_they_are_allocated() {
+        for allocated_bytes in [0, 250, 600] {
+            let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 300);
+            let _lease = ledger.create_lease(FILE_ID, 300, SpacePurpose::Fetch);
+            ledger.record_measurement(VolumeSpace {
+                total_bytes: 1000,
+                free_bytes: 1000 - allocated_bytes,
+                allocated_bytes,
+            });
+            let expected = ReplicaError::VolumeFull { needed_bytes: 382, available_bytes: 380, margin_bytes: 20 };
+            assert_eq!(ledger.plan_reservation(191, true, SpacePurpose::Fetch, Vec::new), Err(expected));
+            assert_eq!(ledger.plan_reservation(190, true, SpacePurpose::Fetch, Vec::new), Ok(Vec::new()));
+        }
+    }
+
+    #[test]
+    fn concurrent_outputs_share_another_volume() {
+        let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1 << 40), 0);
+        let purpose = SpacePurpose::FetchToVolume { volume_id: 7, space: VolumeSpace::new_empty(1000) };
+        let lease = ledger.create_lease(FILE_ID, 600, purpose);
+        let expected = ReplicaError::OutputVolumeFull { needed_bytes: 600, available_bytes: 380 };
+        assert_eq!(ledger.plan_reservation(600, true, purpose, Vec::new), Err(expected));
+        ledger.release_lease(lease);
+        assert_eq!(ledger.plan_reservation(600, true, purpose, Vec::new), Ok(Vec::new()));
+    }
+}

@@ -1,0 +1,178 @@
+//! The reserve of a volume (I14), and commands that fail on a full disk.
+
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+use reelswarm_proto::durability::Operation;
+use reelswarm_proto::replica::{Command, Event, ReplicaError, SpacePurpose, VolumeSpace};
+
+use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT};
+use crate::handover::build_request;
+use crate::node::{DiskMode, StoredCopy};
+
+/// Reports a volume of 100 files, of which other data leaves `capacity_file_count`. Every copy is preallocated.
+pub fn set_capacity(cluster: &mut Cluster, index: usize, capacity_file_count: u64) {
+    let allocated_bytes = cluster.nodes[index].disk.copies.values().map(|copy| copy.size_bytes).sum();
+    let free_bytes = capacity_file_count * FILE_BYTES - allocated_bytes;
+    let space = VolumeSpace { total_bytes: 100 * FILE_BYTES, free_bytes, allocated_bytes };
+    cluster.send_event(index, Event::VolumeMeasured(space));
+    cluster.advance_clock(STEP * 2);
+}
+
+fn fetch_file(cluster: &mut Cluster, index: usize, file_id: FileId) -> Result<(), ReplicaError> {
+    let lease = cluster.reserve_space(index, file_id, FILE_BYTES, SpacePurpose::Fetch)?;
+    let copy =
+        StoredCopy { size_bytes: FILE_BYTES, completed_bytes: FILE_BYTES, is_committed: true, is_corrupt: false };
+    cluster.nodes[index].disk.copies.insert(file_id, copy);
+    cluster.send_event(index, Event::CopyCompleted { file_id, should_seed: true });
+    cluster.run_step();
+    cluster.get_process(index).replica.release_lease(lease);
+    Ok(())
+}
+
+fn list_presence<const N: usize>(cluster: &Cluster, index: usize, file_ids: [FileId; N]) -> [bool; N] {
+    file_ids.map(|file_id| cluster.nodes[index].disk.copies.contains_key(&file_id))
+}
+
+/// Returns `N` saved files, and the index of a node that has no copy of them.
+fn add_empty_node<const N: usize>(cluster: &mut Cluster) -> ([FileId; N], usize) {
+    let (file_ids, index) = ([(); N].map(|()| cluster.save_file(0).0), cluster.add_member("a"));
+    cluster.wait_until_converged();
+    (file_ids, index)
+}
+
+#[test]
+fn cache_gives_way_to_other_data_and_seeded_files_go_last_even_offline() {
+    let mut cluster = Cluster::new("aab", 1);
+    let (file_ids, index) = add_empty_node::<4>(&mut cluster);
+    cluster.seed_file(index, file_ids[0]);
+    file_ids[1..].iter().for_each(|&file_id| fetch_file(&mut cluster, index, file_id).unwrap());
+    set_capacity(&mut cluster, index, 6);
+    assert_eq!(list_presence(&cluster, index, file_ids), [true, false, true, true]);
+
+    cluster.wait_until_converged();
+    cluster.nodes[index].partition = 1;
+    cluster.start_node(index);
+    set_capacity(&mut cluster, index, 3);
+    cluster.wait_until(|cluster| list_presence(cluster, index, file_ids) == [true, false, false, false]);
+}
+
+#[test]
+fn garbage_collection_frees_fetched_files_and_keeps_seeded_ones_across_a_restart() {
+    let mut cluster = Cluster::new("aab", 2);
+    let (file_ids, index) = add_empty_node::<2>(&mut cluster);
+    cluster.seed_file(index, file_ids[0]);
+    file_ids.into_iter().for_each(|file_id| fetch_file(&mut cluster, index, file_id).unwrap());
+    cluster.reconfigure_nodes([index], |_| {});
+    cluster.run_command(index, Command::CollectGarbage).unwrap();
+    assert_eq!(list_presence(&cluster, index, file_ids), [true, false]);
+    cluster.wait_until(|cluster| !cluster.is_listed_seeder(0, index, file_ids[1]));
+}
+
+#[test]
+fn only_a_fetch_or_a_share_may_use_the_reserve() {
+    let mut cluster = Cluster::new("aab", 3);
+    let ([file_id], index) = add_empty_node(&mut cluster);
+    set_capacity(&mut cluster, index, 10);
+    for (purpose, max_file_count) in [(SpacePurpose::Store, 4), (SpacePurpose::Share, 8), (SpacePurpose::Fetch, 4)] {
+        let result = cluster.reserve_space(index, file_id, (max_file_count + 1) * FILE_BYTES, purpose);
+        assert!(matches!(result, Err(ReplicaError::VolumeFull { .. })), "{purpose:?}: {result:?}");
+        let lease = cluster.reserve_space(index, file_id, max_file_count * FILE_BYTES, purpose).unwrap();
+        cluster.get_process(index).replica.release_lease(lease);
+        cluster.run_command(index, Command::CollectGarbage).unwrap();
+    }
+}
+
+#[test]
+fn pins_are_handed_over_until_the_reserve_is_free_again() {
+    let mut cluster = Cluster::new("aab", 4);
+    let file_ids = [(); 4].map(|()| cluster.save_file(0).0);
+    assert_eq!(list_presence(&cluster, 2, file_ids), [true; 4]);
+    set_capacity(&mut cluster, 2, 5);
+    cluster.wait_until(|cluster| {
+        assert!(file_ids.iter().all(|&file_id| cluster.list_pinners(file_id).len() >= 2));
+        cluster.nodes[2].disk.copies.len() == 2
+    });
+    assert_eq!(cluster.save_file(0).1, 1);
+    cluster.advance_clock(TIMEOUT);
+    assert_eq!(cluster.nodes[2].disk.copies.len(), 2);
+}
+
+#[test]
+fn handovers_stop_when_a_lowered_quota_is_raised() {
+    let mut cluster = Cluster::new("aab", 5);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.stop_node(1);
+    cluster.reconfigure_nodes([replica], |node| node.settings.quota_bytes = Some(0));
+    cluster.advance_clock(Duration::from_secs(5));
+    cluster.reconfigure_nodes([replica, 1], |node| node.settings.quota_bytes = None);
+    cluster.advance_clock(2 * TIMEOUT);
+    assert_eq!(cluster.list_pinners(file_id), [0, replica]);
+    assert_eq!(cluster.nodes[1].started_fetch_count, 0);
+}
+
+#[test]
+fn preallocated_replicas_count_once_and_yield_to_other_data() {
+    let mut cluster = Cluster::new("aab", 6);
+    let (file_ids, index) = add_empty_node::<3>(&mut cluster);
+    cluster.nodes[index].fetch_bytes_per_second = 1000;
+    for (capacity_file_count, expected) in [(5, [true, true, false]), (3, [false, true, false])] {
+        for file_id in file_ids {
+            set_capacity(&mut cluster, index, capacity_file_count);
+            cluster.send_event(index, build_request(&cluster, file_id, Operation::Store));
+            cluster.advance_clock(STEP * 10);
+        }
+        assert_eq!(list_presence(&cluster, index, file_ids), expected);
+    }
+}
+
+#[test]
+fn retracted_pins_end_early_only_on_a_nearly_full_volume_and_never_for_a_replica() {
+    let mut cluster = Cluster::new("aab", 7);
+    let file_ids = [(); 3].map(|()| cluster.save_file(0).0);
+    for file_id in file_ids.into_iter().rev() {
+        cluster.run_command(0, Command::Retract(file_id)).unwrap();
+        cluster.wait_until_converged();
+    }
+    set_capacity(&mut cluster, 2, 5);
+    let (live_id, replica) = cluster.save_file(0);
+    assert_eq!((replica, list_presence(&cluster, 2, file_ids)), (1, [true; 3]));
+    set_capacity(&mut cluster, 2, 4);
+    assert_eq!(list_presence(&cluster, 2, file_ids), [true, true, false]);
+    fetch_file(&mut cluster, 2, live_id).unwrap();
+    assert_eq!(list_presence(&cluster, 2, file_ids), [false; 3]);
+}
+
+#[test]
+fn partial_copy_outlives_a_full_volume_for_an_hour() {
+    let mut cluster = Cluster::new("a", 8);
+    let file_id = FileId::from_bytes([1; FileId::LENGTH]);
+    let lease = cluster.reserve_space(0, file_id, FILE_BYTES, SpacePurpose::Fetch).unwrap();
+    cluster.nodes[0].disk.copies.insert(file_id, StoredCopy { size_bytes: FILE_BYTES, ..StoredCopy::default() });
+    cluster.get_process(0).replica.release_lease(lease);
+    for (delay, is_expected) in [(Duration::from_mins(59), true), (Duration::from_mins(2), false)] {
+        cluster.now += delay;
+        set_capacity(&mut cluster, 0, 1);
+        assert_eq!(list_presence(&cluster, 0, [file_id]), [is_expected]);
+    }
+}
+
+#[test]
+fn seed_unseed_and_drain_that_fail_have_no_later_effect() {
+    let mut cluster = Cluster::new("aab", 9);
+    let (file_id, replica) = cluster.save_file(0);
+    for (index, command) in
+        [(1, Command::Seed(file_id)), (0, Command::Unseed(file_id)), (replica, Command::SetDraining(true))]
+    {
+        cluster.nodes[index].disk_mode = DiskMode::Full;
+        let result = cluster.run_command(index, command);
+        assert!(matches!(result, Err(ReplicaError::WriteFailed { .. })), "{result:?}");
+        cluster.nodes[index].disk_mode = DiskMode::Healthy;
+        cluster.advance_clock(TIMEOUT / 2);
+        cluster.start_node(index);
+        cluster.advance_clock(TIMEOUT / 2);
+        assert_eq!([0, 1].map(|seeder| cluster.is_listed_seeder(replica, seeder, file_id)), [true, false]);
+        assert_eq!(cluster.list_pinners(file_id), [0, replica]);
+        assert!(!cluster.get_replica(index).get_storage_status().is_draining);
+    }
+}

@@ -1,0 +1,62 @@
+//! Measures a volume together with the part of it that the copies and staged outputs occupy.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use reelswarm_crypto::FileId;
+
+use crate::error::Result;
+use crate::output::StagedOutput;
+use crate::platform;
+
+#[derive(Clone, Copy, Debug)]
+pub struct VolumeUsage {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+    /// The blocks of the copies and staged outputs, each up to its plaintext size. Their metadata counts as other data.
+    pub allocated_bytes: u64,
+}
+
+/// The files on one volume. Its lock is held while one is created or deleted, so a measurement counts each block once.
+#[derive(Default)]
+pub(super) struct Allocations {
+    /// The plaintext size and the allocated bytes of each copy.
+    copies: HashMap<FileId, (u64, u64)>,
+    outputs: Vec<Weak<StagedOutput>>,
+}
+
+impl Allocations {
+    pub fn register_copy(&mut self, file_id: FileId, size_bytes: u64) {
+        self.copies.insert(file_id, (size_bytes, 0));
+    }
+
+    pub fn remove_copy(&mut self, file_id: FileId) {
+        self.copies.remove(&file_id);
+    }
+
+    pub fn register_output(&mut self, output: &Arc<StagedOutput>) {
+        self.outputs.retain(|output| output.strong_count() > 0);
+        self.outputs.push(Arc::downgrade(output));
+    }
+
+    /// Inspects only the copies that were not fully allocated at the last measurement.
+    pub fn measure_volume(
+        &mut self,
+        directory: &Path,
+        get_copy_path: impl Fn(FileId) -> PathBuf,
+    ) -> Result<VolumeUsage> {
+        let mut allocated_bytes = 0;
+        for (&file_id, (size_bytes, copy_bytes)) in &mut self.copies {
+            if copy_bytes < size_bytes {
+                *copy_bytes = platform::get_allocated_bytes(fs::metadata(get_copy_path(file_id))).min(*size_bytes);
+            }
+            allocated_bytes += *copy_bytes;
+        }
+        let outputs: Vec<_> = self.outputs.iter().filter_map(Weak::upgrade).collect();
+        allocated_bytes += outputs.iter().map(|output| output.count_allocated_bytes()).sum::<u64>();
+        let (total_bytes, free_bytes) = platform::read_volume_size(directory)?;
+        Ok(VolumeUsage { total_bytes, free_bytes, allocated_bytes })
+    }
+}
