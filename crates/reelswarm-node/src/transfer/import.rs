@@ -1,6 +1,7 @@
 //! Adds pieces that arrive outside the swarm to an otherwise ordinary fetch.
 
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout, Signature};
+use reelswarm_proto::replica::SpacePurpose;
 use reelswarm_store::PooledBuffer;
 
 use super::piece_io::{ReceivedPiece, store_pieces};
@@ -22,7 +23,7 @@ impl Transfers {
     /// Reserves the space for the whole copy.
     pub async fn start_import(&self, file_id: FileId, size_bytes: u64) -> Result<CopyImport, NodeError> {
         let (store, layout) = (self.context.store.clone(), PieceLayout::new(size_bytes).map_err(NodeError::other)?);
-        let lease = self.context.control.reserve_space(file_id, size_bytes).await?;
+        let lease = self.context.control.reserve_space(file_id, size_bytes, SpacePurpose::Store).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
         let present_indexes = copy.list_present_pieces().into_iter();
         let next_index = present_indexes.zip(0..).take_while(|(index, expected)| index == expected).count() as u32;
