@@ -13,7 +13,7 @@ use crate::error::{ErrorKind, NodeError};
 
 /// Only the owner may enter the directory, which also protects the API socket inside it.
 const DIRECTORY_MODE: u32 = 0o700;
-const FILE_MODE: u32 = 0o600;
+pub(crate) const FILE_MODE: u32 = 0o600;
 
 /// The directory that holds one device of one group.
 #[derive(Clone, Debug)]

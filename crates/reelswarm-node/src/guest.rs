@@ -3,7 +3,7 @@
 use std::io;
 
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
-use reelswarm_log::{GroupId, Invitation, JoinRequest};
+use reelswarm_log::{GroupId, Invitation, JoinRequest, TokenId};
 use serde::{Deserialize, Serialize};
 
 use crate::contacts::EntryList;
@@ -39,6 +39,8 @@ pub(crate) enum GuestMessage {
     QueryCopies(Vec<FileId>),
     /// The reply proves that the sender's removal was undone, or is empty.
     QueryReinstatement,
+    /// Only for current devices. The reply is the admission chain of the device that used the token, or empty.
+    FindRedeemer(TokenId),
 }
 
 impl Record for GuestMessage {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use reelswarm_crypto::{AgreementKey, SigningKey};
+use reelswarm_crypto::{AgreementKey, DeviceId, SigningKey};
 use reelswarm_log::{GroupId, Log};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
@@ -11,6 +11,8 @@ use crate::contacts::EntryList;
 use crate::data_directory::{DataDirectory, create_private_file, describe_io_error, read_optional_file};
 use crate::error::NodeError;
 use crate::record::Record;
+
+const MAX_ROOT_KEY_FILE_BYTES: u64 = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct Secret([u8; 32]);
@@ -86,10 +88,26 @@ pub(crate) fn encode_root_key(root_key: &SigningKey) -> Zeroizing<String> {
 
 /// Returns `None` if `path` does not exist.
 pub(crate) fn read_root_key(path: &Path) -> Result<Option<SigningKey>, NodeError> {
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file() || metadata.len() > MAX_ROOT_KEY_FILE_BYTES) {
+        return Err(NodeError::other(format!(
+            "{} is not a valid root key: expected a regular file of at most {MAX_ROOT_KEY_FILE_BYTES} bytes",
+            path.display()
+        )));
+    }
     let Some(content) = read_optional_file(path)?.map(Zeroizing::new) else { return Ok(None) };
     let RootKeyRecord(secret) = RootKeyRecord::decode_text(&String::from_utf8_lossy(&content))
         .map_err(|error| NodeError::other(format!("{} is not a valid root key: {error}", path.display())))?;
     Ok(Some(SigningKey::from_secret(secret.0)))
+}
+
+/// Fails unless `path` holds the key whose public half is `root_id`.
+pub(crate) fn read_group_root_key(path: &Path, root_id: Option<DeviceId>) -> Result<SigningKey, NodeError> {
+    let root_key =
+        read_root_key(path)?.ok_or_else(|| NodeError::other(format!("{} does not exist", path.display())))?;
+    if root_id != Some(root_key.device_id()) {
+        return Err(NodeError::other(format!("{} is the root key of another group", path.display())));
+    }
+    Ok(root_key)
 }
 
 #[cfg(test)]

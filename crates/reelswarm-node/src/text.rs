@@ -17,6 +17,22 @@ pub(crate) fn fold_text(text: &str) -> String {
     uppercase.map(|character| character.to_ascii_lowercase()).collect()
 }
 
+/// Maps member names that differ only in case, Unicode normalization, spacing or invisible characters to one string.
+pub fn fold_member_name(name: &str) -> String {
+    let is_visible = |character: &char| character.is_whitespace() || !is_invisible_character(*character);
+    let visible_name: String = name.chars().filter(is_visible).collect();
+    fold_text(&visible_name).split_whitespace().collect::<Vec<_>>().join(" ")
+}
+
+/// Control characters, the blank Braille pattern, and Unicode's `Default_Ignorable_Code_Point`.
+fn is_invisible_character(character: char) -> bool {
+    character.is_control()
+        || matches!(u32::from(character),
+            0xad | 0x34f | 0x61c | 0x115f..=0x1160 | 0x17b4..=0x17b5 | 0x180b..=0x180f | 0x200b..=0x200f
+            | 0x202a..=0x202e | 0x2060..=0x206f | 0x2800 | 0x3164 | 0xfe00..=0xfe0f | 0xfeff | 0xffa0
+            | 0xfff0..=0xfff8 | 0x1bca0..=0x1bca3 | 0x1d173..=0x1d17a | 0xe0000..=0xe0fff)
+}
+
 /// Whether `character` could move the cursor, change colors, or reorder a line and so disguise an extension.
 pub fn is_unsafe_character(character: char) -> bool {
     character.is_control()

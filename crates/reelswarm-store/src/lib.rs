@@ -29,5 +29,5 @@ pub use fingerprint::{Fingerprint, compute_fingerprint};
 pub use mhl::{compute_media_fingerprint, write_mhl_manifest};
 pub use output::{StagedOutput, WriteOutcome};
 pub use pieces::{CopySummary, PieceStore, StoredCopy, VolumeUsage};
-pub use platform::{limit_unsent_bytes, read_volume_size, set_receive_threshold};
+pub use platform::{limit_unsent_bytes, read_volume_size, set_receive_threshold, sync_file};
 pub use source::Source;

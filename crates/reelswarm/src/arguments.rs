@@ -46,6 +46,9 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         network: NetworkArguments,
+        /// Write the root key to this new file, on a removable drive, instead of the data directory
+        #[arg(long, value_name = "PATH", value_parser = build_path_parser())]
+        root_key: Option<LocalPath>,
     },
     /// Join a group with an invitation token
     Join {
@@ -142,7 +145,12 @@ pub enum ClientCommand {
     /// List the shares that are hidden because their sharer was removed
     Voided,
     /// Make a voided share live again
-    Restore(FileSelector),
+    Restore {
+        #[command(flatten)]
+        selector: FileSelector,
+        #[command(flatten)]
+        root_key: RootKeyArguments,
+    },
     /// List the files that have too few pinned copies
     AtRisk,
     /// Hand every pinned copy to other devices, before retiring this machine
@@ -338,6 +346,15 @@ pub struct InviteArguments {
     /// The lifetime of the token, such as 3600 or 12h [default: 7d]
     #[arg(long, alias = "expires", value_name = "SECONDS", value_parser = parse_seconds)]
     pub expires_in: Option<Seconds>,
+    #[command(flatten)]
+    pub root_key: RootKeyArguments,
+}
+
+#[derive(Args)]
+pub struct RootKeyArguments {
+    /// Read the root key from this file, without storing it on this device
+    #[arg(long = "root-key", value_name = "PATH", value_parser = build_path_parser())]
+    pub path: Option<LocalPath>,
 }
 
 #[derive(Args)]
@@ -348,6 +365,8 @@ pub struct RemoveArguments {
     /// Remove only this device
     #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     pub device: Option<String>,
+    #[command(flatten)]
+    pub root_key: RootKeyArguments,
     /// Remove the member even if its devices hold every copy of a file
     #[arg(long)]
     pub force: bool,

@@ -235,6 +235,8 @@ pub struct ListMembers {}
 pub struct CreateInvitation {
     pub invitee: Invitee,
     pub lifetime_seconds: Option<Seconds>,
+    /// The file of the root key, if the data directory does not have it.
+    pub root_key_path: Option<LocalPath>,
 }
 
 /// Removes `device` if it is present, and otherwise every device of `member`.
@@ -246,6 +248,13 @@ pub struct RemoveMember {
     /// Removes a member even if its devices hold every copy of a file.
     #[serde(default)]
     pub is_forced: bool,
+    /// The file of the root key, if the data directory does not have it.
+    pub root_key_path: Option<LocalPath>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RemovalReply {
+    pub warnings: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -256,6 +265,8 @@ pub struct ListVoidedFiles {}
 #[serde(deny_unknown_fields)]
 pub struct RestoreFile {
     pub file: String,
+    /// The file of the root key, if the data directory does not have it.
+    pub root_key_path: Option<LocalPath>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

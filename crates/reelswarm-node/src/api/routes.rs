@@ -92,7 +92,7 @@ define_routes! {
     POST "/v1/recover"       RecoverFile      => FetchedFile,               storage::recover_file;
     GET  "/v1/members"       ListMembers      => MemberList,                membership::list_members;
     POST "/v1/invite"        CreateInvitation => Invitation,                membership::create_invitation;
-    POST "/v1/remove"        RemoveMember     => EmptyReply,                membership::remove_member;
+    POST "/v1/remove"        RemoveMember     => RemovalReply,              membership::remove_member;
     GET  "/v1/voided"        ListVoidedFiles  => FileList<FileSummary>,     membership::list_voided_files;
     POST "/v1/restore"       RestoreFile      => FileReference,             membership::restore_file;
     POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page;

@@ -1,6 +1,9 @@
 //! The filters of a file listing.
 
+use std::collections::HashSet;
 use std::ops::RangeInclusive;
+
+use reelswarm_crypto::DeviceId;
 
 use super::messages::ListFiles;
 use crate::control::FileAttributes;
@@ -9,7 +12,7 @@ use crate::text::fold_text;
 /// All text is stored folded.
 pub(super) struct FileFilter {
     words: Vec<String>,
-    sharer: Option<String>,
+    sharer_devices: Option<HashSet<DeviceId>>,
     tag: Option<String>,
     size_bytes: RangeInclusive<u64>,
     shared_at: RangeInclusive<u64>,
@@ -17,10 +20,11 @@ pub(super) struct FileFilter {
 }
 
 impl FileFilter {
-    pub(super) fn new(request: &ListFiles) -> Self {
+    /// `sharer_devices` are the devices of `request.sharer`.
+    pub(super) fn new(request: &ListFiles, sharer_devices: Option<HashSet<DeviceId>>) -> Self {
         Self {
             words: request.search.iter().flat_map(|search| search.split_whitespace()).map(fold_text).collect(),
-            sharer: request.sharer.as_deref().map(fold_text),
+            sharer_devices,
             tag: request.tag.as_deref().map(str::trim).map(fold_text),
             size_bytes: request.min_size_bytes.unwrap_or(0)..=request.max_size_bytes.unwrap_or(u64::MAX),
             shared_at: request.min_shared_at.unwrap_or(0)..=request.max_shared_at.unwrap_or(u64::MAX),
@@ -32,7 +36,7 @@ impl FileFilter {
         self.size_bytes.contains(&file.size_bytes)
             && self.shared_at.contains(&file.shared_at)
             && self.is_held.is_none_or(|is_held| is_held == (file.is_held)())
-            && self.sharer.as_ref().is_none_or(|sharer| *sharer == fold_text(file.sharer))
+            && self.sharer_devices.as_ref().is_none_or(|device_ids| device_ids.contains(&file.sharing_device))
             && self.tag.as_ref().is_none_or(|expected| file.tags.iter().any(|tag| *expected == fold_text(tag)))
             && self.is_name_match(file.name)
     }
@@ -51,10 +55,10 @@ mod tests {
     use super::*;
 
     fn is_match(query: &str, name: &str) -> bool {
-        let tags = ["Dailies"];
+        let (tags, sharing_device) = (["Dailies"], DeviceId::from_bytes([1; 32]));
         let file =
-            FileAttributes { name, sharer: "Zoë", size_bytes: 10, tags: &tags, shared_at: 50, is_held: &|| false };
-        FileFilter::new(&serde_urlencoded::from_str(query).unwrap()).is_match(&file)
+            FileAttributes { name, sharing_device, size_bytes: 10, tags: &tags, shared_at: 50, is_held: &|| false };
+        FileFilter::new(&serde_urlencoded::from_str(query).unwrap(), None).is_match(&file)
     }
 
     #[test]
@@ -71,7 +75,6 @@ mod tests {
     fn every_filter_must_match() {
         let cases = [
             ("search=mov+reel", "search=mov+wav"),
-            ("sharer=ZOË", "sharer=zo"),
             ("tag=dailies", "tag=final"),
             ("min_size_bytes=10", "min_size_bytes=11"),
             ("max_size_bytes=10", "max_size_bytes=9"),

@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::{DeviceInfo, JoinRequest};
-use reelswarm_proto::replica::{Command, Event};
+use reelswarm_log::DeviceInfo;
+use reelswarm_proto::replica::Event;
 use reelswarm_proto::sync::Presence;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet};
@@ -18,7 +18,7 @@ use super::Control;
 use crate::blocking::run_blocking;
 use crate::contacts::{ContactSelector, EntryList, list_credentials};
 use crate::error::{ErrorKind, NodeError};
-use crate::guest::{GuestMessage, GuestReply, TokenSecret};
+use crate::guest::{GuestMessage, GuestReply};
 use crate::record::Record;
 use crate::transport::{GuestRequest, PeerDirectory};
 
@@ -71,6 +71,7 @@ impl Control {
                 Ok(self.select_join_contacts(peer, &site))
             }
             GuestMessage::Join { .. } => Err(refuse_guest("the join request names another device than the connection")),
+            GuestMessage::FindRedeemer(token_id) => self.find_redeemer_chain(peer, token_id),
             GuestMessage::Present(entries) => self.accept_credentials(peer, entries).await,
             GuestMessage::Ping => Ok(EntryList::default()),
             GuestMessage::QueryCopies(_) => Err(refuse_guest("only current devices exchange their holdings")),
@@ -80,15 +81,6 @@ impl Control {
                 Ok(proof.into_iter().flatten().collect())
             }
         }
-    }
-
-    async fn admit_joiner(&self, secret: &TokenSecret, request: JoinRequest) -> Result<(), NodeError> {
-        // The token is bound to the joiner on disk first, so that no crash lets it admit a second device.
-        let token_id = Some(self.redeem_invitation(secret, &request).await?);
-        let device_id = request.device_id;
-        self.run_command(Command::Admit { request, token_id, root_key: self.load_root_key().await }).await?;
-        tracing::info!(%device_id, "admitted a device");
-        Ok(())
     }
 
     fn select_join_contacts(&self, joiner: DeviceId, site: &str) -> EntryList {

@@ -1,6 +1,7 @@
 //! Queries and commands about the group's files.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -265,12 +266,12 @@ impl Control {
     }
 
     /// Makes the voided file with the name or ID prefix `selector` live again.
-    pub async fn restore_file(&self, selector: &str) -> Result<FileId, NodeError> {
+    pub async fn restore_file(&self, selector: &str, root_key_path: Option<&Path>) -> Result<FileId, NodeError> {
         self.wait_until_synced().await;
         let files = self.list_voided_files();
         let candidates = files.iter().map(|file| (file.file_id, Some(file.name.as_str())));
         let file_id = select_candidate(candidates, selector, &VOIDED_FILES)?;
-        self.run_command(Command::RestoreShare { file_id, root_key: self.load_root_key().await }).await?;
+        self.run_command(Command::RestoreShare { file_id, root_key: self.load_root_key(root_key_path).await? }).await?;
         Ok(file_id)
     }
 }

@@ -15,7 +15,7 @@ use super::{Control, FileSummary};
 /// What the filter of a listing can read.
 pub struct FileAttributes<'a> {
     pub name: &'a str,
-    pub sharer: &'a str,
+    pub sharing_device: DeviceId,
     pub size_bytes: u64,
     pub tags: &'a [&'a str],
     pub shared_at: u64,
@@ -86,7 +86,7 @@ impl Control {
         let files = snapshot.iter_file_views(is_included).filter(|FileMatch { view: file, .. }| {
             is_match(&FileAttributes {
                 name: file.name,
-                sharer: member_names.get(&file.file_id.device()).map_or("", String::as_str),
+                sharing_device: file.file_id.device(),
                 size_bytes: file.size_bytes,
                 tags: &file.tags,
                 shared_at: file.shared_at_unix_seconds,

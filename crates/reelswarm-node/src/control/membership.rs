@@ -1,20 +1,18 @@
 //! Queries and commands about members and their devices.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::path::Path;
 
-use reelswarm_crypto::{DeviceId, SigningKey};
+use reelswarm_crypto::DeviceId;
 use reelswarm_log::{Device, DeviceInfo, Member, RemovalTarget, Role};
 use reelswarm_proto::replica::Command;
 
+use super::root_key::list_root_key_warnings;
 use super::selector::{CandidateKind, select_candidate};
 use super::{Control, DeviceSummary, MemberSummary};
-use crate::blocking::run_blocking;
 use crate::error::{ErrorKind, NodeError};
-use crate::identity::read_root_key;
 
-const MEMBERS: CandidateKind = CandidateKind { noun: "member", list_command: "members", error_kind: ErrorKind::Other };
-const DEVICES: CandidateKind = CandidateKind { noun: "device", ..MEMBERS };
+const DEVICES: CandidateKind = CandidateKind { noun: "device", list_command: "members", error_kind: ErrorKind::Other };
 
 impl Control {
     pub fn get_site(&self, device_id: DeviceId) -> Option<String> {
@@ -49,17 +47,17 @@ impl Control {
     }
 
     /// Removes the member with the name or ID prefix `member`, or only the device with the ID prefix `device`.
-    /// `is_forced` skips [`Self::check_removal`].
+    /// `is_forced` skips [`Self::check_removal`]. Returns warnings for the admin.
     pub async fn remove_member(
         &self,
         member: Option<&str>,
         device: Option<&str>,
         is_forced: bool,
-    ) -> Result<(), NodeError> {
+        root_key_path: Option<&Path>,
+    ) -> Result<Vec<String>, NodeError> {
         self.wait_until_synced().await;
         let mut members = self.lock_replica().log().list_members();
-        let candidates = members.iter().map(|member| (member.member_id, Some(member.name.as_str())));
-        let member_id = member.map(|selector| select_candidate(candidates, selector, &MEMBERS)).transpose()?;
+        let member_id = member.map(|selector| self.resolve_member(selector)).transpose()?;
         members.retain(|member| member_id.is_none_or(|member_id| member.member_id == member_id));
         let mut device_ids: Vec<_> = members.into_iter().flat_map(|member| member.devices).collect();
         let mut target = member_id.map(RemovalTarget::Member);
@@ -73,19 +71,13 @@ impl Control {
             let message = "a device cannot remove itself; run the command on another admin's device";
             return Err(NodeError::new(ErrorKind::NotPermitted, message));
         }
+        let root_key = self.load_root_key(root_key_path).await?;
         if !is_forced {
-            self.check_removal(&BTreeSet::from_iter(device_ids)).await?;
+            self.check_removal(&BTreeSet::from_iter(device_ids.clone())).await?;
         }
-        self.run_command(Command::Remove { target, root_key: self.load_root_key().await }).await?;
+        self.run_command(Command::Remove { target, root_key }).await?;
         tracing::info!(%target, "removed from the group");
-        Ok(())
-    }
-
-    /// An unreadable root key must not block the commands that do not need it.
-    pub(super) async fn load_root_key(&self) -> Option<Arc<SigningKey>> {
-        let path = self.0.directory.root_key_path();
-        let result = run_blocking(move || read_root_key(&path)).await;
-        result.inspect_err(|error| tracing::warn!(%error, "ignoring the root key")).ok()?.map(Arc::new)
+        Ok(list_root_key_warnings(self.lock_replica().log(), device_ids))
     }
 }
 

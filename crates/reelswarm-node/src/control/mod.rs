@@ -17,9 +17,11 @@ mod key_holders;
 mod key_survey;
 mod listing;
 mod maintenance;
+mod member_names;
 mod membership;
 mod reinstatement;
 mod removal_check;
+mod root_key;
 mod selector;
 mod startup;
 mod storage;
@@ -91,6 +93,8 @@ struct Shared {
     /// The ctime of each copy when this process last hashed all of its pieces.
     verified_change_times: Mutex<HashMap<FileId, (i64, i64)>>,
     invitations: Mutex<InvitationTable>,
+    /// Held from the last check of a token until its admission is in the log.
+    admission_lock: tokio::sync::Mutex<()>,
     /// Why the piece store was unusable at its last check.
     store_error: Mutex<Option<String>>,
 }
@@ -139,6 +143,7 @@ impl Control {
             group_id: self.0.group_id.to_string(),
             group_name: log.group_name().unwrap_or_default().to_owned(),
             member: device.member_name.to_owned(),
+            member_id: device.member_id.to_string(),
             device_id: device.device_id,
             site: self.0.device_info.site.clone(),
             is_admin: device.is_current && device.role == Role::Admin,

@@ -78,6 +78,7 @@ impl Control {
             pending_deletions: watch::Sender::default(),
             verified_change_times: Mutex::default(),
             invitations: Mutex::new(invitations),
+            admission_lock: tokio::sync::Mutex::default(),
             store_error: Mutex::default(),
         }));
         // The configuration is validated, and the replica retries the write by itself.

@@ -21,6 +21,7 @@ pub struct NodeStatus {
     pub group_id: String,
     pub group_name: String,
     pub member: String,
+    pub member_id: String,
     pub device_id: DeviceId,
     pub site: String,
     pub is_admin: bool,

@@ -9,6 +9,7 @@ mod root_key;
 mod tests;
 
 use std::net::SocketAddr;
+use std::path::Path;
 
 use reelswarm_crypto::{AgreementKey, DeviceId, SigningKey};
 use reelswarm_log::{Keyring, Log, create_group};
@@ -40,12 +41,13 @@ pub struct Enrollment {
     pub device_id: DeviceId,
 }
 
-/// Creates a group whose only device is an admin and holds the root key.
+/// Creates a group whose only device is an admin. Writes the root key to `root_key_path`, or else into `directory`.
 pub fn init_group(
     directory: &DataDirectory,
     group_name: &str,
     member_name: &str,
     network: &NetworkOptions,
+    root_key_path: Option<&Path>,
 ) -> Result<Enrollment, NodeError> {
     let setup = PendingSetup::begin(directory, network, &[])?;
     let rng = &mut rand::rng();
@@ -53,7 +55,10 @@ pub fn init_group(
     let keyring = Keyring::new(setup.signing_key.device_id(), setup.agreement_key.clone());
     let (group_id, entries) =
         create_group(&root_key, &setup.signing_key, &keyring, group_name.trim(), member_name.trim(), rng)?;
-    root_key::save_root_key(directory, &root_key)?;
+    match root_key_path {
+        Some(path) => root_key::export_root_key(directory, &root_key, path)?,
+        None => root_key::save_root_key(directory, &root_key)?,
+    }
     setup.commit(&Log::load(group_id, entries))
 }
 

@@ -12,7 +12,7 @@ fn build_options(listen: &str) -> NetworkOptions {
 }
 
 fn init_test_group(directory: &DataDirectory) -> Result<Enrollment, NodeError> {
-    init_group(directory, "valmora", "ana", &build_options("127.0.0.1:7400"))
+    init_group(directory, "valmora", "ana", &build_options("127.0.0.1:7400"), None)
 }
 
 fn create_directory() -> (TempDir, DataDirectory) {
@@ -62,11 +62,11 @@ fn interrupted_setup_keeps_its_keys_and_can_be_repeated() {
 fn wildcard_listen_address_needs_an_advertised_address() {
     let (_root, directory) = create_directory();
     let mut options = build_options("0.0.0.0:7400");
-    let error = init_group(&directory, "valmora", "ana", &options).unwrap_err();
+    let error = init_group(&directory, "valmora", "ana", &options, None).unwrap_err();
     assert!(error.kind == ErrorKind::Usage && error.message.contains("--advertise"), "{error}");
     assert!(!directory.path().exists());
     options.advertise = Some("127.0.0.1".into());
-    init_group(&directory, "valmora", "ana", &options).unwrap();
+    init_group(&directory, "valmora", "ana", &options, None).unwrap();
 }
 
 #[test]
@@ -75,7 +75,11 @@ fn root_key_backup_never_overwrites_and_fits_only_its_group() {
     init_test_group(&directory).and(init_test_group(&other_directory)).unwrap();
     let (key_path, backup_path) = (directory.root_key_path(), root.path().join("backup"));
     let original = fs::read(&key_path).unwrap();
-    assert_eq!(back_up_root_key(&directory, &key_path, true).unwrap_err().kind, ErrorKind::OutputExists);
+    assert_eq!(back_up_root_key(&directory, &key_path, true).unwrap_err().kind, ErrorKind::Usage);
+    assert_eq!(
+        back_up_root_key(&directory, &other_directory.root_key_path(), true).unwrap_err().kind,
+        ErrorKind::OutputExists
+    );
     back_up_root_key(&directory, &backup_path, true).unwrap();
     assert!(!key_path.exists());
     assert_eq!(get_mode(&backup_path), 0o600);

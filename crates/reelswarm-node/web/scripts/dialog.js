@@ -34,6 +34,6 @@ export function openDialog({ title, content, submitLabel, onSubmit, isDestructiv
   dialog.showModal();
 }
 
-export function openConfirmation({ explanation, ...options }) {
-  openDialog({ content: createHint(explanation), isDestructive: true, ...options });
+export function openConfirmation({ explanation, fields = [], ...options }) {
+  openDialog({ content: [createHint(explanation), ...fields], isDestructive: true, ...options });
 }

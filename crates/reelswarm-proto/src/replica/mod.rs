@@ -51,6 +51,7 @@ struct Core {
     log: Log,
     synchronizer: Synchronizer,
     has_reconciled: bool,
+    has_reconciled_since_resume: bool,
     /// Why this device issues no receipts at present.
     refusal: Option<Refusal>,
     now: Duration,
@@ -117,6 +118,7 @@ impl Replica {
             log: stored.log,
             synchronizer,
             has_reconciled: false,
+            has_reconciled_since_resume: false,
             refusal: Some(Refusal::Syncing),
             now,
             sync_time: now,
@@ -279,6 +281,9 @@ impl Replica {
     fn update_device_state(&mut self) {
         let sync_state = self.get_sync_state();
         self.core.has_reconciled |= sync_state == SyncState::Ready;
+        if sync_state != SyncState::Isolated {
+            self.core.has_reconciled_since_resume = sync_state == SyncState::Ready;
+        }
         self.registers.expire_conflicts(self.core.now);
         let refusal =
             if !self.core.has_reconciled || !self.core.log.is_current(self.core.device_id) || self.is_removed() {

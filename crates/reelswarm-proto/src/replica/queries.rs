@@ -33,6 +33,11 @@ impl Replica {
         self.core.has_reconciled
     }
 
+    /// As [`Self::has_reconciled`], but false again after a suspension, until the next reconciliation.
+    pub fn has_reconciled_since_resume(&self) -> bool {
+        self.core.has_reconciled_since_resume
+    }
+
     pub fn is_removed(&self) -> bool {
         self.core.log.is_removed(self.core.device_id) || self.core.log.is_finalized(self.core.device_id)
     }

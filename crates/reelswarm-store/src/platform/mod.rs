@@ -71,7 +71,7 @@ pub(crate) fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()>
 }
 
 /// Makes `file` survive power loss, including a flush of the drive's cache.
-pub(crate) fn sync_file(file: &File) -> io::Result<()> {
+pub fn sync_file(file: &File) -> io::Result<()> {
     fail_if_injected!(Sync);
     system::sync_file(file)
 }

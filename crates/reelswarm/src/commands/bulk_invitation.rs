@@ -5,6 +5,7 @@ use std::path::Path;
 
 use reelswarm_node::api::messages::{CreateInvitation, ListMembers, Seconds};
 use reelswarm_node::control::{Invitation, Invitee};
+use reelswarm_node::text::fold_member_name;
 use reelswarm_node::{ErrorKind, NodeError};
 use serde::Serialize;
 use serde_json::json;
@@ -26,11 +27,15 @@ pub async fn invite_members(session: &Session, path: &Path, lifetime_seconds: Op
     let text = std::fs::read_to_string(path)
         .map_err(|error| NodeError::other(format!("cannot read {path:?} as UTF-8 text: {error}")))?;
     let members = session.client.send_request(ListMembers {}).await?.members;
-    let names = parse_names(&text, members.iter().map(|member| member.name.as_str()).collect())
+    let names = parse_names(&text, members.iter().map(|member| fold_member_name(&member.name)).collect())
         .map_err(|reason| NodeError::new(ErrorKind::Usage, format!("{}: {reason}", path.display())))?;
     let mut invitations = Vec::new();
     for member in names {
-        let request = CreateInvitation { invitee: Invitee::Member { name: member.to_owned() }, lifetime_seconds };
+        let request = CreateInvitation {
+            invitee: Invitee::Member { name: member.to_owned() },
+            lifetime_seconds,
+            root_key_path: None,
+        };
         let describe_error =
             |error: NodeError| NodeError::new(error.kind, format!("cannot invite {member:?}: {error}"));
         let invitation = session.client.send_request(request).await.map_err(describe_error)?;
@@ -44,15 +49,15 @@ pub async fn invite_members(session: &Session, path: &Path, lifetime_seconds: Op
     })
 }
 
-fn parse_names<'a>(text: &'a str, mut used_names: BTreeSet<&'a str>) -> Result<Vec<&'a str>, String> {
+fn parse_names(text: &str, mut used_names: BTreeSet<String>) -> Result<Vec<&str>, String> {
     let mut names = Vec::new();
     for (line_index, name) in text.trim_start_matches('\u{feff}').lines().map(str::trim).enumerate() {
         let reject_line = |reason| Err(format!("line {}: {name:?} {reason}", line_index + 1));
-        if name.is_empty() || name.starts_with('#') {
+        if fold_member_name(name).is_empty() || name.starts_with('#') {
             continue;
         } else if name.contains([',', ';', '"']) || name.contains(char::is_control) {
             return reject_line("looks like a table row; write one name per line, without quotes or separators");
-        } else if !used_names.insert(name) {
+        } else if !used_names.insert(fold_member_name(name)) {
             return reject_line("is already a member or occurs twice; delete the line");
         }
         names.push(name);

@@ -95,9 +95,10 @@ impl DemoGroup {
         network: NetworkOptions,
     ) -> Result<(), NodeError> {
         let enrollment = match self.nodes.first() {
-            None => tokio::task::spawn_blocking(move || setup::init_group(&directory, "demo", &name, &network)),
+            None => tokio::task::spawn_blocking(move || setup::init_group(&directory, "demo", &name, &network, None)),
             Some(admin) => {
-                let request = CreateInvitation { invitee: Invitee::Member { name }, lifetime_seconds: None };
+                let request =
+                    CreateInvitation { invitee: Invitee::Member { name }, lifetime_seconds: None, root_key_path: None };
                 let token = admin.client.send_request(request).await?.token;
                 tokio::task::spawn_blocking(move || setup::join_group(&directory, &token, &network))
             }

@@ -1,7 +1,7 @@
 //! `members`, `invite`, `remove`, `voided` and `restore`.
 
 use reelswarm_node::api::messages::{
-    CreateInvitation, ListMembers, ListVoidedFiles, MemberList, RemoveMember, RestoreFile,
+    CreateInvitation, ListMembers, ListVoidedFiles, LocalPath, MemberList, RemoveMember, RestoreFile,
 };
 use reelswarm_node::control::Invitee;
 use reelswarm_node::get_unix_seconds;
@@ -47,12 +47,14 @@ pub async fn create_invitation(session: &Session, arguments: InviteArguments) ->
         Some(name) => Invitee::Member { name },
         None => Invitee::Device,
     };
-    let request = CreateInvitation { invitee, lifetime_seconds: arguments.expires_in };
+    let root_key_path = arguments.root_key.path;
+    let condition = if arguments.admin && root_key_path.is_some() { " and can read the root key's file" } else { "" };
+    let request = CreateInvitation { invitee, lifetime_seconds: arguments.expires_in, root_key_path };
     let invitation = session.client.send_request(request).await?;
     session.format.print_result(&invitation, |invitation| invitation.token.clone())?;
     if session.format == Format::Text {
         print_diagnostic(&format!(
-            "This secret token works once, within {}, while this daemon runs. On the new machine, run:\n\
+            "This secret token works once, within {}, while this daemon runs{condition}. On the new machine, run:\n\
              reelswarm join TOKEN --site SITE --listen IP:PORT",
             format_duration(invitation.expires_at.saturating_sub(get_unix_seconds()))
         ));
@@ -61,20 +63,24 @@ pub async fn create_invitation(session: &Session, arguments: InviteArguments) ->
 }
 
 pub async fn remove_member(session: &Session, arguments: RemoveArguments) -> CommandResult {
-    let RemoveArguments { member, device, force, yes } = arguments;
+    let RemoveArguments { member, device, root_key, force, yes } = arguments;
     let target = match &device {
         Some(device) => format!("device {device:?}"),
         None => format!("member {:?}", member.as_deref().unwrap_or_default()),
     };
     let consequence = "Nobody can retract or reshare the files of a member that has no device left.";
     confirm_action(&format!("{consequence} Permanently remove {target} from the group?"), yes)?;
-    session.print_reply(RemoveMember { member, device, is_forced: force }, |_| format!("Removed {target}.")).await
+    let request = RemoveMember { member, device, is_forced: force, root_key_path: root_key.path };
+    let reply = session.client.send_request(request).await?;
+    reply.warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
+    session.format.print_result(&reply, |_| format!("Removed {target}."))
 }
 
 pub async fn list_voided_files(session: &Session) -> CommandResult {
     session.print_reply(ListVoidedFiles {}, |reply| render_files(&reply.files, "No voided shares.")).await
 }
 
-pub async fn restore_file(session: &Session, file: String) -> CommandResult {
-    session.print_reply(RestoreFile { file }, |reply| format!("Restored {}.", abbreviate_id(reply.file_id))).await
+pub async fn restore_file(session: &Session, file: String, root_key_path: Option<LocalPath>) -> CommandResult {
+    let request = RestoreFile { file, root_key_path };
+    session.print_reply(request, |reply| format!("Restored {}.", abbreviate_id(reply.file_id))).await
 }

@@ -35,7 +35,9 @@ type CommandResult = Result<(), Failure>;
 pub fn run_command(command: Command, directory: DataDirectory, format: Format) -> CommandResult {
     match command {
         Command::Demo(arguments) => run_future(demo::run_demo(arguments, format)),
-        Command::Init { group, name, network } => setup::init_group(&directory, &group, &name, network, format),
+        Command::Init { group, name, network, root_key } => {
+            setup::init_group(&directory, &group, &name, network, root_key.as_deref(), format)
+        }
         Command::Join { token, network } => setup::join_group(&directory, &token, network, format),
         Command::Daemon(arguments) => setup::run_daemon(&directory, &arguments, format),
         Command::RootKey(command) => setup::run_root_key_command(&directory, command, format),
@@ -118,7 +120,9 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,
         ClientCommand::Remove(arguments) => membership::remove_member(session, arguments).await,
         ClientCommand::Voided => membership::list_voided_files(session).await,
-        ClientCommand::Restore(selector) => membership::restore_file(session, selector.file).await,
+        ClientCommand::Restore { selector, root_key } => {
+            membership::restore_file(session, selector.file, root_key.path).await
+        }
         ClientCommand::AtRisk => storage::list_at_risk_files(session).await,
         ClientCommand::Drain(arguments) => storage::drain_device(session, arguments).await,
         ClientCommand::Recover { file, output } => match file.zip(output) {

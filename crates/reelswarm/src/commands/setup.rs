@@ -1,6 +1,7 @@
 //! Commands that work on the data directory itself instead of through the local API.
 
 use std::io::{self, IsTerminal};
+use std::path::Path;
 use std::time::Duration;
 
 use reelswarm_node::DataDirectory;
@@ -27,11 +28,19 @@ pub fn init_group(
     group_name: &str,
     member_name: &str,
     network: NetworkArguments,
+    root_key_path: Option<&Path>,
     format: Format,
 ) -> CommandResult {
-    let enrollment = setup::init_group(directory, group_name, member_name, &network.into())?;
-    let summary = "Created the group. Run `reelswarm daemon`, then add members with `reelswarm invite NAME`.";
-    format.print_result(&enrollment, |enrollment| render_enrollment(directory, enrollment, summary))
+    let enrollment = setup::init_group(directory, group_name, member_name, &network.into(), root_key_path)?;
+    let root_key_advice = match root_key_path {
+        Some(path) => format!("Keep {path:?} offline, with a second copy."),
+        None => "Move it off this machine with `reelswarm root-key backup --output PATH --delete-original`.".to_owned(),
+    };
+    let summary = format!(
+        "Created the group. Run `reelswarm daemon`, then add members with `reelswarm invite NAME`.\n\
+         The root key controls the group. {root_key_advice}"
+    );
+    format.print_result(&enrollment, |enrollment| render_enrollment(directory, enrollment, &summary))
 }
 
 pub fn join_group(directory: &DataDirectory, token: &str, network: NetworkArguments, format: Format) -> CommandResult {

@@ -25,5 +25,6 @@ mod share_faults;
 mod small_volumes;
 mod storage;
 mod subscriptions;
+mod tokens;
 mod watches;
 mod web_page;

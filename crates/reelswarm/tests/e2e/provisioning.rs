@@ -20,6 +20,7 @@ fn bulk_invitation_gives_each_name_a_token_or_names_the_bad_line() {
     assert_eq!(collect_field(&reply["invitations"], "member"), ["ben", "Zoë Roy"]);
     let csv = admin.run_text(&["invite", "--from-file", "names.txt"]);
     assert!(csv.starts_with("member,token,expires_at\n\"ben\",\"reelswarm-invite-"), "{csv}");
+    let reply = admin.run_json(&["invite", "--from-file", "names.txt"]);
     for (name, token) in ["ben", "Zoë Roy"].into_iter().zip(collect_field(&reply["invitations"], "token")) {
         assert_eq!(workspace.create_node(name).join_group(token).expect_json()["member"], name);
     }

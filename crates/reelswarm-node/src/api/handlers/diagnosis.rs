@@ -15,6 +15,7 @@ use crate::api::messages::{Check, Diagnosis, GetDiagnosis, Severity};
 use crate::blocking::run_blocking;
 use crate::config::Config;
 use crate::control::{Control, NodeState, NodeStatus};
+use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::text::fold_text;
 
@@ -31,6 +32,7 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
         let message = "config.toml has changed since the daemon started; restart the daemon";
         checks.push(Check::new("configuration", Severity::Warning, message));
     }
+    checks.push(check_root_key(&services.data_directory, status.is_removed).await);
     let site_devices = control.list_site_devices();
     checks.extend(check_site_names(site_devices.keys()));
     let probes = stream::iter(site_devices).map(|(site, devices)| probe_site(control, site, devices));
@@ -67,6 +69,15 @@ fn check_group(status: &NodeStatus) -> Vec<Check> {
         checks.push(Check::new("members", Severity::Warning, message));
     }
     checks
+}
+
+async fn check_root_key(directory: &DataDirectory, is_removed: bool) -> Check {
+    if tokio::fs::metadata(directory.root_key_path()).await.is_err() {
+        return Check::new("root key", Severity::Ok, "the root key is not in the data directory");
+    }
+    let message = "the root key is in the data directory, so whoever gets this machine controls the group; move it to a \
+                   removable drive with `reelswarm root-key backup --output PATH --delete-original`";
+    Check::new("root key", if is_removed { Severity::Error } else { Severity::Warning }, message)
 }
 
 fn check_site_names<'a>(sites: impl Iterator<Item = &'a String>) -> Vec<Check> {

@@ -19,9 +19,10 @@ pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus,
 pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileSelection, NodeError> {
     services.control.wait_until_synced().await;
     let control = services.control.clone();
+    let sharer_devices = request.sharer.as_deref().map(|sharer| control.list_sharer_devices(sharer)).transpose()?;
     // A scan of a large index would delay the transfers that share this worker thread.
     let search = tokio::task::spawn_blocking(move || {
-        let filter = FileFilter::new(&request);
+        let filter = FileFilter::new(&request, sharer_devices);
         let get_priority = |file: &FileView| match request.order {
             FileOrder::Name => 0,
             FileOrder::Newest => file.shared_at_unix_seconds,

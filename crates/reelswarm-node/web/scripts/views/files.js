@@ -79,7 +79,7 @@ function getQuery() {
   return {
     search: searchInput.value.trim(),
     tag: tagInput.value.trim(),
-    sharer: scopeSelect.value === "own" ? state.status?.member : undefined,
+    sharer: scopeSelect.value === "own" ? state.status?.member_id : undefined,
     is_held: scopeSelect.value === "held" || undefined,
     order: orderSelect.value,
   };

@@ -3,7 +3,7 @@
 import { coalesceCalls, getJson, postJson } from "../api.js";
 import { openConfirmation, openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
-import { formatCount, formatId, formatTime } from "../format.js";
+import { capitalizeText, formatCount, formatId, formatTime } from "../format.js";
 import { showNotification } from "../notifications.js";
 import { invalidateIndex, state } from "../state.js";
 import {
@@ -63,7 +63,8 @@ function isOwnDevice(device) {
 
 function renderMember(member) {
   const isOwnMember = member.devices.some(isOwnDevice);
-  const confirmRemoval = () => openRemoval(`${member.name} and all their devices`, { member: member.member_id });
+  const confirmRemoval = () =>
+    openRemoval(`${member.name} and all their devices`, { member: member.member_id }, member.is_admin);
   return createCardRow({
     key: member.member_id,
     title: member.name,
@@ -75,7 +76,8 @@ function renderMember(member) {
 
 function renderDevice(member, device) {
   const { device_id, site, addresses, is_storage } = device;
-  const confirmRemoval = () => openRemoval(`device ${formatId(device_id)} of ${member.name}`, { device: device_id });
+  const confirmRemoval = () =>
+    openRemoval(`device ${formatId(device_id)} of ${member.name}`, { device: device_id }, device.is_admin);
   const isRemovable = state.status.is_admin && member.devices.length > 1 && !isOwnDevice(device);
   const properties = [site, ...addresses, is_storage && "storage", isOwnDevice(device) && "this device"];
   return createElement(
@@ -87,32 +89,49 @@ function renderDevice(member, device) {
   );
 }
 
-function openRemoval(description, request) {
+function createRootKeyInput() {
+  return createInput({ placeholder: "Absolute path, unless this device stores the key" });
+}
+
+function openRemoval(description, request, needsRootKey) {
+  const rootKeyInput = createRootKeyInput();
   openConfirmation({
     title: `Remove ${description}?`,
     explanation:
       "Removal is permanent. A removed device is disconnected and gets no new keys, but keeps what it fetched.",
+    fields: needsRootKey ? [createField("Root key file", rootKeyInput)] : [],
     submitLabel: "Remove",
-    onSubmit: async () => {
-      await postJson("remove", request);
+    onSubmit: async (dialog) => {
+      const { warnings } = await postJson("remove", { ...request, root_key_path: rootKeyInput.value || undefined });
       showNotification(`Removed ${description}.`);
       invalidateIndex();
+      dialog.close();
+      const hints = warnings.map((warning) => createHint(capitalizeText(warning)));
+      if (hints.length > 0) openDialog({ title: `Removed ${description}`, content: hints });
     },
   });
 }
 
 function openMemberInvitation() {
   const nameInput = createInput({ required: true });
-  const roleSelect = createSelect(Object.entries(ROLES));
-  const fields = [createField("Member name", nameInput), createField("Role", roleSelect)];
-  openInvitation("Invite a member", fields, () => ({ [roleSelect.value]: { name: nameInput.value.trim() } }));
+  const rootKeyInput = createRootKeyInput();
+  const rootKeyField = createField("Root key file", rootKeyInput);
+  const updateFields = () => (rootKeyField.hidden = roleSelect.value !== "admin");
+  const roleSelect = createSelect(Object.entries(ROLES), { onchange: updateFields });
+  updateFields();
+  const fields = [createField("Member name", nameInput), createField("Role", roleSelect), rootKeyField];
+  openInvitation("Invite a member", fields, () => ({
+    invitee: { [roleSelect.value]: { name: nameInput.value.trim() } },
+    root_key_path: (!rootKeyField.hidden && rootKeyInput.value) || undefined,
+  }));
 }
 
 function openDeviceInvitation() {
-  openInvitation("Add a device", createHint("The new device acts as you and gets your keys."), () => "device");
+  const hint = createHint("The new device acts as you and gets your keys.");
+  openInvitation("Add a device", hint, () => ({ invitee: "device" }));
 }
 
-function openInvitation(title, fields, getInvitee) {
+function openInvitation(title, fields, getRequest) {
   const lifetimeSelect = createSelect(LIFETIME_OPTIONS);
   openDialog({
     title,
@@ -120,7 +139,7 @@ function openInvitation(title, fields, getInvitee) {
     submitLabel: "Create invitation",
     onSubmit: async (dialog) => {
       const invitation = await postJson("invite", {
-        invitee: getInvitee(),
+        ...getRequest(),
         lifetime_seconds: Number(lifetimeSelect.value),
       });
       // Closing first makes the next dialog restore the focus to the button that opened this one.
