@@ -70,6 +70,30 @@ The delay of other members' entries follows the host's CPU. With 100 daemons (on
 daemons it ends 15% above. A fourth run with 1,000 daemons was cut off when the VM was returned; its two files took 7.4 and 6.2 s.
 The largest items of a profile are BLAKE3 and `summarize_range`, so reconciliation costs at least as much as the signature checks.
 
+## A bound that does not depend on the rate
+
+The 150 saturated daemons stored 74 MiB against the quota of 64. Reading gave three causes:
+
+- Buckets refill with time, whether or not a device has seen what the others took. The group takes at least 0.5 MiB a second until the
+  devices see the quota used, so 10 MiB fits a lag of 16 to 20 s. The bound had assumed 5 s. The lag itself was not measured.
+- The bursts stop shrinking at 48 MiB, so any lag exceeds the quota.
+- The 4 KiB for retaining an own retraction were missing from the charge, so such a flood grew nine times faster than its rate.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Refuse from 56 MiB | Moves the limit, and a longer lag exceeds it again |
+| Let the bursts shrink to zero | At a lag of 20 s the first bursts alone give 61 MiB. It also blocks a full member's retractions |
+| Refill in minutes | Holdings pass through the same bucket, and a storage device publishes them all day |
+| **Each device assumes that all others have added as much as it has** | Chosen. The rate still bounds CPU time, and an allowance bounds growth |
+
+Let entries spread within *d*. A device that accepts an entry in the last *d* has seen the total *T* of 2*d* ago, and remembers what it has
+added since. All devices together have then added less than the quota minus *T*. A memory of 120 s covers *d* = 60 s. A device counts the
+smaller of what it took and what the account grew, so superseding entries are free. Random acceptance keeps the bound only on average, for
+which 2 MiB are held back. `different_floods_to_all_devices_stay_within_the_quota` checks a model with 150 and 2,000 devices and lags of 5 to 60 s.
+`bench.flood` was not run again.
+
+The price, computed: in a large group a member with one device can add about 5 MiB, or 10,000 files, in 4 minutes, and one with three devices a third of that.
+
 ## What remains
 
 - A flood delays other members' entries where CPU time is short, because nothing gives gossip priority over reconciliation.
