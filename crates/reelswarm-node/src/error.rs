@@ -43,11 +43,24 @@ impl ErrorKind {
 pub struct NodeError {
     pub kind: ErrorKind,
     pub message: String,
+    /// Known only inside the daemon.
+    #[serde(skip)]
+    is_transient: bool,
 }
 
 impl NodeError {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        let is_transient = matches!(kind, ErrorKind::NoSpace | ErrorKind::Timeout | ErrorKind::DaemonNotRunning);
+        Self { kind, message: message.into(), is_transient }
+    }
+
+    /// Whether the cause is a state of this machine that can end, so that the same operation may succeed later.
+    pub(crate) fn is_transient(&self) -> bool {
+        self.is_transient
+    }
+
+    pub(crate) fn into_transient(self) -> Self {
+        Self { is_transient: true, ..self }
     }
 
     pub fn other(message: impl std::fmt::Display) -> Self {
@@ -60,17 +73,22 @@ impl NodeError {
 
     /// Reports "`context`: `error`".
     pub fn from_io(context: impl std::fmt::Display, error: io::Error) -> Self {
-        Self::new(
-            if is_out_of_space(&error) { ErrorKind::NoSpace } else { ErrorKind::Other },
-            format!("{context}: {error}"),
-        )
+        let kind = if is_out_of_space(&error) { ErrorKind::NoSpace } else { ErrorKind::Other };
+        Self { kind, message: format!("{context}: {error}"), is_transient: is_transient_io_error(&error) }
     }
+}
+
+/// A volume that rejects a name, a size or an operation rejects it every time.
+fn is_transient_io_error(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, InvalidFilename, InvalidInput, Unsupported};
+    !matches!(error.kind(), FileTooLarge | InvalidFilename | InvalidInput | Unsupported)
 }
 
 impl From<ReplicaError> for NodeError {
     fn from(error: ReplicaError) -> Self {
         let kind = match error.classify() {
-            ErrorClass::Other => ErrorKind::Other,
+            // These describe the state of the replica, and not the request.
+            ErrorClass::Other => return Self::other(error).into_transient(),
             ErrorClass::Usage => ErrorKind::Usage,
             ErrorClass::NotPermitted => ErrorKind::NotPermitted,
             ErrorClass::UnknownFile => ErrorKind::UnknownFile,
@@ -93,13 +111,18 @@ impl From<StoreError> for NodeError {
             _ if error.is_out_of_space() => ErrorKind::NoSpace,
             _ => ErrorKind::Other,
         };
-        Self::new(kind, error.to_string())
+        let is_transient = match &error {
+            StoreError::Io { cause, .. } => is_transient_io_error(cause),
+            StoreError::StoreUnavailable { .. } | StoreError::EarlierSyncFailed { .. } => true,
+            _ => error.is_out_of_space() || error.is_damage(),
+        };
+        Self { kind, message: error.to_string(), is_transient }
     }
 }
 
 impl From<DatabaseError> for NodeError {
     fn from(error: DatabaseError) -> Self {
         let kind = if matches!(error, DatabaseError::NoSpace { .. }) { ErrorKind::NoSpace } else { ErrorKind::Other };
-        Self::new(kind, error.to_string())
+        Self::new(kind, error.to_string()).into_transient()
     }
 }

@@ -27,6 +27,7 @@ pub mod text;
 mod token_marker;
 pub mod transfer;
 pub mod transport;
+mod volume;
 mod wall_clock;
 
 pub use daemon::run_daemon;

@@ -2,7 +2,6 @@
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fs, io};
 
@@ -11,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::data_directory::{DataDirectory, describe_io_error, read_optional_file, replace_private_file};
 use crate::error::NodeError;
 use crate::record::Record;
+use crate::volume::find_device_root;
 
 /// Both paths are canonical.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -26,9 +26,7 @@ impl Record for StoreVolume {
 impl StoreVolume {
     fn inspect_path(store_path: &Path) -> io::Result<Self> {
         let store_path = fs::canonicalize(store_path)?;
-        let device_number = store_path.metadata()?.dev();
-        let is_on_volume = |path: &&Path| path.metadata().is_ok_and(|metadata| metadata.dev() == device_number);
-        let mount_point = store_path.ancestors().take_while(is_on_volume).last().unwrap_or(&store_path);
+        let mount_point = find_device_root(&store_path)?;
         let [store_path, mount_point] = [&store_path, mount_point].map(|path| path.as_os_str().as_bytes().to_vec());
         Ok(Self { store_path, mount_point })
     }

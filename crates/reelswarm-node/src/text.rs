@@ -33,6 +33,25 @@ fn is_invisible_character(character: char) -> bool {
             | 0xfff0..=0xfff8 | 0x1bca0..=0x1bca3 | 0x1d173..=0x1d17a | 0xe0000..=0xe0fff)
 }
 
+/// Splits a list such as `cuts, dailies`. A comma is never part of a tag.
+pub(crate) fn split_tags(list: &str) -> impl Iterator<Item = &str> {
+    list.split(',').map(str::trim).filter(|tag| !tag.is_empty())
+}
+
+/// Selects the files that have any tag of a list, ignoring case and Unicode normalization.
+pub(crate) struct TagFilter(Vec<String>);
+
+impl TagFilter {
+    pub fn new(list: &str) -> Self {
+        Self(split_tags(list).map(fold_text).collect())
+    }
+
+    /// Also splits `tags`, because release 0.1.0 stored a list as one tag.
+    pub fn is_match(&self, tags: &[impl AsRef<str>]) -> bool {
+        tags.iter().flat_map(|list| split_tags(list.as_ref())).any(|tag| self.0.contains(&fold_text(tag)))
+    }
+}
+
 /// Whether `character` could move the cursor, change colors, or reorder a line and so disguise an extension.
 pub fn is_unsafe_character(character: char) -> bool {
     character.is_control()

@@ -3,9 +3,9 @@
 use reelswarm_crypto::{FileKey, PieceCipher, ShareKind};
 
 use crate::error::{Result, check_range};
-use crate::fingerprint::FINDER_METADATA_NAME;
 use crate::listing::{Entry, EntryKind, HEADER_BYTES, Listing, decode_header};
 use crate::pieces::StoredCopy;
+use crate::system_names::is_system_path;
 
 /// Reads the plaintext of a complete copy.
 pub struct PlaintextReader<'a> {
@@ -72,7 +72,7 @@ pub fn is_continuation(kind: ShareKind, mut earlier: PlaintextReader, mut later:
 /// Returns the offsets in both streams and the length of each entry of `earlier`, if `later` has kept all of them.
 fn match_entries(earlier: &Listing, later: &Listing) -> Option<Vec<([u64; 2], u64)>> {
     let entries = earlier.entries().iter().enumerate();
-    let entries = entries.filter(|(_, entry)| !entry.relative_path().ends_with(FINDER_METADATA_NAME));
+    let entries = entries.filter(|(_, entry)| !is_system_path(entry.relative_path()));
     let ranges = entries.map(|(index, entry)| {
         let later_index = later.entries().binary_search_by_key(&&entry.path, |entry| &entry.path).ok()?;
         let (range, later_range) = (earlier.get_content_range(index), later.get_content_range(later_index));

@@ -1,5 +1,6 @@
 //! Lists a directory tree without following symbolic links.
 
+use std::ffi::OsStr;
 use std::fs::{self, Metadata};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
@@ -7,9 +8,24 @@ use std::path::{Path, PathBuf};
 
 use crate::error::{IoContext, Result, StoreError};
 use crate::listing::{Entry, EntryKind, MAX_DIRECTORY_ENTRY_COUNT};
+use crate::system_names::is_excluded_name;
 
 /// Returns `root` and everything below it in path order, each with the result of `summarize` for its metadata.
+/// Recycle bins, snapshots and similar system items below `root` are neither listed nor opened.
 pub(crate) fn scan_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Result<Vec<(Entry, T)>> {
+    scan_entries(root, is_excluded_name, summarize)
+}
+
+/// As [`scan_tree`], with the system items.
+pub(crate) fn scan_whole_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Result<Vec<(Entry, T)>> {
+    scan_entries(root, |_| false, summarize)
+}
+
+fn scan_entries<T>(
+    root: &Path,
+    is_excluded: fn(&OsStr) -> bool,
+    summarize: impl Fn(&Metadata) -> T,
+) -> Result<Vec<(Entry, T)>> {
     let mut entries = Vec::new();
     let mut pending_paths = vec![PathBuf::new()];
     while let Some(relative_path) = pending_paths.pop() {
@@ -18,7 +34,10 @@ pub(crate) fn scan_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> R
         let metadata = fs::symlink_metadata(&path).add_context("inspect", &path)?;
         if metadata.is_dir() {
             for child in fs::read_dir(&path).add_context("list", &path)? {
-                pending_paths.push(relative_path.join(child.add_context("list", &path)?.file_name()));
+                let name = child.add_context("list", &path)?.file_name();
+                if !is_excluded(&name) {
+                    pending_paths.push(relative_path.join(name));
+                }
                 if entries.len() + pending_paths.len() >= MAX_DIRECTORY_ENTRY_COUNT {
                     let reason = format!("it has over {MAX_DIRECTORY_ENTRY_COUNT} entries; share its subdirectories");
                     return Err(StoreError::UnsupportedSource { path: root.to_owned(), reason });

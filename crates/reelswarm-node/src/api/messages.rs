@@ -13,6 +13,7 @@ use crate::control::{FileSummary, Invitee, MemberSummary, SeederSummary};
 use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
 pub use crate::local_path::LocalPath;
+use crate::text::split_tags;
 pub use crate::transfer::{Phase, TransferProgress};
 
 /// A duration, encoded as a non-negative number of seconds.
@@ -105,13 +106,18 @@ pub struct GetProgress {
     pub file: String,
 }
 
+fn deserialize_tag_lists<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    Ok(Vec::<String>::deserialize(deserializer)?.iter().flat_map(|list| split_tags(list)).map(str::to_owned).collect())
+}
+
 /// Returns once the file ID exists.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ShareFile {
     pub path: LocalPath,
     pub name: Option<String>,
-    #[serde(default)]
+    /// Each element is a tag, or a list of tags with commas.
+    #[serde(default, deserialize_with = "deserialize_tag_lists")]
     pub tags: Vec<String>,
     pub copy_count: Option<u8>,
     /// Bounds the wait for the catch-up that precedes the share.

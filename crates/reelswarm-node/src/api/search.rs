@@ -7,13 +7,13 @@ use reelswarm_crypto::DeviceId;
 
 use super::messages::ListFiles;
 use crate::control::FileAttributes;
-use crate::text::fold_text;
+use crate::text::{TagFilter, fold_text};
 
 /// All text is stored folded.
 pub(super) struct FileFilter {
     words: Vec<String>,
     sharer_devices: Option<HashSet<DeviceId>>,
-    tag: Option<String>,
+    tag: Option<TagFilter>,
     size_bytes: RangeInclusive<u64>,
     shared_at: RangeInclusive<u64>,
     is_held: Option<bool>,
@@ -25,7 +25,7 @@ impl FileFilter {
         Self {
             words: request.search.iter().flat_map(|search| search.split_whitespace()).map(fold_text).collect(),
             sharer_devices,
-            tag: request.tag.as_deref().map(str::trim).map(fold_text),
+            tag: request.tag.as_deref().map(TagFilter::new),
             size_bytes: request.min_size_bytes.unwrap_or(0)..=request.max_size_bytes.unwrap_or(u64::MAX),
             shared_at: request.min_shared_at.unwrap_or(0)..=request.max_shared_at.unwrap_or(u64::MAX),
             is_held: request.is_held,
@@ -37,7 +37,7 @@ impl FileFilter {
             && self.shared_at.contains(&file.shared_at)
             && self.is_held.is_none_or(|is_held| is_held == (file.is_held)())
             && self.sharer_devices.as_ref().is_none_or(|device_ids| device_ids.contains(&file.sharing_device))
-            && self.tag.as_ref().is_none_or(|expected| file.tags.iter().any(|tag| *expected == fold_text(tag)))
+            && self.tag.as_ref().is_none_or(|filter| filter.is_match(file.tags))
             && self.is_name_match(file.name)
     }
 

@@ -2,8 +2,10 @@
 //!
 //! Each rule is one task with one state file. A device without rules runs nothing here.
 
+mod migration;
 mod output_name;
 mod rules;
+mod sharer;
 mod subscription;
 mod table;
 mod versions;
@@ -11,9 +13,11 @@ mod watch;
 
 use std::sync::Arc;
 
+use reelswarm_log::MemberId;
 use serde::{Deserialize, Serialize};
 
 pub use self::rules::{Label, NamePattern, Subscription, Watch};
+pub(crate) use self::sharer::{MemberScope, resolve_sharer};
 pub(crate) use self::table::{RuleTable, check_distinct_rules};
 use crate::control::Control;
 use crate::data_directory::DataDirectory;
@@ -29,7 +33,27 @@ pub struct RuleStatus<R> {
     pub is_configured: bool,
     /// Why the rule is not working at present. It is retried.
     pub error: Option<String>,
+    #[serde(flatten)]
+    pub details: RuleDetails,
     pub rule: R,
+}
+
+/// What a running rule reports about itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RuleDetails {
+    /// What a working rule waits for: keys, or further frames.
+    pub waiting_reason: Option<String>,
+    /// The member to whom the `sharer` of a subscription is bound.
+    pub sharer_id: Option<MemberId>,
+    pub missing_keys: Vec<MissingKeys>,
+}
+
+/// The matching files of one sharer that a subscription cannot fetch until that member runs `reshare`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MissingKeys {
+    pub member: String,
+    pub member_id: MemberId,
+    pub file_count: usize,
 }
 
 /// The parts of the daemon that rules use.

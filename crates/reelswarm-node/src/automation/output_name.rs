@@ -1,28 +1,92 @@
 //! Derives local file names from the name of a share, which any member controls.
 
-use reelswarm_crypto::FileId;
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
 
-use crate::text::{abbreviate_id, is_unsafe_character};
+use crate::text::{fold_text, is_unsafe_character};
 
 /// The limit of one path component on Linux and macOS.
 const MAX_NAME_BYTES: usize = 255;
 /// A longer suffix after the last dot is truncated like the rest of the name.
 const MAX_EXTENSION_BYTES: usize = 16;
+/// The folded form of a timestamp in a name, with `0` for each digit.
+const TIMESTAMP_TEMPLATE: &str = "0000-00-00_000000z";
+/// Two separators, a timestamp and a counter of up to five digits.
+const MAX_SUFFIX_BYTES: usize = TIMESTAMP_TEMPLATE.len() + 7;
+/// The last second of the year 9999. The sharer chooses the timestamp.
+const MAX_UNIX_SECONDS: u64 = 253_402_300_799;
+/// Separates the mtimes of shares of the same second. It is the resolution of exFAT.
+const MTIME_STEP_MILLISECONDS: u64 = 10;
 
-/// Returns the preferred name, and an alternative that contains the file ID. Each is one visible path component.
-pub(super) fn list_output_names(share_name: &str, file_id: FileId) -> [String; 2] {
-    let name: String = share_name
+/// Each name is one visible path component.
+pub(super) struct OutputName {
+    pub name: String,
+    /// Replaces `name` if another file takes that during the fetch.
+    pub alternative_name: String,
+    /// The time of the share, in milliseconds since the Unix epoch.
+    pub modified_at_milliseconds: u64,
+}
+
+/// The names that are taken in one directory. They are folded, because its volume may ignore case.
+pub(super) struct NameAllocator(BTreeSet<String>);
+
+impl NameAllocator {
+    pub fn new(taken_names: impl IntoIterator<Item = String>) -> Self {
+        Self(taken_names.into_iter().map(|name| fold_text(&name)).collect())
+    }
+
+    /// Takes the plain name if the directory has no version of the share, and otherwise one with the time `shared_at`.
+    pub fn allocate_name(&mut self, share_name: &str, shared_at: u64) -> OutputName {
+        let plain_name = sanitize_name(share_name);
+        let extension_index = plain_name.rfind('.').filter(|index| plain_name.len() - index <= MAX_EXTENSION_BYTES);
+        let (stem, extension) = plain_name.split_at(extension_index.unwrap_or(plain_name.len()));
+        let truncate_stem =
+            |suffix_bytes: usize| &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix_bytes - extension.len())];
+        let (prefix, shared_at) = (format!("{}_", truncate_stem(MAX_SUFFIX_BYTES)), shared_at.min(MAX_UNIX_SECONDS));
+        let timestamp = format_timestamp(shared_at);
+        let build_name = |index: u64| match index {
+            0 => format!("{}{extension}", truncate_stem(0)),
+            1 => format!("{prefix}{timestamp}{extension}"),
+            _ => format!("{prefix}{timestamp}_{index:02}{extension}"),
+        };
+        let find_free_index = |mut index: u64| {
+            while self.0.contains(&fold_text(&build_name(index))) {
+                index += 1;
+            }
+            index
+        };
+        let index = find_free_index(self.has_timestamped_name(&prefix, extension).into());
+        let (name, alternative_name) = (build_name(index), build_name(find_free_index(index + 1)));
+        self.0.insert(fold_text(&name));
+        OutputName {
+            name,
+            alternative_name,
+            modified_at_milliseconds: 1000 * shared_at + MTIME_STEP_MILLISECONDS * index,
+        }
+    }
+
+    fn has_timestamped_name(&self, prefix: &str, extension: &str) -> bool {
+        let (prefix, extension) = (fold_text(prefix), fold_text(extension));
+        let mut suffixes = self.0.range(prefix.clone()..).map_while(|name| name.strip_prefix(&prefix));
+        suffixes.any(|suffix| {
+            suffix.ends_with(&extension)
+                && suffix.replace(|character: char| character.is_ascii_digit(), "0").starts_with(TIMESTAMP_TEMPLATE)
+        })
+    }
+}
+
+/// Uses UTC, so that the names sort alike at every site and across daylight saving time. SMB forbids colons.
+fn format_timestamp(unix_seconds: u64) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds);
+    humantime::format_rfc3339_seconds(time).to_string().replace('T', "_").replace(':', "")
+}
+
+fn sanitize_name(share_name: &str) -> String {
+    let is_replaced = |index, character| is_reserved(character) || (index, character) == (0, '.');
+    share_name
         .char_indices()
-        .map(
-            |(index, character)| if is_reserved(character) || (index, character) == (0, '.') { '_' } else { character },
-        )
-        .collect();
-    let extension_index = name.rfind('.').filter(|index| name.len() - index <= MAX_EXTENSION_BYTES);
-    let (stem, extension) = name.split_at(extension_index.unwrap_or(name.len()));
-    [String::new(), format!(" ({})", abbreviate_id(file_id))].map(|suffix| {
-        let stem = &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix.len() - extension.len())];
-        format!("{stem}{suffix}{extension}")
-    })
+        .map(|(index, character)| if is_replaced(index, character) { '_' } else { character })
+        .collect()
 }
 
 /// An SMB server reads a backslash as a separator.
@@ -46,7 +110,8 @@ mod tests {
             let characters = ['.', '/', '\\', '\0', ' ', 'a', 'é', '字'];
             let name: String =
                 (0..1 << rng.random_range(0..10)).map(|_| characters.choose(&mut rng).unwrap()).collect();
-            for output_name in list_output_names(&name, FileId::from_bytes([1; _])) {
+            let output = NameAllocator::new([]).allocate_name(&name, rng.random());
+            for output_name in [output.name, output.alternative_name] {
                 assert_eq!(Path::new(&output_name).file_name(), Some(output_name.as_ref()), "{name:?}");
                 assert!(output_name.len() <= MAX_NAME_BYTES && !output_name.starts_with('.'), "{name:?}");
             }

@@ -9,14 +9,16 @@ use unicode_normalization::UnicodeNormalization;
 
 use crate::local_path::LocalPath;
 use crate::quantity::deserialize_interval;
-use crate::text::fold_text;
+use crate::text::{fold_text, split_tags};
 
 /// Fetches each new share that passes every filter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Subscription {
     pub directory: LocalPath,
+    /// One tag, or a list with commas of which a share needs any one.
     pub tag: Option<Label>,
+    /// A name or an ID prefix. The rule stays with the member whom it first denotes.
     pub sharer: Option<Label>,
     pub pattern: Option<NamePattern>,
     /// The priority of the jobs.
@@ -54,7 +56,8 @@ fn serialize_duration<S: Serializer>(duration: &Duration, serializer: S) -> Resu
 }
 
 fn deserialize_tags<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Label>, D::Error> {
-    let tags = Vec::deserialize(deserializer)?;
+    let lists = Vec::<Label>::deserialize(deserializer)?;
+    let tags = Vec::from_iter(lists.iter().flat_map(|list| split_tags(&list.0)).map(|tag| Label(tag.to_owned())));
     if tags.len() > MAX_TAGS {
         return Err(serde::de::Error::custom(format!("{} tags exceed the limit of {MAX_TAGS}", tags.len())));
     }
@@ -67,6 +70,10 @@ fn deserialize_tags<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<La
 pub struct Label(String);
 
 impl Label {
+    pub(crate) fn as_str(&self) -> &str {
+        &self.0
+    }
+
     /// Ignores case and Unicode normalization.
     pub(crate) fn is_match(&self, text: &str) -> bool {
         fold_text(&self.0) == fold_text(text.trim())
@@ -79,6 +86,9 @@ impl TryFrom<String> for Label {
     fn try_from(text: String) -> Result<Self, String> {
         if !(1..=MAX_LABEL_BYTES).contains(&text.trim().len()) {
             return Err(format!("the tag or member name {text:?} must have 1 to {MAX_LABEL_BYTES} bytes"));
+        }
+        if split_tags(&text).next().is_none() {
+            return Err(format!("{text:?} has only commas; write a list of tags as \"cuts, dailies\""));
         }
         Ok(Self(text.trim().to_owned()))
     }

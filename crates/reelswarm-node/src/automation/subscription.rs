@@ -3,35 +3,53 @@
 //! Each record of the state file lists IDs of handled files. A handled file never gets a second job, whatever
 //! becomes of its job or its output.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::convert::Infallible;
-use std::fs::File as StateFile;
-use std::io::Write;
+use std::fs::{self, File as StateFile};
+use std::io::{self, Write};
 use std::path::Path;
 
 use parking_lot::MutexGuard;
 use reelswarm_crypto::FileId;
-use reelswarm_log::{File, FileState, Log};
-use serde::Serialize;
+use reelswarm_log::{File, FileState, MemberId};
+use serde::{Deserialize, Serialize};
 
-use super::output_name::list_output_names;
+use super::output_name::NameAllocator;
+use super::sharer::{MemberScope, resolve_sharer};
 use super::table::{Rule, RuleContext, write_record};
-use super::{Environment, Subscription};
+use super::{Environment, MissingKeys, RuleDetails, Subscription};
 use crate::blocking::run_blocking;
 use crate::control::{Control, IndexEvent};
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::{JobQueue, JobRequest, JobState};
+use crate::jobs::{Job, JobAction, JobQueue, JobRequest, JobState};
 use crate::json_record::encode_json_record;
 use crate::local_path::LocalPath;
-use crate::text::fold_text;
+use crate::text::TagFilter;
 
 /// A scan decodes this many files per acquisition of the replica lock, so that it does not delay gossip or transfers.
 const SCAN_BATCH_LENGTH: usize = 256;
+/// `waiting_reason` names at most this many sharers. `missing_keys` has all of them.
+const MAX_REPORTED_SHARER_COUNT: usize = 5;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SubscriptionState {
+    /// `None` if the rule has no `sharer`, or until that denotes exactly one member.
+    sharer_id: Option<MemberId>,
+    handled_ids: BTreeSet<FileId>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum StateRecord {
+    HandledIds(Vec<FileId>),
+    /// The first record, except in a file of release 0.1.0.
+    Snapshot(SubscriptionState),
+}
 
 impl Rule for Subscription {
     const PLURAL_NAME: &'static str = "subscriptions";
-    type State = BTreeSet<FileId>;
+    type State = SubscriptionState;
 
     fn directory(&self) -> &Path {
         &self.directory
@@ -42,38 +60,53 @@ impl Rule for Subscription {
     }
 
     async fn build_initial_state(&self, environment: &Environment) -> Result<Self::State, NodeError> {
-        if self.include_existing {
-            return Ok(BTreeSet::new());
+        let (control, mut state) = (&environment.control, SubscriptionState::default());
+        if !self.include_existing {
+            // Against the empty index of a new device, the whole library would count as new.
+            control.wait_until_ready().await;
+        } else if self.sharer.is_some() {
+            control.wait_until_synced().await;
         }
-        // Against the empty index of a new device, the whole library would count as new.
-        environment.control.wait_until_ready().await;
-        self.scan_index(&environment.control, FileState::is_listed).await
+        // A configured rule may name a member who joins later. `load_state` reports that, and binds the rule then.
+        state.sharer_id = self.resolve_sharer_id(control, MemberScope::Current).unwrap_or_default();
+        if !self.include_existing {
+            let filter = self.build_filter(state.sharer_id);
+            state.handled_ids = scan_index(control, move |file| file.state.is_listed() && filter(file)).await?;
+        }
+        Ok(state)
     }
 
     async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
         let control = &context.environment.control;
         // Subscribing before the scan leaves no gap between the two.
         let mut events = control.subscribe_index_events();
-        let handled_ids = load_handled_ids(context).await?;
-        let mut subscriber = Subscriber { rule: self, context, handled_ids, keyless_ids: BTreeSet::new() };
+        let state = self.load_state(context).await?;
+        let mut subscriber = Subscriber { rule: self, context, state, keyless_files: BTreeMap::new() };
+        subscriber.report_status();
         let mut next_event = Some(IndexEvent::Unspecified);
         loop {
-            let (mut file_ids, mut needs_scan, mut has_new_keys) = (BTreeSet::new(), false, false);
+            // A catch-up delivers shares in any order. As one batch, they get their names in the order of sharing.
+            control.wait_until_synced().await;
+            let (mut file_ids, mut needs_scan, mut should_check_keyless) = (BTreeSet::new(), false, false);
             while let Some(event) = next_event {
                 match event {
                     IndexEvent::File(file_id) => drop(file_ids.insert(file_id)),
-                    IndexEvent::Epoch => has_new_keys = true,
+                    IndexEvent::Epoch => should_check_keyless = true,
+                    IndexEvent::Retraction => subscriber.forget_retracted_files().await,
                     IndexEvent::Unspecified => needs_scan = true,
                 }
                 next_event = (!events.is_empty()).then(|| events.try_recv().unwrap_or(IndexEvent::Unspecified));
             }
             if needs_scan {
-                file_ids = self.scan_index(control, is_fetchable).await?;
-            } else if has_new_keys {
-                file_ids.append(&mut subscriber.keyless_ids);
+                let filter = self.build_filter(subscriber.state.sharer_id);
+                file_ids = scan_index(control, move |file| is_fetchable(file.state) && filter(file)).await?;
             }
+            if needs_scan || should_check_keyless {
+                file_ids.extend(subscriber.keyless_files.keys());
+            }
+            subscriber.resume_restored_jobs(&file_ids).await?;
             subscriber.deliver_files(file_ids).await?;
-            context.set_error(None);
+            subscriber.report_status();
             next_event = Some(events.recv().await.unwrap_or(IndexEvent::Unspecified));
         }
     }
@@ -84,118 +117,240 @@ fn is_fetchable(state: FileState) -> bool {
 }
 
 impl Subscription {
-    fn is_match(&self, file: &File, log: &Log) -> bool {
-        let sharer_name = || log.get_member_name(file.sharer).unwrap_or_default();
-        self.tag.as_ref().is_none_or(|expected| file.description.tags.iter().any(|tag| expected.is_match(tag)))
-            && self.sharer.as_ref().is_none_or(|expected| expected.is_match(sharer_name()))
-            && self.pattern.as_ref().is_none_or(|pattern| pattern.is_match(&file.description.name))
+    fn build_filter(&self, sharer_id: Option<MemberId>) -> impl Fn(&File) -> bool + Send + Sync + use<> {
+        let (tags, pattern) = (self.tag.as_ref().map(|list| TagFilter::new(list.as_str())), self.pattern.clone());
+        move |file: &File| {
+            sharer_id.is_none_or(|expected| file.sharer == expected)
+                && tags.as_ref().is_none_or(|tags| tags.is_match(&file.description.tags))
+                && pattern.as_ref().is_none_or(|pattern| pattern.is_match(&file.description.name))
+        }
     }
 
-    async fn scan_index(
-        &self,
-        control: &Control,
-        is_included: fn(FileState) -> bool,
-    ) -> Result<BTreeSet<FileId>, NodeError> {
-        let (rule, control) = (self.clone(), control.clone());
-        run_blocking(move || {
-            let device_ids: Vec<_> = control.lock_replica().log().iter_member_names().map(|(id, _)| id).collect();
-            let mut matching_ids = BTreeSet::new();
-            for device_id in device_ids {
-                let file_ids = control.lock_replica().log().list_device_files(device_id);
-                for batch in file_ids.chunks(SCAN_BATCH_LENGTH) {
-                    let replica = control.lock_replica();
-                    let files = batch.iter().filter_map(|file_id| replica.log().get_file(*file_id));
-                    let files = files.filter(|file| is_included(file.state) && rule.is_match(file, replica.log()));
-                    matching_ids.extend(files.map(|file| file.file_id));
-                    MutexGuard::unlock_fair(replica);
-                }
-            }
-            Ok::<_, NodeError>(matching_ids)
-        })
-        .await
+    fn resolve_sharer_id(&self, control: &Control, scope: MemberScope) -> Result<Option<MemberId>, NodeError> {
+        self.sharer.as_ref().map(|sharer| resolve_sharer(control.lock_replica().log(), sharer, scope)).transpose()
     }
+
+    /// Binds the sharer, migrates a state of release 0.1.0, and omits permanently retracted files. Rewrites the state
+    /// file after the first two, or once those files are the majority of it.
+    async fn load_state(&self, context: &RuleContext) -> Result<SubscriptionState, NodeError> {
+        let control = context.environment.control.clone();
+        let (mut state, mut needs_migration) = (SubscriptionState::default(), true);
+        for record in context.read_state::<StateRecord>().await? {
+            match record {
+                StateRecord::HandledIds(file_ids) => state.handled_ids.extend(file_ids),
+                StateRecord::Snapshot(snapshot) => (state, needs_migration) = (snapshot, false),
+            }
+        }
+        let needs_binding = self.sharer.is_some() && state.sharer_id.is_none();
+        if needs_binding {
+            let scope = if needs_migration { MemberScope::CurrentAndRemoved } else { MemberScope::Current };
+            state.sharer_id = self.resolve_sharer_id(&control, scope)?;
+        }
+        if needs_migration
+            && !self.include_existing
+            && let Some(list) = self.tag.clone()
+        {
+            // Release 0.1.0 read a comma as part of a tag. The files that match only now exist already.
+            let filter = self.build_filter(state.sharer_id);
+            let is_added_match = move |file: &File| {
+                file.state.is_listed() && filter(file) && !file.description.tags.iter().any(|tag| list.is_match(tag))
+            };
+            state.handled_ids.extend(scan_index(&control, is_added_match).await?);
+        }
+        let stored_count = state.handled_ids.len();
+        let state = run_blocking(move || {
+            state.handled_ids.retain(|file_id| !control.lock_replica().log().is_permanently_retracted(*file_id));
+            Ok::<_, NodeError>(state)
+        })
+        .await?;
+        if needs_binding || needs_migration || stored_count > 2 * state.handled_ids.len() {
+            write_record(context.state_path.clone(), &state).await?;
+        }
+        Ok(state)
+    }
+}
+
+async fn scan_index(
+    control: &Control,
+    filter: impl Fn(&File) -> bool + Send + 'static,
+) -> Result<BTreeSet<FileId>, NodeError> {
+    let control = control.clone();
+    run_blocking(move || {
+        let device_ids: Vec<_> = control.lock_replica().log().iter_member_names().map(|(id, _)| id).collect();
+        let mut matching_ids = BTreeSet::new();
+        for device_id in device_ids {
+            let file_ids = control.lock_replica().log().list_device_files(device_id);
+            for batch in file_ids.chunks(SCAN_BATCH_LENGTH) {
+                let replica = control.lock_replica();
+                let files = batch.iter().filter_map(|file_id| replica.log().get_file(*file_id));
+                matching_ids.extend(files.filter(&filter).map(|file| file.file_id));
+                MutexGuard::unlock_fair(replica);
+            }
+        }
+        Ok::<_, NodeError>(matching_ids)
+    })
+    .await
 }
 
 struct Subscriber<'a> {
     rule: &'a Subscription,
     context: &'a RuleContext,
-    handled_ids: BTreeSet<FileId>,
-    /// Matching files whose key this device cannot derive yet.
-    keyless_ids: BTreeSet<FileId>,
+    state: SubscriptionState,
+    /// Matching files whose key this device cannot derive yet, with their sharers.
+    keyless_files: BTreeMap<FileId, MemberId>,
 }
 
 impl Subscriber<'_> {
+    fn report_status(&self) {
+        let mut file_counts = BTreeMap::<MemberId, usize>::new();
+        self.keyless_files.values().for_each(|member_id| *file_counts.entry(*member_id).or_default() += 1);
+        let (replica, sharer_id) = (self.context.environment.control.lock_replica(), self.state.sharer_id);
+        let log = replica.log();
+        let get_name = |member_id| log.get_member_name(member_id).unwrap_or_default().to_owned();
+        let is_current = |member_id| log.iter_current_device_ids().any(|id| log.get_member_id(id) == Some(member_id));
+        let error = sharer_id.filter(|member_id| !is_current(*member_id)).map(|member_id| {
+            format!("the sharer {:?} was removed from the group; remove this subscription", get_name(member_id))
+        });
+        let missing_keys = Vec::from_iter(file_counts.into_iter().map(|(member_id, file_count)| MissingKeys {
+            member: get_name(member_id),
+            member_id,
+            file_count,
+        }));
+        drop(replica);
+        self.context.set_details(RuleDetails {
+            waiting_reason: describe_missing_keys(&missing_keys),
+            sharer_id,
+            missing_keys,
+        });
+        self.context.set_error(error);
+    }
+
+    fn is_file_fetchable(&self, file_id: FileId) -> bool {
+        is_fetchable(self.context.environment.control.lock_replica().log().get_file_state(file_id))
+    }
+
+    async fn forget_retracted_files(&mut self) {
+        for file_id in Vec::from_iter(self.keyless_files.keys().copied()) {
+            if !self.is_file_fetchable(file_id) {
+                self.keyless_files.remove(&file_id);
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    /// An admin can undo the withdrawal of a file and the removal of this device, either of which fails a job.
+    async fn resume_restored_jobs(&self, file_ids: &BTreeSet<FileId>) -> Result<(), NodeError> {
+        if self.state.handled_ids.is_disjoint(file_ids) || self.context.environment.control.is_removed() {
+            return Ok(());
+        }
+        let queue = self.context.environment.jobs.lock().await;
+        for job in self.list_directory_jobs(&queue).await? {
+            if job.should_retry
+                && job.state == JobState::Failed
+                && matches!(job.error_kind, Some(ErrorKind::UnknownFile | ErrorKind::NotPermitted))
+                && file_ids.contains(&job.file_id)
+                && self.is_file_fetchable(job.file_id)
+                && let Err(error) = queue.update_job(job.job_id, JobAction::Resume).await
+            {
+                tracing::warn!(job_id = %job.job_id, %error, "cannot resume the job of a restored file");
+            }
+        }
+        Ok(())
+    }
+
+    async fn list_directory_jobs(&self, queue: &JobQueue) -> Result<Vec<Job>, NodeError> {
+        let mut jobs = queue.list_jobs().await?;
+        jobs.retain(|job| job.path.parent() == Some(&*self.rule.directory));
+        Ok(jobs)
+    }
+
     async fn deliver_files(&mut self, file_ids: BTreeSet<FileId>) -> Result<(), NodeError> {
-        let mut files = Vec::new();
+        let (filter, mut files) = (self.rule.build_filter(self.state.sharer_id), Vec::new());
         for file_id in file_ids {
-            files.extend(self.select_file(file_id));
+            files.extend(self.select_file(file_id, &filter));
             tokio::task::consume_budget().await;
         }
         if files.is_empty() {
             return Ok(());
         }
+        let mount_point = self.context.wait_for_volume().await;
         // Of several shares with one name, the oldest gets that name, as if each had arrived at once.
         files.sort_by_key(|file| (file.description.shared_at_unix_seconds, file.file_id.share_number().counter));
         let queue = self.context.environment.jobs.lock().await;
-        let mut jobs = queue.list_jobs().await?;
-        jobs.retain(|job| job.path.parent() == Some(&*self.rule.directory));
+        let mut jobs = self.list_directory_jobs(&queue).await?;
         // Another rule may have queued the file, or this one just before a crash.
         let queued_ids: HashSet<_> = jobs.iter().map(|job| job.file_id).collect();
         jobs.retain(|job| matches!(job.state, JobState::Queued | JobState::Running | JobState::Paused));
-        let mut claimed_names: HashSet<_> =
-            jobs.iter().filter_map(|job| Some(fold_text(job.path.file_name()?.to_str()?))).collect();
+        let mut taken_names = list_directory_names(self.rule.directory.clone()).await?;
+        taken_names.extend(jobs.iter().filter_map(|job| Some(job.path.file_name()?.to_str()?.to_owned())));
+        let mut names = NameAllocator::new(taken_names);
         for file in files {
             if !queued_ids.contains(&file.file_id) {
-                self.create_job(&queue, &file, &mut claimed_names).await?;
+                self.create_job(&queue, &file, &mut names, &mount_point).await?;
             }
             append_handled_id(&self.context.state_path, file.file_id).await?;
-            self.handled_ids.insert(file.file_id);
+            self.state.handled_ids.insert(file.file_id);
         }
         Ok(())
     }
 
-    fn select_file(&mut self, file_id: FileId) -> Option<File> {
+    fn select_file(&mut self, file_id: FileId, filter: &impl Fn(&File) -> bool) -> Option<File> {
         let control = &self.context.environment.control;
-        if self.handled_ids.contains(&file_id) || file_id.device() == control.device_id() {
+        self.keyless_files.remove(&file_id);
+        if self.state.handled_ids.contains(&file_id) || file_id.device() == control.device_id() {
             return None;
         }
         let replica = control.lock_replica();
-        let file = replica.log().get_file(file_id);
-        let file = file.filter(|file| is_fetchable(file.state) && self.rule.is_match(file, replica.log()))?;
+        let file = replica.log().get_file(file_id).filter(|file| is_fetchable(file.state) && filter(file))?;
         if replica.unwrap_file_key(file_id).is_err() {
-            self.keyless_ids.insert(file_id);
+            self.keyless_files.insert(file_id, file.sharer);
             return None;
         }
         Some(file)
     }
 
-    /// `claimed_names` are folded, because the volume may treat names that differ in case as equal.
+    /// Fails if a file has taken the name since the directory was listed. The rule's next run chooses another.
     async fn create_job(
         &self,
         queue: &JobQueue,
         file: &File,
-        claimed_names: &mut HashSet<String>,
+        names: &mut NameAllocator,
+        mount_point: &LocalPath,
     ) -> Result<(), NodeError> {
-        let names = list_output_names(&file.description.name, file.file_id);
-        let resolve_name = |name| LocalPath::resolve(self.rule.directory.join(name)).map_err(NodeError::other);
-        for (index, name) in names.iter().enumerate() {
-            if !claimed_names.insert(fold_text(name)) {
-                continue;
-            }
-            let request = JobRequest {
-                priority: self.rule.priority,
-                should_retry: true,
-                alternative_path: names.get(index + 1).map(resolve_name).transpose()?,
-                ..JobRequest::new(file.file_id, resolve_name(name)?)
-            };
-            match queue.create_job(request).await {
-                Err(error) if error.kind == ErrorKind::OutputExists => {}
-                result => return result.map(drop),
-            }
-        }
-        tracing::warn!(file_id = %file.file_id, ?names, "a subscription skipped a file, since both output names exist");
-        Ok(())
+        let output = names.allocate_name(&file.description.name, file.description.shared_at_unix_seconds);
+        let resolve_name = |name: &str| LocalPath::resolve(self.rule.directory.join(name)).map_err(NodeError::other);
+        let request = JobRequest {
+            priority: self.rule.priority,
+            should_retry: true,
+            alternative_path: Some(resolve_name(&output.alternative_name)?),
+            mount_point: Some(mount_point.clone()),
+            modified_at_milliseconds: Some(output.modified_at_milliseconds),
+            ..JobRequest::new(file.file_id, resolve_name(&output.name)?)
+        };
+        queue.create_job(request).await.map(drop)
     }
+}
+
+fn describe_missing_keys(missing_keys: &[MissingKeys]) -> Option<String> {
+    let subject = match missing_keys.iter().map(|keys| keys.file_count).sum::<usize>() {
+        0 => return None,
+        1 => "1 file waits".to_owned(),
+        file_count => format!("{file_count} files wait"),
+    };
+    let mut sharers = missing_keys.iter().map(|keys| format!("{} from {:?}", keys.file_count, keys.member));
+    let mut descriptions = Vec::from_iter(sharers.by_ref().take(MAX_REPORTED_SHARER_COUNT));
+    descriptions.extend(sharers.next().map(|_| "the rest from other members".to_owned()));
+    Some(format!("{subject} for a key: {}; ask each sharer to run `reelswarm reshare`", descriptions.join(", ")))
+}
+
+async fn list_directory_names(directory: LocalPath) -> Result<Vec<String>, NodeError> {
+    run_blocking(move || {
+        let list_names = || -> io::Result<Vec<String>> {
+            fs::read_dir(&*directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        };
+        list_names().map_err(describe_io_error("list", &directory))
+    })
+    .await
 }
 
 async fn append_handled_id(path: &Path, file_id: FileId) -> Result<(), NodeError> {
@@ -208,22 +363,6 @@ async fn append_handled_id(path: &Path, file_id: FileId) -> Result<(), NodeError
             .map_err(describe_io_error("write", &path))
     })
     .await
-}
-
-/// Omits permanently retracted files, and rewrites the state file once they are the majority of it.
-async fn load_handled_ids(context: &RuleContext) -> Result<BTreeSet<FileId>, NodeError> {
-    let (records, control) = (context.read_state::<Vec<FileId>>().await?, context.environment.control.clone());
-    let (stored_count, file_ids) = run_blocking(move || {
-        let mut file_ids: BTreeSet<FileId> = records.into_iter().flatten().collect();
-        let stored_count = file_ids.len();
-        file_ids.retain(|file_id| !control.lock_replica().log().is_permanently_retracted(*file_id));
-        Ok::<_, NodeError>((stored_count, file_ids))
-    })
-    .await?;
-    if stored_count > 2 * file_ids.len() {
-        write_record(context.state_path.clone(), &file_ids).await?;
-    }
-    Ok(file_ids)
 }
 
 #[cfg(test)]
@@ -239,8 +378,9 @@ mod tests {
         let build_rule = |pattern| -> Subscription {
             serde_json::from_value(serde_json::json!({ "directory": "/incoming", "pattern": pattern })).unwrap()
         };
-        assert_eq!(build_rule("*.mov").scan_index(&control, is_fetchable).await, Ok(expected));
-        assert_eq!(build_rule("*.wav").scan_index(&control, is_fetchable).await, Ok(BTreeSet::new()));
-        assert_eq!(build_rule("*.mov").scan_index(&control, FileState::is_listed).await, Ok(BTreeSet::new()));
+        assert_eq!(scan_index(&control, build_rule("*.mov").build_filter(None)).await, Ok(expected));
+        assert_eq!(scan_index(&control, build_rule("*.wav").build_filter(None)).await, Ok(BTreeSet::new()));
+        let other_id = Some(MemberId::from_bytes([1; _]));
+        assert_eq!(scan_index(&control, build_rule("*.mov").build_filter(other_id)).await, Ok(BTreeSet::new()));
     }
 }

@@ -1,6 +1,7 @@
 //! Stores, starts and stops the rules of one kind.
 //!
-//! `ID.json` holds a rule that a command added. `ID.state` holds what any rule has already done.
+//! `ID.json` holds a rule that a command added. `ID.state` holds what any rule has already done, and `ID.volume` the
+//! mount point of its directory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -9,6 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::join;
 use parking_lot::Mutex;
 use reelswarm_store::delete_file;
 use serde::Serialize;
@@ -16,12 +19,13 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Environment, RuleStatus};
+use super::{Environment, RuleDetails, RuleStatus};
 use crate::blocking::run_blocking;
 use crate::data_directory::{DataDirectory, create_private_directory, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
 use crate::json_record::{decode_json_records, encode_json_record, load_json_record};
-use crate::local_path::check_directory;
+use crate::local_path::LocalPath;
+use crate::volume::{VOLUME_POLL_INTERVAL, check_volume};
 
 /// Rules of one kind beyond which a command adds none. Each subscription scans the index once per start.
 const MAX_RULE_COUNT: usize = 64;
@@ -54,15 +58,48 @@ pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send +
 pub(crate) struct RuleContext {
     pub environment: Arc<Environment>,
     pub state_path: PathBuf,
+    directory: PathBuf,
     error: Mutex<Option<String>>,
+    details: Mutex<RuleDetails>,
+    /// Why `directory` is unusable. It is shown instead of `error`, which is then only a consequence.
+    volume_error: Mutex<Option<String>>,
+    /// Serializes the updates of `volume_error` and of the volume record.
+    volume_lock: tokio::sync::Mutex<()>,
 }
 
 impl RuleContext {
-    pub fn set_error(&self, error: Option<String>) {
-        let previous_error = std::mem::replace(&mut *self.error.lock(), error.clone());
-        if let Some(reason) = error.filter(|reason| Some(reason) != previous_error.as_ref()) {
-            tracing::warn!(state_path = ?self.state_path, ?reason, "a subscription or watch is not working");
+    pub fn set_details(&self, details: RuleDetails) {
+        *self.details.lock() = details;
+    }
+
+    /// Returns the mount point of the rule's directory, once that directory exists on its volume.
+    pub async fn wait_for_volume(&self) -> LocalPath {
+        loop {
+            let guard = self.volume_lock.lock().await;
+            let result = self.update_volume_record().await;
+            replace_error(&self.volume_error, result.as_ref().err().map(NodeError::to_string), &self.state_path);
+            drop(guard);
+            match result {
+                Ok(mount_point) => return mount_point,
+                Err(_) => sleep(VOLUME_POLL_INTERVAL).await,
+            }
         }
+    }
+
+    /// Reads the record each time, so that deleting it accepts a directory that has left its volume for good.
+    async fn update_volume_record(&self) -> Result<LocalPath, NodeError> {
+        let path = self.state_path.with_extension("volume");
+        let expected: Option<LocalPath> =
+            run_blocking(move || if path.exists() { load_json_record(&path) } else { Ok(None) }).await?;
+        let actual = check_volume(&self.directory, expected.clone()).await?;
+        if expected.as_ref() != Some(&actual) {
+            write_record(self.state_path.with_extension("volume"), &actual).await?;
+        }
+        Ok(actual)
+    }
+
+    pub fn set_error(&self, error: Option<String>) {
+        replace_error(&self.error, error, &self.state_path);
     }
 
     /// Returns at least one record.
@@ -76,6 +113,14 @@ impl RuleContext {
             Ok(records)
         })
         .await
+    }
+}
+
+/// Logs `error` unless it repeats the previous one.
+fn replace_error(slot: &Mutex<Option<String>>, error: Option<String>, state_path: &Path) {
+    let previous_error = std::mem::replace(&mut *slot.lock(), error.clone());
+    if let Some(reason) = error.filter(|reason| Some(reason) != previous_error.as_ref()) {
+        tracing::warn!(?state_path, ?reason, "a subscription or watch is not working");
     }
 }
 
@@ -119,9 +164,13 @@ impl<R: Rule> RuleTable<R> {
                 if let Some(rule) = load_json_record(&path)? {
                     table.start_rule(rule, false);
                 }
-            } else if path.extension().is_some_and(|extension| extension == "state")
+            } else if path.extension().is_some_and(|extension| extension == "state" || extension == "volume")
                 && !path.with_extension("json").exists()
-                && !table.rules.lock().values().any(|running| running.context.state_path == path)
+                && !table
+                    .rules
+                    .lock()
+                    .values()
+                    .any(|running| running.context.state_path == path.with_extension("state"))
             {
                 // The rule has left the configuration. The next start repeats a failed deletion.
                 let _ = fs::remove_file(path);
@@ -139,7 +188,8 @@ impl<R: Rule> RuleTable<R> {
         let statuses = rules.iter().map(|(rule_id, running)| RuleStatus {
             rule_id: rule_id.clone(),
             is_configured: running.is_configured,
-            error: running.context.error.lock().clone(),
+            error: running.context.volume_error.lock().clone().or_else(|| running.context.error.lock().clone()),
+            details: running.context.details.lock().clone(),
             rule: running.rule.clone(),
         });
         statuses.collect()
@@ -167,7 +217,7 @@ impl<R: Rule> RuleTable<R> {
         if self.rules.lock().len() >= MAX_RULE_COUNT {
             return Err(NodeError::other(format!("the limit is {MAX_RULE_COUNT} {}; remove one", R::PLURAL_NAME)));
         }
-        check_directory(rule.directory()).await?;
+        write_record(self.get_path(&rule_id, "volume"), &check_volume(rule.directory(), None).await?).await?;
         write_record(self.get_path(&rule_id, "state"), &rule.build_initial_state(&self.environment).await?).await?;
         write_record(self.get_path(&rule_id, "json"), &rule).await?;
         self.start_rule(rule, false);
@@ -200,8 +250,18 @@ impl<R: Rule> RuleTable<R> {
     fn start_rule(&self, rule: R, is_configured: bool) {
         self.rules.lock().entry(compute_rule_id(&rule)).or_insert_with_key(|rule_id| {
             let (environment, state_path) = (self.environment.clone(), self.get_path(rule_id, "state"));
-            let context = Arc::new(RuleContext { environment, state_path, error: Mutex::default() });
-            let task = tokio::spawn(supervise_rule(rule.clone(), context.clone()));
+            let context = Arc::new(RuleContext {
+                environment,
+                state_path,
+                directory: rule.directory().to_owned(),
+                error: Mutex::default(),
+                details: Mutex::default(),
+                volume_error: Mutex::default(),
+                volume_lock: tokio::sync::Mutex::default(),
+            });
+            let task = tokio::spawn(
+                join(supervise_rule(rule.clone(), context.clone()), monitor_volume(context.clone())).map(drop),
+            );
             RunningRule { rule, is_configured, context, _task: AbortOnDropHandle::new(task) }
         });
     }
@@ -223,6 +283,14 @@ fn compute_rule_id(rule: &impl Rule) -> String {
     hasher.finalize().to_hex()[..8].to_owned()
 }
 
+/// Keeps `volume_error` current while the rule is idle.
+async fn monitor_volume(context: Arc<RuleContext>) {
+    loop {
+        context.wait_for_volume().await;
+        sleep(VOLUME_POLL_INTERVAL).await;
+    }
+}
+
 async fn supervise_rule(rule: impl Rule, context: Arc<RuleContext>) {
     let mut retry_delay = MIN_RETRY_DELAY;
     loop {
@@ -242,7 +310,6 @@ async fn run_rule(rule: &impl Rule, context: &RuleContext) -> Result<Infallible,
     if !tokio::fs::try_exists(path).await.map_err(describe_io_error("inspect", path))? {
         write_record(path.clone(), &rule.build_initial_state(&context.environment).await?).await?;
     }
-    check_directory(rule.directory()).await?;
     context.environment.control.wait_until_synced().await;
     rule.run_until_failure(context).await
 }

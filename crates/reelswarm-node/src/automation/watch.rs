@@ -10,13 +10,17 @@ use std::{fs, io};
 
 use reelswarm_crypto::{Digest, FileId};
 use reelswarm_log::FileState;
-use reelswarm_store::{ExportState, Fingerprint, compute_fingerprint, has_temporary_name, inspect_export};
+use reelswarm_store::{
+    ExportState, Fingerprint, FrameSequence, compute_fingerprint, find_latest_sequence, has_temporary_name,
+    inspect_export, is_system_path,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::migration::FingerprintMigration;
 use super::table::{Rule, RuleContext, write_record};
 use super::versions::ShareVersions;
-use super::{Environment, Label, Watch};
+use super::{Environment, Label, RuleDetails, Watch};
 use crate::blocking::run_blocking;
 use crate::control::{Control, ShareState};
 use crate::data_directory::describe_io_error;
@@ -33,6 +37,13 @@ const LISTING_DELAY_PER_ITEM: Duration = Duration::from_millis(1);
 const FRAME_INTERVAL_FACTOR: u32 = 3;
 /// A file that is added later than this is a separate change, and not the next frame.
 const MAX_FRAME_INTERVAL: Duration = Duration::from_secs(600);
+/// A longer interval than `MAX_FRAME_INTERVAL` counts if it is the median of its sequence, up to this limit.
+const MAX_MEDIAN_FRAME_INTERVAL: Duration = Duration::from_hours(2);
+/// The first frames of a render show no reliable interval. A sequence must be unchanged for this many quiet periods, or
+/// `MAX_FRAME_INTERVAL` if that is shorter, divided by its frame count.
+const FIRST_FRAME_QUIET_PERIODS: u32 = 20;
+/// The mtimes on a file server may lag this much behind the local clock.
+const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1);
 /// Each failed share doubles the wait before the next attempt, up to this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 7;
 /// Versions that have left the directory are remembered up to this count, so that a remounted volume is not shared again.
@@ -48,12 +59,16 @@ pub(crate) struct WatchState {
     sealing: Option<(Digest, FileId)>,
     #[serde(default)]
     shares: ShareVersions,
+    /// `None` in a state of release 0.1.0.
+    migration: Option<FingerprintMigration>,
 }
 
 struct Observation {
     fingerprint: Result<Fingerprint, NodeError>,
     change_time: Instant,
     frame_interval: Duration,
+    /// Set while the item is complete, but has to stay unchanged for this long because a frame may follow.
+    sequence_delay: Option<Duration>,
     /// The time of the latest change or attempt.
     wait_start_time: Instant,
     failure_count: u32,
@@ -71,13 +86,32 @@ impl Observation {
                 .unwrap_or_default()
                 .max(previous.frame_interval)
         });
-        Self { fingerprint, change_time: now, frame_interval, wait_start_time: now, failure_count: 0, error: None }
+        Self {
+            fingerprint,
+            change_time: now,
+            frame_interval,
+            sequence_delay: None,
+            wait_start_time: now,
+            failure_count: 0,
+            error: None,
+        }
     }
 
     fn is_due(&self, quiet_period: Duration, now: Instant) -> bool {
-        now - self.change_time >= self.frame_interval * FRAME_INTERVAL_FACTOR
+        now - self.change_time
+            >= (self.frame_interval * FRAME_INTERVAL_FACTOR).max(self.sequence_delay.unwrap_or_default())
             && now - self.wait_start_time >= quiet_period * (1 << self.failure_count.min(MAX_BACKOFF_EXPONENT))
     }
+}
+
+/// Returns how long `sequence` must stay unchanged. It depends on mtimes, so a restart during a render does not shorten it.
+fn compute_sequence_delay(sequence: &FrameSequence, quiet_period: Duration) -> Duration {
+    let intervals = &sequence.frame_intervals;
+    let longest = intervals.iter().rfind(|interval| **interval <= MAX_FRAME_INTERVAL);
+    let median = intervals.get(intervals.len() / 2).filter(|interval| **interval <= MAX_MEDIAN_FRAME_INTERVAL);
+    let min_delay = (quiet_period * FIRST_FRAME_QUIET_PERIODS).min(MAX_FRAME_INTERVAL) / (intervals.len() as u32 + 1);
+    let delay = min_delay.max(longest.max(median).copied().unwrap_or_default() * FRAME_INTERVAL_FACTOR);
+    if sequence.modified_at.elapsed().is_ok_and(|age| age > delay + MAX_CLOCK_SKEW) { Duration::ZERO } else { delay }
 }
 
 impl Rule for Watch {
@@ -93,7 +127,7 @@ impl Rule for Watch {
     }
 
     async fn build_initial_state(&self, _: &Environment) -> Result<WatchState, NodeError> {
-        let mut state = WatchState::default();
+        let mut state = WatchState { migration: Some(FingerprintMigration::default()), ..WatchState::default() };
         if !self.include_existing {
             for path in self.list_items().await? {
                 match inspect_item(&path).await {
@@ -113,6 +147,7 @@ impl Rule for Watch {
         watcher.record_outcome().await?;
         let mut rescan_time = Instant::now();
         loop {
+            context.wait_for_volume().await;
             let should_rescan = Instant::now() >= rescan_time;
             let file_count = watcher.poll_items(should_rescan).await?;
             if watcher.state.shares.retract_premature_shares(&context.environment.control).await? {
@@ -143,7 +178,7 @@ impl Watch {
         let name = entry.file_name().to_string_lossy().to_ascii_lowercase();
         entry.file_type().is_ok_and(|file_type| file_type.is_file() || file_type.is_dir())
             && !name.starts_with('.')
-            && name != "lost+found"
+            && !is_system_path(name.as_ref())
             && !name.ends_with('~')
             && !has_temporary_name(name.as_ref())
             && self.pattern.as_ref().is_none_or(|pattern| pattern.is_match(&name))
@@ -166,14 +201,23 @@ impl Watcher<'_> {
     /// Inspects the handled items only if `should_rescan` is set. Returns the number of files in all items.
     async fn poll_items(&mut self, should_rescan: bool) -> Result<usize, NodeError> {
         let mut previous_observations = std::mem::take(&mut self.observations);
-        for path in self.rule.list_items().await? {
+        let (paths, pending_count) = (self.rule.list_items().await?, self.count_unmigrated_items());
+        // The mount point of a disconnected volume is an empty directory.
+        if self.state.migration.is_none() && !paths.is_empty() {
+            self.state.migration = Some(FingerprintMigration::new(&self.context.state_path, &paths).await?);
+        }
+        for path in paths {
             let observation = match previous_observations.remove(&path) {
                 Some(observation) if !should_rescan && self.is_handled(&observation) => observation,
                 previous => self.poll_item(&path, previous).await?,
             };
             self.observations.insert(path, observation);
         }
+        if self.count_unmigrated_items() != pending_count {
+            self.save_state().await?;
+        }
         self.context.set_error(self.describe_errors());
+        self.context.set_details(RuleDetails { waiting_reason: self.describe_delays(), ..RuleDetails::default() });
         let fingerprints = self.observations.values().flat_map(|observation| &observation.fingerprint);
         let (versions, file_counts): (BTreeSet<_>, Vec<_>) =
             fingerprints.map(|fingerprint| (fingerprint.content, fingerprint.file_count)).collect();
@@ -185,15 +229,21 @@ impl Watcher<'_> {
         Ok(file_counts.iter().sum())
     }
 
+    fn count_unmigrated_items(&self) -> Option<usize> {
+        self.state.migration.as_ref().map(FingerprintMigration::count_pending_items)
+    }
+
     fn describe_errors(&self) -> Option<String> {
-        let mut errors = self.observations.iter().filter_map(|(path, observation)| {
+        join_descriptions(self.observations.iter().filter_map(|(path, observation)| {
             observation.error.as_ref().map(|error| format!("cannot share {path:?}: {error}"))
-        });
-        let mut descriptions: Vec<_> = errors.by_ref().take(MAX_REPORTED_ITEM_COUNT).collect();
-        if let omitted_count @ 1.. = errors.count() {
-            descriptions.push(format!("{omitted_count} more"));
-        }
-        (!descriptions.is_empty()).then(|| descriptions.join(" | "))
+        }))
+    }
+
+    fn describe_delays(&self) -> Option<String> {
+        join_descriptions(self.observations.iter().filter_map(|(path, observation)| {
+            let delay = humantime::format_duration(Duration::from_secs(observation.sequence_delay?.as_secs()));
+            Some(format!("{path:?} is shared after {delay} without a new frame"))
+        }))
     }
 
     fn is_handled(&self, observation: &Observation) -> bool {
@@ -203,6 +253,11 @@ impl Watcher<'_> {
 
     async fn poll_item(&mut self, path: &Path, previous: Option<Observation>) -> Result<Observation, NodeError> {
         let fingerprint = inspect_item(path).await;
+        if let (Ok(fingerprint), Some(migration)) = (&fingerprint, &mut self.state.migration)
+            && migration.migrate_item(path, fingerprint, &self.state.handled_versions).await
+        {
+            self.state.handled_versions.insert(fingerprint.content);
+        }
         let mut observation = match previous {
             Some(previous) if previous.fingerprint == fingerprint => previous,
             previous => Observation::new(fingerprint, previous.as_ref(), Instant::now()),
@@ -210,7 +265,7 @@ impl Watcher<'_> {
         if self.is_handled(&observation) || !observation.is_due(self.rule.quiet_period, Instant::now()) {
             return Ok(observation);
         }
-        let result = self.start_share(path, observation.fingerprint.clone()).await;
+        let result = self.start_share(path, &mut observation).await;
         let failure = match &result {
             Ok(_) => self.record_outcome().await?,
             Err(error) => Some(error.clone()),
@@ -221,18 +276,26 @@ impl Watcher<'_> {
         Ok(observation)
     }
 
-    /// Does nothing if the item is empty or has a writer. A writer is returned as a reason to wait, which causes no
-    /// backoff: closing a file does not change its fingerprint.
+    /// Does nothing if the item is empty, may gain a frame or has a writer. A writer is returned as a reason to wait,
+    /// which causes no backoff: closing a file does not change its fingerprint.
     async fn start_share(
         &mut self,
         path: &Path,
-        fingerprint: Result<Fingerprint, NodeError>,
+        observation: &mut Observation,
     ) -> Result<Option<NodeError>, NodeError> {
-        let (fingerprint, item_path) = (fingerprint?, path.to_owned());
+        let (fingerprint, item_path) = (observation.fingerprint.clone()?, path.to_owned());
+        observation.sequence_delay = None;
         if fingerprint.size_bytes == 0 {
             return Ok(None);
         }
-        match run_blocking(move || inspect_export(&item_path)).await? {
+        let inspect = move || Ok::<_, NodeError>((inspect_export(&item_path)?, find_latest_sequence(&item_path)?));
+        let (export_state, sequence) = run_blocking(inspect).await?;
+        let delay = sequence.map(|sequence| compute_sequence_delay(&sequence, self.rule.quiet_period));
+        match export_state {
+            ExportState::Finished if delay > Some(observation.change_time.elapsed()) => {
+                observation.sequence_delay = delay;
+                return Ok(None);
+            }
             // A writer may write and close during the search for writers, so the fingerprint is compared after it.
             ExportState::Finished if inspect_item(path).await? == fingerprint => {}
             ExportState::Finished => return Ok(None),
@@ -267,6 +330,14 @@ impl Watcher<'_> {
     }
 }
 
+fn join_descriptions(mut descriptions: impl Iterator<Item = String>) -> Option<String> {
+    let mut reported: Vec<_> = descriptions.by_ref().take(MAX_REPORTED_ITEM_COUNT).collect();
+    if let omitted_count @ 1.. = descriptions.count() {
+        reported.push(format!("{omitted_count} more"));
+    }
+    (!reported.is_empty()).then(|| reported.join(" | "))
+}
+
 fn describe_defect(path: &Path, defect: &str) -> NodeError {
     let name = path.file_name().unwrap_or_default();
     NodeError::other(format!(
@@ -289,6 +360,8 @@ fn poll_sealing(control: &Control, file_id: FileId) -> Option<Result<(), NodeErr
 
 #[cfg(test)]
 mod tests {
+    use std::time::SystemTime;
+
     use super::*;
 
     /// `changes` are pairs of a time in seconds and a file count. Returns the seconds until the item is shared.
@@ -297,11 +370,40 @@ mod tests {
         let get_time = |seconds| start_time + Duration::from_secs(seconds);
         let observation = changes.iter().fold(None, |previous, &(seconds, file_count)| {
             let digest = Digest::from_bytes([0; _]);
-            let fingerprint = Fingerprint { content: digest, activity: digest, size_bytes: seconds, file_count };
+            let fingerprint = Fingerprint {
+                content: digest,
+                activity: digest,
+                size_bytes: seconds,
+                file_count,
+                changed_at: SystemTime::UNIX_EPOCH,
+            };
             Some(Observation::new(Ok(fingerprint), previous.as_ref(), get_time(seconds)))
         });
         let observation = observation.unwrap();
         (0..10_000).find(|&seconds| observation.is_due(Duration::from_secs(30), get_time(seconds))).unwrap()
+    }
+
+    #[test]
+    fn sequence_delay_covers_first_frames_and_slow_renders() {
+        let cases: [(&[u64], u64, u64); 6] = [
+            (&[], 0, 600),
+            (&[0, 0, 0], 0, 150),
+            (&[42; 9], 0, 126),
+            (&[900; 9], 0, 2700),
+            (&[1, 1, 1, 3000], 0, 120),
+            (&[], 86_400, 0),
+        ];
+        for (intervals, age_seconds, expected) in cases {
+            let sequence = FrameSequence {
+                modified_at: SystemTime::now() - Duration::from_secs(age_seconds),
+                frame_intervals: intervals.iter().copied().map(Duration::from_secs).collect(),
+            };
+            assert_eq!(
+                compute_sequence_delay(&sequence, Watch::get_default_quiet_period()).as_secs(),
+                expected,
+                "{intervals:?}"
+            );
+        }
     }
 
     #[test]

@@ -10,13 +10,15 @@ use crate::audit::AuditLog;
 /// A receiver that falls further behind gets an error, and scans the index instead.
 pub(super) const INDEX_EVENT_CAPACITY: usize = 1024;
 
-/// A change that may have made a file fetchable.
+/// A change that may affect which files are fetchable.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum IndexEvent {
     /// An `Offer`, `Share` or `Grant` has arrived.
     File(FileId),
     /// A key epoch has arrived.
     Epoch,
+    /// A `Retract` or an `Abandon` has arrived.
+    Retraction,
     /// Any file may have changed.
     Unspecified,
 }
@@ -37,6 +39,7 @@ impl Control {
             match (entry.kind(), entry.file_id()) {
                 (EntryKind::Offer | EntryKind::Share | EntryKind::Grant, Some(id)) => send_event(IndexEvent::File(id)),
                 (EntryKind::Admit | EntryKind::Rekey, _) => send_event(IndexEvent::Epoch),
+                (EntryKind::Retract | EntryKind::Abandon, _) => send_event(IndexEvent::Retraction),
                 _ => {}
             }
         }

@@ -1,19 +1,23 @@
 //! What a job needs from the rest of the daemon, and one attempt at a job.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{Digest, FileId};
 use reelswarm_store::{Source, compute_media_fingerprint, sync_parent_directory, write_mhl_manifest};
 use tokio_util::sync::CancellationToken;
 
-use super::Job;
+use super::{Job, get_output_directory};
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
 use crate::control::{Control, FileLookup};
+use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
 use crate::transfer::{FetchOutcome, PreparedOutput, Transfers};
+use crate::volume::{VOLUME_POLL_INTERVAL, check_volume};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
 
@@ -43,6 +47,8 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
 
     /// Returns `None` once the fetch needs nothing more from other devices.
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64>;
+
+    fn is_retracted(&self, file_id: FileId) -> bool;
 }
 
 pub(super) type FetchResult = Result<FetchOutcome, NodeError>;
@@ -86,6 +92,10 @@ impl Fetcher for SwarmFetcher {
             && matches!(self.control.get_file(file_id), FileLookup::Shared(_));
         (!is_downloaded).then_some(progress.completed_bytes)
     }
+
+    fn is_retracted(&self, file_id: FileId) -> bool {
+        matches!(self.control.get_file(file_id), FileLookup::Withdrawn)
+    }
 }
 
 /// Returns `None` until the share's entry and its key epochs arrive, and an error if this device cannot fetch the file.
@@ -122,7 +132,7 @@ pub(super) async fn run_attempt(
     if job.is_manifest_pending() {
         return Some(write_job_manifest(&job).await.map(CompletedStep::Manifest));
     }
-    let result = fetch_output(fetcher, job.file_id, job.path.to_path_buf(), is_retry, cancellation).await?;
+    let result = fetch_output(fetcher, &job, is_retry, cancellation).await?;
     let mut fingerprint = None;
     if job.should_write_mhl && result.is_ok() {
         // The next attempt verifies the output again.
@@ -132,6 +142,18 @@ pub(super) async fn run_attempt(
         }
     }
     Some(result.map(|outcome| CompletedStep::Output { outcome, fingerprint }))
+}
+
+/// Gives the published output of `job` its `modified_at_milliseconds`.
+pub(super) async fn set_output_time(job: &Job) -> Result<(), NodeError> {
+    let Some(milliseconds) = job.modified_at_milliseconds else { return Ok(()) };
+    let (path, time) = (job.path.clone(), SystemTime::UNIX_EPOCH + Duration::from_millis(milliseconds));
+    run_blocking(move || {
+        File::open(&*path)
+            .and_then(|file| file.set_modified(time))
+            .map_err(describe_io_error("set the mtime of", &path))
+    })
+    .await
 }
 
 /// The user has had access to the output since its verification, for days if the daemon was stopped.
@@ -164,14 +186,14 @@ pub(crate) async fn write_manifest(output_path: &LocalPath) -> Result<LocalPath,
 /// which case it has published nothing.
 async fn fetch_output(
     fetcher: Arc<impl Fetcher>,
-    file_id: FileId,
-    path: PathBuf,
+    job: &Job,
     is_retry: bool,
     cancellation: CancellationToken,
 ) -> Option<FetchResult> {
+    let (file_id, path) = (job.file_id, job.path.to_path_buf());
     // Also stops `verify_output` if this task is aborted.
     let _guard = cancellation.clone().drop_guard();
-    let result = match cancellation.run_until_cancelled(fetcher.prepare_output(file_id, path.clone())).await? {
+    let result = match cancellation.run_until_cancelled(prepare_on_volume(&*fetcher, job)).await? {
         Ok(output) => fetcher.publish_output(file_id, &path, output).await,
         Err(error) => Err(error),
     };
@@ -188,6 +210,25 @@ async fn fetch_output(
         }
         result => Some(result),
     }
+}
+
+/// Prepares the output of `job`, and fails if its volume is unmounted before, during or at the end of that.
+async fn prepare_on_volume<F: Fetcher>(fetcher: &F, job: &Job) -> Result<F::Output, NodeError> {
+    let check_job_volume = || check_volume(get_output_directory(&job.path), job.mount_point.clone());
+    check_job_volume().await?;
+    let wait_for_unmount = async {
+        loop {
+            tokio::time::sleep(VOLUME_POLL_INTERVAL).await;
+            if let Err(error) = check_job_volume().await {
+                return error;
+            }
+        }
+    };
+    let output = tokio::select! {
+        result = fetcher.prepare_output(job.file_id, job.path.to_path_buf()) => result?,
+        error = wait_for_unmount => return Err(error),
+    };
+    check_job_volume().await.map(|_| output)
 }
 
 /// Returns `Some` if `path` has the `expected` content and its directory entry is durable.

@@ -11,6 +11,7 @@ mod storage;
 mod tests;
 
 use std::fmt;
+use std::path::Path;
 
 use reelswarm_crypto::{Digest, FileId};
 use serde::{Deserialize, Serialize};
@@ -20,8 +21,9 @@ pub(crate) use self::fetcher::{Fetcher, SwarmFetcher, get_expected_content, writ
 use self::scheduler::{Command, Scheduler};
 use self::storage::JobStorage;
 use crate::data_directory::DataDirectory;
-use crate::error::NodeError;
+use crate::error::{ErrorKind, NodeError};
 use crate::local_path::{LocalPath, check_output_path};
+use crate::volume::check_volume;
 
 /// Callers wait while this many commands are outstanding.
 const COMMAND_QUEUE_CAPACITY: usize = 64;
@@ -76,17 +78,38 @@ pub struct Job {
     pub digest: Option<Digest>,
     /// Why the job failed, or why it waits for a retry.
     pub reason: Option<String>,
+    /// The class of the error in `reason`.
+    pub error_kind: Option<ErrorKind>,
+    /// The job is completed, and its share has been retracted since. Computed for each listing.
+    #[serde(default)]
+    pub is_retracted: bool,
     pub should_write_mhl: bool,
     pub mhl_path: Option<LocalPath>,
     /// With `should_write_mhl`, the fingerprint of the output when it was verified.
     pub output_fingerprint: Option<Digest>,
-    /// After a failure that may be temporary, the job stays queued. Set for the jobs of subscriptions.
+    /// After a transient error, the job stays queued. Set for the jobs of subscriptions.
     pub should_retry: bool,
     /// Replaces `path` if another file appears there.
     pub alternative_path: Option<LocalPath>,
+    /// The job writes nothing while no volume is mounted here. Absent in a job of release 0.1.0.
+    pub mount_point: Option<LocalPath>,
+    /// The mtime that the output gets, since the Unix epoch.
+    pub modified_at_milliseconds: Option<u64>,
+}
+
+fn get_output_directory(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
 }
 
 impl Job {
+    /// A failed job waits for `jobs resume`, unless it is a subscription's and its file is gone.
+    fn is_prunable(&self) -> bool {
+        match self.state {
+            JobState::Failed => self.should_retry && matches!(self.error_kind, None | Some(ErrorKind::UnknownFile)),
+            state => state.is_finished(),
+        }
+    }
+
     pub(crate) fn is_failing(&self) -> bool {
         self.reason.is_some() && matches!(self.state, JobState::Queued | JobState::Failed)
     }
@@ -105,15 +128,36 @@ pub(crate) struct JobRequest {
     pub should_write_mhl: bool,
     pub should_retry: bool,
     pub alternative_path: Option<LocalPath>,
+    /// Defaults to the present mount point of the directory of `path`.
+    pub mount_point: Option<LocalPath>,
+    pub modified_at_milliseconds: Option<u64>,
 }
 
 impl JobRequest {
     pub fn new(file_id: FileId, path: LocalPath) -> Self {
-        Self { file_id, path, priority: 0, should_write_mhl: false, should_retry: false, alternative_path: None }
+        Self {
+            file_id,
+            path,
+            priority: 0,
+            should_write_mhl: false,
+            should_retry: false,
+            alternative_path: None,
+            mount_point: None,
+            modified_at_milliseconds: None,
+        }
     }
 
     fn into_job(self, job_id: JobId) -> Job {
-        let Self { file_id, path, priority, should_write_mhl, should_retry, alternative_path } = self;
+        let Self {
+            file_id,
+            path,
+            priority,
+            should_write_mhl,
+            should_retry,
+            alternative_path,
+            mount_point,
+            modified_at_milliseconds,
+        } = self;
         Job {
             job_id,
             file_id,
@@ -123,11 +167,15 @@ impl JobRequest {
             size_bytes: None,
             digest: None,
             reason: None,
+            error_kind: None,
+            is_retracted: false,
             should_write_mhl,
             mhl_path: None,
             output_fingerprint: None,
             should_retry,
             alternative_path,
+            mount_point,
+            modified_at_milliseconds,
         }
     }
 }
@@ -145,8 +193,10 @@ impl JobQueue {
         Ok((Self { commands }, Scheduler::new(JobStorage::new(directory), fetcher, receiver)?))
     }
 
-    pub(crate) async fn create_job(&self, request: JobRequest) -> Result<Job, NodeError> {
+    pub(crate) async fn create_job(&self, mut request: JobRequest) -> Result<Job, NodeError> {
         check_output_path(&request.path).await?;
+        request.mount_point =
+            Some(check_volume(get_output_directory(&request.path), request.mount_point.take()).await?);
         self.send_command(|reply| Command::Create { request, reply }).await?
     }
 

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::fetcher::{AttemptResult, CompletedStep, Fetcher, run_attempt};
+use super::fetcher::{AttemptResult, CompletedStep, Fetcher, run_attempt, set_output_time};
 use super::selection::{Activity, Candidate, select_jobs};
 use super::storage::JobStorage;
 use super::{Job, JobAction, JobId, JobRequest, JobState};
@@ -98,14 +98,14 @@ impl<F: Fetcher> Scheduler<F> {
 
     fn describe_job(&self, job: &Job) -> Job {
         if self.attempts.contains_key(&job.job_id) {
-            return Job { state: JobState::Running, reason: None, ..job.clone() };
+            return Job { state: JobState::Running, reason: None, error_kind: None, ..job.clone() };
         }
         // A client may move a completed output away, and a restart would then write it again.
         if job.state == JobState::Completed && self.unrecorded_jobs.contains(&job.job_id) {
             let reason = Some("its result cannot be recorded; free space in the data directory".to_owned());
             return Job { state: JobState::Running, reason, ..job.clone() };
         }
-        job.clone()
+        Job { is_retracted: job.state == JobState::Completed && self.fetcher.is_retracted(job.file_id), ..job.clone() }
     }
 
     async fn create_job(&mut self, request: JobRequest) -> Result<Job, NodeError> {
@@ -139,7 +139,7 @@ impl<F: Fetcher> Scheduler<F> {
         match (action, job.state) {
             (JobAction::Resume, JobState::Failed) => {
                 self.check_path_unclaimed(&job.path)?;
-                (job.state, job.reason) = (JobState::Queued, None);
+                (job.state, job.reason, job.error_kind) = (JobState::Queued, None, None);
             }
             (JobAction::Cancel, JobState::Cancelled | JobState::Failed) => job.state = JobState::Cancelled,
             (_, state) if state.is_finished() => {
@@ -190,7 +190,7 @@ impl<F: Fetcher> Scheduler<F> {
         let alternative_path = alternative_path.filter(|path| self.check_path_unclaimed(path).is_ok());
         let job = self.jobs.get_mut(&job_id).expect("a job with an attempt is unfinished, so it was not pruned");
         let mut activity = self.activities.remove(&job_id).expect("`start_attempt` creates the activity");
-        job.reason = None;
+        (job.reason, job.error_kind) = (None, None);
         match (result, alternative_path) {
             (Ok(CompletedStep::Output { outcome, fingerprint }), _) => {
                 job.output_fingerprint = fingerprint;
@@ -203,8 +203,8 @@ impl<F: Fetcher> Scheduler<F> {
             }
             (Err(error), _) => {
                 tracing::warn!(%job_id, reason = ?error.message, "fetch job failed");
-                job.reason = Some(error.message);
-                if job.should_retry && matches!(error.kind, ErrorKind::NoSpace | ErrorKind::Other) {
+                (job.reason, job.error_kind) = (Some(error.to_string()), Some(error.kind));
+                if job.should_retry && error.is_transient() {
                     activity.schedule_retry(Instant::now());
                     self.activities.insert(job_id, activity);
                 } else {
@@ -216,6 +216,12 @@ impl<F: Fetcher> Scheduler<F> {
         if let Err(error) = self.storage.write_job(job).await {
             tracing::warn!(%job_id, %error, "cannot record the result of a job");
             self.unrecorded_jobs.insert(job_id);
+        }
+        // This follows the record, because the digest of a directory covers its mtime and is verified after a crash.
+        if job.state == JobState::Completed
+            && let Err(error) = set_output_time(job).await
+        {
+            tracing::warn!(%job_id, reason = ?error.message, "the output keeps the time of its fetch");
         }
     }
 
@@ -231,10 +237,7 @@ impl<F: Fetcher> Scheduler<F> {
     }
 
     async fn prune_finished_jobs(&mut self) {
-        let finished_jobs = self
-            .jobs
-            .values()
-            .filter(|job| job.state.is_finished() && (job.should_retry || job.state != JobState::Failed));
+        let finished_jobs = self.jobs.values().filter(|job| job.is_prunable());
         let (mut job_ids, newest_id) =
             (Vec::from_iter(finished_jobs.map(|job| job.job_id)), self.jobs.keys().next_back());
         job_ids.sort_by_key(|job_id| (Some(job_id) == newest_id, self.change_times.get(job_id)));

@@ -12,7 +12,6 @@ use super::fetcher::FetchResult;
 use super::scheduler::MAX_FINISHED_JOBS;
 use super::selection::MAX_ACTIVE_JOBS;
 use super::*;
-use crate::error::ErrorKind;
 use crate::json_record::encode_json_record;
 use crate::transfer::FetchOutcome;
 
@@ -25,6 +24,9 @@ enum FetchMode {
     /// The publication begins, and blocks until the mode is `Completing`.
     Publishing,
     Completing,
+    Failing {
+        is_transient: bool,
+    },
 }
 
 struct MockFetcher(watch::Receiver<FetchMode>);
@@ -33,6 +35,17 @@ impl Fetcher for MockFetcher {
     type Output = ();
 
     async fn prepare_output(&self, _: FileId, _: PathBuf) -> Result<(), NodeError> {
+        let mode = *self.0.borrow();
+        match mode {
+            FetchMode::Failing { is_transient: true } => {
+                return Err(NodeError::from_io("cannot write", std::io::ErrorKind::TimedOut.into()));
+            }
+            FetchMode::Failing { is_transient: false } => {
+                let [expected, actual] = [1, 2].map(|byte| Digest::from_bytes([byte; _]));
+                return Err(reelswarm_store::StoreError::ManifestMismatch { expected, actual }.into());
+            }
+            _ => {}
+        }
         let is_prepared = |mode: &FetchMode| matches!(mode, FetchMode::Publishing | FetchMode::Completing);
         self.0.clone().wait_for(is_prepared).await.map(drop).map_err(NodeError::other)
     }
@@ -50,6 +63,10 @@ impl Fetcher for MockFetcher {
 
     async fn may_have_fetched(&self, _: FileId) -> bool {
         true
+    }
+
+    fn is_retracted(&self, _: FileId) -> bool {
+        false
     }
 
     fn get_completed_bytes(&self, _: FileId) -> Option<u64> {
@@ -110,6 +127,19 @@ async fn active_jobs_are_limited_and_stalled_jobs_do_not_block_the_queue() {
     fixture.wait_for_states(&[Running; 5]).await;
     fixture.mode.send_replace(FetchMode::Completing);
     fixture.wait_for_states(&[Completed; 5]).await;
+}
+
+#[tokio::test]
+async fn only_transient_errors_are_retried() {
+    for (is_transient, expected) in [(true, Queued), (false, Failed)] {
+        let fixture = Fixture::new(FetchMode::Failing { is_transient });
+        let path = LocalPath::resolve(fixture.directory.path().join("output")).unwrap();
+        let request = JobRequest { should_retry: true, ..JobRequest::new(FileId::from_bytes([1; _]), path) };
+        fixture.queue.create_job(request).await.unwrap();
+        fixture.wait_for_states(&[expected]).await;
+        fixture.mode.send_replace(FetchMode::Completing);
+        fixture.wait_for_states(&[if is_transient { Completed } else { Failed }]).await;
+    }
 }
 
 #[tokio::test]

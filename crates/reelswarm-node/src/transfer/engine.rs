@@ -241,7 +241,7 @@ impl Engine {
             SessionEvent::Released(_) => {
                 file.fetch_count -= 1;
                 if file.get_phase() == Phase::Serving && session.result.borrow().is_none() {
-                    self.close_file(swarm_id, NodeError::other("the fetch was cancelled"));
+                    self.close_file(swarm_id, NodeError::other("the fetch was cancelled").into_transient());
                 }
             }
         }
@@ -315,7 +315,10 @@ impl Engine {
     }
 
     fn close_lost_file(&mut self, file_id: FileId) {
-        self.close_file(file_id.into(), NodeError::other(format!("the stored copy of file {file_id} was lost")));
+        self.close_file(
+            file_id.into(),
+            NodeError::other(format!("the stored copy of file {file_id} was lost")).into_transient(),
+        );
     }
 
     fn make_room_to_serve(&mut self, min_idle_time: Duration) -> bool {
@@ -325,7 +328,7 @@ impl Engine {
             let served_files = self.files.values().filter(|file| file.get_phase() == Phase::Serving);
             let oldest_file = served_files.map(|file| (file.get_idle_time(self.now), file.session.swarm_id)).max();
             if let Some((_, swarm_id)) = oldest_file.filter(|(idle_time, _)| *idle_time >= min_idle_time) {
-                self.close_file(swarm_id, NodeError::other("the copy was closed"));
+                self.close_file(swarm_id, NodeError::other("the copy was closed").into_transient());
             }
         }
         count_served_files(self) < MAX_SERVED_FILE_COUNT
@@ -340,7 +343,9 @@ impl Engine {
         };
         let swarm_ids: Vec<SwarmId> =
             self.files.values().filter(should_close).map(|file| file.session.swarm_id).collect();
-        swarm_ids.into_iter().for_each(|swarm_id| self.close_file(swarm_id, NodeError::other("the copy was closed")));
+        swarm_ids
+            .into_iter()
+            .for_each(|swarm_id| self.close_file(swarm_id, NodeError::other("the copy was closed").into_transient()));
     }
 
     fn handle_tick(&mut self) {

@@ -10,12 +10,15 @@ mod tests;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use self::reader::MediaReader;
+pub use self::sequence::FrameSequence;
 use crate::error::{IoContext, Result};
 use crate::file_io::open_for_reading;
 use crate::platform::{self, LeaseOutcome};
 use crate::scan::scan_tree;
+use crate::system_names::is_system_path;
 
 /// Programs rename files with these extensions when they have finished.
 const TEMPORARY_EXTENSIONS: &[&str] = &["tmp", "part", "partial", "crdownload", "download"];
@@ -46,7 +49,8 @@ pub fn inspect_export(path: &Path) -> Result<ExportState> {
     if platform::has_visible_writer(&root).add_context("list the writers of", path)? {
         return Ok(ExportState::OpenForWriting);
     }
-    let file_paths = list_regular_files(root)?;
+    let file_paths =
+        if root.is_dir() { list_regular_files(&root)?.into_iter().map(|(path, _)| path).collect() } else { vec![root] };
     if let Some(frame_path) = sequence::find_missing_frame(&file_paths) {
         return Ok(ExportState::MissingFrame(frame_path));
     }
@@ -62,12 +66,18 @@ pub fn inspect_export(path: &Path) -> Result<ExportState> {
     Ok(ExportState::Finished)
 }
 
-fn list_regular_files(root: PathBuf) -> Result<Vec<PathBuf>> {
-    if !root.is_dir() {
-        return Ok(vec![root]);
-    }
-    let entries = scan_tree(&root, Metadata::is_file)?.into_iter().filter(|(_, is_file)| *is_file);
-    Ok(entries.map(|(entry, _)| root.join(entry.relative_path())).collect())
+/// Returns the frame sequence below `path` that was written last. A single file has none.
+pub fn find_latest_sequence(path: &Path) -> Result<Option<FrameSequence>> {
+    Ok(if path.is_dir() { sequence::select_latest_sequence(&list_regular_files(path)?) } else { None })
+}
+
+/// Returns the path and the mtime of each of the user's files below `directory`.
+fn list_regular_files(directory: &Path) -> Result<Vec<(PathBuf, SystemTime)>> {
+    let get_file_time =
+        |metadata: &Metadata| metadata.is_file().then(|| metadata.modified().unwrap_or(SystemTime::UNIX_EPOCH));
+    let entries =
+        scan_tree(directory, get_file_time)?.into_iter().filter(|(entry, _)| !is_system_path(entry.relative_path()));
+    Ok(entries.filter_map(|(entry, time)| Some((directory.join(entry.relative_path()), time?))).collect())
 }
 
 /// The signature selects the format. A file of an unknown format counts as complete.

@@ -1,7 +1,8 @@
-//! Finds a gap in the numbers of a frame sequence. The machines of a render farm finish their frames in any order.
+//! Finds the gaps and the timing of frame sequences. The machines of a render farm finish their frames in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use super::{FRAME_EXTENSIONS, has_extension};
 
@@ -9,6 +10,29 @@ use super::{FRAME_EXTENSIONS, has_extension};
 const MAX_FRAME_STEP: u64 = 3;
 /// Cameras number the photographs below this directory, and deleted ones leave gaps.
 const PHOTOGRAPH_DIRECTORY_NAME: &str = "DCIM";
+
+pub struct FrameSequence {
+    /// The mtime of the frame that was written last.
+    pub modified_at: SystemTime,
+    /// The differences between the mtimes of successively written frames, shortest first. Empty for a single frame.
+    pub frame_intervals: Vec<Duration>,
+}
+
+/// `files` are paths with their mtimes.
+pub(super) fn select_latest_sequence(files: &[(PathBuf, SystemTime)]) -> Option<FrameSequence> {
+    let mut sequences = BTreeMap::<_, Vec<SystemTime>>::new();
+    for (path, time) in files {
+        if let Some((pattern, _)) = parse_frame_path(path) {
+            sequences.entry(pattern).or_default().push(*time);
+        }
+    }
+    let mut times = sequences.into_values().max_by_key(|times| times.iter().max().copied())?;
+    times.sort_unstable();
+    let mut frame_intervals =
+        Vec::from_iter(times.windows(2).map(|pair| pair[1].duration_since(pair[0]).unwrap_or_default()));
+    frame_intervals.sort_unstable();
+    Some(FrameSequence { modified_at: *times.last()?, frame_intervals })
+}
 
 /// Returns the path that the first missing frame would have.
 pub(super) fn find_missing_frame(paths: &[PathBuf]) -> Option<PathBuf> {
@@ -33,10 +57,6 @@ fn parse_frame_path(path: &Path) -> Option<(SequencePattern<'_>, (u64, usize))> 
         return None;
     }
     let (stem, extension) = path.file_name()?.to_str()?.rsplit_once('.')?;
-    // On volumes without extended attributes, macOS adds such a file to some of the frames.
-    if stem.starts_with("._") {
-        return None;
-    }
     let (prefix, digits) = stem.split_at(stem.trim_end_matches(|character: char| character.is_ascii_digit()).len());
     Some(((path.parent()?, prefix, extension), (digits.parse().ok()?, digits.len())))
 }

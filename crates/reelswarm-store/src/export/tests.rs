@@ -116,7 +116,6 @@ fn gaps_count_only_in_frame_sequences() {
         ("still100.png still250.png still900.png", None),
         ("take1.mov take2.mov take4.mov", None),
         ("DCIM/1.jpg DCIM/2.jpg DCIM/4.jpg", None),
-        ("._s1.dpx ._s2.dpx ._s4.dpx", None),
     ] {
         let paths: Vec<_> = names.split(' ').map(PathBuf::from).collect();
         assert_eq!(sequence::find_missing_frame(&paths), expected.map(PathBuf::from), "{names}");

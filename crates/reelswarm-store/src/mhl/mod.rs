@@ -25,7 +25,7 @@ use crate::error::{IoContext, Result, StoreError};
 use crate::file_io::{create_file, replace_file};
 use crate::fingerprint::compute_partial_fingerprint;
 use crate::platform;
-use crate::scan::scan_tree;
+use crate::scan::scan_whole_tree;
 
 const HISTORY_DIRECTORY_NAME: &str = "ascmhl";
 const MANIFEST_SUFFIX: &str = ".mhl";
@@ -52,7 +52,7 @@ pub fn write_mhl_manifest(output_path: &Path) -> Result<PathBuf> {
             (parent, write_generations(parent, &[convert_path(parent, name.as_ref())?], Scope::SingleFile)?)
         }
         _ => {
-            let entries = scan_tree(&path, |_| ())?;
+            let entries = scan_whole_tree(&path, |_| ())?;
             let file_paths = entries
                 .iter()
                 .map(|(entry, ())| entry.relative_path())

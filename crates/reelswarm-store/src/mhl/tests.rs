@@ -56,9 +56,9 @@ fn damaged_nested_history_is_an_error_and_no_history_changes() {
             write_mhl_manifest(path).unwrap();
         }
         apply_change(&card).unwrap();
-        let expected = scan_tree(day.path(), |_| ()).unwrap();
+        let expected = scan_whole_tree(day.path(), |_| ()).unwrap();
         assert_error!(write_mhl_manifest(day.path()), MhlFailed);
-        assert_eq!(scan_tree(day.path(), |_| ()).unwrap(), expected);
+        assert_eq!(scan_whole_tree(day.path(), |_| ()).unwrap(), expected);
     }
 }
 

@@ -18,10 +18,10 @@ pub enum AutomationCommand {
         /// An existing directory; nothing in it is ever overwritten
         #[arg(value_parser = build_path_parser())]
         directory: LocalPath,
-        /// Only shares with this tag
+        /// Only shares with this tag, or with any tag of a list such as 'cuts, dailies'
         #[arg(long, value_parser = parse_text::<Label>)]
         tag: Option<Label>,
-        /// Only shares of this member
+        /// Only shares of this member, given by name or ID; a later member with that name does not count
         #[arg(long, value_name = "MEMBER", value_parser = parse_text::<Label>)]
         sharer: Option<Label>,
         /// Only names that match this pattern, such as '*.mov'
@@ -46,7 +46,7 @@ pub enum AutomationCommand {
         /// An existing directory
         #[arg(value_parser = build_path_parser())]
         directory: LocalPath,
-        /// A tag for every share; may be repeated
+        /// A tag for every share, or a list with commas; may be repeated
         #[arg(long = "tag", value_name = "TAG", value_parser = parse_text::<Label>)]
         tags: Vec<Label>,
         /// Only names that match this pattern, such as '*.mov'
@@ -109,7 +109,7 @@ fn render_rules<R>(reply: &RuleList<R>, describe_rule: fn(&R) -> [String; 2], em
     let rows = reply.rules.iter().map(|status| {
         let [directory, options] = describe_rule(&status.rule);
         let source = if status.is_configured { "config.toml" } else { "command" };
-        let state = status.error.as_deref().unwrap_or("active");
+        let state = status.error.as_deref().or(status.details.waiting_reason.as_deref()).unwrap_or("active");
         [status.rule_id.clone(), directory, options, source.to_owned(), state.to_owned()]
     });
     render_table(["ID", "DIRECTORY", "OPTIONS", "SOURCE", "STATE"], rows, empty_text)

@@ -65,6 +65,9 @@ pub async fn list_jobs(session: &Session) -> CommandResult {
                 transfer
                     .map(describe_progress)
                     .or(job.reason.clone())
+                    .or(job
+                        .is_retracted
+                        .then(|| "its share was retracted; this output may be incomplete or wrong".to_owned()))
                     .or(job.size_bytes.map(format_size))
                     .unwrap_or_default(),
             ]

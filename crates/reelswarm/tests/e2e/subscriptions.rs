@@ -1,10 +1,11 @@
 //! `subscribe`, and subscriptions in `config.toml`.
 
 use std::fs;
+use std::time::SystemTime;
 
 use rustix::process::Signal;
 
-use crate::harness::{Node, SlowTransfer, Workspace, collect_field, get_string};
+use crate::harness::{Node, SlowTransfer, Workspace, collect_field, get_string, wait_until};
 
 /// Returns a sharer and a subscriber. The sources `first` and `second` and the directory `incoming` exist.
 fn start_pair(workspace: &Workspace) -> [Node; 2] {
@@ -17,6 +18,25 @@ fn start_pair(workspace: &Workspace) -> [Node; 2] {
 #[track_caller]
 fn wait_for_completed_jobs(node: &Node, job_count: usize) {
     node.wait_for_json(&["jobs"], |reply| collect_field(&reply["jobs"], "state") == vec!["completed"; job_count]);
+}
+
+/// Returns `cut.mov` with the time of the share `file_id`.
+fn build_timestamped_name(node: &Node, file_id: &str) -> String {
+    let reply = node.run_json(&["list"]);
+    let file = reply["files"].as_array().unwrap().iter().find(|file| file["file_id"] == file_id).unwrap();
+    let time = SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(file["shared_at"].as_u64().unwrap());
+    format!("cut_{}.mov", humantime::format_rfc3339_seconds(time)).replace('T', "_").replace(':', "")
+}
+
+/// Restarts `node` with the state that release 0.1.0 stores for a subscription that has handled nothing.
+fn restart_with_released_state(node: &mut Node, rule_ids: &[&str]) {
+    node.stop_daemon();
+    for rule_id in rule_ids {
+        let path = node.data_directory.join("subscriptions").join(rule_id);
+        fs::write(path.with_extension("state"), "\n{\"format_version\":1,\"value\":[]}").unwrap();
+        fs::remove_file(path.with_extension("volume")).unwrap();
+    }
+    node.start_daemon();
 }
 
 #[test]
@@ -92,7 +112,7 @@ fn names_neither_overwrite_nor_leave_the_directory() {
     ben.run_json(&["subscribe", "incoming", "--sharer", "ana"]);
     let (absolute_name, long_name) = (workspace.get_path("escaped").display().to_string(), "é".repeat(400) + ".mov");
     let file_id = ana.publish_file(&["first", "--name", "cut.mov"]);
-    let mut expected_names = vec![format!("cut ({}).mov", &file_id[..12])];
+    let mut expected_names = vec![build_timestamped_name(&ana, &file_id)];
     for (name, expected) in [
         ("../escaped", "_._escaped".to_owned()),
         ("..", "_.".to_owned()),
@@ -150,7 +170,10 @@ fn job_is_retried_until_its_directory_returns_and_avoids_a_file_that_appeared() 
     fs::write(workspace.get_path("volume/cut.mov"), "local").unwrap();
     fs::rename(workspace.get_path("volume"), workspace.get_path("outputs")).unwrap();
     wait_for_completed_jobs(&transfer.fetcher, 1);
-    workspace.assert_equal_files(&format!("outputs/cut ({}).mov", &transfer.file_id[..12]), "cut.mov");
+    workspace.assert_equal_files(
+        &format!("outputs/{}", build_timestamped_name(&transfer.fetcher, &transfer.file_id)),
+        "cut.mov",
+    );
     assert_eq!(workspace.read_file("outputs/cut.mov"), b"local");
 }
 
@@ -162,6 +185,7 @@ fn invalid_rules_are_refused() {
     node.run_command(&["subscribe", "missing"]).expect_failure(1, "create or mount");
     node.run_command(&["subscribe", "exports", "--pattern", "[a"]).expect_failure(2, "*.mov");
     node.run_command(&["subscribe", "exports", "--sharer", "anna"]).expect_failure(1, "no member");
+    node.run_command(&["subscribe", "exports", "--tag", ", ,"]).expect_failure(2, "only commas");
     node.run_command(&["watch", "exports", "--quiet-period", "0"]).expect_failure(2, "1 s");
     node.run_command(&["unsubscribe", "../identity"]).expect_failure(1, "no rule");
     node.run_json(&["watch", "exports"]);
@@ -173,4 +197,175 @@ fn invalid_rules_are_refused() {
     }
     node.set_config(&"[[watch]]\ndirectory = \"/exports\"\n".repeat(2));
     node.run_command(&["config"]).expect_failure(1, "two watches");
+}
+
+#[test]
+fn names_and_dates_follow_the_order_of_the_shares() {
+    let workspace = Workspace::new();
+    let [ana, mut ben] = start_pair(&workspace);
+    ben.run_json(&["subscribe", "incoming"]);
+    ben.stop_daemon();
+    let share_version = |version: u8| {
+        fs::write(workspace.get_path("EP101.mov"), [version]).unwrap();
+        ana.publish_file(&["EP101.mov"]);
+    };
+    let assert_versions = |expected: &[u8]| {
+        let paths = Vec::from_iter(
+            workspace.list_directory("incoming").iter().map(|name| workspace.get_path("incoming").join(name)),
+        );
+        assert_eq!(Vec::from_iter(paths.iter().flat_map(|path| fs::read(path).unwrap())), expected, "{paths:?}");
+        let times = Vec::from_iter(paths.iter().map(|path| path.metadata().unwrap().modified().unwrap()));
+        assert!(times.is_sorted_by(|earlier, later| earlier < later), "{times:?}");
+    };
+    (1..=5).for_each(share_version);
+    ben.start_daemon();
+    wait_for_completed_jobs(&ben, 5);
+    assert_versions(&[1, 2, 3, 4, 5]);
+
+    fs::remove_file(workspace.get_path("incoming/EP101.mov")).unwrap();
+    share_version(6);
+    wait_for_completed_jobs(&ben, 6);
+    assert_versions(&[2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn rules_stay_with_their_member_when_the_name_is_reused() {
+    let workspace = Workspace::new();
+    let [mut ana, ben] = start_pair(&workspace);
+    let _cleo = workspace.add_node("cleo", &ana, &["cleo"]);
+    ["configured", "migrated", "successor"].into_iter().for_each(|name| workspace.create_directory(name));
+    ana.run_json(&["subscribe", "incoming", "--sharer", "ben"]);
+    let migrated_id = get_string(&ana.run_json(&["subscribe", "migrated", "--sharer", "BEN"]), "rule_id");
+    ana.set_config(&format!("[[subscription]]\ndirectory = {:?}\nsharer = \"ben\"", workspace.get_path("configured")));
+    restart_with_released_state(&mut ana, &[&migrated_id]);
+    ben.publish_file(&["first"]);
+    wait_for_completed_jobs(&ana, 3);
+
+    ana.run_json(&["remove", "ben", "--force"]);
+    let successor = workspace.add_node("second-ben", &ana, &["ben"]);
+    ana.stop_daemon();
+    ana.start_daemon();
+    ana.wait_for_json(&["subscriptions"], |reply| reply.to_string().matches("was removed from the group").count() == 3);
+    ana.wait_for_json(&["status"], |status| status["state"] == "ready");
+    ana.run_command(&["subscribe", "incoming", "--sharer", "ben"]).expect_failure(1, "earlier member");
+    ana.run_json(&["subscribe", "successor", "--sharer", "ben"]);
+    successor.publish_file(&["second"]);
+    wait_for_completed_jobs(&ana, 4);
+    for name in ["incoming", "configured", "migrated"] {
+        assert_eq!(workspace.list_directory(name), ["first"]);
+    }
+    assert_eq!(workspace.list_directory("successor"), ["second"]);
+
+    restart_with_released_state(&mut ana, &[&migrated_id]);
+    ana.wait_for_json(&["subscriptions"], |reply| reply.to_string().contains("2 members match"));
+    wait_for_completed_jobs(&ana, 4);
+}
+
+#[test]
+fn subscription_counts_the_files_that_wait_for_each_key() {
+    let workspace = Workspace::new();
+    let [ana, ben] = start_pair(&workspace);
+    let file_ids = [&ana, &ana, &ben].map(|sharer| sharer.publish_file(&["first"]));
+    let cleo = workspace.add_node("cleo", &ana, &["cleo"]);
+    cleo.run_json(&["subscribe", "incoming", "--include-existing"]);
+    let wait_for_reason = |expected: &str| {
+        cleo.wait_for_json(&["subscriptions"], |reply| {
+            reply["rules"][0]["waiting_reason"].as_str().is_some_and(|reason| reason.starts_with(expected))
+        })
+    };
+    wait_for_reason("3 files wait for a key");
+    let text = cleo.run_text(&["subscriptions"]);
+    assert!(text.contains(r#"2 from "ana""#) && text.contains(r#"1 from "ben""#), "{text}");
+
+    ana.run_json(&["reshare", &file_ids[0]]);
+    ana.run_json(&["retract", &file_ids[1]]);
+    let reply = wait_for_reason("1 file waits for a key");
+    assert_eq!(collect_field(&reply["rules"][0]["missing_keys"], "member"), ["ben"]);
+    ben.run_json(&["reshare", &file_ids[2]]);
+    wait_for_completed_jobs(&cleo, 2);
+    cleo.wait_for_json(&["subscriptions"], |reply| reply["rules"][0]["waiting_reason"].is_null());
+}
+
+#[test]
+fn tag_lists_work_in_shares_listings_and_rules() {
+    let workspace = Workspace::new();
+    let [ana, mut ben] = start_pair(&workspace);
+    ["exports", "configured"].into_iter().for_each(|name| workspace.create_directory(name));
+    ben.wait_until_listed(&ana.start_share(&["first", "--name", "existing", "--tag", "cuts"]));
+    let rule_id = get_string(&ben.run_json(&["subscribe", "incoming", "--tag", "cuts, dailies"]), "rule_id");
+    restart_with_released_state(&mut ben, &[&rule_id]);
+    let state_path = ben.data_directory.join(format!("subscriptions/{rule_id}.state"));
+    wait_until(|| {
+        fs::read_to_string(&state_path).unwrap().contains("handled_ids").then_some(()).ok_or("not migrated".to_owned())
+    });
+    let options = "tag = \"sound,cuts\"\ninclude_existing = true";
+    ben.set_config(&format!("[[subscription]]\ndirectory = {:?}\n{options}", workspace.get_path("configured")));
+
+    ana.publish_file(&["first", "--name", "other", "--tag", "proxies"]);
+    ana.publish_file(&["first", "--name", "shared", "--tag", "sound, Dailies"]);
+    ana.run_json(&["watch", "exports", "--quiet-period", "1", "--tag", "ep101, cuts"]);
+    workspace.write_source("exports/watched", 100);
+    wait_for_completed_jobs(&ben, 5);
+    assert_eq!(workspace.list_directory("incoming"), ["shared", "watched"]);
+    assert_eq!(workspace.list_directory("configured"), ["existing", "shared", "watched"]);
+    let files = ben.run_json(&["list", "--tag", "ep101, dailies"])["files"].take();
+    assert_eq!(collect_field(&files, "name"), ["shared", "watched"]);
+    assert_eq!(files[0]["tags"], serde_json::json!(["sound", "Dailies"]));
+    assert_eq!(files[1]["tags"], serde_json::json!(["ep101", "cuts"]));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn rules_and_jobs_do_not_use_an_unmounted_mount_point() {
+    use crate::harness::{MOUNT_NAMESPACE_LAUNCHER, RunningCommand};
+
+    let workspace = Workspace::new();
+    let mut transfer = SlowTransfer::new(&workspace);
+    ["output-volume", "output-volume/queued", "export-volume", "exports"]
+        .into_iter()
+        .for_each(|name| workspace.create_directory(name));
+    workspace.write_source("exports/below-mount-point", 100);
+    workspace.write_source("later.mov", 100);
+    let build_script = |commands: &str| format!("cd {:?} && {commands}", workspace.get_path(""));
+    let mount_script = build_script("mount --bind output-volume outputs && mount --bind export-volume exports");
+    let run_in_namespace = |node: &Node, script: &str| {
+        let mut command = std::process::Command::new("nsenter");
+        command.args(["--user", "--mount", "--preserve-credentials", "--target"]);
+        command.arg(node.get_daemon_id().as_raw_nonzero().to_string()).args(["sh", "-c", script]);
+        RunningCommand::spawn(&mut command).wait_for_exit().expect_text();
+    };
+    let wait_for_errors = |node: &Node| {
+        for (command, expected_count) in [("subscriptions", 1), ("watches", 1), ("jobs", 2)] {
+            node.wait_for_json(&[command], |reply| {
+                reply.to_string().matches("is not mounted").count() == expected_count
+            });
+        }
+    };
+    let node = &mut transfer.fetcher;
+    node.stop_daemon();
+    node.start_daemon_after(MOUNT_NAMESPACE_LAUNCHER, &mount_script);
+    node.run_json(&["watch", "exports", "--quiet-period", "1"]);
+    node.run_json(&["fetch", &transfer.file_id, "--no-wait", "--output", "outputs/queued/cut.mov"]);
+    node.run_json(&["subscribe", "outputs", "--include-existing"]);
+    node.wait_for_json(&["jobs"], |reply| collect_field(&reply["jobs"], "state") == ["running"; 2]);
+    run_in_namespace(node, &build_script("umount --lazy outputs exports"));
+    wait_for_errors(node);
+    node.stop_daemon();
+    node.start_daemon_after(MOUNT_NAMESPACE_LAUNCHER, "true");
+    transfer.remove_rate_limit();
+    let node = &transfer.fetcher;
+    node.wait_until_listed(&transfer.sharer.start_share(&["later.mov"]));
+    node.run_json(&["jobs", "resume", "1"]);
+    wait_for_errors(node);
+
+    run_in_namespace(node, &mount_script);
+    node.run_json(&["jobs", "resume", "1"]);
+    workspace.write_source("export-volume/export.mov", 100);
+    wait_for_completed_jobs(node, 3);
+    node.wait_for_json(&["list"], |reply| {
+        collect_field(&reply["files"], "name") == ["cut.mov", "export.mov", "later.mov"]
+    });
+    assert_eq!(workspace.list_directory("output-volume"), ["cut.mov", "later.mov", "queued"]);
+    workspace.assert_equal_files("output-volume/queued/cut.mov", "cut.mov");
+    workspace.assert_empty_directory("outputs");
 }

@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
 
 use crate::harness::{Node, Workspace, collect_field, get_string, wait_until};
 
@@ -10,6 +12,11 @@ const MEDIA_ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../reelsw
 #[track_caller]
 fn wait_for_names(node: &Node, expected: &[&str]) {
     node.wait_for_json(&["list"], |reply| collect_field(&reply["files"], "name") == expected);
+}
+
+fn write_nested_source(workspace: &Workspace, name: &str) {
+    fs::create_dir_all(workspace.get_path(name).parent().unwrap()).unwrap();
+    workspace.write_source(name, 100);
 }
 
 #[test]
@@ -21,7 +28,7 @@ fn export_is_shared_only_after_its_writer_closes_it() {
     ben.run_json(&["subscribe", "incoming", "--tag", "cuts"]);
     let rule = ana.run_json(&["watch", "exports", "--tag", "cuts", "--quiet-period", "1"]);
     let mut writers =
-        ["cut.mov", "frames/1.dpx"].map(|name| File::create(workspace.get_path("exports").join(name)).unwrap());
+        ["cut.mov", "frames/1.raw"].map(|name| File::create(workspace.get_path("exports").join(name)).unwrap());
     writers.iter_mut().for_each(|writer| writer.write_all(b"header").unwrap());
     for (name, size_bytes) in [(".hidden", 100), ("render.mov.part", 100), ("empty.mov", 0)] {
         workspace.write_source(&format!("exports/{name}"), size_bytes);
@@ -34,7 +41,7 @@ fn export_is_shared_only_after_its_writer_closes_it() {
     writers.into_iter().for_each(|mut writer| writer.write_all(b" and frames").unwrap());
     ben.wait_for_json(&["jobs"], |reply| collect_field(&reply["jobs"], "state") == ["completed"; 3]);
     assert_eq!(workspace.read_file("incoming/cut.mov"), b"header and frames");
-    assert_eq!(workspace.read_file("incoming/frames/1.dpx"), b"header and frames");
+    assert_eq!(workspace.read_file("incoming/frames/1.raw"), b"header and frames");
     ana.run_json(&["unwatch", &get_string(&rule, "rule_id")]);
     assert_eq!(ana.run_text(&["watches"]), "No watches.\n");
 }
@@ -134,14 +141,14 @@ fn continued_export_replaces_its_share_and_a_new_export_does_not() {
     let write_exports = |names: &[&str], size_bytes| {
         names.iter().for_each(|name| workspace.write_source(&format!("exports/{name}"), size_bytes));
     };
-    write_exports(&["again/1.dpx", "again.ts", "continued/1.dpx", "continued.ts"], 40_000);
+    write_exports(&["again/1.raw", "again.ts", "continued/1.raw", "continued.ts"], 40_000);
     ana.run_json(&["watch", "exports", "--quiet-period", "1", "--include-existing"]);
     let names = ["again", "again.ts", "continued", "continued.ts"];
     wait_for_names(&ben, &names);
 
     ana.stop_daemon();
     ben.stop_daemon();
-    write_exports(&["again/1.dpx", "again/2.dpx", "continued/2.dpx"], 40_000);
+    write_exports(&["again/1.raw", "again/2.raw", "continued/2.raw"], 40_000);
     write_exports(&["again.ts", "continued.ts"], 50_000);
     let mut content = workspace.read_file("exports/again.ts");
     content[39_999] ^= 1;
@@ -157,7 +164,7 @@ fn continued_export_replaces_its_share_and_a_new_export_does_not() {
     ben.fetch_file("continued.ts", "output.ts").expect_json();
     workspace.assert_equal_files("output.ts", "exports/continued.ts");
     ben.fetch_file("continued", "output").expect_json();
-    assert_eq!(workspace.list_directory("output"), ["1.dpx", "2.dpx"]);
+    assert_eq!(workspace.list_directory("output"), ["1.raw", "2.raw"]);
 }
 
 #[test]
@@ -167,4 +174,98 @@ fn existing_item_that_cannot_be_inspected_refuses_the_watch() {
     ["exports", "exports/old"].into_iter().for_each(|name| workspace.create_directory(name));
     std::os::unix::net::UnixListener::bind(workspace.get_path("exports/old/socket")).unwrap();
     node.run_command(&["watch", "exports"]).expect_failure(1, "old/socket");
+}
+
+#[test]
+fn system_files_trigger_no_share_and_deleted_files_are_left_out() {
+    let workspace = Workspace::new();
+    let [node] = workspace.start_group(["ana"]);
+    write_nested_source(&workspace, "exports/old/notes.txt");
+    node.run_json(&["watch", "exports", "--quiet-period", "1"]);
+    for directory in ["exports", "exports/old", "exports/unused", "exports/z/media"] {
+        for name in [
+            "#recycle",
+            "$Recycle.Bin",
+            "@eaDir",
+            "@Recycle",
+            "#snapshot",
+            "System Volume Information",
+            ".Trashes",
+            ".Trash-1000",
+        ] {
+            write_nested_source(&workspace, &format!("{directory}/{name}/deleted.txt"));
+        }
+        for name in ["._.DS_Store", "Thumbs.db", "desktop.ini", ".smbdeleteAAA1f4.4"] {
+            write_nested_source(&workspace, &format!("{directory}/{name}"));
+        }
+    }
+    write_nested_source(&workspace, "exports/z/media/cut.mov");
+    wait_for_names(&node, &["z"]);
+    node.fetch_file("z", "output").expect_json();
+    assert_eq!(workspace.list_directory("output/media"), ["._.DS_Store", "Thumbs.db", "cut.mov", "desktop.ini"]);
+    wait_for_names(&node, &["z"]);
+}
+
+#[test]
+fn upgrade_does_not_share_old_directories_with_system_files_again() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    let rule_id = get_string(&node.run_json(&["watch", "exports", "--quiet-period", "1"]), "rule_id");
+    node.stop_daemon();
+    // The fingerprints of release 0.1.0, as `docs/formats/data-directory.md` specifies them.
+    let versions = ["browsed", "edited", "unchanged"].map(|item_name| {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(item_name.as_bytes()).update(&[0]);
+        for relative_path in ["@eaDir/index", "Thumbs.db", "cut.mov"] {
+            let name = format!("exports/{item_name}/{relative_path}");
+            write_nested_source(&workspace, &name);
+            let metadata = workspace.get_path(name).metadata().unwrap();
+            let fields = [metadata.len() as i64, metadata.mtime(), metadata.mtime_nsec()].map(i64::to_le_bytes);
+            hasher.update(relative_path.as_bytes()).update(&[0]).update(fields.as_flattened());
+        }
+        hasher.finalize().to_string()
+    });
+    let record = serde_json::json!({ "format_version": 1, "value": { "handled_versions": versions, "sealing": null } });
+    fs::write(node.data_directory.join(format!("watches/{rule_id}.state")), format!("\n{record}")).unwrap();
+    // Exceeds the resolution of the kernel's timestamps.
+    std::thread::sleep(Duration::from_millis(20));
+    ["exports/browsed/Thumbs.db", "exports/edited/cut.mov"]
+        .into_iter()
+        .for_each(|name| workspace.write_source(name, 200));
+    let mut expected_names = vec!["edited"];
+    for name in ["y.mov", "z.mov"] {
+        workspace.write_source(&format!("exports/{name}"), 100);
+        node.start_daemon();
+        expected_names.push(name);
+        wait_for_names(&node, &expected_names);
+        node.stop_daemon();
+    }
+}
+
+#[test]
+fn slow_render_is_shared_once_and_an_output_without_a_late_frame_is_flagged() {
+    let workspace = Workspace::new();
+    let [ana, ben, _cleo] = workspace.start_group(["ana", "ben", "cleo"]);
+    ["exports", "incoming"].into_iter().for_each(|name| workspace.create_directory(name));
+    ben.run_json(&["subscribe", "incoming"]);
+    ana.run_json(&["watch", "exports", "--quiet-period", "1"]);
+    let write_frame = |number: u32| write_nested_source(&workspace, &format!("exports/shot/shot.{number:04}.exr"));
+    write_frame(1);
+    ana.wait_for_json(&["watches"], |reply| reply["rules"][0]["waiting_reason"].to_string().contains("new frame"));
+    for number in [2, 3] {
+        std::thread::sleep(Duration::from_secs(2));
+        write_frame(number);
+    }
+    let reply = ben.wait_for_json(&["jobs"], |reply| collect_field(&reply["jobs"], "state") == ["completed"]);
+    assert_eq!(reply["jobs"][0]["is_retracted"], false);
+    assert_eq!(workspace.list_directory("incoming/shot").len(), 3);
+
+    write_frame(4);
+    let reply = ben.wait_for_json(&["jobs"], |reply| {
+        reply["jobs"][0]["is_retracted"] == true && reply["jobs"][1]["state"] == "completed"
+    });
+    assert_eq!(reply["jobs"][1]["is_retracted"], false);
+    assert_eq!(workspace.list_directory(&get_string(&reply["jobs"][1], "path")).len(), 4);
+    assert!(ben.run_text(&["jobs"]).contains("its share was retracted"));
 }

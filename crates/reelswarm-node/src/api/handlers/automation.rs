@@ -2,7 +2,7 @@
 
 use crate::api::Services;
 use crate::api::messages::{EmptyReply, ListSubscriptions, ListWatches, RemoveSubscription, RemoveWatch, RuleList};
-use crate::automation::{RuleStatus, Subscription, Watch, check_directories};
+use crate::automation::{MemberScope, RuleStatus, Subscription, Watch, check_directories, resolve_sharer};
 use crate::control::NodeState;
 use crate::error::NodeError;
 
@@ -19,14 +19,17 @@ pub async fn add_subscription(services: &Services, rule: Subscription) -> Result
         let message = "an isolated device cannot tell new shares from existing ones; subscribe once it is connected";
         return Err(NodeError::other(message));
     }
-    if let Some(sharer) = &rule.sharer
-        && services.control.wait_until_synced().await == NodeState::Ready
-        && !services.control.list_members().iter().any(|member| sharer.is_match(&member.name))
-    {
-        let message = format!("no member is named {:?}; `reelswarm members` shows the names", sharer.to_string());
-        return Err(NodeError::other(message));
+    let Some(sharer) = rule.sharer.clone() else { return services.automation.subscriptions.add_rule(rule).await };
+    services.control.wait_until_synced().await;
+    let sharer_id = resolve_sharer(services.control.lock_replica().log(), &sharer, MemberScope::Current)?;
+    let status = services.automation.subscriptions.add_rule(rule).await?;
+    if status.details.sharer_id.is_some_and(|bound_id| bound_id != sharer_id) {
+        let (rule_id, name) = (status.rule_id, sharer.as_str());
+        return Err(NodeError::other(format!(
+            "rule {rule_id} is for an earlier member named {name:?}; remove it first"
+        )));
     }
-    services.automation.subscriptions.add_rule(rule).await
+    Ok(status)
 }
 
 pub async fn remove_subscription(services: &Services, request: RemoveSubscription) -> Result<EmptyReply, NodeError> {

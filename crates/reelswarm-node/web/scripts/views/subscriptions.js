@@ -50,7 +50,7 @@ async function loadCard(kind) {
   return createCard(kind.title, rules.length ? rules.map((entry) => renderRule(kind, entry)) : emptyState);
 }
 
-function renderRule(kind, { rule_id, is_configured, error, rule }) {
+function renderRule(kind, { rule_id, is_configured, error, waiting_reason, rule }) {
   const title = kind.describeRule(rule).filter(Boolean).join(" ");
   const confirmRemoval = () =>
     openConfirmation({
@@ -66,6 +66,7 @@ function renderRule(kind, { rule_id, is_configured, error, rule }) {
     details: [
       createHint(formatPath(rule.directory)),
       error && createElement("p.form-error", {}, capitalizeText(error)),
+      waiting_reason && createElement("p", {}, capitalizeText(waiting_reason)),
     ],
     buttons: !is_configured && createButton("Remove…", confirmRemoval, { variant: "quiet" }),
   });

@@ -82,12 +82,15 @@ function renderJob(job) {
     title: formatBaseName(job.path),
     labels: [
       createBadge(transfer?.waiting_reason ? "waiting" : job.state),
+      job.is_retracted && createBadge("retracted"),
       job.priority && createTags([`priority ${job.priority}`]),
     ],
     details: [
       createHint(formatPath(job.path)),
       transfer && renderProgress(transfer),
       job.reason && createElement("p.form-error", {}, capitalizeText(job.reason)),
+      job.is_retracted &&
+        createElement("p.form-error", {}, "Its share was retracted. This output may be incomplete or wrong."),
     ],
     buttons: !FINISHED_JOB_STATES.has(job.state) && renderJobButtons(job),
   });

@@ -1,0 +1,95 @@
+//! The names of the items that operating systems, file servers and sync clients create beside a user's files.
+
+use std::ffi::OsStr;
+use std::path::Path;
+
+/// Recycle bins, snapshots, indexes, and deleted files that are still open. A final `*` matches any suffix.
+const EXCLUDED_NAMES: &[&str] = &[
+    // macOS
+    ".DocumentRevisions-V100*",
+    ".fseventsd",
+    ".MobileBackups",
+    ".Spotlight-V100",
+    ".TemporaryItems",
+    ".Trash",
+    ".Trashes",
+    // Windows
+    "$RECYCLE.BIN",
+    "System Volume Information",
+    // Linux
+    ".fuse_hidden*",
+    ".Trash-*",
+    "lost+found",
+    // NFS, SMB and AFP
+    ".afpDeleted*",
+    ".AppleDB",
+    ".AppleDesktop",
+    ".nfs.*",
+    ".nfs0*",
+    ".recycle",
+    ".smbdelete*",
+    "@GMT-*",
+    "Network Trash Folder",
+    "Temporary Items",
+    "TheVolumeSettingsFolder",
+    // Snapshots of Ceph, NetApp, Btrfs and ZFS
+    ".snap",
+    ".snapshot",
+    ".snapshots",
+    ".zfs",
+    "~snapshot",
+    // Synology
+    "#recycle",
+    "#snapshot",
+    ".SynologyWorkingDirectory",
+    "@eaDir",
+    "@sharebin",
+    "@tmp",
+    // QNAP
+    ".@__*",
+    ".@upload_cache",
+    "@Recently-Snapshot",
+    "@Recycle",
+    // Sync clients, and the unverified output of a fetch
+    ".dropbox.cache",
+    ".reelswarm-staging-*",
+    ".stversions",
+];
+
+/// Written when a user only views or labels something.
+const METADATA_NAMES: &[&str] = &[
+    "._*",
+    ".apdisk",
+    ".AppleDouble",
+    ".directory",
+    ".DS_Store",
+    ".localized",
+    ".metadata_never_index*",
+    ".streams",
+    ".VolumeIcon.icns",
+    "desktop.ini",
+    "ehthumbs.db",
+    "ehthumbs_vista.db",
+    "Icon\r",
+    "Thumbs.db",
+    "Thumbs.db:*",
+];
+
+/// Whether an item with this name is left out of every share of a directory, with everything below it.
+pub(crate) fn is_excluded_name(name: &OsStr) -> bool {
+    is_listed_name(name, EXCLUDED_NAMES)
+}
+
+/// Whether `relative_path` is not the user's own work, so that a change of it is no change of an export. Metadata files
+/// are still shared with their directory, because `._NAME` holds the resource fork of `NAME`.
+pub fn is_system_path(relative_path: &Path) -> bool {
+    relative_path.iter().any(|name| is_excluded_name(name) || is_listed_name(name, METADATA_NAMES))
+}
+
+fn is_listed_name(name: &OsStr, patterns: &[&str]) -> bool {
+    let name = name.as_encoded_bytes();
+    patterns.iter().any(|pattern| match pattern.as_bytes() {
+        [prefix @ .., b'*'] => name.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix)),
+        expected => name.eq_ignore_ascii_case(expected),
+    })
+}
