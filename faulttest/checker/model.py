@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -11,7 +12,7 @@ from faulttest.history import Call, Event, Phase, are_replies_identical, get_mem
 from faulttest.settings import GRACE_PERIOD_S
 
 # A subscription adds this many digits of the file ID to a name that is taken.
-ID_PREFIX_LENGTH = 12
+TIMESTAMP_SUFFIX = re.compile(r"_\d{4}-\d\d-\d\d_\d{6}Z(_\d+)?")
 
 
 class Violation(NamedTuple):
@@ -185,20 +186,22 @@ class Model:
                 continue
             listings = [call for call in listings_by_node[request.node] if request.end < call.start < inspection.end]
             final_paths = inspection.details["contents"].keys() - inspection.details["existing"].keys()
-            for file_id, paths in self._list_requested_paths(request, inspection.end):
+            job_paths = {job["path"] for listing in listings for job in listing.reply.get("jobs", [])}
+            timestamped_paths = _group_timestamped_paths(deleted_paths | final_paths | job_paths)
+            for file_id, path in self._list_requested_paths(request, inspection.end):
+                paths = [path] if is_queued else [path, *timestamped_paths.get(path, [])]
                 output_paths = [*deleted_paths.intersection(paths), *final_paths.intersection(paths)]
                 yield BackgroundFetch(request, file_id, self.shares[file_id], paths, output_paths, listings, inspection)
 
-    def _list_requested_paths(self, request: Call, end: float) -> Iterator[tuple[str, list[str]]]:
+    def _list_requested_paths(self, request: Call, end: float) -> Iterator[tuple[str, str]]:
         if request.command == "queue":
-            yield request.operand, [request.get_option("--output")]
+            yield request.operand, request.get_option("--output")
             return
         for file_id, share in self.shares.items():
             if request.end < share.call.start < end and is_subscribed(
                 request, share.name, share.tag, share.call.device
             ):
-                stem, extension = os.path.splitext(f"{request.operand}/{share.name}")
-                yield file_id, [stem + extension, f"{stem} ({file_id[:ID_PREFIX_LENGTH]}){extension}"]
+                yield file_id, f"{request.operand}/{share.name}"
 
     def _index_convergences(self) -> list[Convergence]:
         sweeps: dict[int, list[Call]] = defaultdict(list)
@@ -213,3 +216,11 @@ class Model:
                 if event.start <= sweep[0].start <= event.end and devices == set(event.details["devices"]):
                     convergence.identical_sweeps.setdefault(tuple(sweep[0].arguments), sweep)
         return convergences
+
+
+def _group_timestamped_paths(paths: set[str]) -> dict[str, list[str]]:
+    """Maps a plain path to those of `paths` that a subscription uses when the plain one is taken."""
+    groups = defaultdict(list)
+    for path in sorted(filter(TIMESTAMP_SUFFIX.search, paths)):
+        groups[TIMESTAMP_SUFFIX.sub("", path)].append(path)
+    return groups

@@ -7,7 +7,7 @@ from faulttest.tests.builder import FILE_ID, TAG, CheckerTestCase, HistoryBuilde
 
 NODE = 2
 PATH = "/round/incoming/f2.mov"
-ALTERNATIVE_PATH = "/round/incoming/f2 (f2).mov"
+ALTERNATIVE_PATH = "/round/incoming/f2_2027-01-08_143005Z.mov"
 CONTENT = get_content("f2")
 
 
