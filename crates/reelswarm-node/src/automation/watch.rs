@@ -25,7 +25,9 @@ use crate::blocking::run_blocking;
 use crate::control::{Control, ShareState};
 use crate::data_directory::describe_io_error;
 use crate::error::NodeError;
+use crate::local_path::LocalPath;
 use crate::transfer::ShareOptions;
+use crate::volume::check_volume;
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// Spaces the scans of all items, so that an idle watch inspects at most 200 files a second on average.
@@ -61,6 +63,8 @@ pub(crate) struct WatchState {
     shares: ShareVersions,
     /// `None` in a state of release 0.1.0.
     migration: Option<FingerprintMigration>,
+    /// The mount point of the directory when its existing items were listed.
+    mount_point: Option<LocalPath>,
 }
 
 struct Observation {
@@ -127,7 +131,9 @@ impl Rule for Watch {
     }
 
     async fn build_initial_state(&self, _: &Environment) -> Result<WatchState, NodeError> {
-        let mut state = WatchState { migration: Some(FingerprintMigration::default()), ..WatchState::default() };
+        let mount_point = Some(check_volume(&self.directory, None).await?);
+        let mut state =
+            WatchState { migration: Some(FingerprintMigration::default()), mount_point, ..WatchState::default() };
         if !self.include_existing {
             for path in self.list_items().await? {
                 match inspect_item(&path).await {
@@ -147,7 +153,7 @@ impl Rule for Watch {
         watcher.record_outcome().await?;
         let mut rescan_time = Instant::now();
         loop {
-            context.wait_for_volume().await;
+            watcher.update_mount_point(context.wait_for_volume().await).await?;
             let should_rescan = Instant::now() >= rescan_time;
             let file_count = watcher.poll_items(should_rescan).await?;
             if watcher.state.shares.retract_premature_shares(&context.environment.control).await? {
@@ -198,6 +204,21 @@ struct Watcher<'a> {
 }
 
 impl Watcher<'_> {
+    /// A watch that began on a bare mount point has not seen the old items of the volume, which must not count as new.
+    async fn update_mount_point(&mut self, mount_point: LocalPath) -> Result<(), NodeError> {
+        match &self.state.mount_point {
+            Some(previous) if *previous == mount_point => return Ok(()),
+            Some(_) => {
+                let initial_state = self.rule.build_initial_state(&self.context.environment).await?;
+                self.state.handled_versions.extend(initial_state.handled_versions);
+            }
+            None => {}
+        }
+        self.state.mount_point = Some(mount_point);
+        // `FingerprintMigration::new` needs the mtime of the file that release 0.1.0 wrote.
+        if self.state.migration.is_some() { self.save_state().await } else { Ok(()) }
+    }
+
     /// Inspects the handled items only if `should_rescan` is set. Returns the number of files in all items.
     async fn poll_items(&mut self, should_rescan: bool) -> Result<usize, NodeError> {
         let mut previous_observations = std::mem::take(&mut self.observations);

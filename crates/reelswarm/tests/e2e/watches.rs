@@ -269,3 +269,22 @@ fn slow_render_is_shared_once_and_an_output_without_a_late_frame_is_flagged() {
     assert_eq!(workspace.list_directory(&get_string(&reply["jobs"][1], "path")).len(), 4);
     assert!(ben.run_text(&["jobs"]).contains("its share was retracted"));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn watch_that_began_on_a_bare_mount_point_does_not_share_the_old_items_of_its_volume() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    write_nested_source(&workspace, "volume/old.mov");
+    let rule_id = get_string(&node.run_json(&["watch", "exports", "--quiet-period", "1"]), "rule_id");
+    node.stop_daemon();
+    let script = format!("mount --bind {:?} {:?}", workspace.get_path("volume"), workspace.get_path("exports"));
+    node.start_daemon_after(crate::harness::MOUNT_NAMESPACE_LAUNCHER, &script);
+    wait_until(|| {
+        let state = fs::read_to_string(node.data_directory.join(format!("watches/{rule_id}.state"))).unwrap();
+        state.contains("/exports").then_some(()).ok_or(state)
+    });
+    workspace.write_source("volume/z.mov", 100);
+    wait_for_names(&node, &["z.mov"]);
+}
