@@ -5,7 +5,6 @@
 mod migration;
 mod output_name;
 mod rules;
-mod sharer;
 mod subscription;
 mod table;
 mod versions;
@@ -17,7 +16,6 @@ use reelswarm_log::MemberId;
 use serde::{Deserialize, Serialize};
 
 pub use self::rules::{Label, NamePattern, Subscription, Watch};
-pub(crate) use self::sharer::{MemberScope, resolve_sharer};
 pub(crate) use self::table::{RuleTable, check_distinct_rules};
 use crate::control::Control;
 use crate::data_directory::DataDirectory;

@@ -15,7 +15,6 @@ use reelswarm_log::{File, FileState, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::output_name::NameAllocator;
-use super::sharer::{MemberScope, resolve_sharer};
 use super::table::{Rule, RuleContext, write_record};
 use super::{Environment, MissingKeys, RuleDetails, Subscription};
 use crate::blocking::run_blocking;
@@ -68,7 +67,7 @@ impl Rule for Subscription {
             control.wait_until_synced().await;
         }
         // A configured rule may name a member who joins later. `load_state` reports that, and binds the rule then.
-        state.sharer_id = self.resolve_sharer_id(control, MemberScope::Current).unwrap_or_default();
+        state.sharer_id = self.sharer.as_ref().and_then(|sharer| control.resolve_member(sharer.as_str()).ok());
         if !self.include_existing {
             let filter = self.build_filter(state.sharer_id);
             state.handled_ids = scan_index(control, move |file| file.state.is_listed() && filter(file)).await?;
@@ -126,10 +125,6 @@ impl Subscription {
         }
     }
 
-    fn resolve_sharer_id(&self, control: &Control, scope: MemberScope) -> Result<Option<MemberId>, NodeError> {
-        self.sharer.as_ref().map(|sharer| resolve_sharer(control.lock_replica().log(), sharer, scope)).transpose()
-    }
-
     /// Binds the sharer, migrates a state of release 0.1.0, and omits permanently retracted files. Rewrites the state
     /// file after the first two, or once those files are the majority of it.
     async fn load_state(&self, context: &RuleContext) -> Result<SubscriptionState, NodeError> {
@@ -142,9 +137,10 @@ impl Subscription {
             }
         }
         let needs_binding = self.sharer.is_some() && state.sharer_id.is_none();
-        if needs_binding {
-            let scope = if needs_migration { MemberScope::CurrentAndRemoved } else { MemberScope::Current };
-            state.sharer_id = self.resolve_sharer_id(&control, scope)?;
+        if let Some(name) = self.sharer.as_ref().filter(|_| needs_binding).map(|sharer| sharer.as_str()) {
+            // Release 0.1.0 stored only the name, which may have belonged to a member who has been removed since.
+            let result = if needs_migration { control.resolve_any_member(name) } else { control.resolve_member(name) };
+            state.sharer_id = Some(result?);
         }
         if needs_migration
             && !self.include_existing

@@ -12,8 +12,21 @@ use crate::text::{abbreviate_id, fold_member_name};
 impl Control {
     /// Returns the current member with the name or ID prefix `selector`.
     pub fn resolve_member(&self, selector: &str) -> Result<MemberId, NodeError> {
+        self.resolve_candidate(selector, Log::is_current)
+    }
+
+    /// As [`Self::resolve_member`], but former members count too.
+    pub fn resolve_any_member(&self, selector: &str) -> Result<MemberId, NodeError> {
+        self.resolve_candidate(selector, |_, _| true)
+    }
+
+    fn resolve_candidate(
+        &self,
+        selector: &str,
+        is_candidate: fn(&Log, DeviceId) -> bool,
+    ) -> Result<MemberId, NodeError> {
         let replica = self.lock_replica();
-        select_member(replica.log(), selector, |device_id| replica.log().is_current(device_id))?.ok_or_else(|| {
+        select_member(replica.log(), selector, |device_id| is_candidate(replica.log(), device_id))?.ok_or_else(|| {
             NodeError::other(format!("no member matches {selector:?}; `reelswarm members` shows the names and IDs"))
         })
     }

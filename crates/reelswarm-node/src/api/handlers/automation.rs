@@ -2,7 +2,7 @@
 
 use crate::api::Services;
 use crate::api::messages::{EmptyReply, ListSubscriptions, ListWatches, RemoveSubscription, RemoveWatch, RuleList};
-use crate::automation::{MemberScope, RuleStatus, Subscription, Watch, check_directories, resolve_sharer};
+use crate::automation::{RuleStatus, Subscription, Watch, check_directories};
 use crate::control::NodeState;
 use crate::error::NodeError;
 
@@ -21,7 +21,7 @@ pub async fn add_subscription(services: &Services, rule: Subscription) -> Result
     }
     let Some(sharer) = rule.sharer.clone() else { return services.automation.subscriptions.add_rule(rule).await };
     services.control.wait_until_synced().await;
-    let sharer_id = resolve_sharer(services.control.lock_replica().log(), &sharer, MemberScope::Current)?;
+    let sharer_id = services.control.resolve_member(sharer.as_str())?;
     let status = services.automation.subscriptions.add_rule(rule).await?;
     if status.details.sharer_id.is_some_and(|bound_id| bound_id != sharer_id) {
         let (rule_id, name) = (status.rule_id, sharer.as_str());
