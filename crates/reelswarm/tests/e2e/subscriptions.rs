@@ -238,6 +238,8 @@ fn rules_stay_with_their_member_when_the_name_is_reused() {
     let migrated_id = get_string(&ana.run_json(&["subscribe", "migrated", "--sharer", "BEN"]), "rule_id");
     ana.set_config(&format!("[[subscription]]\ndirectory = {:?}\nsharer = \"ben\"", workspace.get_path("configured")));
     restart_with_released_state(&mut ana, &[&migrated_id]);
+    // Until a configured rule has first run, a share counts as existing.
+    ana.wait_for_json(&["subscriptions"], |reply| (0..3).all(|index| reply["rules"][index]["sharer_id"].is_string()));
     ben.publish_file(&["first"]);
     wait_for_completed_jobs(&ana, 3);
 
@@ -321,7 +323,7 @@ fn rules_and_jobs_do_not_use_an_unmounted_mount_point() {
 
     let workspace = Workspace::new();
     let mut transfer = SlowTransfer::new(&workspace);
-    ["output-volume", "output-volume/queued", "export-volume", "exports"]
+    ["output-volume", "output-volume/queued", "outputs/queued", "export-volume", "exports"]
         .into_iter()
         .for_each(|name| workspace.create_directory(name));
     workspace.write_source("exports/below-mount-point", 100);
@@ -367,5 +369,6 @@ fn rules_and_jobs_do_not_use_an_unmounted_mount_point() {
     });
     assert_eq!(workspace.list_directory("output-volume"), ["cut.mov", "later.mov", "queued"]);
     workspace.assert_equal_files("output-volume/queued/cut.mov", "cut.mov");
-    workspace.assert_empty_directory("outputs");
+    assert_eq!(workspace.list_directory("outputs"), ["queued"]);
+    workspace.assert_empty_directory("outputs/queued");
 }
