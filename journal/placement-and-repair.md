@@ -53,3 +53,42 @@ after the shorter repair delay. Doing so at once would copy a whole store becaus
 At a start, a store that is itself a mount point looks empty when it is unmounted. Requiring the store's marker file would
 also refuse a replacement disk, and device numbers change between boots. The daemon records the mount point instead, and
 refuses to start if the same path now belongs to an enclosing volume.
+
+## Absence in real time
+
+On real daemons of 0.1.0, a laptop never replaced a dead co-holder. Absence was measured in the observer's uptime, and each
+outage of the observer reset it. The reset had a reason: without it, a laptop that returns finds every holder absent. And only
+holders measured anything, so an admin's `at-risk` was empty. The rejected options were reasoned, not built.
+
+| Option | Result |
+|---|---|
+| Sum the unanswered time over outages | A laptop that runs 8 hours a day needs 9 days, and one that runs 10 minutes a day over a year. Kept only as a bound on false reports, at twice the delay |
+| Wall-clock time since the observer's own last contact | A laptop that is opened at night after two weeks replaces every sleeping co-holder. So does a clock step |
+| Heartbeats in the log | Breaks I5, and the entries never stop |
+| A logical clock that advances while any device is connected | Needs no wall clock, but stands still at night in a group of laptops, and one member can advance it |
+| **Gossip each device's silence as a duration, and take the minimum** | Chosen. Any neighbour knows what happened during a sleep, and so does a device without copies |
+
+The wall clock measures only this device's own sleep. If it steps forward, every silence is too long, and the next report
+lowers it again. So nothing is decided between a sleep and the next report. A report of 2,000 devices has about 24 kB, every
+5.6 minutes on average (computed). In a large group, a report can lag by a good part of the storage delay, so an overdue device
+is also pinged before it is replaced. After a holiday in which a laptop was closed for more than `repair_delay`, it is replaced: nothing
+can tell it from a dead one.
+
+A grace period must not end early, so it uses the opposite bound. Downtime counts only once another machine's wall clock agrees,
+and only toward retractions that arrived before it. My first sketch credited it to all of them, which would have ended at once
+the grace period of a retraction that a laptop learned of on waking.
+
+## One ranking, and pins that move
+
+There were three rankings: of probes, of replicas, and of surplus holders. The last put sites before members, the others members
+before sites. Now one function ranks what a device adds to the other holders, and `compute_desired_holders` drops the worst
+holder, adds the best candidate, or swaps one for a strictly better one, until nothing changes. Load is left out of swaps, so
+each move raises a score that depends on the log alone. A test checks on 1,000 random groups that no single swap beats the result.
+
+| Question | Choice |
+|---|---|
+| Storage role or site first | Storage. With sites first, the only workstation of a site got a pin of every file, and a laptop kept its pin unless its own site had storage. The price: if all storage is in one site, so are the pins |
+| Place both storage copies at the share | No. The sharer would upload twice before `saved`. Its pin moves 10 s later, and the first replica can be the source |
+| Does a move use the takeover rule | No. It waits for N other pins, so it needs no argument of its own, and nobody waits for it |
+| How a holder learns that storage has room | It asks again after 10 s, doubling to 85 minutes, and at once when a storage device appears or returns. A failed attempt costs one request for each better device and no reread |
+| Devices without a machine ID | Each is a machine. They are ignored when deciding whether the group has one machine, or a device that has joined but not started would end that mode |

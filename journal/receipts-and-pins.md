@@ -174,3 +174,15 @@ After a restart, a sharer or releaser probes with `Query`. That replaced its acc
 of a simulated 20 s fetch left, the pin took another 20.2 s. The replica now continues for 30 s and reports `has_copy`, so it is
 preferred among devices of equal location. Keeping the pieces without the fetch (`ce9a89f`) gave up their reserved space, and so could exceed
 `min_free_bytes`. Ignoring the `Query` instead would let a takeover finish under a nonce that nobody knows.
+
+## Model checking
+
+Three earlier designs of the release looked right on paper and were not. The counting rule is now one type, `ReceiptRound`, and a
+unit test explores every interleaving of it in six small groups. A breadth-first search over a hash set is 15 lines, so
+no model-checking library is used. Two reductions keep the test quick. A nonce is only "present" or "old". And a reply arrives in
+the step that issues it, which loses nothing because the decision can be delayed instead. The holder's side is a model of a few lines, not the real code; the
+replica tests and the fault simulator cover that.
+
+The six groups have 92,908 states in all, none with too few pins. Each of six planted bugs is found: keeping the nonce, or only the
+takeover, after confirming the own pin; counting a pin without its earlier receipt, or without its later one; releasing on a takeover alone; and
+confirming a takeover to any requester. Three of these were once the design.

@@ -18,6 +18,7 @@ mod identity;
 pub mod jobs;
 mod json_record;
 mod local_path;
+mod machine;
 mod quantity;
 mod record;
 mod rescue;

@@ -52,6 +52,9 @@ pub struct Config {
     pub quota_bytes: Option<u64>,
     #[serde(default, deserialize_with = "deserialize_storage_role")]
     pub storage_role: StorageRole,
+    /// Replaces the detected identity of this machine.
+    #[serde(default, rename = "machine", deserialize_with = "deserialize_machine_name")]
+    pub machine_name: Option<String>,
     #[serde(default, rename = "lan_rate_limit", deserialize_with = "quantity::deserialize_rate_limit")]
     pub lan_bytes_per_second: Option<u64>,
     #[serde(default, rename = "wan_rate_limit", deserialize_with = "quantity::deserialize_rate_limit")]
@@ -181,6 +184,13 @@ fn deserialize_site<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String
         }
         // Names that look equal must not form two sites.
         Ok(quantity::normalize_whitespace(site))
+    })
+}
+
+fn deserialize_machine_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    deserialize_text(deserializer, |name| match name.trim() {
+        "" => Err("machine must not be empty; remove the key to detect the machine".to_owned()),
+        name => Ok(Some(name.to_owned())),
     })
 }
 

@@ -12,7 +12,7 @@ use reelswarm_proto::replica::{self, Command, CommandOutput, ReplicaError};
 use tokio::time::timeout;
 
 use super::selector::{CandidateKind, list_spellings, select_candidate};
-use super::{AtRiskFile, Control, SeederSummary, ShareState, ShareStatus};
+use super::{AtRiskFile, Control, SeederSummary, ShareState, ShareStatus, UnreachableHolder};
 use crate::error::{ErrorKind, NodeError};
 use crate::guest::GuestMessage;
 use crate::wall_clock::get_unix_seconds;
@@ -188,11 +188,24 @@ impl Control {
             required_copy_count: 0,
             copies_by_site: BTreeMap::new(),
             key_holders: None,
+            unreachable_holders: Vec::new(),
+            is_single_machine: false,
         };
         if let Some(durability) = replica.get_file_durability(file_id) {
             status.required_copy_count = durability.required_copy_count;
+            status.is_single_machine = durability.is_single_machine;
             for copy in durability.copies.into_iter().filter(|copy| copy.is_pinned) {
-                *status.copies_by_site.entry(copy.site).or_default() += 1;
+                let outage = copy.outage_duration.zip(replica.log().get_device(copy.device_id));
+                status.unreachable_holders.extend(outage.map(|(duration, device)| UnreachableHolder {
+                    device_id: copy.device_id,
+                    member: device.member_name.to_owned(),
+                    site: copy.site.clone(),
+                    unreachable_seconds: duration.as_secs(),
+                    is_counted: copy.is_counted,
+                }));
+                if copy.is_counted {
+                    *status.copies_by_site.entry(copy.site).or_default() += 1;
+                }
             }
         }
         for device_id in replica.list_unannounced_pinners(file_id) {

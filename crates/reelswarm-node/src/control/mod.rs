@@ -61,6 +61,7 @@ use crate::blocking::run_blocking;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::transport::{PeerDirectory, PeerLocation};
+use crate::wall_clock::get_unix_time;
 
 type CommandReply = oneshot::Sender<Result<CommandOutput, ReplicaError>>;
 
@@ -191,7 +192,9 @@ impl Control {
     fn update_replica(&self, update: impl FnOnce(&mut Replica, Duration)) {
         // The clock is read under the lock, so that the replica never sees it go back.
         let mut replica = self.lock_replica();
-        update(&mut replica, self.0.clock.lock().read_time());
+        let now = self.0.clock.lock().read_time();
+        replica.set_wall_time(get_unix_time(), now);
+        update(&mut replica, now);
         drop(replica);
         self.0.has_actions.notify_one();
     }

@@ -22,6 +22,7 @@ use crate::contacts::load_contacts;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
 use crate::identity::DeviceIdentity;
+use crate::machine::derive_machine_id;
 use crate::store_volume::record_store_volume;
 
 struct LoadedDatabase {
@@ -58,7 +59,13 @@ impl Control {
         let stored_state = StoredState { log, local_records, copies, volume: convert_usage(store.measure_volume()?) };
         let signing_key = Arc::new(identity.to_signing_key());
         let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
-        let replica = Replica::new(keys, build_settings(config), stored_state, rand::make_rng(), Duration::ZERO)?;
+        let replica = Replica::new(
+            keys,
+            build_settings(config, identity.group_id),
+            stored_state,
+            rand::make_rng(),
+            Duration::ZERO,
+        )?;
         let control = Self(Arc::new(Shared {
             directory: directory.clone(),
             group_id: identity.group_id,
@@ -93,12 +100,13 @@ pub fn load_device(directory: &DataDirectory) -> Result<(SigningKey, Log), NodeE
     Ok((identity.to_signing_key(), load_database(directory, identity.group_id)?.log))
 }
 
-fn build_settings(config: &Config) -> Settings {
+fn build_settings(config: &Config, group_id: GroupId) -> Settings {
     Settings {
         quota_bytes: config.quota_bytes,
         grace_period: config.grace_period,
         absence_delay: config.repair_delay,
         storage_absence_delay: config.storage_repair_delay,
+        machine_id: Some(derive_machine_id(config.machine_name.as_deref(), group_id)),
         ..Settings::default()
     }
 }

@@ -128,10 +128,9 @@ impl Control {
         }
     }
 
-    /// Also returns if the drain is cancelled, or if only pins of voided shares remain.
+    /// Also returns if the drain is cancelled.
     pub async fn wait_until_drained(&self) -> DrainStatus {
-        let is_finished =
-            |status: &DrainStatus| status.pinned_file_count == status.voided_file_count || !status.is_draining;
+        let is_finished = |status: &DrainStatus| status.pinned_file_count == 0 || !status.is_draining;
         self.wait_until(|| Some(self.get_drain_status()).filter(is_finished)).await
     }
 

@@ -100,11 +100,25 @@ pub struct ShareStatus {
     /// What is missing while the share is pending, or why it failed.
     pub reason: Option<String>,
     pub required_copy_count: usize,
-    /// Pinned copies on current devices.
+    /// Pinned copies on different machines, except those of holders that have been away for their repair delay.
     pub copies_by_site: BTreeMap<String, usize>,
     /// Present only after a probe, which `status FILE` makes for a live file that is not pending.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_holders: Option<KeyHolders>,
+    pub unreachable_holders: Vec<UnreachableHolder>,
+    /// The whole group runs on one machine, so each device counts as a copy.
+    pub is_single_machine: bool,
+}
+
+/// A device with a pinned copy, from which no member of the group has heard for some time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnreachableHolder {
+    pub device_id: DeviceId,
+    pub member: String,
+    pub site: String,
+    pub unreachable_seconds: u64,
+    /// Whether `copies_by_site` still includes the copy.
+    pub is_counted: bool,
 }
 
 /// The current members that can derive the key of a file.
@@ -157,7 +171,7 @@ pub struct RecoverableFile {
 pub struct DrainStatus {
     pub is_draining: bool,
     pub pinned_file_count: usize,
-    /// Those of `pinned_file_count` that cannot be handed over until an admin restores them.
+    /// Those of `pinned_file_count` whose shares are voided.
     pub voided_file_count: usize,
     pub pinned_bytes: u64,
 }

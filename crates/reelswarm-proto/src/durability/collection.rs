@@ -8,42 +8,56 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{Log, MemberId};
+use reelswarm_log::MemberId;
 
 use super::contact::Contact;
-use super::placement::Search;
-use super::{Context, DurabilityMessage, HolderStatus, Nonce, Operation, Output, PinId, Receipt, ReceiptScope};
-
-/// Receipts decide only while their nonce is at most this old. A holder that confirmed its copy long ago, while the
-/// share lacked something else, may have lost it since.
-const ROUND_VALIDITY: Duration = Duration::from_secs(10);
+use super::round::{Decision, ReceiptRound};
+use super::search::Search;
+use super::{Claim, Context, DurabilityMessage, HolderStatus, Nonce, Operation, Output, Receipt, ReceiptScope};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
     Save,
     Repair,
-    /// Ends this device's pin, with a handover if the file has no pin to spare.
+    /// Ends this device's pin on request, with a handover if the file has no pin to spare.
     Release,
-    /// Ends this device's pin if enough others exist.
-    ReleaseSurplus,
+    /// Ends this device's pin if enough better holders exist or can be added.
+    Rebalance,
 }
 
 impl Purpose {
     pub fn is_release(self) -> bool {
-        matches!(self, Self::Release | Self::ReleaseSurplus)
+        matches!(self, Self::Release | Self::Rebalance)
     }
 }
 
 /// The sum of a collection's receipts.
 #[derive(Default)]
 pub(super) struct Tally {
-    pub has_own_pin: bool,
     pub pinning_devices: Vec<DeviceId>,
+    /// The machines of `pinning_devices`.
+    pub copy_count: usize,
     pub pinning_members: BTreeSet<MemberId>,
     /// The members that have the entry on disk, possibly including the requester's own.
     pub entry_members: BTreeSet<MemberId>,
     pub has_key: bool,
     pub has_takeover: bool,
+}
+
+impl Tally {
+    fn new(claims: &[(DeviceId, Claim)], context: Context) -> Self {
+        let mut tally = Self::default();
+        for &(device_id, claim) in claims.iter().filter(|(device_id, _)| context.log.is_current(*device_id)) {
+            tally.entry_members.extend(context.log.get_member_id(device_id));
+            tally.has_key |= claim.has_key;
+            tally.has_takeover |= claim.is_takeover;
+            if claim.pin_id.is_some() {
+                tally.pinning_devices.push(device_id);
+                tally.pinning_members.extend(context.log.get_member_id(device_id));
+            }
+        }
+        Self { copy_count: context.planner.count_machines(&tally.pinning_devices), ..tally }
+    }
 }
 
 pub(super) struct Collection {
@@ -55,12 +69,9 @@ pub(super) struct Collection {
     pub search: Search,
     /// The present round began before the `Share` existed, so its requests may have expired without a receipt.
     pub is_offer_round: bool,
-    /// The requester's complete pin, if it counts toward the purpose.
-    pub own_pin_id: Option<PinId>,
-    /// The value of `own_pin_id` when `nonce` was drawn.
-    prior_own_pin_id: Option<PinId>,
-    nonce: Nonce,
-    round_start_time: Duration,
+    /// The receipts that are being collected may end this device's pin. A rebalancing first adds holders.
+    pub is_releasing: bool,
+    pub round: ReceiptRound<DeviceId>,
 }
 
 impl Collection {
@@ -80,66 +91,41 @@ impl Collection {
             contacts: BTreeMap::new(),
             search: Search::default(),
             is_offer_round: false,
-            own_pin_id: None,
-            prior_own_pin_id: None,
-            nonce: Nonce(rng.random()),
-            round_start_time: now,
+            is_releasing: purpose == Purpose::Release,
+            round: ReceiptRound::new(Nonce(rng.random()), now),
         }
     }
 
-    /// Draws a new nonce and asks every reachable contact again.
     pub fn start_round(&mut self, rng: &mut StdRng, now: Duration) {
-        (self.nonce, self.round_start_time) = (Nonce(rng.random()), now);
+        self.round.renew_nonce(Nonce(rng.random()), now);
+        self.repeat_requests(now);
+    }
+
+    /// Asks every reachable contact again, after the nonce has changed.
+    pub fn repeat_requests(&mut self, now: Duration) {
         self.search.postpone_probes(now);
-        self.prior_own_pin_id = self.own_pin_id;
-        for contact in self.contacts.values_mut() {
-            (contact.is_fresh, contact.prior_pin_id) = (false, contact.get_pin_id());
-            contact.needs_request |= !contact.is_unreachable;
-        }
+        self.contacts.values_mut().for_each(|contact| contact.needs_request |= !contact.is_unreachable);
     }
 
     /// Returns the receipts that may decide now, if they satisfy `is_sufficient`. Starts a new round if only that can
     /// make the latest receipts count.
-    ///
-    /// A pin counts only if it was confirmed both before and after the nonce was drawn. All counted pins therefore
-    /// existed at that instant, and a pin that is handed over during a round never counts beside its successor.
     pub fn confirm_receipts(
         &mut self,
         is_sufficient: impl Fn(&Tally) -> bool,
         rng: &mut StdRng,
         context: Context,
     ) -> Option<Tally> {
-        if !is_sufficient(&self.tally_receipts(context.log)) {
-            return None;
+        match self.round.evaluate_claims(|claims| is_sufficient(&Tally::new(claims, context)), context.now) {
+            Decision::Confirm(claims) => return Some(Tally::new(&claims, context)),
+            Decision::RenewNonce => self.start_round(rng, context.now),
+            Decision::Wait => {}
         }
-        if context.now > self.round_start_time + ROUND_VALIDITY
-            || !is_sufficient(&self.tally_contacts(context.log, true, |_| true))
-        {
-            self.start_round(rng, context.now);
-        }
-        Some(self.tally_contacts(context.log, true, |contact| contact.is_fresh)).filter(is_sufficient)
+        None
     }
 
     /// Returns the latest receipts whatever their age. They guide placement and decide nothing.
-    pub fn tally_receipts(&self, log: &Log) -> Tally {
-        self.tally_contacts(log, false, |_| true)
-    }
-
-    fn tally_contacts(&self, log: &Log, requires_prior_pin: bool, filter: impl Fn(&Contact) -> bool) -> Tally {
-        let is_counted =
-            |pin_id: Option<PinId>, prior_pin_id| pin_id.is_some() && (!requires_prior_pin || pin_id == prior_pin_id);
-        let mut tally = Tally { has_own_pin: is_counted(self.own_pin_id, self.prior_own_pin_id), ..Tally::default() };
-        for (&device_id, contact) in &self.contacts {
-            let Some(claim) = contact.claim.filter(|_| filter(contact) && log.is_current(device_id)) else { continue };
-            tally.entry_members.extend(log.get_member_id(device_id));
-            tally.has_key |= claim.has_key;
-            if is_counted(claim.pin_id, contact.prior_pin_id) {
-                tally.pinning_devices.push(device_id);
-                tally.pinning_members.extend(log.get_member_id(device_id));
-                tally.has_takeover |= claim.pin_id == contact.takeover_pin_id;
-            }
-        }
-        tally
+    pub fn tally_receipts(&self, context: Context) -> Tally {
+        Tally::new(&self.round.list_latest_claims(), context)
     }
 
     /// Asks those of `device_ids` that are not known as holders yet.
@@ -157,7 +143,7 @@ impl Collection {
     /// Whether a holder is rereading its copy, or has yet to answer the present nonce.
     pub fn is_awaiting_holders(&self, now: Duration) -> bool {
         self.count_awaited_holders(now) > 0
-            || self.contacts.values().any(|contact| contact.get_pin_id().is_some() && contact.is_awaiting_reply())
+            || self.contacts.values().any(|contact| contact.has_pin() && contact.is_awaiting_reply())
     }
 
     pub fn handle_reply(
@@ -168,7 +154,7 @@ impl Collection {
         receipt: Option<Receipt>,
         context: Context,
     ) {
-        let Some(contact) = self.contacts.get_mut(&peer).filter(|_| nonce == self.nonce) else { return };
+        let Some(contact) = self.contacts.get_mut(&peer).filter(|_| nonce == self.round.nonce()) else { return };
         let scope = ReceiptScope {
             group_id: context.log.group_id(),
             requester: context.device_id,
@@ -176,7 +162,10 @@ impl Collection {
             nonce,
         };
         let claim = receipt.and_then(|receipt| receipt.verify_claim(peer, scope));
-        contact.record_reply(status, claim, self.size_bytes, context.now);
+        // Only a device that was asked to take over can succeed the requester.
+        let claim = claim.map(|claim| Claim { is_takeover: claim.is_takeover && contact.selection_count > 0, ..claim });
+        contact.record_reply(status, claim.is_some_and(|claim| claim.pin_id.is_some()), self.size_bytes, context.now);
+        self.round.record_claim(peer, claim);
     }
 
     /// Lets an unreachable `peer` be probed again at once. Returns whether the collection has changed.
@@ -192,9 +181,10 @@ impl Collection {
         let Some(contact) = self.contacts.get_mut(&peer) else { return false };
         if contact.unanswered_since.is_some() {
             contact.mark_unreachable();
-        } else if contact.claim.is_some() || (contact.is_replica() && !contact.is_unreachable) {
+        } else if self.round.get_latest_claim(peer).is_some() || (contact.is_replica() && !contact.is_unreachable) {
             // The link may just have been idle, or the peer may have crashed: one more request tells which.
-            (contact.is_fresh, contact.needs_request) = (false, true);
+            contact.needs_request = true;
+            self.round.suspend_claim(peer);
         }
         true
     }
@@ -202,11 +192,17 @@ impl Collection {
     /// Applies reply timeouts and forgets removed devices.
     pub fn expire_contacts(&mut self, context: Context) {
         self.contacts.retain(|&device_id, _| context.log.is_current(device_id));
-        self.contacts.values_mut().for_each(|contact| contact.apply_timeout(context.now));
+        self.round.retain_devices(|device_id| device_id == context.device_id || self.contacts.contains_key(&device_id));
+        for (&device_id, contact) in &mut self.contacts {
+            contact.apply_timeout(context.now);
+            if contact.is_unreachable {
+                self.round.record_claim(device_id, None);
+            }
+        }
     }
 
     pub fn send_requests(&mut self, outputs: &mut Vec<Output>, now: Duration) {
-        let &mut Self { file_id, nonce, size_bytes, purpose, .. } = self;
+        let (file_id, size_bytes, purpose, nonce) = (self.file_id, self.size_bytes, self.purpose, self.round.nonce());
         for (&peer, contact) in &mut self.contacts {
             if contact.poll_request(now) {
                 let needs_reread = purpose.is_release() && !contact.is_replica() && !contact.has_confirmed_pin;

@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
-use super::{Claim, HolderStatus, Operation, PinId, Refusal};
+use reelswarm_crypto::DeviceId;
+
+use super::planner::Candidate;
+use super::{HolderStatus, Operation, Refusal};
 
 /// Interval between repetitions of a request that is unanswered or in progress.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A device that leaves requests unanswered for this long is unreachable. Round trips reach 2 s on saturated links.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long the reply to a probe qualifies its sender as a replica.
+const PROBE_VALIDITY: Duration = Duration::from_secs(5);
 /// A fetch that gains less than `MIN_PROGRESS_BYTES` in this time has stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_PROGRESS_BYTES: u64 = 256 << 10;
@@ -21,15 +26,8 @@ pub(super) struct Contact {
     pub is_holder: bool,
     /// The device has sent a receipt for a pin during this collection.
     pub has_confirmed_pin: bool,
-    /// The pin that the device created to succeed the requester, unless the requester has confirmed its own since.
-    pub takeover_pin_id: Option<PinId>,
     pub is_unreachable: bool,
     pub status: Option<HolderStatus>,
-    pub claim: Option<Claim>,
-    /// Whether `status` and `claim` answer the collection's present nonce.
-    pub is_fresh: bool,
-    /// The pin that the device had confirmed when the present nonce was drawn.
-    pub prior_pin_id: Option<PinId>,
     pub needs_request: bool,
     pub last_request_time: Duration,
     pub last_reply_time: Duration,
@@ -46,12 +44,8 @@ impl Contact {
             operation: Operation::Query,
             is_holder: false,
             has_confirmed_pin: false,
-            takeover_pin_id: None,
             is_unreachable: false,
             status: None,
-            claim: None,
-            is_fresh: false,
-            prior_pin_id: None,
             needs_request: true,
             last_request_time: now,
             last_reply_time: now,
@@ -62,12 +56,28 @@ impl Contact {
         }
     }
 
-    pub fn get_pin_id(&self) -> Option<PinId> {
-        self.claim?.pin_id
+    pub fn has_pin(&self) -> bool {
+        self.has_confirmed_pin && self.status == Some(HolderStatus::Pinned)
     }
 
     pub fn is_replica(&self) -> bool {
         self.operation.requests_pin()
+    }
+
+    /// Whether the device has answered that it has no pin and would take one.
+    pub fn is_available(&self) -> bool {
+        matches!(self.status, Some(HolderStatus::Available { .. } | HolderStatus::Fetching { .. }))
+    }
+
+    pub fn to_candidate(&self, device_id: DeviceId, now: Duration) -> Option<Candidate> {
+        let candidate = Candidate { failure_count: self.selection_count, ..Candidate::new(device_id) };
+        match self.status.filter(|_| !self.is_replica() && now <= self.last_reply_time + PROBE_VALIDITY)? {
+            HolderStatus::Available { free_bytes, has_copy, fetch_count } => {
+                Some(Candidate { free_bytes, has_copy, fetch_count, ..candidate })
+            }
+            HolderStatus::Fetching { .. } => Some(Candidate { is_replicating: true, ..candidate }),
+            _ => None,
+        }
     }
 
     pub fn is_awaiting_reply(&self) -> bool {
@@ -77,14 +87,19 @@ impl Contact {
     /// Whether a holder's receipt for its pin can be expected without a new placement.
     pub fn is_awaited_holder(&self, size_bytes: u64, now: Duration) -> bool {
         let is_verifying = self.status == Some(HolderStatus::Verifying) && !self.is_stalled(size_bytes, now);
-        self.is_holder
-            && !self.is_replica()
-            && self.get_pin_id().is_none()
-            && (is_verifying || self.is_awaiting_reply())
+        self.is_holder && !self.is_replica() && !self.has_pin() && (is_verifying || self.is_awaiting_reply())
+    }
+
+    pub fn has_every_piece(&self, size_bytes: u64, now: Duration) -> bool {
+        self.has_pin() || (self.is_disk_bound(size_bytes) && !self.is_stalled(size_bytes, now))
+    }
+
+    fn is_disk_bound(&self, size_bytes: u64) -> bool {
+        self.status == Some(HolderStatus::Verifying) || self.completed_bytes >= size_bytes.max(1)
     }
 
     pub fn get_idle_time(&self, size_bytes: u64, now: Duration) -> Duration {
-        let is_disk_bound = self.status == Some(HolderStatus::Verifying) || self.completed_bytes >= size_bytes;
+        let is_disk_bound = self.is_disk_bound(size_bytes);
         let disk_time = Duration::from_secs(if is_disk_bound { size_bytes / MIN_DISK_BYTES_PER_SECOND } else { 0 });
         now.saturating_sub(self.last_progress_time + disk_time)
     }
@@ -101,7 +116,7 @@ impl Contact {
         self.last_progress_time = now;
     }
 
-    pub fn record_reply(&mut self, status: HolderStatus, claim: Option<Claim>, size_bytes: u64, now: Duration) {
+    pub fn record_reply(&mut self, status: HolderStatus, has_pin_receipt: bool, size_bytes: u64, now: Duration) {
         if let HolderStatus::Fetching { completed_bytes } = status {
             let completed_bytes = completed_bytes.min(size_bytes);
             let threshold_bytes = (self.completed_bytes + MIN_PROGRESS_BYTES).min(size_bytes);
@@ -111,22 +126,19 @@ impl Contact {
         } else if !self.is_replica() && self.status != Some(status) {
             self.last_progress_time = now;
         }
-        (self.status, self.claim, self.is_fresh) = (Some(status), claim, true);
+        self.status = Some(status);
         (self.is_unreachable, self.unanswered_since, self.last_reply_time) = (false, None, now);
-        self.has_confirmed_pin |= self.get_pin_id().is_some();
-        self.is_holder |= self.get_pin_id().is_some();
-        if self.selection_count > 0 && claim.is_some_and(|claim| claim.is_takeover) {
-            self.takeover_pin_id = self.get_pin_id();
-        }
+        self.has_confirmed_pin |= has_pin_receipt;
+        self.is_holder |= has_pin_receipt;
         // A replica that restarts is syncing for a moment, and then resumes with the pieces that it has.
         let is_refused = matches!(status, HolderStatus::Refused(refusal) if refusal != Refusal::Syncing);
-        if is_refused || self.get_pin_id().is_some() {
+        if is_refused || has_pin_receipt {
             self.operation = Operation::Query;
         }
     }
 
     pub fn mark_unreachable(&mut self) {
-        (self.is_unreachable, self.unanswered_since, self.status, self.claim) = (true, None, None, None);
+        (self.is_unreachable, self.unanswered_since, self.status) = (true, None, None);
     }
 
     pub fn apply_timeout(&mut self, now: Duration) {

@@ -9,7 +9,7 @@ use reelswarm_log::FileState;
 
 use super::{
     Claim, Context, Durability, DurabilityMessage, HolderStatus, Nonce, Operation, Output, Receipt, ReceiptScope,
-    Refusal,
+    Refusal, is_replicated,
 };
 
 /// Open requests of one peer. Further ones are refused as `Busy`.
@@ -169,7 +169,7 @@ impl Durability {
                 continue;
             }
             let is_accepted = request.operation.requests_pin()
-                && matches!(state, FileState::Offered | FileState::Live)
+                && (state == FileState::Offered || is_replicated(state))
                 && self.copies.get_copy(file_id).is_none_or(|copy| copy.get_complete_pin_id().is_none())
                 && self.find_refusal(file_id, &request, context).is_none();
             self.requests.get_request(file_id, peer).is_accepted = is_accepted;

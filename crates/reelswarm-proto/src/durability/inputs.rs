@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
-use reelswarm_log::Log;
+use reelswarm_log::{Log, MachineId};
 
 use super::VolumeSpace;
 
@@ -12,12 +12,14 @@ use super::VolumeSpace;
 pub struct Settings {
     /// Upper bound on the total size of stored copies. `None` leaves only the bound of the volume.
     pub quota_bytes: Option<u64>,
-    /// Daemon uptime for which a pinned copy outlives the retraction of its file.
+    /// How long a pinned copy outlives the retraction of its file.
     pub grace_period: Duration,
-    /// Daemon uptime for which a workstation may be unreachable before its pinned copies are replaced.
+    /// How long a workstation may be unreachable before its pinned copies are replaced.
     pub absence_delay: Duration,
     /// The same for a device with the storage role. The lower of the two delays applies to it.
     pub storage_absence_delay: Duration,
+    /// Devices with equal IDs count as one copy. `None` makes this device a machine of its own.
+    pub machine_id: Option<MachineId>,
 }
 
 impl Default for Settings {
@@ -27,6 +29,7 @@ impl Default for Settings {
             grace_period: Duration::from_hours(7 * 24),
             absence_delay: Duration::from_hours(72),
             storage_absence_delay: Duration::from_hours(1),
+            machine_id: None,
         }
     }
 }

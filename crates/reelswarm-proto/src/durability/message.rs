@@ -1,4 +1,4 @@
-//! Wire messages of the durability protocol. Every field has a fixed maximum size.
+//! Wire messages of the durability protocol.
 
 use reelswarm_crypto::{DeviceId, FileId, Signature, SigningKey, verify_signature};
 use reelswarm_log::GroupId;
@@ -9,11 +9,11 @@ use super::records::encode_value;
 const RECEIPT_CONTEXT: &str = "reelswarm v1 receipt";
 
 /// Random bytes that bind replies to one round of one requester. Never persisted by the requester.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Nonce(pub [u8; 16]);
 
 /// Random for each new pin, so two receipts of one device with equal IDs prove that it kept the pin in between.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PinId(pub [u8; 8]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,34 @@ pub enum DurabilityMessage {
     },
     Ping,
     Pong,
+    /// `request_time_ms` has a meaning only for the sender, and returns in the `Report`.
+    ReportRequest {
+        request_time_ms: u64,
+    },
+    Report {
+        request_time_ms: u64,
+        /// The sender's wall clock.
+        unix_time_ms: Option<u64>,
+        /// Sorted by device.
+        silences: Vec<Silence>,
+    },
+}
+
+/// The first bytes of a device ID. A report of 2,000 devices has about 24 kB.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DevicePrefix([u8; 8]);
+
+impl DevicePrefix {
+    pub fn new(device_id: DeviceId) -> Self {
+        Self(*device_id.as_bytes().first_chunk().expect("a device ID has 32 bytes"))
+    }
+}
+
+/// For how long no device has heard from `device`, as far as the sender knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Silence {
+    pub device: DevicePrefix,
+    pub duration_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,7 +135,7 @@ impl Refusal {
 }
 
 /// What a receipt states beyond its base meaning: the `Share` entry and its dependencies are on the issuer's disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claim {
     /// The issuer unwrapped the file key and checked its commitment.
     pub has_key: bool,

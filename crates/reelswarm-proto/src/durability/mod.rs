@@ -3,26 +3,32 @@
 //! The module is level-triggered. Every input marks the files that it affects, and [`Durability::evaluate_files`]
 //! derives the next step of each marked or due file from its current state. Idle files cost nothing.
 //!
+//! `CopyTable` owns the local copies. `FailureDetector` says whose pins still count, `PlacementPlanner` which devices
+//! should hold a file, and `ReceiptRound` which receipts prove that they do. A `Collection` exchanges the messages.
+//!
 //! Invariants:
 //! - A receipt leaves only as [`Output::SendAfterWrite`], so everything that it claims is on disk first.
-//! - A pin of a file that is not retracted ends only in `release::advance_release`, against receipts.
+//! - The pin of a complete copy ends only against receipts, in `release`, or after a retraction.
 //! - A release counts only receipts for a nonce that was drawn after this device last confirmed its own pin.
 
-mod absence;
 mod collection;
 mod contact;
 mod copies;
+mod detector;
 mod holder;
 mod inputs;
 mod message;
 mod persistence;
-mod placement;
+mod planner;
 mod policy;
 mod queries;
 mod records;
 mod release;
+mod round;
+mod search;
 mod share_status;
 mod shares;
+mod slots;
 mod status;
 mod timers;
 
@@ -32,28 +38,41 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
-use reelswarm_log::{EntryKind, Keyring, Log, LogChange, Payload, VerifiedEntry};
+use reelswarm_log::{EntryKind, FileState, Keyring, Log, LogChange, Payload, VerifiedEntry};
 
-use self::absence::AbsenceMonitor;
 pub(crate) use self::copies::SeedIntent;
 use self::copies::{CopyRecord, CopyTable};
 pub use self::copies::{SpaceLease, SpacePurpose, VolumeSpace};
+use self::detector::FailureDetector;
 use self::holder::RequestTable;
 pub use self::inputs::{Settings, StoredCopyInfo, StoredState};
 pub use self::message::{
-    Claim, DurabilityMessage, HolderStatus, Nonce, Operation, PinId, Receipt, ReceiptScope, Refusal,
+    Claim, DevicePrefix, DurabilityMessage, HolderStatus, Nonce, Operation, PinId, Receipt, ReceiptScope, Refusal,
+    Silence,
 };
 use self::persistence::MIN_CHECKPOINT_INTERVAL;
+use self::planner::Location;
+pub(crate) use self::planner::PlacementPlanner;
 use self::policy::Plan;
 pub(crate) use self::records::encode_value;
-use self::records::{DeviceRecord, RecordKey, ShareRecord, decode_record};
+use self::records::{ClockReading, DeviceRecord, PresenceRecord, RecordKey, ShareRecord, decode_record};
 pub use self::shares::MIN_SAVING_MEMBER_COUNT;
+use self::slots::SlotPool;
 pub use self::status::{
     CopyLocation, FileDurability, LocalCopy, RecoverableFile, ShareState, ShareStatus, StorageStatus,
 };
 use self::timers::{TimerSet, UptimeClock};
 use crate::error::ReplicaError;
+use crate::rate_limit::{Rate, RateLimiter};
 use crate::sync::{SyncState, Synchronizer};
+
+/// Reports that one peer can request. Each lists the whole group.
+const REPORT_RATE: Rate = Rate { burst_tokens: 8, tokens_per_second: 2 };
+
+/// Whether the group keeps the requested number of pins of a file in `state`.
+fn is_replicated(state: FileState) -> bool {
+    state == FileState::Live || state.is_restorable()
+}
 
 /// The parts of the replica that durability reads.
 #[derive(Clone, Copy)]
@@ -63,6 +82,7 @@ pub(crate) struct Context<'a> {
     pub keyring: &'a Keyring,
     pub log: &'a Log,
     pub synchronizer: &'a Synchronizer,
+    pub planner: &'a PlacementPlanner,
     /// Whether this process has completed a reconciliation.
     pub has_reconciled: bool,
     /// Why this device must not issue receipts at present.
@@ -77,6 +97,12 @@ impl<'a> Context<'a> {
 
     fn get_site(&self, device_id: DeviceId) -> &'a str {
         self.log.get_device_info(device_id).map_or("", |info| &info.site)
+    }
+
+    fn list_other_pinners(&self, file_id: FileId) -> Vec<DeviceId> {
+        let mut device_ids = self.log.list_pinners(file_id);
+        device_ids.retain(|&device_id| device_id != self.device_id);
+        device_ids
     }
 
     fn is_storage(&self, device_id: DeviceId) -> bool {
@@ -111,6 +137,8 @@ pub(crate) struct Durability {
     has_visible_change: bool,
 
     next_checkpoint_time: Duration,
+    /// The last reading of the wall clock with which another machine agreed.
+    confirmed_reading: Option<ClockReading>,
     dirty_keys: BTreeSet<RecordKey>,
     /// The keys of the outstanding write.
     writing_keys: BTreeSet<RecordKey>,
@@ -120,14 +148,19 @@ pub(crate) struct Durability {
     shares: BTreeMap<FileId, ShareRecord>,
     unannounced_pins: BTreeMap<FileId, shares::UnannouncedPins>,
     requests: RequestTable,
-    absence: AbsenceMonitor,
+    detector: FailureDetector,
+    report_limiter: RateLimiter,
+    /// The devices against which each pin is compared, to find out whether a better holder may exist.
+    representatives: Vec<(DeviceId, Location)>,
+    is_single_machine: bool,
+    /// The log's devices have changed since the last evaluation, so the replica has to rebuild [`Context::planner`].
+    pub has_device_change: bool,
 
     plans: BTreeMap<FileId, Plan>,
-    /// Files that have a collection, and the subset that counts toward `policy::MAX_BACKGROUND_COLLECTIONS`.
+    /// Files that have a collection.
     collecting_files: BTreeSet<FileId>,
-    background_files: BTreeSet<FileId>,
-    /// Files that wait for a background slot, by the time at which they began to wait.
-    queued_files: TimerSet<FileId>,
+    background_slots: SlotPool,
+    rebalance_slots: SlotPool,
     marked_files: BTreeSet<FileId>,
     timers: TimerSet<FileId>,
 }
@@ -141,7 +174,7 @@ impl Durability {
         mut rng: StdRng,
         now: Duration,
     ) -> Result<Self, ReplicaError> {
-        let mut device = DeviceRecord::default();
+        let (mut device, mut presence) = (DeviceRecord::default(), PresenceRecord::default());
         let mut copy_records = Vec::new();
         let mut shares = BTreeMap::new();
         for (key, value) in &stored.local_records {
@@ -149,6 +182,7 @@ impl Durability {
                 Some(RecordKey::Device) => device = decode_record(value)?,
                 Some(RecordKey::Copy(file_id)) => copy_records.push((file_id, CopyRecord::from_bytes(value)?)),
                 Some(RecordKey::Share(file_id)) => _ = shares.insert(file_id, decode_record(value)?),
+                Some(RecordKey::Presence) => presence = decode_record(value)?,
                 None => {}
             }
         }
@@ -157,6 +191,7 @@ impl Durability {
         Ok(Self {
             device_id,
             run_id,
+            detector: FailureDetector::new(&settings, presence.detector, now),
             settings,
             rng,
             outputs: Vec::new(),
@@ -170,11 +205,15 @@ impl Durability {
             shares,
             unannounced_pins: BTreeMap::new(),
             requests: RequestTable::default(),
-            absence: AbsenceMonitor::new(device.unreachable_since, now),
+            confirmed_reading: presence.confirmed_reading,
+            report_limiter: RateLimiter::new(REPORT_RATE),
+            representatives: Vec::new(),
+            is_single_machine: false,
+            has_device_change: true,
             plans: BTreeMap::new(),
             collecting_files: BTreeSet::new(),
-            background_files: BTreeSet::new(),
-            queued_files: TimerSet::default(),
+            background_slots: SlotPool::new(policy::MAX_BACKGROUND_COLLECTIONS),
+            rebalance_slots: SlotPool::new(policy::MAX_REBALANCE_COLLECTIONS),
             timers: TimerSet::default(),
         })
     }
@@ -207,15 +246,23 @@ impl Durability {
             for entry in change.added.iter().filter(|entry| entry.kind() == EntryKind::Retract) {
                 self.mark_retracted_copies(entry);
             }
+            // A holder's site, role or machine may have changed.
+            change.changed_devices.iter().for_each(|&device_id| self.mark_held_files(device_id, context.log));
         }
         for &file_id in &change.changed_files {
             if file_id.device() == self.device_id || self.copies.has_copy(file_id) || self.requests.has_file(file_id) {
                 self.mark_file(file_id);
             }
         }
-        if change.is_membership_changed {
+        if change.is_membership_changed || change.is_validity_changed {
+            self.has_device_change = true;
             self.update_collections(|collection| collection.expedite_probes(context.now));
         }
+    }
+
+    fn mark_held_files(&mut self, device_id: DeviceId, log: &Log) {
+        let file_ids = log.list_holdings(device_id).into_iter().map(|(file_id, _)| file_id);
+        self.marked_files.extend(file_ids.filter(|&id| id.device() == self.device_id || self.copies.has_copy(id)));
     }
 
     /// `changed_files` omits a retracted file that has no entries in the log, as after a restore of the database.
@@ -244,6 +291,15 @@ impl Durability {
             }
             DurabilityMessage::Ping => self.outputs.push(Output::Send(peer, DurabilityMessage::Pong)),
             DurabilityMessage::Pong => {}
+            DurabilityMessage::ReportRequest { request_time_ms } => {
+                if self.report_limiter.take_tokens(peer, 1, context.now) {
+                    self.outputs.push(Output::Send(peer, self.detector.build_report(request_time_ms, context.now)));
+                }
+            }
+            DurabilityMessage::Report { request_time_ms, unix_time_ms, silences } => {
+                self.detector.merge_report(request_time_ms, &silences, context);
+                self.credit_downtime(peer, unix_time_ms.map(Duration::from_millis), context);
+            }
         }
     }
 
@@ -261,8 +317,12 @@ impl Durability {
     }
 
     /// Records that a message of any protocol arrived from `peer`.
-    pub fn record_contact(&mut self, peer: DeviceId, now: Duration) {
-        self.absence.record_contact(peer, &mut self.marked_files, now);
+    pub fn record_contact(&mut self, peer: DeviceId) {
+        self.detector.record_contact(peer);
+    }
+
+    pub fn set_wall_time(&mut self, unix_time: Duration, now: Duration) {
+        self.detector.set_wall_time(unix_time, now);
     }
 
     pub fn handle_connect(&mut self, peer: DeviceId, now: Duration) {
@@ -301,7 +361,7 @@ impl Durability {
 
     /// Advances every file that was marked or whose timer is due.
     pub fn evaluate_files(&mut self, context: Context) {
-        self.send_due_pings(context);
+        self.review_devices(context);
         self.checkpoint_uptime(context.now);
         while let Some(file_id) = self.timers.pop_due(context.now) {
             self.mark_file(file_id);
@@ -309,6 +369,23 @@ impl Durability {
         self.evaluate_marked_files(context);
         self.copies.enforce_limits(context);
         self.evaluate_marked_files(context);
+    }
+
+    /// Marks the files whose holders have left or returned, and all of them if a better holder may have appeared.
+    fn review_devices(&mut self, context: Context) {
+        for device_id in self.detector.poll_changes(&mut self.rng, &mut self.outputs, context) {
+            self.mark_held_files(device_id, context.log);
+            (self.has_device_change, self.has_visible_change) = (true, true);
+        }
+        if std::mem::take(&mut self.has_device_change) {
+            let representatives = context.planner.list_representatives(|device_id| !self.detector.is_absent(device_id));
+            let inputs = (representatives, context.planner.is_single_machine());
+            if (&inputs.0, inputs.1) != (&self.representatives, self.is_single_machine) {
+                (self.representatives, self.is_single_machine) = inputs;
+                self.plans.values_mut().for_each(|plan| plan.rebalance_attempt_count = 0);
+                self.marked_files.extend(self.plans.keys());
+            }
+        }
     }
 
     fn evaluate_marked_files(&mut self, context: Context) {

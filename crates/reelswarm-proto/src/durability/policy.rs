@@ -1,6 +1,5 @@
-//! Decides for each file whether this device has to save, repair or release it, and when that is complete.
+//! Decides for each file whether this device has to save, repair, rebalance or release it, and when that is complete.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -10,27 +9,32 @@ use reelswarm_log::{FileDescription, FileState, MAX_COPY_COUNT, MIN_COPY_COUNT};
 
 use super::collection::{Collection, Purpose};
 use super::contact::Contact;
-use super::placement::{Demand, compute_affinity};
-use super::release::SuccessorSearch;
-use super::{Context, Durability, DurabilityMessage, HolderStatus, Operation, Output};
+use super::planner::{Candidate, compute_affinity};
+use super::records::ShareRecord;
+use super::release::{SuccessorSearch, is_own_pin_undesired};
+use super::search::{Demand, SEARCH_TIMEOUT};
+use super::shares::ANNOUNCEMENT_TIMEOUT;
+use super::{Context, Durability, DurabilityMessage, HolderStatus, Output, is_replicated};
 use crate::sync::SyncState;
 
 /// Repairs, releases and resumed shares that run at once. It bounds the traffic that one lost device causes.
-const MAX_BACKGROUND_COLLECTIONS: usize = 8;
+pub(super) const MAX_BACKGROUND_COLLECTIONS: usize = 8;
+/// Rebalancing has slots of its own, so that it never delays a repair.
+pub(super) const MAX_REBALANCE_COLLECTIONS: usize = 4;
 const COLLECTION_TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Applies while no request is in progress, so that thousands of shares that cannot be saved cost little CPU time.
 const IDLE_COLLECTION_TICK_INTERVAL: Duration = Duration::from_secs(4);
-/// A background collection that finds no replica for this long yields its slot.
-pub(super) const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
 /// The mean delay before a background collection is repeated. It also lets new pins reach the log.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Lets the two holdings entries of a handover arrive in either order.
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 /// Added for each holder that precedes this device, so that normally only the first one repairs.
 const REPAIR_STAGGER: Duration = Duration::from_secs(10);
-/// Doubles after each failed attempt, because every attempt makes the reachable holders reread their copies.
-const SURPLUS_RELEASE_DELAY: Duration = Duration::from_mins(1);
-const MAX_SURPLUS_BACKOFF_EXPONENT: u32 = 10;
+/// The delays before a pin moves to a better device, and before a surplus pin ends. The second lets a handover finish
+/// first. Both double after each failed attempt, up to 85 minutes and 8.5 hours.
+const MOVE_DELAY: Duration = Duration::from_secs(10);
+const SURPLUS_DELAY: Duration = Duration::from_mins(1);
+const MAX_REBALANCE_BACKOFF_EXPONENT: u32 = 9;
 /// The seeders of a file that monitor its pins, and pin their cached copy if no pin holder can repair it.
 const STANDBY_SEEDER_COUNT: usize = 3;
 const STANDBY_DELAY: Duration = Duration::from_secs(10);
@@ -45,11 +49,14 @@ pub(super) struct Plan {
     /// The purpose of the last collection, and the earliest time for another one with it.
     retry: Option<(Purpose, Duration)>,
     next_review_time: Duration,
-    surplus_attempt_count: u32,
+    pub rebalance_attempt_count: u32,
+    /// The most bytes that any replica has had since the pending share lost its source.
+    max_replica_bytes: u64,
+    /// The other devices whose pins the log listed at the last evaluation.
+    pinners: Vec<DeviceId>,
     /// The log has listed enough pins at some time, so a shortage is not just a holdings entry in transit.
     was_fully_replicated: bool,
-    /// A pin has disappeared. The remaining holders then count only if they answer, since the lost holder may have
-    /// been the only one that knew of their absence.
+    /// A pin has disappeared, and none is to spare. The remaining holders then count only if they answer.
     has_lost_pin: bool,
     successor_search: SuccessorSearch,
 }
@@ -58,34 +65,10 @@ pub(super) fn get_required_copy_count(description: &FileDescription) -> usize {
     description.copy_count.clamp(MIN_COPY_COUNT, MAX_COPY_COUNT).into()
 }
 
-pub(super) fn list_other_pinners(file_id: FileId, context: Context) -> Vec<DeviceId> {
-    let mut device_ids = context.log.list_pinners(file_id);
-    device_ids.retain(|&device_id| device_id != context.device_id);
-    device_ids
-}
-
 /// Counts the devices that precede this one in the order of `file_id`.
 fn compute_own_rank(file_id: FileId, device_ids: &[DeviceId], context: Context) -> usize {
     let own_affinity = compute_affinity(file_id, context.device_id);
     device_ids.iter().filter(|&&device_id| compute_affinity(file_id, device_id) > own_affinity).count()
-}
-
-/// Whether this device is among the `copy_count` best of itself and `other_holders`: distinct sites, then distinct
-/// members, storage devices and seeders.
-fn is_preferred_holder(file_id: FileId, other_holders: &[DeviceId], copy_count: usize, context: Context) -> bool {
-    let mut holders = [other_holders, &[context.device_id]].concat();
-    holders.sort_by_cached_key(|&device_id| {
-        let is_seeded = context.log.get_holding(device_id, file_id).is_seeded;
-        Reverse((context.is_storage(device_id), is_seeded, compute_affinity(file_id, device_id)))
-    });
-    let (mut sites, mut members) = (BTreeSet::new(), BTreeSet::new());
-    let rank_holder = |device_id| {
-        let novelty = (sites.insert(context.get_site(device_id)), members.insert(context.log.get_member_id(device_id)));
-        (Reverse(novelty), device_id)
-    };
-    let mut ranked: Vec<_> = holders.into_iter().map(rank_holder).collect();
-    ranked.sort_by_key(|&(novelty, _)| novelty);
-    ranked.iter().take(copy_count).any(|&(_, device_id)| device_id == context.device_id)
 }
 
 impl Durability {
@@ -97,12 +80,11 @@ impl Durability {
         let mut plan = self.plans.remove(&file_id).unwrap_or_default();
         let is_connected = context.has_reconciled && context.synchronizer.get_state() != SyncState::Isolated;
         let is_available =
-            matches!(state, FileState::Offered | FileState::Live) && context.log.is_current(self.device_id);
+            (state == FileState::Offered || is_replicated(state)) && context.log.is_current(self.device_id);
         if !(is_available && is_connected && self.should_release_pin(file_id)) {
             plan.successor_search = SuccessorSearch::default();
         }
         if !is_available {
-            self.monitor_holders(file_id, &[], context);
             self.end_collection(file_id, &mut plan);
             plan.trigger = None;
         } else if is_connected {
@@ -119,9 +101,8 @@ impl Durability {
             self.plans.insert(file_id, plan);
         }
         // Each evaluation wakes one waiting file, which in turn wakes the next while slots are free.
-        if self.background_files.len() < MAX_BACKGROUND_COLLECTIONS {
-            self.marked_files.extend(self.queued_files.pop_due(context.now));
-        }
+        self.marked_files.extend(self.background_slots.pop_waiting_file(context.now));
+        self.marked_files.extend(self.rebalance_slots.pop_waiting_file(context.now));
     }
 
     fn choose_purpose(
@@ -131,28 +112,30 @@ impl Durability {
         plan: &mut Plan,
         context: Context,
     ) -> Option<Purpose> {
+        if state == FileState::Live && file_id.device() == self.device_id {
+            self.review_share_source(file_id, plan, context);
+        }
         if self.is_unsaved_share(file_id, state) {
             return Some(Purpose::Save);
         }
-        let copy = self.copies.get_copy(file_id).filter(|_| state == FileState::Live);
+        let copy = self.copies.get_copy(file_id).filter(|_| is_replicated(state));
         let Some(copy) = copy.filter(|copy| copy.is_pinned() || (copy.is_complete() && copy.is_seeded())) else {
-            self.monitor_holders(file_id, &[], context);
             plan.trigger = None;
             return None;
         };
         if !copy.is_pinned() {
+            (plan.pinners, plan.rebalance_attempt_count) = (Vec::new(), 0);
             self.review_standby(file_id, plan, context);
             return None;
         }
         let (is_complete, should_release) = (copy.is_complete(), self.should_release_pin(file_id));
-        let pinners = list_other_pinners(file_id, context);
         let predecessor_id = copy.pin().and_then(|pin| pin.takeover).map(|(device_id, _)| device_id);
-        let is_lost = |device_id: &DeviceId| !pinners.contains(device_id) && Some(*device_id) != predecessor_id;
-        plan.has_lost_pin |= self.absence.get_monitored_holders(file_id).iter().any(is_lost);
-        self.monitor_holders(file_id, &pinners, context);
-        let other_holders = self.list_present_pinners(file_id, context);
+        let other_holders = self.monitor_pinners(file_id, context);
         let required_count = get_required_copy_count(&context.log.get_file(file_id)?.description);
-        let holder_count = other_holders.len() + 1;
+        let holder_count = context.planner.count_machines(&[&other_holders[..], &[self.device_id]].concat());
+        let previous_pinners = std::mem::replace(&mut plan.pinners, context.list_other_pinners(file_id));
+        let is_lost = |device_id: &DeviceId| !plan.pinners.contains(device_id) && Some(*device_id) != predecessor_id;
+        plan.has_lost_pin |= holder_count <= required_count && previous_pinners.iter().any(is_lost);
         if should_release {
             // Every holder may be releasing, and every candidate may decline a takeover but accept a repair.
             let condition = (is_complete && holder_count < required_count).then_some((Purpose::Repair, SEARCH_TIMEOUT));
@@ -162,20 +145,52 @@ impl Durability {
             return Some(if is_repair_due && !has_replicas { Purpose::Repair } else { Purpose::Release });
         }
         plan.was_fully_replicated |= holder_count >= required_count;
+        let is_rebalancing =
+            plan.collection.as_ref().is_some_and(|collection| collection.purpose == Purpose::Rebalance);
+        if is_rebalancing && holder_count >= required_count {
+            return Some(Purpose::Rebalance);
+        }
+        let candidate_ids = self.representatives.iter().map(|&(device_id, _)| device_id);
+        let candidate_ids = candidate_ids.filter(|id| *id != self.device_id && !other_holders.contains(id));
+        let candidates = &Vec::from_iter(candidate_ids.map(Candidate::new));
         // A damaged holder is no source for others. It repairs its own copy, and the intact holders do the rest.
         let condition = if is_complete && (holder_count < required_count || plan.has_lost_pin) {
             let rank = compute_own_rank(file_id, &other_holders, context) as u32;
             Some((Purpose::Repair, REPAIR_DELAY + REPAIR_STAGGER * rank))
-        } else if holder_count > required_count
-            && !(is_complete && is_preferred_holder(file_id, &other_holders, required_count, context))
-        {
-            let exponent = plan.surplus_attempt_count.min(MAX_SURPLUS_BACKOFF_EXPONENT);
-            Some((Purpose::ReleaseSurplus, SURPLUS_RELEASE_DELAY * (1 << exponent)))
+        } else if is_own_pin_undesired(file_id, required_count, is_complete, &other_holders, candidates, context) {
+            let delay = if holder_count > required_count { SURPLUS_DELAY } else { MOVE_DELAY };
+            Some((Purpose::Rebalance, delay * (1 << plan.rebalance_attempt_count.min(MAX_REBALANCE_BACKOFF_EXPONENT))))
         } else {
-            plan.surplus_attempt_count = 0;
+            plan.rebalance_attempt_count = 0;
             None
         };
         self.debounce_condition(file_id, plan, condition, context.now)
+    }
+
+    /// Fails this device's pending share once no complete copy is known and no replica gains pieces.
+    fn review_share_source(&mut self, file_id: FileId, plan: &mut Plan, context: Context) {
+        let (mut replica_bytes, mut has_complete_replica) = (0, false);
+        if let Some(Collection { contacts, size_bytes, .. }) = plan.collection.as_deref() {
+            replica_bytes = contacts.values().map(|contact| contact.completed_bytes).max().unwrap_or(0);
+            has_complete_replica = contacts.values().any(|contact| contact.has_every_piece(*size_bytes, context.now));
+        }
+        let is_source = |(device_id, _)| device_id != self.device_id && !self.detector.is_absent(device_id);
+        let has_source = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_complete())
+            || has_complete_replica
+            || context.log.list_holders(file_id).into_iter().any(is_source);
+        match self.shares.get(&file_id) {
+            Some(ShareRecord::Failed { .. }) if has_source => self.resume_share(file_id),
+            Some(_) => {}
+            None => {
+                let has_progress = replica_bytes > plan.max_replica_bytes;
+                plan.max_replica_bytes = if has_source { 0 } else { plan.max_replica_bytes.max(replica_bytes) };
+                let is_lost = !has_source && !has_progress && context.is_ready();
+                let condition = is_lost.then_some((Purpose::Save, ANNOUNCEMENT_TIMEOUT));
+                if self.debounce_condition(file_id, plan, condition, context.now).is_some() {
+                    self.fail_lost_share(file_id);
+                }
+            }
+        }
     }
 
     /// Returns the purpose of `condition` once it has held without interruption for its delay.
@@ -198,8 +213,14 @@ impl Durability {
     }
 
     pub(super) fn list_present_pinners(&self, file_id: FileId, context: Context) -> Vec<DeviceId> {
-        let mut device_ids = list_other_pinners(file_id, context);
-        device_ids.retain(|&device_id| !self.absence.is_absent(device_id));
+        let mut device_ids = context.list_other_pinners(file_id);
+        device_ids.retain(|&device_id| !self.detector.is_absent(device_id));
+        device_ids
+    }
+
+    fn monitor_pinners(&mut self, file_id: FileId, context: Context) -> Vec<DeviceId> {
+        let device_ids = self.list_present_pinners(file_id, context);
+        device_ids.iter().for_each(|&device_id| self.detector.monitor_device(device_id, context));
         device_ids
     }
 
@@ -212,24 +233,19 @@ impl Durability {
         plan.next_review_time = context.now + REVIEW_INTERVAL_PER_SEEDER * seeders.len() as u32;
         let rank = compute_own_rank(file_id, &seeders, context);
         let is_standby = seeders.contains(&self.device_id) && rank < STANDBY_SEEDER_COUNT;
-        self.monitor_holders(
-            file_id,
-            &if is_standby { list_other_pinners(file_id, context) } else { Vec::new() },
-            context,
-        );
         let Some(file) = is_standby.then(|| context.log.get_file(file_id)).flatten() else {
             plan.trigger = None;
             return;
         };
-        let pinners = self.list_present_pinners(file_id, context);
-        let lacks_pins = pinners.len() < get_required_copy_count(&file.description);
+        let pinners = self.monitor_pinners(file_id, context);
+        let lacks_pins = context.planner.count_machines(&pinners) < get_required_copy_count(&file.description);
         if lacks_pins && plan.trigger.is_none() {
             self.outputs.extend(pinners.iter().map(|&device_id| Output::Send(device_id, DurabilityMessage::Ping)));
         }
         let start_time = plan.trigger.map_or(context.now, |(_, start_time)| start_time);
         let condition = lacks_pins.then_some((Purpose::Repair, STANDBY_DELAY + REPAIR_STAGGER * rank as u32));
         if self.debounce_condition(file_id, plan, condition, context.now).is_some()
-            && !pinners.iter().any(|&device_id| self.absence.has_contact_since(device_id, start_time))
+            && !pinners.iter().any(|&device_id| self.detector.has_contact_since(device_id, start_time))
         {
             self.copies.create_pin(file_id, None);
             plan.has_lost_pin = true;
@@ -248,12 +264,10 @@ impl Durability {
             return None;
         }
         let description = context.log.get_file(file_id)?.description;
-        if purpose != Purpose::Save || !self.is_from_this_run(file_id) {
-            if self.background_files.len() >= MAX_BACKGROUND_COLLECTIONS {
-                self.queued_files.schedule_timer(file_id, context.now);
-                return None;
-            }
-            self.background_files.insert(file_id);
+        let needs_slot = purpose != Purpose::Save || !self.is_from_this_run(file_id);
+        let slots = if purpose == Purpose::Rebalance { &mut self.rebalance_slots } else { &mut self.background_slots };
+        if needs_slot && !slots.acquire_slot(file_id, context.now) {
+            return None;
         }
         self.collecting_files.insert(file_id);
         let copy_count = get_required_copy_count(&description);
@@ -271,7 +285,8 @@ impl Durability {
         if let Some(collection) = plan.collection.take() {
             collection.cancel_replicas(&mut self.outputs);
             self.collecting_files.remove(&file_id);
-            self.background_files.remove(&file_id);
+            self.background_slots.release_slot(file_id);
+            self.rebalance_slots.release_slot(file_id);
         }
     }
 
@@ -282,25 +297,24 @@ impl Durability {
         let is_finished = match purpose {
             Purpose::Save => self.advance_save(collection, state, context),
             Purpose::Repair => self.advance_repair(collection, plan.was_fully_replicated, context),
-            Purpose::Release | Purpose::ReleaseSurplus => {
-                self.advance_release(collection, &mut plan.successor_search, context)
-            }
+            Purpose::Release => self.advance_release(collection, &mut plan.successor_search, context),
+            Purpose::Rebalance => self.advance_rebalance(collection, context),
         };
         // A release also pauses without contention, because it withholds its pin from some devices while it runs.
-        let should_yield = purpose == Purpose::Release || self.queued_files.get_next_deadline().is_some();
+        let should_yield = purpose == Purpose::Release || self.background_slots.has_waiting_files();
         // The next attempt of a release would demand new rereads, so this one outlasts those that it has started.
         let is_active = collection.has_replicas()
             || (purpose.is_release() && collection.is_awaiting_holders(context.now))
             || plan.successor_search.is_running(context.now);
         let is_exhausted = !is_active && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
         plan.has_lost_pin &= !(purpose == Purpose::Repair && (is_finished || is_exhausted));
-        if is_finished || (is_exhausted && should_yield && self.background_files.contains(&file_id)) {
+        if is_finished || (is_exhausted && should_yield && self.background_slots.has_slot(file_id)) {
             self.end_collection(file_id, plan);
             let retry_time = context.now + self.rng.random_range(RETRY_DELAY / 2..RETRY_DELAY * 3 / 2);
             plan.retry = Some((purpose, retry_time));
-            if purpose == Purpose::ReleaseSurplus {
+            if purpose == Purpose::Rebalance {
                 plan.trigger = None;
-                plan.surplus_attempt_count += 1;
+                plan.rebalance_attempt_count += 1;
             }
             self.mark_file(file_id);
         } else {
@@ -332,16 +346,12 @@ impl Durability {
         if !was_fully_replicated && sharer_id != self.device_id && context.log.is_current(sharer_id) {
             collection.query_holders(&[sharer_id], context.now);
         }
-        holders.extend(collection.tally_receipts(context.log).pinning_devices);
-        let missing_count = collection.required_copy_count.saturating_sub(holders.len());
+        holders.extend(collection.tally_receipts(context).pinning_devices);
+        let mut holders = Vec::from_iter(holders);
+        let missing_count = collection.required_copy_count.saturating_sub(context.planner.count_machines(&holders));
         let replica_count = missing_count.saturating_sub(collection.count_awaited_holders(context.now));
         holders.extend(pinners);
-        let holders = &Vec::from_iter(holders);
-        self.meet_demand(
-            collection,
-            &Demand { replica_count, operation: Operation::Store, needs_receipts: false, holders },
-            context,
-        );
+        self.meet_demand(collection, &Demand { replica_count, needs_receipts: false, holders: &holders }, context);
         missing_count == 0
     }
 }

@@ -1,10 +1,12 @@
 //! Read-only views of the local copies and of the group's pins.
 
-use reelswarm_crypto::{FileId, FileKey};
+use reelswarm_crypto::{DeviceId, FileId, FileKey};
 use reelswarm_log::{EntryKind, File, FileState, Log, VerifiedEntry};
 
 use super::policy::get_required_copy_count;
-use super::{Context, CopyLocation, Durability, FileDurability, LocalCopy, RecoverableFile, StorageStatus};
+use super::{
+    Context, CopyLocation, Durability, FileDurability, LocalCopy, RecoverableFile, StorageStatus, is_replicated,
+};
 use crate::error::ReplicaError;
 
 impl Durability {
@@ -12,7 +14,7 @@ impl Durability {
     pub fn may_serve(&self, file_id: FileId, log: &Log) -> bool {
         let state = log.get_file_state(file_id);
         let is_held = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_seeded() || copy.is_pinned());
-        self.is_sealing(file_id, state) || (state == FileState::Live && is_held)
+        self.is_sealing(file_id, state) || (is_replicated(state) && is_held)
     }
 
     pub fn get_local_copy(&self, file_id: FileId) -> Option<LocalCopy> {
@@ -50,11 +52,14 @@ impl Durability {
     }
 
     pub fn describe_file(&self, file: File, context: Context) -> FileDurability {
+        let counted_ids = self.list_counted_pinners(file.file_id, context);
         let locate_copy = |(device_id, holding): (_, reelswarm_log::Holding)| CopyLocation {
             device_id,
             site: context.get_site(device_id).to_owned(),
             is_pinned: holding.is_pinned,
             is_seeded: holding.is_seeded,
+            is_counted: counted_ids.contains(&device_id),
+            outage_duration: self.detector.get_outage_duration(device_id, context),
         };
         let mut copies: Vec<_> = context.log.list_holders(file.file_id).into_iter().map(locate_copy).collect();
         copies.sort_by(|left, right| left.site.cmp(&right.site));
@@ -63,7 +68,8 @@ impl Durability {
             size_bytes: file.description.size_bytes,
             required_copy_count: get_required_copy_count(&file.description),
             name: file.description.name,
-            pinned_copy_count: self.count_present_pins(file.file_id, context.log),
+            pinned_copy_count: counted_ids.len(),
+            is_single_machine: context.planner.is_single_machine(),
             copies,
         }
     }
@@ -72,13 +78,21 @@ impl Durability {
     pub fn list_files_at_risk(&self, file_ids: &[FileId], context: Context) -> Vec<FileDurability> {
         let files = file_ids.iter().filter_map(|&file_id| context.log.get_file(file_id)).filter(|file| {
             file.state == FileState::Live
-                && self.count_present_pins(file.file_id, context.log) < get_required_copy_count(&file.description)
+                && self.list_counted_pinners(file.file_id, context).len() < get_required_copy_count(&file.description)
         });
         files.map(|file| self.describe_file(file, context)).collect()
     }
 
-    fn count_present_pins(&self, file_id: FileId, log: &Log) -> usize {
-        log.list_pinners(file_id).into_iter().filter(|&device_id| !self.absence.is_absent(device_id)).count()
+    fn list_counted_pinners(&self, file_id: FileId, context: Context) -> Vec<DeviceId> {
+        let mut counted_ids = Vec::new();
+        for device_id in context.log.list_pinners(file_id) {
+            if self.detector.is_counted(device_id, context)
+                && context.planner.rank_location(device_id, &counted_ids).adds_machine
+            {
+                counted_ids.push(device_id);
+            }
+        }
+        counted_ids
     }
 
     pub fn list_recoverable_files(&self, context: Context) -> Vec<RecoverableFile> {

@@ -6,6 +6,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::detector::DetectorRecord;
 use crate::error::ReplicaError;
 
 const KEY_PREFIX: &[u8] = b"replica/";
@@ -16,6 +17,7 @@ pub(super) enum RecordKey {
     Device,
     Copy(FileId),
     Share(FileId),
+    Presence,
 }
 
 impl RecordKey {
@@ -31,11 +33,23 @@ impl RecordKey {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct DeviceRecord {
-    /// Total running time of all daemon processes. It never exceeds real time, whatever the wall clock does.
+    /// Total running time of all daemon processes, plus the downtime that another machine's clock has confirmed.
     pub uptime: Duration,
     pub is_draining: bool,
-    /// The uptime of the first unanswered ping to each unreachable holder.
+    /// Written by version 0.1.0, and ignored.
     pub unreachable_since: Vec<(DeviceId, Duration)>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct PresenceRecord {
+    pub detector: DetectorRecord,
+    pub confirmed_reading: Option<ClockReading>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ClockReading {
+    pub unix_time: Duration,
+    pub uptime: Duration,
 }
 
 /// The final state of a share of this device. A live share without a record is pending.

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::MIN_COPY_COUNT;
 
-use super::collection::{Collection, Purpose, Tally};
-use super::placement::{Demand, compute_affinity};
-use super::policy::SEARCH_TIMEOUT;
-use super::{Context, Durability, Operation};
+use super::collection::{Collection, Tally};
+use super::contact::Contact;
+use super::planner::{Candidate, Placement, compute_affinity};
+use super::round::count_missing_successors;
+use super::search::{Demand, SEARCH_TIMEOUT};
+use super::{Context, Durability, Nonce};
 
 /// Limits how long a release that has enough other pins searches for a successor. It outlives the release's pauses.
 #[derive(Default)]
@@ -48,7 +50,7 @@ impl Durability {
 
     /// A releaser confirms its pin only to devices that precede it, so one of two concurrent releasers can finish.
     pub(super) fn should_withhold_pin(&self, file_id: FileId, peer: DeviceId) -> bool {
-        self.get_collection(file_id).is_some_and(|collection| collection.purpose.is_release())
+        self.get_collection(file_id).is_some_and(|collection| collection.is_releasing)
             && compute_affinity(file_id, peer) < compute_affinity(file_id, self.device_id)
     }
 
@@ -56,9 +58,8 @@ impl Durability {
     pub(super) fn restart_release_round(&mut self, file_id: FileId, now: Duration) {
         let collection = self.plans.get_mut(&file_id).and_then(|plan| plan.collection.as_deref_mut());
         if let Some(collection) = collection.filter(|collection| collection.purpose.is_release()) {
-            // That device may count the successor too, so the takeover no longer replaces this pin.
-            collection.contacts.values_mut().for_each(|contact| contact.takeover_pin_id = None);
-            collection.start_round(&mut self.rng, now);
+            collection.round.handle_own_confirmation(Nonce(self.rng.random()), now);
+            collection.repeat_requests(now);
             self.mark_file(file_id);
         }
     }
@@ -75,35 +76,92 @@ impl Durability {
         let mut holders = self.list_present_pinners(file_id, context);
         collection.query_holders(&holders, context.now);
         let (tally, awaited_count) =
-            (collection.tally_receipts(context.log), collection.count_awaited_holders(context.now));
+            (collection.tally_receipts(context), collection.count_awaited_holders(context.now));
         // One member's pins end together with its removal, and it can admit any number of devices. They suffice only
         // for a requested release, after a search for a successor.
-        let has_enough_pins = tally.pinning_devices.len() >= required_count && awaited_count == 0;
-        let has_search_failed =
-            collection.purpose == Purpose::Release && search.poll_failure(collection, has_enough_pins, context.now);
+        let has_enough_pins = tally.copy_count >= required_count && awaited_count == 0;
+        let has_search_failed = search.poll_failure(collection, has_enough_pins, context.now);
         let is_surplus = |tally: &Tally| {
-            tally.pinning_devices.len() >= required_count && (tally.pinning_members.len() >= 2 || has_search_failed)
+            tally.copy_count >= required_count && (tally.pinning_members.len() >= 2 || has_search_failed)
         };
-        // A takeover alone is not enough: across a partition, the other holder may hand over to the successor's clone.
-        let count_missing_successors = |tally: &Tally, awaited_count| {
-            let missing_count = usize::from(MIN_COPY_COUNT).saturating_sub(tally.pinning_devices.len() + awaited_count);
-            missing_count.max(usize::from(!tally.has_takeover))
-        };
-        let is_sufficient = |tally: &Tally| is_surplus(tally) || count_missing_successors(tally, 0) == 0;
-        if collection.confirm_receipts(is_sufficient, &mut self.rng, context).is_some() {
-            self.copies.end_pin(file_id);
+        let is_sufficient =
+            |tally: &Tally| is_surplus(tally) || count_missing_successors(tally.copy_count, tally.has_takeover) == 0;
+        if self.release_pin(collection, is_sufficient, context) {
             return true;
         }
-        let may_be_surplus =
-            is_surplus(&tally) || (awaited_count > 0 && tally.pinning_devices.len() + awaited_count >= required_count);
-        if collection.purpose == Purpose::ReleaseSurplus {
-            return !may_be_surplus;
-        }
-        let replica_count = if may_be_surplus { 0 } else { count_missing_successors(&tally, awaited_count) };
+        let expected_count = tally.copy_count + awaited_count;
+        let may_be_surplus = is_surplus(&tally) || (awaited_count > 0 && expected_count >= required_count);
+        let replica_count =
+            if may_be_surplus { 0 } else { count_missing_successors(expected_count, tally.has_takeover) };
         holders.extend(tally.pinning_devices);
-        let demand =
-            Demand { replica_count, operation: Operation::Takeover, needs_receipts: may_be_surplus, holders: &holders };
-        self.meet_demand(collection, &demand, context);
+        self.meet_demand(
+            collection,
+            &Demand { replica_count, needs_receipts: may_be_surplus, holders: &holders },
+            context,
+        );
         false
     }
+
+    /// Adds the desired holders, and then releases the pin if they exclude this device. Returns whether the collection
+    /// is over.
+    pub(super) fn advance_rebalance(&mut self, collection: &mut Collection, context: Context) -> bool {
+        let (file_id, copy_count) = (collection.file_id, collection.required_copy_count);
+        let is_complete = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_complete());
+        let is_surplus =
+            |others: &[DeviceId]| is_own_pin_undesired(file_id, copy_count, is_complete, others, &[], context);
+        let mut holders = self.list_present_pinners(file_id, context);
+        if !collection.is_releasing {
+            holders.extend(collection.tally_receipts(context).pinning_devices);
+            holders.sort();
+            holders.dedup();
+            self.meet_demand(
+                collection,
+                &Demand { replica_count: 0, needs_receipts: false, holders: &holders },
+                context,
+            );
+            if collection.has_replicas() || collection.contacts.values().any(Contact::is_awaiting_reply) {
+                return false;
+            }
+            // A query makes a holder reread its copy, so none is asked unless the release can succeed.
+            if !is_surplus(&holders) {
+                return !collection.search.is_running() || collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
+            }
+            collection.is_releasing = true;
+        }
+        collection.query_holders(&holders, context.now);
+        let is_sufficient = |tally: &Tally| tally.pinning_members.len() >= 2 && is_surplus(&tally.pinning_devices);
+        self.release_pin(collection, is_sufficient, context) || !collection.is_awaiting_holders(context.now)
+    }
+
+    /// Ends the pin if the confirmed receipts satisfy `is_sufficient`, and returns whether it did.
+    fn release_pin(
+        &mut self,
+        collection: &mut Collection,
+        is_sufficient: impl Fn(&Tally) -> bool,
+        context: Context,
+    ) -> bool {
+        let is_confirmed = collection.confirm_receipts(is_sufficient, &mut self.rng, context).is_some();
+        if is_confirmed {
+            self.copies.end_pin(collection.file_id);
+        }
+        is_confirmed
+    }
+}
+
+/// Whether `other_holders`, possibly with one of `candidates`, are better holders than any set with this device.
+pub(super) fn is_own_pin_undesired(
+    file_id: FileId,
+    copy_count: usize,
+    is_complete: bool,
+    other_holders: &[DeviceId],
+    candidates: &[Candidate],
+    context: Context,
+) -> bool {
+    if !is_complete {
+        return context.planner.count_machines(other_holders) >= copy_count;
+    }
+    let movable_holders = &[context.device_id];
+    let holders = &[other_holders, movable_holders].concat();
+    let placement = Placement { file_id, copy_count, holders, movable_holders, candidates };
+    !context.planner.compute_desired_holders(placement).contains(&context.device_id)
 }

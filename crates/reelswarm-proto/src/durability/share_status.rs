@@ -22,8 +22,8 @@ impl Durability {
             (FileState::Conflicted, _) => report_failure("two shares have this file ID; share the file again"),
             (FileState::Voided, _) => report_failure("this device was removed; ask an admin to restore the share"),
             (_, Some(ShareRecord::Saved)) if is_durable => (ShareState::Saved, None),
-            (FileState::Live, _) => (ShareState::Pending, Some(self.describe_pending_share(file_id, context))),
             (_, Some(ShareRecord::Failed { reason })) => report_failure(reason),
+            (FileState::Live, _) => (ShareState::Pending, Some(self.describe_pending_share(file_id, context))),
             _ if self.is_sealing(file_id, file_state) => (ShareState::Pending, Some("the file is being sealed".into())),
             (FileState::Offered | FileState::Abandoned, _) => {
                 report_failure("sealing was interrupted; share the file again")
@@ -47,7 +47,7 @@ impl Durability {
     }
 
     fn list_pending_causes(&self, collection: &Collection, context: Context) -> Vec<String> {
-        let tally = collection.tally_receipts(context.log);
+        let tally = collection.tally_receipts(context);
         let shortfall = compute_shortfall(&tally, collection.required_copy_count, context);
         let mut causes = Vec::new();
         if shortfall.copy_count > 0 {
@@ -81,8 +81,12 @@ fn describe_placement(collection: &Collection, context: Context) -> String {
         return "the group has too few devices".into();
     }
     let mut device_counts = BTreeMap::<&str, usize>::new();
-    for contact in collection.contacts.values() {
+    let pinners = collection.tally_receipts(context).pinning_devices;
+    for (&device_id, contact) in &collection.contacts {
         match contact.status {
+            _ if contact.is_available() && !context.planner.rank_location(device_id, &pinners).adds_machine => {
+                *device_counts.entry("on a machine that has a copy").or_default() += 1
+            }
             Some(HolderStatus::Refused(refusal)) => *device_counts.entry(refusal.describe_cause()).or_default() += 1,
             None if contact.is_unreachable => *device_counts.entry("unreachable").or_default() += 1,
             _ => {}

@@ -6,17 +6,16 @@ use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileState, Log};
 
 use super::collection::{Collection, Tally};
-use super::placement::Demand;
-use super::policy::list_other_pinners;
 use super::records::{RecordKey, ShareRecord};
-use super::{Context, Durability, Operation, Refusal};
+use super::search::Demand;
+use super::{Claim, Context, Durability, Refusal};
 
 /// Members besides the sharer that must have the entry on disk.
 pub(super) const REQUIRED_ENTRY_MEMBERS: usize = 2;
 /// In a smaller group, a share stays pending.
 pub const MIN_SAVING_MEMBER_COUNT: usize = REQUIRED_ENTRY_MEMBERS + 1;
 /// How long a receipt stands in for its holder's `Holdings` entry in a share's status: the convergence time of the log.
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Receipts are sent directly, so they can save a share before gossip delivers the pins that they confirm.
 pub(super) struct UnannouncedPins {
@@ -44,7 +43,22 @@ impl Durability {
 
     pub(super) fn is_unsaved_share(&self, file_id: FileId, state: FileState) -> bool {
         let is_live_share = state == FileState::Live && file_id.device() == self.device_id;
-        self.is_sealing(file_id, state) || (is_live_share && self.shares.get(&file_id) != Some(&ShareRecord::Saved))
+        self.is_sealing(file_id, state) || (is_live_share && !self.shares.contains_key(&file_id))
+    }
+
+    /// Fails a pending share of which no complete copy is left. The remaining pieces become cache.
+    pub(super) fn fail_lost_share(&mut self, file_id: FileId) {
+        let reason = "its only complete copy was lost before it was saved; retract it and share the file again".into();
+        self.copies.unseed_file(file_id);
+        self.copies.end_pin(file_id);
+        self.set_share_record(file_id, ShareRecord::Failed { reason });
+    }
+
+    /// Makes a failed share pending again, because a complete copy has appeared.
+    pub(super) fn resume_share(&mut self, file_id: FileId) {
+        self.copies.create_pin(file_id, None);
+        self.shares.remove(&file_id);
+        self.mark_record(RecordKey::Share(file_id));
     }
 
     /// Seeds and pins the copy that sealing has committed.
@@ -89,21 +103,23 @@ impl Durability {
     pub(super) fn advance_save(&mut self, collection: &mut Collection, state: FileState, context: Context) -> bool {
         let file_id = collection.file_id;
         let is_offered = state == FileState::Offered;
+        let pin_id = self.copies.get_copy(file_id).and_then(|copy| copy.get_complete_pin_id());
+        let own_claim = pin_id.map(|_| Claim { has_key: false, pin_id, is_takeover: false });
+        collection.round.record_claim(self.device_id, own_claim);
         if std::mem::replace(&mut collection.is_offer_round, is_offered) && !is_offered {
             collection.start_round(&mut self.rng, context.now);
         }
-        let pinners = list_other_pinners(file_id, context);
+        let pinners = context.list_other_pinners(file_id);
         collection.query_holders(&pinners, context.now);
         // A receipt for a pin that the log does not list may be stale, and would suppress the pin's replacement.
         for (device_id, contact) in &mut collection.contacts {
-            contact.needs_request |= contact.get_pin_id().is_some()
+            contact.needs_request |= contact.has_pin()
                 && !pinners.contains(device_id)
                 && context.now >= contact.last_request_time + ANNOUNCEMENT_TIMEOUT;
         }
-        collection.own_pin_id = self.copies.get_copy(file_id).and_then(|copy| copy.get_complete_pin_id());
-        let (tally, required_copy_count) = (collection.tally_receipts(context.log), collection.required_copy_count);
+        let (tally, required_copy_count) = (collection.tally_receipts(context), collection.required_copy_count);
         // While the file is offered, the copy that is being sealed stands for the sharer's pin.
-        let is_own_pin_expected = is_offered && !tally.has_own_pin;
+        let is_own_pin_expected = is_offered && pin_id.is_none();
         let shortfall = compute_shortfall(&tally, required_copy_count - usize::from(is_own_pin_expected), context);
         if collection.iter_active_replicas(context.now).next().is_some() {
             // Otherwise every long transfer would end with a reread. The replica checks each piece that it gets.
@@ -114,18 +130,19 @@ impl Durability {
         if !is_offered
             && context.refusal != Some(Refusal::WriteFailure)
             && let Some(confirmed) = collection.confirm_receipts(is_sufficient, &mut self.rng, context)
-            && (!confirmed.has_own_pin || self.copies.ensure_verified(file_id, None, context.now))
+            && (!confirmed.pinning_devices.contains(&self.device_id)
+                || self.copies.ensure_verified(file_id, None, context.now))
         {
             self.set_share_record(file_id, ShareRecord::Saved);
-            let (device_ids, expiry_time) = (confirmed.pinning_devices, context.now + ANNOUNCEMENT_TIMEOUT);
+            let (mut device_ids, expiry_time) = (confirmed.pinning_devices, context.now + ANNOUNCEMENT_TIMEOUT);
+            device_ids.retain(|&device_id| device_id != self.device_id);
             self.unannounced_pins.insert(file_id, UnannouncedPins { device_ids, expiry_time });
             return true;
         }
         let mut holders = tally.pinning_devices;
-        holders.extend((is_offered || tally.has_own_pin).then_some(self.device_id));
+        holders.extend(is_own_pin_expected.then_some(self.device_id));
         let demand = Demand {
             replica_count: shortfall.copy_count.saturating_sub(collection.count_awaited_holders(context.now)),
-            operation: Operation::Store,
             needs_receipts: !is_offered && (shortfall.member_count > 0 || shortfall.lacks_key_receipt),
             holders: &holders,
         };
@@ -160,7 +177,7 @@ pub(super) fn compute_shortfall(tally: &Tally, required_copy_count: usize, conte
     let own_member_id = context.log.get_member_id(context.device_id);
     let member_count = tally.entry_members.iter().filter(|&&member_id| Some(member_id) != own_member_id).count();
     Shortfall {
-        copy_count: required_copy_count.saturating_sub(tally.pinning_devices.len() + usize::from(tally.has_own_pin)),
+        copy_count: required_copy_count.saturating_sub(tally.copy_count),
         member_count: REQUIRED_ENTRY_MEMBERS.saturating_sub(member_count),
         lacks_key_receipt: !tally.has_key,
     }

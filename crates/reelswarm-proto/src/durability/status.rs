@@ -25,6 +25,10 @@ pub struct CopyLocation {
     pub site: String,
     pub is_pinned: bool,
     pub is_seeded: bool,
+    /// The copy is pinned, its holder is within its repair delay, and no earlier copy is on the same machine.
+    pub is_counted: bool,
+    /// For how long no device has heard from the holder. `None` if it seems to be running.
+    pub outage_duration: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +38,8 @@ pub struct FileDurability {
     pub size_bytes: u64,
     pub required_copy_count: usize,
     pub pinned_copy_count: usize,
+    /// The whole group runs on one machine, so each device counts as a copy.
+    pub is_single_machine: bool,
     /// Sorted by site, then by device.
     pub copies: Vec<CopyLocation>,
 }
@@ -55,7 +61,7 @@ pub struct StorageStatus {
     pub pinned_bytes: u64,
     /// Pins of files that are not retracted, and copies that are being sealed. A drain is complete when this is 0.
     pub pinned_copy_count: usize,
-    /// Those of `pinned_copy_count` that cannot be handed over until an admin restores their shares.
+    /// Those of `pinned_copy_count` whose shares are voided.
     pub voided_copy_count: usize,
     pub is_draining: bool,
 }

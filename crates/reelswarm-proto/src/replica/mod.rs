@@ -31,7 +31,7 @@ use self::maintenance::Maintenance;
 pub use self::message::ControlMessage;
 use self::registers::RegisterPublisher;
 use self::writer::Writer;
-use crate::durability::{Context, Durability, Output, Refusal};
+use crate::durability::{Context, Durability, Output, PlacementPlanner, Refusal};
 pub use crate::durability::{
     CopyLocation, FileDurability, LocalCopy, RecoverableFile, Settings, ShareState, ShareStatus, SpaceLease,
     SpacePurpose, StorageStatus, StoredCopyInfo, StoredState, VolumeSpace,
@@ -50,6 +50,7 @@ struct Core {
     keyring: Keyring,
     log: Log,
     synchronizer: Synchronizer,
+    planner: PlacementPlanner,
     has_reconciled: bool,
     has_reconciled_since_resume: bool,
     /// Why this device issues no receipts at present.
@@ -61,18 +62,9 @@ struct Core {
 
 impl Core {
     fn get_context(&self) -> Context<'_> {
-        let &Self {
-            device_id,
-            ref signing_key,
-            ref keyring,
-            ref log,
-            ref synchronizer,
-            has_reconciled,
-            refusal,
-            now,
-            ..
-        } = self;
-        Context { device_id, signing_key, keyring, log, synchronizer, has_reconciled, refusal, now }
+        let Self { signing_key, keyring, log, synchronizer, planner, .. } = self;
+        let &Self { device_id, has_reconciled, refusal, now, .. } = self;
+        Context { device_id, signing_key, keyring, log, synchronizer, planner, has_reconciled, refusal, now }
     }
 
     fn get_author(&self) -> Author<'_> {
@@ -106,6 +98,7 @@ impl Replica {
         now: Duration,
     ) -> Result<Self, ReplicaError> {
         let (device_id, run_id) = (identity.signing_key.device_id(), rng.random());
+        let registers = RegisterPublisher::new(settings.machine_id);
         let durability = Durability::new(device_id, run_id, settings, &stored, StdRng::from_rng(&mut rng), now)?;
         let mut synchronizer = Synchronizer::new(device_id, StdRng::from_rng(&mut rng), now);
         for entry in stored.log.iter_entries() {
@@ -117,6 +110,7 @@ impl Replica {
             keyring: Keyring::new(device_id, Arc::unwrap_or_clone(identity.agreement_key)),
             log: stored.log,
             synchronizer,
+            planner: PlacementPlanner::default(),
             has_reconciled: false,
             has_reconciled_since_resume: false,
             refusal: Some(Refusal::Syncing),
@@ -131,7 +125,7 @@ impl Replica {
             reported_sync_state: SyncState::Syncing,
             durability,
             durability_limiter: RateLimiter::new(DURABILITY_MESSAGE_RATE),
-            registers: RegisterPublisher::new(),
+            registers,
             writer: Writer::default(),
             commands: VecDeque::new(),
             actions: VecDeque::new(),
@@ -180,6 +174,12 @@ impl Replica {
             Event::VolumeMeasured(space) => self.durability.copies.handle_measurement(space),
         }
         self.advance_state();
+    }
+
+    /// Reports the wall clock, from which the replica learns how long it slept or was stopped. Call it before the first
+    /// input after a start or a sleep. Further calls are harmless, and a wrong clock causes no repair and no deletion.
+    pub fn set_wall_time(&mut self, unix_time: Duration, now: Duration) {
+        self.durability.set_wall_time(unix_time, now);
     }
 
     /// Must be called at [`Self::get_next_deadline`] or soon after. Further calls are harmless.
@@ -233,7 +233,7 @@ impl Replica {
         if peer == self.core.device_id || !self.core.log.is_current(peer) {
             return;
         }
-        self.durability.record_contact(peer, self.core.now);
+        self.durability.record_contact(peer);
         let core = &mut self.core;
         match ControlMessage::from_bytes(bytes) {
             Some(ControlMessage::Sync(message)) => {
@@ -301,6 +301,9 @@ impl Replica {
     }
 
     fn advance_durability(&mut self) {
+        if self.durability.has_device_change {
+            self.core.planner = PlacementPlanner::new(&self.core.log);
+        }
         self.durability.evaluate_files(self.core.get_context());
         for output in self.durability.take_outputs() {
             match output {

@@ -1,4 +1,4 @@
-//! Publishes this device's `Holdings` and `DeviceInfo` registers, and detects a clone that writes them too.
+//! Publishes this device's `Holdings`, `DeviceInfo` and `Machine` registers, and detects a clone that writes them too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use reelswarm_crypto::FileId;
-use reelswarm_log::{DeviceInfo, Payload, VerifiedEntry};
+use reelswarm_log::{DeviceInfo, MachineId, Payload, VerifiedEntry};
 
 use super::Core;
 use crate::durability::Durability;
@@ -30,11 +30,13 @@ const CONFLICT_LIFETIME: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum RegisterKey {
     DeviceInfo,
+    Machine,
     HoldingsSlot(u16),
 }
 
 pub(super) struct RegisterPublisher {
     device_info: Option<DeviceInfo>,
+    machine_id: Option<MachineId>,
     changed_files: BTreeSet<FileId>,
     /// The files of the outstanding write.
     published_files: BTreeSet<FileId>,
@@ -50,8 +52,9 @@ pub(super) struct RegisterPublisher {
 }
 
 impl RegisterPublisher {
-    pub fn new() -> Self {
+    pub fn new(machine_id: Option<MachineId>) -> Self {
         Self {
+            machine_id,
             device_info: None,
             changed_files: BTreeSet::new(),
             published_files: BTreeSet::new(),
@@ -102,6 +105,7 @@ impl RegisterPublisher {
     pub fn record_own_entry(&mut self, entry: &VerifiedEntry, is_authored_here: bool, now: Duration) {
         let key = match entry.decode_payload() {
             Some(Payload::DeviceInfo { .. }) => RegisterKey::DeviceInfo,
+            Some(Payload::Machine { .. }) => RegisterKey::Machine,
             Some(Payload::Holdings(holdings)) => RegisterKey::HoldingsSlot(holdings.slot),
             _ => return,
         };
@@ -154,6 +158,7 @@ impl RegisterPublisher {
         self.is_suspended = self.is_clone_detected();
         let mut entries = author.set_holdings(durability.copies.list_holdings(&core.log)).unwrap_or_default();
         entries.extend(self.device_info.clone().and_then(|info| author.set_device_info(info).ok()).unwrap_or_default());
+        entries.extend(self.machine_id.and_then(|id| author.set_machine_id(id).ok()).unwrap_or_default());
         entries
     }
 

@@ -121,7 +121,7 @@ fn share_that_a_removal_missed_stays_pinned_and_can_be_restored() {
     cluster.nodes[0].partition = 0;
     cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Voided));
     cluster.run_command(replica, Command::CollectGarbage).unwrap();
-    assert!(!cluster.get_replica(replica).may_serve(file_id));
+    assert!(cluster.get_replica(replica).may_serve(file_id));
     cluster.run_command(0, Command::RestoreShare { file_id, root_key: None }).unwrap();
     cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 2);
 }

@@ -1,11 +1,13 @@
 //! Deterministic tests of several replicas on a simulated network, clock and disk.
 
+mod absence;
 mod cluster;
 mod flood;
 mod fuzz;
 mod handover;
 mod log;
 mod node;
+mod rebalancing;
 mod repair;
 mod saving;
 mod space;

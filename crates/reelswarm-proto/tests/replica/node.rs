@@ -98,6 +98,8 @@ pub struct Node {
     pub process: Option<Process>,
     /// Nodes in different partitions lose each other's messages without any link event.
     pub partition: usize,
+    /// The wall clock reads this much more than the simulated time.
+    pub wall_clock_offset: Duration,
     pub fetch_bytes_per_second: u64,
     pub verification_duration: Duration,
     pub started_fetch_count: usize,
@@ -115,6 +117,7 @@ impl Node {
             disk_mode: DiskMode::Healthy,
             process: None,
             partition: 0,
+            wall_clock_offset: Duration::from_secs(1_800_000_000),
             fetch_bytes_per_second: 100_000_000,
             verification_duration: Duration::ZERO,
             started_fetch_count: 0,
@@ -131,6 +134,7 @@ impl Node {
         let (identity, settings, stored) =
             (self.identity.clone(), self.settings.clone(), self.disk.load_state(group_id));
         let mut replica = Replica::new(identity, settings, stored, StdRng::from_rng(rng), now).unwrap();
+        replica.set_wall_time(now + self.wall_clock_offset, now);
         replica.handle_command(CommandId(0), Command::SetDeviceInfo(self.info.clone()), now);
         let (fetches, verifications, events, results) = Default::default();
         self.process = Some(Process { replica, unsynced_batch: None, fetches, verifications, events, results });
@@ -153,6 +157,7 @@ impl Node {
         let events = self.process.as_mut().map(|process| std::mem::take(&mut process.events));
         self.sync_batch();
         let (Some(process), Some(events)) = (&mut self.process, events) else { return Vec::new() };
+        process.replica.set_wall_time(now + self.wall_clock_offset, now);
         events.into_iter().for_each(|event| process.replica.handle_event(event, now));
         if now >= process.replica.get_next_deadline() {
             process.replica.handle_tick(now);

@@ -167,3 +167,15 @@ fn stale_receipt_does_not_suppress_the_repair_of_a_pending_share() {
     cluster.advance_clock(TIMEOUT);
     wait_for_pin_count(&mut cluster, file_id, 2);
 }
+
+#[test]
+fn dead_holder_is_replaced_although_the_survivor_is_often_offline() {
+    let mut cluster = start_cluster_with_short_absence_delay("abcd", 9);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.stop_node(replica);
+    for partition in [1, 0, 1, 0, 1, 0] {
+        cluster.nodes[0].partition = partition;
+        cluster.advance_clock(ABSENCE_DELAY / 4);
+    }
+    assert_eq!(cluster.list_pinners(file_id).len(), 2);
+}

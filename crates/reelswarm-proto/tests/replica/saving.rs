@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reelswarm_log::FileState;
 use reelswarm_proto::durability::DurabilityMessage;
-use reelswarm_proto::replica::{Command, ControlMessage, ErrorClass, ReplicaError, ShareState, SpacePurpose};
+use reelswarm_proto::replica::{Command, ControlMessage, ErrorClass, Event, ReplicaError, ShareState, SpacePurpose};
 
 use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT, describe_file};
 use crate::node::{DiskMode, StoredCopy};
@@ -26,7 +26,8 @@ fn replica_goes_to_a_storage_device_of_another_site() {
         assert_eq!(cluster.save_file(0).1, 3);
     }
     cluster.advance_clock(TIMEOUT);
-    assert_eq!(cluster.count_started_fetches(), 4);
+    // The sharer's own pins have moved to the storage device of its site.
+    assert_eq!(Vec::from_iter(cluster.nodes.iter().map(|node| node.started_fetch_count)), [0, 4, 0, 4, 0, 0]);
 }
 
 #[test]
@@ -336,4 +337,24 @@ fn replica_deletes_its_pieces_when_the_restarted_requester_chooses_another_devic
     cluster.wait_until_saved(0, file_id);
     cluster.advance_clock(TIMEOUT);
     assert!(!cluster.nodes[1].disk.copies.contains_key(&file_id));
+}
+
+#[test]
+fn pending_share_fails_when_its_only_source_is_lost_and_resumes_if_that_returns() {
+    let mut cluster = Cluster::new("abc", 19);
+    cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = FILE_BYTES / 10);
+    let file_id = cluster.share_file(0);
+    cluster.advance_clock(Duration::from_secs(3));
+    let lost_copies = std::mem::take(&mut cluster.nodes[0].disk.copies);
+    cluster.send_event(0, Event::CopyDamaged(file_id));
+    cluster.advance_clock(TIMEOUT + Duration::from_secs(5));
+    for _ in 0..2 {
+        let status = cluster.get_share_status(0, file_id);
+        assert!(status.state == ShareState::Failed && status.reason.as_ref().unwrap().contains("lost"), "{status:?}");
+        assert!(cluster.nodes.iter().all(|node| node.disk.copies.is_empty()));
+        assert_eq!(cluster.get_replica(0).get_storage_status().pinned_bytes, 0);
+        cluster.reconfigure_nodes([0], |_| {});
+    }
+    cluster.reconfigure_nodes([0], |node| node.disk.copies = lost_copies.clone());
+    cluster.wait_until_saved(0, file_id);
 }

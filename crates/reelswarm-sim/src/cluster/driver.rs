@@ -24,8 +24,9 @@ impl<S: Scenario> World<S> {
         let clock_rate = rng.random_range(S::CLOCK_RATES);
         let now = clock_offset + self.now.mul_f64(clock_rate);
         let (identity, stored) = (machine.device.identity.clone(), machine.load_stored_state(self.group_id));
-        let replica = Replica::new(identity, machine.settings.clone(), stored, StdRng::from_rng(rng), now)
+        let mut replica = Replica::new(identity, machine.settings.clone(), stored, StdRng::from_rng(rng), now)
             .map_err(|error| format!("machine {machine_index} cannot start: {error}"))?;
+        replica.set_wall_time(self.now, now);
         machine.process = Some(Process {
             process_id,
             replica,
@@ -71,7 +72,9 @@ impl<S: Scenario> World<S> {
 
     /// Delivers the events that a paused process has missed.
     pub fn resume_process(&mut self, machine_index: usize) -> CheckResult {
-        let process = self.machines[machine_index].get_process();
+        let unix_time = self.now;
+        let (process, now) = self.enter_process(machine_index);
+        process.replica.set_wall_time(unix_time, now);
         let process_id = process.process_id;
         for event in process.deferred_events.take().expect("only a paused process is resumed") {
             self.deliver_event(machine_index, process_id, event)?;

@@ -104,6 +104,7 @@ pub fn print_config(directory: &DataDirectory, format: Format) -> CommandResult 
         ("store_directory", describe_text(config.resolve_store_path(directory).display().to_string())),
         ("quota", describe_limit(config.quota_bytes, "")),
         ("storage_role", describe_text(format_variant(config.storage_role))),
+        ("machine", (json!(config.machine_name), config.machine_name.clone().unwrap_or("detected".to_owned()))),
         ("lan_rate_limit", describe_limit(config.lan_bytes_per_second, "/s")),
         ("wan_rate_limit", describe_limit(config.wan_bytes_per_second, "/s")),
         ("repair_delay", describe_duration(config.repair_delay)),

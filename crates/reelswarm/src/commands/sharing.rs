@@ -12,7 +12,7 @@ use crate::arguments::ShareArguments;
 use crate::output::Failure;
 use crate::output::progress::Progress;
 use crate::output::table::render_fields;
-use crate::output::text::{format_count, format_variant};
+use crate::output::text::{format_count, format_duration, format_variant};
 use crate::session::{Session, confirm_action};
 
 pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {
@@ -70,6 +70,14 @@ fn render_share_status(status: &ShareStatus) -> String {
     if copy_count > 0 {
         let sites: Vec<_> = status.copies_by_site.iter().map(|(site, count)| format!("{site} ({count})")).collect();
         fields.push(("Sites", sites.join(", ")));
+    }
+    for holder in &status.unreachable_holders {
+        let duration = format_duration(holder.unreachable_seconds);
+        let suffix = if holder.is_counted { "" } else { ", no longer counted" };
+        fields.push(("Unreachable", format!("{} ({}) for {duration}{suffix}", holder.member, holder.site)));
+    }
+    if status.is_single_machine {
+        fields.push(("Note", "each device counts as a copy, because the whole group runs on one machine".to_owned()));
     }
     if let Some(holders) = &status.key_holders {
         fields.push(("Key holders", format_count(holders.member_count, "member")));

@@ -70,8 +70,7 @@ pub async fn drain_device(session: &Session, DrainArguments { cancel, wait }: Dr
         let request = GetDrainStatus { should_wait: true, timeout_seconds: wait.timeout };
         status = session.send_with_progress(request, sample_progress).await?;
         if status.pinned_file_count > 0 || !status.is_draining {
-            let is_in_progress = status.is_draining && status.pinned_file_count > status.voided_file_count;
-            let kind = if is_in_progress { ErrorKind::Timeout } else { ErrorKind::Other };
+            let kind = if status.is_draining { ErrorKind::Timeout } else { ErrorKind::Other };
             let error = NodeError::new(kind, format!("the drain is incomplete. {}", describe_drain(&status)));
             return Err(Failure::with_partial_result(error, &status));
         }
@@ -83,11 +82,6 @@ fn describe_drain(status: &DrainStatus) -> String {
     match (status.is_draining, status.pinned_file_count) {
         (false, _) => "This device accepts pinned copies.".to_owned(),
         (true, 0) => "Drained: this device holds no pinned copy and can be retired.".to_owned(),
-        (true, file_count) if file_count == status.voided_file_count => format!(
-            "This device still pins {}, which retiring it may lose. Ask an admin to run `reelswarm voided` and \
-             `reelswarm restore FILE` for each one that must be kept, then run `reelswarm drain` again.",
-            format_count(file_count, "voided share")
-        ),
         (true, file_count) => format!(
             "Keep this device online until others have taken over {} ({}).",
             format_count(file_count, "pinned file"),

@@ -14,6 +14,7 @@ mod harness;
 mod jobs;
 mod membership;
 mod network_faults;
+mod placement;
 mod promises;
 mod provisioning;
 mod queries;

@@ -90,7 +90,11 @@ fn admin_restores_a_share_that_a_removal_missed() {
     admin.wait_for_json(&["voided"], |reply| collect_field(&reply["files"], "name") == ["cut.mov"]);
     assert_eq!(admin.run_json(&["list"])["match_count"], 0);
     holder.wait_for_json(&["list"], |reply| reply["match_count"] == 0);
-    assert_eq!(holder.run_command(&["drain"]).expect_failure(1, "1 voided share")["pinned_file_count"], 1);
+    let status = holder.run_command(&["drain", "--timeout", "1"]).expect_failure(3, "1 pinned file");
+    assert_eq!(status["voided_file_count"], 1);
+    let _successor = workspace.add_node("successor", &admin, &["successor"]);
+    assert_eq!(holder.run_json(&["drain"])["pinned_file_count"], 0);
+    holder.kill_daemon();
     assert_eq!(admin.run_json(&["restore", "cut.mov"])["file_id"], file_id);
     admin.fetch_file("cut.mov", "output").expect_json();
     workspace.assert_equal_files("output", "cut.mov");

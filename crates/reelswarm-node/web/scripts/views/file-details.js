@@ -3,7 +3,7 @@
 import { coalesceCalls, getJson } from "../api.js";
 import { createElement, patchChildren } from "../dom.js";
 import { openFetchDialog, openReshareDialog, openRetractDialog } from "../file-actions.js";
-import { capitalizeText, formatCount, formatId, formatSize, formatTime } from "../format.js";
+import { capitalizeText, formatCount, formatDuration, formatId, formatSize, formatTime } from "../format.js";
 import { state } from "../state.js";
 import {
   createBadge,
@@ -118,7 +118,8 @@ function renderSummary(file) {
   );
 }
 
-function renderDurability({ state: shareState, reason, required_copy_count, copies_by_site, key_holders }) {
+function renderDurability(status) {
+  const { state: shareState, reason, required_copy_count, copies_by_site, key_holders } = status;
   const sites = Object.entries(copies_by_site);
   const copyCount = sites.reduce((sum, [, count]) => sum + count, 0);
   // Only the sharing device has the receipts that decide between pending and saved.
@@ -129,7 +130,14 @@ function renderDurability({ state: shareState, reason, required_copy_count, copi
     isStateKnown && reason && createHint(capitalizeText(reason)),
     key_holders?.advice && createHint(capitalizeText(key_holders.advice)),
     sites.map(([site, count]) => renderSiteValue(site, formatCount(count, "copy", "copies"))),
+    status.unreachable_holders.map(renderUnreachableHolder),
+    status.is_single_machine && createHint("Each device counts as a copy, because the group runs on one machine."),
   ];
+}
+
+function renderUnreachableHolder({ member, unreachable_seconds, is_counted }) {
+  const outage = `The copy of ${member} has been unreachable for ${formatDuration(unreachable_seconds)}`;
+  return createHint(is_counted ? `${outage}.` : `${outage}, and is no longer counted.`);
 }
 
 function renderSiteDelivery({ site, device_count, complete_count, fetching_count }) {

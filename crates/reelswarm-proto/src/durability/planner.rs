@@ -1,0 +1,260 @@
+//! Decides which devices should pin a file. Saving, repair, handover and the move to better devices all use this ranking.
+//!
+//! One set of holders is better than another if, in this order, it is on more machines, spans two members so that no
+//! removal takes every copy, has more storage devices, or covers more sites.
+//!
+//! Invariant: a holder gives way to a candidate only if that makes the set strictly better. Load and free space choose
+//! only among candidates, so pins cannot move back and forth.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{Log, MachineId, MemberId};
+
+/// What the log says about a device.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Location {
+    /// `None` counts as a machine of its own.
+    machine_id: Option<MachineId>,
+    member_id: Option<MemberId>,
+    /// `None` until the device has published its `DeviceInfo`.
+    site_index: Option<usize>,
+    is_storage: bool,
+}
+
+/// What a device adds to a set of other holders. Higher is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LocationRank {
+    pub adds_machine: bool,
+    adds_second_member: bool,
+    is_storage: bool,
+    adds_site: bool,
+}
+
+/// A device that would accept a pin.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Candidate {
+    pub device_id: DeviceId,
+    /// How often it has failed to store this file.
+    pub failure_count: u32,
+    /// It is fetching for another requester. Joining that replica keeps concurrent repairs from creating a surplus.
+    pub is_replicating: bool,
+    pub has_copy: bool,
+    pub fetch_count: u32,
+    pub free_bytes: u64,
+}
+
+impl Candidate {
+    pub fn new(device_id: DeviceId) -> Self {
+        Self { device_id, failure_count: 0, is_replicating: false, has_copy: false, fetch_count: 0, free_bytes: 0 }
+    }
+}
+
+/// The input of [`PlacementPlanner::compute_desired_holders`]. No device is both a holder and a candidate.
+#[derive(Clone, Copy)]
+pub(super) struct Placement<'a> {
+    pub file_id: FileId,
+    pub copy_count: usize,
+    /// The devices that have a pin, or are fetching for one.
+    pub holders: &'a [DeviceId],
+    /// Those of `holders` that give way to a better candidate.
+    pub movable_holders: &'a [DeviceId],
+    pub candidates: &'a [Candidate],
+}
+
+/// An immutable view of the current devices. Every method is a pure function.
+#[derive(Default)]
+pub(crate) struct PlacementPlanner {
+    /// Sorted by device.
+    locations: Vec<(DeviceId, Location)>,
+    is_single_machine: bool,
+}
+
+/// A pseudorandom order of devices for each file, the same on every device (rendezvous hashing).
+pub(super) fn compute_affinity(file_id: FileId, device_id: DeviceId) -> [u8; 32] {
+    blake3::keyed_hash(file_id.commitment().as_bytes(), device_id.as_bytes()).into()
+}
+
+impl PlacementPlanner {
+    pub fn new(log: &Log) -> Self {
+        let mut site_indices = BTreeMap::new();
+        let locate_device = |device_id| {
+            let (info, site_count) = (log.get_device_info(device_id), site_indices.len());
+            let location = Location {
+                machine_id: log.get_machine_id(device_id),
+                member_id: log.get_member_id(device_id),
+                site_index: info.map(|info| *site_indices.entry(info.site.as_str()).or_insert(site_count)),
+                is_storage: info.is_some_and(|info| info.is_storage),
+            };
+            (device_id, location)
+        };
+        Self::from_locations(log.iter_current_device_ids().map(locate_device).collect())
+    }
+
+    fn from_locations(mut locations: Vec<(DeviceId, Location)>) -> Self {
+        locations.sort_by_key(|&(device_id, _)| device_id);
+        let machine_ids: Vec<_> = locations.iter().filter_map(|(_, location)| location.machine_id).collect();
+        let is_single_machine = machine_ids.len() > 1 && machine_ids.iter().all(|id| *id == machine_ids[0]);
+        Self { locations, is_single_machine }
+    }
+
+    /// Whether the whole group runs on one machine. Each device then counts as a machine.
+    pub fn is_single_machine(&self) -> bool {
+        self.is_single_machine
+    }
+
+    /// Returns the devices that should pin the file: at most `copy_count`, on different machines. The caller adds those
+    /// that are not holders, and only then releases the holders that are not among them.
+    pub(super) fn compute_desired_holders(&self, placement: Placement) -> Vec<DeviceId> {
+        let Placement { file_id, copy_count, holders, movable_holders, candidates } = placement;
+        let mut desired = holders.to_vec();
+        loop {
+            let others_by_holder = self.sort_holders(file_id, &desired);
+            let machine_count = self.count_machines(&desired);
+            let select_candidate = |others: &[DeviceId], min_rank: Option<LocationRank>| {
+                let unused = candidates.iter().filter(|candidate| !desired.contains(&candidate.device_id));
+                let ranked = unused.map(|candidate| (self.rank_location(candidate.device_id, others), candidate));
+                let eligible = ranked.filter(|&(rank, _)| rank.adds_machine && Some(rank) > min_rank);
+                let (_, best) = eligible.max_by_key(|&(rank, candidate)| rank_device(file_id, rank, candidate))?;
+                Some([others, &[best.device_id]].concat())
+            };
+            let improved = if desired.len() > copy_count.min(machine_count) {
+                others_by_holder.into_iter().next().map(|(_, others)| others)
+            } else if machine_count < copy_count {
+                select_candidate(&desired, None)
+            } else {
+                // A candidate that was chosen early may be outranked once the others are known.
+                let is_movable = |id: DeviceId| {
+                    movable_holders.contains(&id) || !(movable_holders.is_empty() || holders.contains(&id))
+                };
+                let mut movable = others_by_holder.iter().filter(|pair| is_movable(pair.0));
+                movable.find_map(|(id, others)| select_candidate(others, Some(self.rank_location(*id, others))))
+            };
+            match improved {
+                Some(device_ids) => desired = device_ids,
+                None => return desired,
+            }
+        }
+    }
+
+    /// Pairs each of `holders` with the other ones, starting with the holder that adds least to them.
+    fn sort_holders(&self, file_id: FileId, holders: &[DeviceId]) -> Vec<(DeviceId, Vec<DeviceId>)> {
+        let list_others = |device_id| holders.iter().copied().filter(|&other_id| other_id != device_id).collect();
+        let mut pairs: Vec<(_, Vec<_>)> = holders.iter().map(|&id| (id, list_others(id))).collect();
+        pairs.sort_by_cached_key(|(id, others)| {
+            rank_device(file_id, self.rank_location(*id, others), &Candidate::new(*id))
+        });
+        pairs
+    }
+
+    pub(super) fn rank_location(&self, device_id: DeviceId, other_ids: &[DeviceId]) -> LocationRank {
+        let location = self.get_location(device_id);
+        let mut rank = LocationRank {
+            adds_machine: true,
+            adds_second_member: true,
+            is_storage: location.is_storage,
+            adds_site: location.site_index.is_some(),
+        };
+        let mut first_member_id = None;
+        for other in other_ids.iter().map(|&other_id| self.get_location(other_id)) {
+            rank.adds_machine &=
+                self.is_single_machine || location.machine_id.is_none() || other.machine_id != location.machine_id;
+            rank.adds_second_member &= other.member_id != location.member_id
+                && other.member_id == *first_member_id.get_or_insert(other.member_id);
+            rank.adds_site &= other.site_index != location.site_index;
+        }
+        rank
+    }
+
+    /// Returns the number of copies that the pins of `device_ids`, which must be distinct, count as.
+    pub fn count_machines(&self, device_ids: &[DeviceId]) -> usize {
+        let indices = 0..device_ids.len();
+        indices.filter(|&index| self.rank_location(device_ids[index], &device_ids[..index]).adds_machine).count()
+    }
+
+    /// Returns few devices, of which one outranks a holder if any device does: those with the storage role, and others
+    /// of up to three members in each site. It spares each idle file a pass over the whole group.
+    pub(super) fn list_representatives(&self, is_eligible: impl Fn(DeviceId) -> bool) -> Vec<(DeviceId, Location)> {
+        let mut members_by_site = BTreeMap::<_, BTreeSet<_>>::new();
+        let eligible = self.locations.iter().filter(|(id, location)| location.site_index.is_some() && is_eligible(*id));
+        let representatives = eligible.filter(|(_, location)| {
+            let member_ids = members_by_site.entry(location.site_index).or_default();
+            location.is_storage || (member_ids.len() < 3 && member_ids.insert(location.member_id))
+        });
+        representatives.copied().collect()
+    }
+
+    fn get_location(&self, device_id: DeviceId) -> Location {
+        let index = self.locations.binary_search_by_key(&device_id, |&(other_id, _)| other_id);
+        index.map(|index| self.locations[index].1).unwrap_or_default()
+    }
+}
+
+/// The only ranking of devices. Higher is better.
+fn rank_device(file_id: FileId, location_rank: LocationRank, candidate: &Candidate) -> impl Ord + use<> {
+    let &Candidate { device_id, failure_count, is_replicating, has_copy, fetch_count, free_bytes } = candidate;
+    let load_rank = (has_copy, Reverse(fetch_count), free_bytes.checked_ilog2());
+    (Reverse(failure_count), is_replicating, location_rank, load_rank, compute_affinity(file_id, device_id))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+    use reelswarm_crypto::{FileKey, ShareNumber, SigningKey};
+
+    use super::*;
+
+    /// The order of sets in the module documentation.
+    fn score_holders(planner: &PlacementPlanner, holders: &[DeviceId]) -> [usize; 4] {
+        let locations = holders.iter().map(|&device_id| planner.get_location(device_id));
+        [
+            BTreeSet::from_iter(locations.clone().map(|location| location.machine_id)).len(),
+            BTreeSet::from_iter(locations.clone().map(|location| location.member_id)).len().min(2),
+            locations.clone().filter(|location| location.is_storage).count(),
+            BTreeSet::from_iter(locations.map(|location| location.site_index)).len(),
+        ]
+    }
+
+    #[test]
+    fn desired_holders_are_a_local_optimum_that_no_change_of_load_moves() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let device_ids: Vec<_> = (0..8).map(|_| SigningKey::generate(rng).device_id()).collect();
+        let file_id =
+            FileKey::generate(rng).compute_file_id(ShareNumber { device: device_ids[0], run_id: 0, counter: 0 });
+        for _ in 0..1000 {
+            let draw_location = |&device_id| {
+                let location = Location {
+                    machine_id: Some(MachineId::from_bytes([rng.random_range(0..12); 32])),
+                    member_id: Some(MemberId::from_founder(device_ids[rng.random_range(0..3)])),
+                    site_index: Some(rng.random_range(0..3)),
+                    is_storage: rng.random_bool(0.3),
+                };
+                (device_id, location)
+            };
+            let planner = PlacementPlanner::from_locations(device_ids.iter().map(draw_location).collect());
+            let (copy_count, holder_count) = (rng.random_range(2..5), rng.random_range(1..6));
+            let holders: Vec<_> = device_ids.sample(rng, holder_count).copied().collect();
+            let mut plan_holders = |holders: &[DeviceId]| {
+                let others = device_ids.iter().filter(|device_id| !holders.contains(device_id));
+                let candidates =
+                    &Vec::from_iter(others.map(|&id| Candidate { fetch_count: rng.random(), ..Candidate::new(id) }));
+                let placement = Placement { file_id, copy_count, holders, movable_holders: holders, candidates };
+                planner.compute_desired_holders(placement)
+            };
+            let desired = plan_holders(&holders);
+            let score = score_holders(&planner, &desired);
+            let expected_count = copy_count.min(score_holders(&planner, &device_ids)[0]);
+            assert_eq!((desired.len(), score[0]), (expected_count, expected_count));
+            assert_eq!(plan_holders(&desired), desired);
+            for (index, &device_id) in (0..desired.len()).flat_map(|index| device_ids.iter().map(move |id| (index, id)))
+            {
+                let mut alternative = desired.clone();
+                alternative[index] = device_id;
+                assert!(score_holders(&planner, &alternative) <= score);
+            }
+        }
+    }
+}
