@@ -92,3 +92,19 @@ each move raises a score that depends on the log alone. A test checks on 1,000 r
 | Does a move use the takeover rule | No. It waits for N other pins, so it needs no argument of its own, and nobody waits for it |
 | How a holder learns that storage has room | It asks again after 10 s, doubling to 85 minutes, and at once when a storage device appears or returns. A failed attempt costs one request for each better device and no reread |
 | Devices without a machine ID | Each is a machine. They are ignored when deciding whether the group has one machine, or a device that has joined but not started would end that mode |
+
+## What the restructuring did to the size
+
+The aim was less code, and it was missed. Lines exclude tests.
+
+| | 0.1.0 | After |
+|---|---|---|
+| Methods of `Durability`, and the files that have them | 113 in 11 | 83 in 8 |
+| Rankings of devices | 3 | 1 |
+| Lines, without the local copies and their space | 2,692 | 3,485 |
+
+Five rules are gone: the surplus ranking, the separate surplus release, the per-file table of monitored holders, the sharer's
+own pin as a special case of the receipts, and the exception for voided shares in `drain`. The new behaviour costs more than they did:
+reports, confirmed downtime, moves, machines and lost sources. Saving, repair and release share the planner, but each keeps its own
+completion rule. I had expected a requested release to become a move with an unwilling holder. Its takeover and its search for a
+second member each answer a [recorded failure](receipts-and-pins.md), so both stay.
