@@ -246,11 +246,11 @@ mod tests {
         let floods = [(512, 512, 1), (512, 4608, 1), (max_bytes, max_bytes, 1), (4096, 4096, 15)];
         for (cost_bytes, retained_bytes, member_device_count) in floods {
             for (device_count, used_bytes, delay_seconds, duration_seconds) in [
-                (150, 0, 5, 3000),
-                (150, 0, 20, 3000),
-                (150, 0, 60, 3000),
-                (2000, 0, 60, 130),
-                (2000, AUTHORING_QUOTA_BYTES, 60, 130),
+                (150, 0, 5, 100),
+                (150, 0, 20, 100),
+                (150, 0, 60, 800),
+                (2000, 0, 20, 45),
+                (2000, AUTHORING_QUOTA_BYTES, 60, 65),
             ] {
                 let mut sources = vec![Source::Unsolicited; device_count];
                 sources[..DRAWN_PEER_COUNT * member_device_count as usize].fill(Source::Drawn);

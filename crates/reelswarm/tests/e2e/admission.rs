@@ -192,7 +192,7 @@ fn inviter_on_a_rolled_back_volume_refuses_a_used_token_and_accepts_an_unused_on
     let workspace = Workspace::new();
     let [mut admin, mut bob] = workspace.start_group(["admin", "bob"]);
     let [used_token, unused_token] = [(); 2].map(|()| admin.create_token(&["--device"]));
-    let [laptop, other] = ["laptop", "other"].map(|name| workspace.create_node(name));
+    let [mut laptop, other] = ["laptop", "other"].map(|name| workspace.create_node(name));
     // Like a snapshot of the volume, the rename of a directory keeps the ctimes of its files.
     let snapshot_path = workspace.get_path("snapshot");
     workspace.create_directory("snapshot");
@@ -211,5 +211,7 @@ fn inviter_on_a_rolled_back_volume_refuses_a_used_token_and_accepts_an_unused_on
     bob.start_daemon();
     assert_eq!(wait_for_equal_indexes(&[&admin, &bob])["device_count"], 3);
     other.join_group(&used_token).expect_failure(5, "already used");
+    other.join_group(&unused_token).expect_failure(1, "only 1 of the 2 other devices");
+    laptop.start_daemon();
     other.join_group(&unused_token).expect_json();
 }

@@ -241,6 +241,8 @@ impl Control {
                 has_storage_answer |= is_storage(peer);
             }
         }
+        // The peer with which this device has reconciled counts even if it has stopped since.
+        let answer_count = usize::max(answer_count, 1);
         if answer_count < required_count && !has_storage_answer {
             return Err(postpone_join(&format!(
                 "has restarted and reaches only {answer_count} of the {required_count} other devices that it needs"
