@@ -97,7 +97,11 @@ class Trial:
 
     def _invite_peer(self) -> float:
         """Times a new device from `invite` to an equal index. It then keeps the server from being isolated."""
-        request_bytes(self._cluster, self._server, CATCH_UP_ROUTE)
+        # A started device is not ready until it has reconciled, and would otherwise delay the new one.
+        self._restore_directory(self._client, "empty")
+        self._start_daemon(self._client)
+        self._cluster.wait_until_ready(self._server)
+        self._cluster.stop_daemon(self._client)
         cluster, start = self._cluster, time.monotonic()
         token = cluster.run_json(self._server, "invite", "--device")["token"]
         site = request_json(cluster, self._server, "status")["site"]

@@ -34,6 +34,10 @@ A read lease was refused on both for as long as the mapping existed.
 macOS has neither call. There `lsof` runs in the background at the start and again at the end, and a writer or any mapping
 causes the second read. That path has not been run.
 
+Every file is opened once more after sealing. That lease finds a mapping that was created meanwhile on tmpfs, and the `open`
+makes an NFS client revalidate its cached attributes (reasoned from close-to-open consistency, not run). An unconditional second
+read on network volumes was rejected: it comes from the client's cache, and cannot see pages that another machine has not written back.
+
 ## Publishing
 
 The method is probed before the download: an unnamed file, then a no-replace rename, then a hard link. For a directory

@@ -28,18 +28,24 @@ class Node:
         self.run_json(*enrollment, "--site", site, "--listen", f"127.0.0.1:{port}")
         config_path = data_directory / "config.toml"
         config_path.write_text(f"{config}\n{config_path.read_text()}")
+        self.start_daemon()
+
+    def start_daemon(self) -> None:
         self.process = subprocess.Popen([*self.command, "daemon"])
 
     def run_json(self, *arguments: str) -> Any:
         return json.loads(subprocess.check_output([*self.command, *arguments], timeout=TIMEOUT_SECONDS))
 
     def is_ready(self) -> bool:
+        return self.get_state() == "ready"
+
+    def get_state(self) -> str | None:
         try:
-            return bool(self.run_json("status")["state"] == "ready")
+            return str(self.run_json("status")["state"])
         except subprocess.CalledProcessError as error:
             if error.returncode != DAEMON_NOT_RUNNING_EXIT_CODE:
                 raise
-            return False
+            return None
 
     def list_file_names(self) -> list[str]:
         return [file["name"] for file in self.run_json("list")["files"]]

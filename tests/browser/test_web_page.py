@@ -240,3 +240,32 @@ def test_watched_export_arrives_through_a_subscription(group: Group, page: Page,
     click_button(page, "Remove…")
     click_button(page, "Remove")
     expect(page.get_by_text("No subscriptions")).to_be_visible()
+
+
+def test_restarted_device_shows_its_local_view_and_interrupted_share(group: Group, page: Page, tmp_path: Path) -> None:
+    alice = group.start_node("alice")
+    group.start_node("bob").kill_daemon()
+    group.share_file(alice, "cut.mov")
+    source_path = tmp_path / "large.mov"
+    source_path.touch()
+    os.truncate(source_path, 1 << 30)
+    alice.run_json("share", str(source_path), "--no-wait")
+    alice.kill_daemon()
+    alice.start_daemon()
+    wait_until(lambda: alice.get_state() == "isolated")
+    open_page(page, alice)
+    expect(page.locator("#banners")).to_contain_text("local view")
+    expect(get_file_rows(page)).to_contain_text(["cut.mov"])
+
+    press_keys(page, "2")
+    expect(page.get_by_role("group", name="cut.mov")).to_contain_text("Pending")
+    failed_share = page.get_by_role("group", name="large.mov")
+    expect(failed_share).to_contain_text("interrupted")
+    click_button(failed_share, "Dismiss")
+    expect(failed_share).to_have_count(0)
+    assert [share["name"] for share in alice.run_json("shares", "--offline")["shares"]] == ["cut.mov"]
+
+    press_keys(page, "/", "ArrowDown")
+    click_button(page, "Retract")
+    click_button(page.get_by_role("dialog"), "Retract")
+    expect(page.locator("#notifications")).to_contain_text("the group does not know yet")

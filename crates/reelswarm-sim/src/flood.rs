@@ -93,8 +93,12 @@ async fn flood_peers(flooder: Arc<Flooder>, duration: Duration) -> Result<FloodR
                     report.delivered_count += ENTRIES_PER_MESSAGE;
                     send_entries(peer);
                 }
-                Some(ControlMessage::Sync(SyncMessage::Probe { summary, should_subscribe, .. })) => {
-                    send_message(&transport, peer, SyncMessage::ProbeReply { summary, is_subscribed: should_subscribe })
+                Some(ControlMessage::Sync(SyncMessage::Probe { summary, should_subscribe, timestamp_ms, .. })) => {
+                    send_message(
+                        &transport,
+                        peer,
+                        SyncMessage::ProbeReply { summary, is_subscribed: should_subscribe, timestamp_ms },
+                    )
                 }
                 _ => {}
             },

@@ -120,15 +120,18 @@ impl Source {
                 listing.split_range(offset, buffer.len()).try_for_each(|segment| {
                     let path = self.path.join(listing.entries()[segment.entry_index].relative_path());
                     let version = &versions[segment.entry_index];
-                    let file = open_for_reading(&path).and_then(|file| self.writers.inspect_file(file));
-                    let file = file.or_else(|error| {
-                        check_version(fs::symlink_metadata(&path), &path, version)?;
-                        Err(error).add_context("open", &path)
-                    })?;
+                    let file = self.open_file(&path, version)?;
                     read_unchanged(&file, &path, version, segment.file_offset, &mut buffer[segment.buffer_range])
                 })
             }
         }
+    }
+
+    fn open_file(&self, path: &Path, version: &FileVersion) -> Result<SourceFile> {
+        open_for_reading(path).and_then(|file| self.writers.inspect_file(file)).or_else(|error| {
+            check_version(fs::symlink_metadata(path), path, version)?;
+            Err(error).add_context("open", path)
+        })
     }
 
     /// Prefetches a directory ahead of `offset`, and evicts a large source behind it. Call it before reading each piece.
@@ -164,6 +167,7 @@ impl Source {
     /// Reads the source again if a process was able to write to it without advancing a timestamp, and fails unless its
     /// pieces have the `expected` hashes. Call it after the last read.
     pub fn verify_content(&self, layout: PieceLayout, expected: &[SubtreeHash]) -> Result<()> {
+        self.reopen_files()?;
         if !self.writers.has_found_writer(&self.path) {
             return Ok(());
         }
@@ -176,6 +180,23 @@ impl Source {
             }
         }
         Ok(())
+    }
+
+    /// Finds a writer that appeared during sealing. An NFS client also caches attributes for up to a minute, which hides
+    /// the writes of other machines, and revalidates them when the file is opened.
+    fn reopen_files(&self) -> Result<()> {
+        let reopen_file = |path: &Path, version: &FileVersion| {
+            check_version(self.open_file(path, version)?.handle.metadata(), path, version)
+        };
+        match &self.content {
+            Content::File { version, .. } => reopen_file(&self.path, version),
+            Content::Directory { listing, versions, .. } => {
+                let entries = listing.entries().iter().zip(versions);
+                let mut files =
+                    entries.filter(|(entry, _)| matches!(entry.kind, EntryKind::File { size_bytes: 1.., .. }));
+                files.try_for_each(|(entry, version)| reopen_file(&self.path.join(entry.relative_path()), version))
+            }
+        }
     }
 
     /// Fails if anything was modified, replaced, added or removed since [`Self::open`]. Call it after the last read.

@@ -57,9 +57,13 @@ mod tests {
     use crate::Source;
     use crate::test_support::assert_error;
 
-    /// Creates a file with one dirty, mapped page and no descriptor. Returns a function that stores its first byte.
     fn create_mapped_file(path: &Path) -> impl Fn(u8) + use<> {
         fs::write(path, b"frame").unwrap();
+        map_file(path)
+    }
+
+    /// Leaves the file with one dirty, mapped page and no descriptor. Returns a function that stores its first byte.
+    fn map_file(path: &Path) -> impl Fn(u8) + use<> {
         let file = File::options().read(true).write(true).open(path).unwrap();
         // SAFETY: the kernel chooses the address, so the mapping replaces no memory.
         let page =
@@ -67,6 +71,8 @@ mod tests {
         assert_ne!(page, libc::MAP_FAILED);
         // SAFETY: the page is never unmapped, and the file is never truncated.
         let store_byte = move |value| unsafe { page.cast::<u8>().write_volatile(value) };
+        // SAFETY: as above. After a load, tmpfs advances no timestamp for the first store either.
+        unsafe { page.cast::<u8>().read_volatile() };
         store_byte(1);
         store_byte
     }
@@ -85,6 +91,21 @@ mod tests {
             source.verify_content(layout, &hashes).unwrap();
             store_byte(value);
             assert_error!(source.verify_content(layout, &hashes), SourceChanged);
+        }
+    }
+
+    #[test]
+    fn mapping_that_is_created_after_the_read_is_detected_on_tmpfs() {
+        for is_directory in [false, true] {
+            let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+            let file_path = directory.path().join("cut.mov");
+            fs::write(&file_path, b"frame").unwrap();
+            let source = Source::open(if is_directory { directory.path() } else { &file_path }).unwrap();
+            let layout = PieceLayout::new(source.size_bytes()).unwrap();
+            let mut plaintext = vec![0; source.size_bytes() as usize];
+            source.read_at(0, &mut plaintext).unwrap();
+            let _store_byte = map_file(&file_path);
+            assert_error!(source.verify_content(layout, &[hash_plaintext_piece(layout, 0, &plaintext)]), SourceChanged);
         }
     }
 

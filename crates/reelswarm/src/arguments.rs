@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Print one JSON document on stdout
     #[arg(long, global = true, help_heading = "Global options")]
     pub json: bool,
+    /// Use the local index even if this device has not caught up with the group
+    #[arg(long, global = true, help_heading = "Global options")]
+    pub offline: bool,
     #[command(subcommand)]
     pub command: Command,
 }
@@ -93,6 +96,11 @@ pub enum ClientCommand {
     },
     /// Publish a file or directory and wait until it is saved
     Share(ShareArguments),
+    /// List this device's pending and failed shares
+    Shares {
+        #[command(subcommand)]
+        command: Option<SharesCommand>,
+    },
     /// Download, verify and decrypt a file
     Fetch(FetchArguments),
     /// List or search the live files
@@ -179,6 +187,12 @@ pub enum ClientCommand {
     },
     /// Print the metrics in the Prometheus text format
     Metrics,
+}
+
+#[derive(Subcommand)]
+pub enum SharesCommand {
+    /// Remove a failed share from the list
+    Dismiss(FileSelector),
 }
 
 #[derive(Args)]

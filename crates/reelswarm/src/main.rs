@@ -29,7 +29,7 @@ fn run_command(arguments: Arguments, format: Format) -> Result<(), Failure> {
     let path = arguments.data_dir.or_else(|| Some(dirs::data_dir()?.join("reelswarm"))).ok_or_else(|| {
         NodeError::new(ErrorKind::Usage, "this user has no home directory; set --data-dir or REELSWARM_DATA_DIR")
     })?;
-    commands::run_command(arguments.command, DataDirectory::new(path), format)
+    commands::run_command(arguments.command, DataDirectory::new(path), format, arguments.offline)
 }
 
 /// Also handles `--help` and `--version`, which `clap` reports as errors.

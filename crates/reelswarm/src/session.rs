@@ -3,8 +3,9 @@
 use std::io::{self, IsTerminal};
 
 use reelswarm_node::NodeError;
-use reelswarm_node::api::messages::{GetProgress, Phase, TransferProgress};
+use reelswarm_node::api::messages::{Change, GetProgress, Phase, TransferProgress};
 use reelswarm_node::api::{ApiRequest, Client};
+use serde::Serialize;
 
 use crate::output::progress::{Progress, ProgressDisplay};
 use crate::output::text::{escape_text, format_count};
@@ -23,6 +24,18 @@ impl Session {
         render_text: impl FnOnce(&R::Reply) -> String,
     ) -> Result<(), Failure> {
         self.format.print_result(&self.client.send_request(request).await?, render_text)
+    }
+
+    /// Prints `change`, and says so if no other device has it.
+    pub fn print_change<T: Serialize>(
+        &self,
+        change: &Change<T>,
+        render_text: impl FnOnce(&T) -> String,
+    ) -> Result<(), Failure> {
+        let notice = "\nThis applies only on this device so far: the group does not know yet. \
+                      Keep the daemon running until it reaches another device.";
+        self.format
+            .print_result(change, |_| render_text(&change.result) + if change.is_propagated { "" } else { notice })
     }
 
     /// Sends `request` and displays the results of `sample_progress` until the reply arrives.

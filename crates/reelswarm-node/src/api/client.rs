@@ -12,19 +12,30 @@ use tokio::net::UnixStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::messages::ErrorReply;
-use super::routes::{ApiRequest, ISOLATED_HEADER};
+use super::routes::{ApiRequest, ISOLATED_HEADER, OFFLINE_HEADER};
 use super::socket::connect_socket;
+use super::ticket::PublicationTicket;
 use crate::data_directory::DataDirectory;
 use crate::error::{ErrorKind, NodeError};
 
 pub struct Client {
     directory: DataDirectory,
+    is_offline: bool,
     is_isolated: Cell<bool>,
 }
 
 impl Client {
     pub fn new(directory: DataDirectory) -> Self {
-        Self { directory, is_isolated: Cell::new(false) }
+        Self { directory, is_offline: false, is_isolated: Cell::new(false) }
+    }
+
+    /// With `is_offline`, every request uses the daemon's local index, however old it is.
+    pub fn with_offline(self, is_offline: bool) -> Self {
+        Self { is_offline, ..self }
+    }
+
+    pub fn create_ticket(&self) -> io::Result<PublicationTicket> {
+        PublicationTicket::create(&self.directory)
     }
 
     /// Whether the daemon was isolated when it sent its latest reply.
@@ -39,7 +50,7 @@ impl Client {
 
     /// Like [`Self::send_request`], but does not decode a successful reply.
     pub async fn request_json(&self, request: impl ApiRequest) -> Result<Bytes, NodeError> {
-        let request = encode_request(&request).map_err(NodeError::other)?;
+        let request = encode_request(&request, self.is_offline).map_err(NodeError::other)?;
         let stream = connect_socket(&self.directory).await.map_err(|error| self.describe_connect_error(&error))?;
         let response = exchange_messages(stream, request).await.map_err(|error| {
             let message = format!("the daemon stopped before it replied ({error}); start it with `reelswarm daemon`");
@@ -73,8 +84,9 @@ impl Client {
     }
 }
 
-fn encode_request<R: ApiRequest>(request: &R) -> Result<Request<Body>, axum::BoxError> {
-    let builder = Request::builder().method(R::METHOD).header(HOST, "localhost");
+fn encode_request<R: ApiRequest>(request: &R, is_offline: bool) -> Result<Request<Body>, axum::BoxError> {
+    let builder =
+        Request::builder().method(R::METHOD).header(HOST, "localhost").header(OFFLINE_HEADER, is_offline.to_string());
     Ok(if R::METHOD == Method::GET {
         builder.uri(format!("{}?{}", R::PATH, serde_urlencoded::to_string(request)?)).body(Body::empty())?
     } else {

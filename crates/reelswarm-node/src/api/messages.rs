@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::AuditRecord;
 use crate::automation::RuleStatus;
-use crate::control::{FileSummary, Invitee, MemberSummary, SeederSummary};
+use crate::control::{FileSummary, Invitee, MemberSummary, SeederSummary, UnsavedShare};
 use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
 pub use crate::local_path::LocalPath;
@@ -136,6 +136,16 @@ pub struct GetShareStatus {
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct ListShares {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DismissShare {
+    pub file: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RetractFile {
     pub file: String,
 }
@@ -156,6 +166,8 @@ pub struct FetchFile {
     #[serde(default)]
     pub should_write_mhl: bool,
     pub timeout_seconds: Option<Seconds>,
+    /// The output is published only if the daemon can claim this [`PublicationTicket`](super::PublicationTicket).
+    pub ticket_id: Option<u32>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -329,6 +341,20 @@ pub struct ErrorReply {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct EmptyReply {}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ShareList {
+    pub shares: Vec<UnsavedShare>,
+}
+
+/// The reply to a command that changes what other devices list or permit.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Change<T> {
+    #[serde(flatten)]
+    pub result: T,
+    /// Another device has stored the change, or the group has no other device.
+    pub is_propagated: bool,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FileReference {

@@ -4,6 +4,7 @@
 //! future, which cancels a foreground fetch.
 
 mod client;
+mod context;
 mod file_stream;
 mod handlers;
 pub mod messages;
@@ -12,12 +13,14 @@ mod routes;
 mod search;
 mod socket;
 mod tcp_server;
+mod ticket;
 mod web;
 
 use std::sync::Arc;
 
 pub use self::client::Client;
 pub use self::routes::ApiRequest;
+pub use self::ticket::PublicationTicket;
 use crate::automation::Automation;
 use crate::config::Config;
 use crate::control::Control;
@@ -61,6 +64,7 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
         transfers.clone(),
         jobs.clone(),
     )?;
+    ticket::remove_stale_tickets(&data_directory);
     let listener = socket::bind_socket(&data_directory)?;
     let (web_page, web_server) = web::WebPage::new(data_directory.clone());
     let services = Arc::new(Services {

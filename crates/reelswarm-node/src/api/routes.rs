@@ -7,16 +7,17 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, on};
 use axum::{Json, Router};
-use futures_util::FutureExt;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::Services;
+use super::context::RequestContext;
 use super::handlers::{automation, diagnosis, fetching, membership, queries, reports, sharing, storage, web_page};
 use super::messages::*;
 use crate::automation::{RuleStatus, Subscription, Watch};
 use crate::control::{
-    AtRiskFile, DrainStatus, FileSummary, Invitation, NodeState, NodeStatus, RecoverableFile, ScrubReport, ShareStatus,
+    AtRiskFile, DrainStatus, FileSummary, Freshness, Invitation, NodeState, NodeStatus, RecoverableFile, ScrubReport,
+    ShareStatus,
 };
 use crate::error::{ErrorKind, NodeError};
 use crate::jobs::Job;
@@ -24,6 +25,8 @@ use crate::jobs::Job;
 /// Present on a reply that was computed while no other device answered. It is not part of the body, so that equal
 /// indexes give byte-identical bodies.
 pub(super) const ISOLATED_HEADER: &str = "reelswarm-isolated";
+/// With the value `true`, a request asks for the local view.
+pub(super) const OFFLINE_HEADER: &str = "reelswarm-offline";
 
 /// The parameters of one route: the query string of a `GET`, or the JSON body of a `POST`.
 pub trait ApiRequest: Serialize + DeserializeOwned {
@@ -43,8 +46,18 @@ impl<Reply: Serialize> EncodeReply<Reply> for Reply {
     }
 }
 
+macro_rules! select_freshness {
+    () => {
+        Freshness::Reconciled
+    };
+    ($variant:ident) => {
+        Freshness::$variant
+    };
+}
+
+/// A route needs [`Freshness::Reconciled`] unless another variant follows its handler.
 macro_rules! define_routes {
-    ($($method:ident $path:literal $request:ty => $reply:ty, $handler:path;)*) => {
+    ($($method:ident $path:literal $request:ty => $reply:ty, $handler:path $(, $freshness:ident)?;)*) => {
         $(impl ApiRequest for $request {
             const METHOD: Method = Method::$method;
             const PATH: &'static str = $path;
@@ -56,7 +69,13 @@ macro_rules! define_routes {
             Router::new()
                 $(.route($path, on(MethodFilter::$method, |State(services): State<Arc<Services>>, request: Request| {
                     async move {
-                        let result = async { $handler(&services, parse_request::<$request>(request).await?).await };
+                        let result = async {
+                            let freshness = read_freshness(&request, select_freshness!($($freshness)?))?;
+                            let request = parse_request::<$request>(request).await?;
+                            let context = RequestContext::admit_request(services.clone(), freshness, get_timeout(&request));
+                            let context = context.await?;
+                            $handler(&context, request).await
+                        };
                         build_response::<$reply>(&services, result.await)
                     }
                 })))*
@@ -68,46 +87,61 @@ macro_rules! define_routes {
 }
 
 define_routes! {
-    GET  "/v1/status"        GetStatus        => NodeStatus,                queries::get_status;
+    GET  "/v1/status"        GetStatus        => NodeStatus,                queries::get_status, Local;
     GET  "/v1/files"         ListFiles        => FilePage,                  queries::list_files;
     GET  "/v1/seeders"       ListSeeders      => SeederList,                queries::list_seeders;
-    GET  "/v1/transfers"     ListTransfers    => TransferList,              queries::list_transfers;
-    GET  "/v1/progress"      GetProgress      => FileProgress,              queries::get_progress;
+    GET  "/v1/transfers"     ListTransfers    => TransferList,              queries::list_transfers, Local;
+    GET  "/v1/progress"      GetProgress      => FileProgress,              queries::get_progress, Local;
     POST "/v1/share"         ShareFile        => ShareStatus,               sharing::share_file;
     GET  "/v1/share"         GetShareStatus   => ShareStatus,               sharing::get_share_status;
-    POST "/v1/retract"       RetractFile      => FileReference,             sharing::retract_file;
-    POST "/v1/reshare"       ReshareFile      => FileReference,             sharing::reshare_file;
+    GET  "/v1/shares"        ListShares       => ShareList,                 sharing::list_shares;
+    POST "/v1/shares/dismiss" DismissShare    => FileReference,             sharing::dismiss_share, Local;
+    POST "/v1/retract"       RetractFile      => Change<FileReference>,     sharing::retract_file, BestEffort;
+    POST "/v1/reshare"       ReshareFile      => Change<FileReference>,     sharing::reshare_file;
     POST "/v1/fetch"         FetchFile        => FetchedFile,               fetching::fetch_file;
-    GET  "/v1/jobs"          ListJobs         => JobList,                   fetching::list_jobs;
+    GET  "/v1/jobs"          ListJobs         => JobList,                   fetching::list_jobs, Local;
     POST "/v1/jobs"          CreateJob        => Job,                       fetching::create_job;
-    POST "/v1/jobs/update"   UpdateJob        => Job,                       fetching::update_job;
+    POST "/v1/jobs/update"   UpdateJob        => Job,                       fetching::update_job, Local;
     POST "/v1/seed"          SeedFile         => FileReference,             storage::seed_file;
-    POST "/v1/unseed"        UnseedFile       => FileReference,             storage::unseed_file;
-    POST "/v1/gc"            CollectGarbage   => GarbageReport,             storage::collect_garbage;
-    POST "/v1/scrub"         ScrubStore       => ScrubReport,               storage::scrub_store;
+    POST "/v1/unseed"        UnseedFile       => FileReference,             storage::unseed_file, BestEffort;
+    POST "/v1/gc"            CollectGarbage   => GarbageReport,             storage::collect_garbage, Local;
+    POST "/v1/scrub"         ScrubStore       => ScrubReport,               storage::scrub_store, Local;
     GET  "/v1/at-risk"       ListAtRiskFiles  => FileList<AtRiskFile>,      storage::list_at_risk_files;
-    POST "/v1/drain"         SetDraining      => DrainStatus,               storage::set_draining;
-    GET  "/v1/drain"         GetDrainStatus   => DrainStatus,               storage::get_drain_status;
+    POST "/v1/drain"         SetDraining      => DrainStatus,               storage::set_draining, Local;
+    GET  "/v1/drain"         GetDrainStatus   => DrainStatus,               storage::get_drain_status, Local;
     GET  "/v1/recoverable"   ListRecoverable  => FileList<RecoverableFile>, storage::list_recoverable_files;
     POST "/v1/recover"       RecoverFile      => FetchedFile,               storage::recover_file;
     GET  "/v1/members"       ListMembers      => MemberList,                membership::list_members;
-    POST "/v1/invite"        CreateInvitation => Invitation,                membership::create_invitation;
-    POST "/v1/remove"        RemoveMember     => RemovalReply,              membership::remove_member;
+    POST "/v1/invite"        CreateInvitation => Invitation,                membership::create_invitation, BestEffort;
+    POST "/v1/remove"        RemoveMember     => Change<RemovalReply>,      membership::remove_member, BestEffort;
     GET  "/v1/voided"        ListVoidedFiles  => FileList<FileSummary>,     membership::list_voided_files;
-    POST "/v1/restore"       RestoreFile      => FileReference,             membership::restore_file;
-    POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page;
-    GET  "/v1/directory"     ListDirectory    => DirectoryListing,          web_page::list_directory;
+    POST "/v1/restore"       RestoreFile      => Change<FileReference>,     membership::restore_file, BestEffort;
+    POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page, Local;
+    GET  "/v1/directory"     ListDirectory    => DirectoryListing,          web_page::list_directory, Local;
     GET  "/v1/delivery"      GetDelivery      => Delivery,                  reports::get_delivery;
-    GET  "/v1/audit"         ListAuditRecords => AuditPage,                 reports::list_audit_records;
-    GET  "/v1/metrics"       GetMetrics       => Metrics,                   reports::get_metrics;
-    GET  "/v1/diagnosis"     GetDiagnosis     => Diagnosis,                 diagnosis::get_diagnosis;
+    GET  "/v1/audit"         ListAuditRecords => AuditPage,                 reports::list_audit_records, Local;
+    GET  "/v1/metrics"       GetMetrics       => Metrics,                   reports::get_metrics, Local;
+    GET  "/v1/diagnosis"     GetDiagnosis     => Diagnosis,                 diagnosis::get_diagnosis, Local;
 
-    GET  "/v1/subscriptions"        ListSubscriptions  => RuleList<Subscription>,   automation::list_subscriptions;
-    POST "/v1/subscriptions"        Subscription       => RuleStatus<Subscription>, automation::add_subscription;
-    POST "/v1/subscriptions/remove" RemoveSubscription => EmptyReply,               automation::remove_subscription;
-    GET  "/v1/watches"              ListWatches        => RuleList<Watch>,          automation::list_watches;
-    POST "/v1/watches"              Watch              => RuleStatus<Watch>,        automation::add_watch;
-    POST "/v1/watches/remove"       RemoveWatch        => EmptyReply,               automation::remove_watch;
+    GET  "/v1/subscriptions"        ListSubscriptions  => RuleList<Subscription>,   automation::list_subscriptions, Local;
+    POST "/v1/subscriptions"        Subscription       => RuleStatus<Subscription>, automation::add_subscription, BestEffort;
+    POST "/v1/subscriptions/remove" RemoveSubscription => EmptyReply,               automation::remove_subscription, Local;
+    GET  "/v1/watches"              ListWatches        => RuleList<Watch>,          automation::list_watches, Local;
+    POST "/v1/watches"              Watch              => RuleStatus<Watch>,        automation::add_watch, Local;
+    POST "/v1/watches/remove"       RemoveWatch        => EmptyReply,               automation::remove_watch, Local;
+}
+
+fn read_freshness(request: &Request, route_freshness: Freshness) -> Result<Freshness, NodeError> {
+    match request.headers().get(OFFLINE_HEADER).map(HeaderValue::as_bytes) {
+        Some(b"true") => Ok(Freshness::Local),
+        Some(b"false") | None => Ok(route_freshness),
+        Some(_) => Err(NodeError::new(ErrorKind::Usage, format!("header {OFFLINE_HEADER} must be true or false"))),
+    }
+}
+
+/// Returns the parameter `timeout_seconds`, which has one meaning in every route that accepts it.
+fn get_timeout(request: &impl Serialize) -> Option<Seconds> {
+    Seconds::deserialize(serde_json::to_value(request).ok()?.get("timeout_seconds")?).ok()
 }
 
 /// `Json` limits the body to 2 MiB.
@@ -125,7 +159,7 @@ fn build_response<T>(services: &Services, result: Result<impl EncodeReply<T>, No
         Ok(reply) => reply.encode_reply(),
         Err(error) => (get_status_code(error.kind), Json(ErrorReply { error })).into_response(),
     };
-    if services.control.wait_until_synced().now_or_never() == Some(NodeState::Isolated) {
+    if services.control.get_state() == NodeState::Isolated {
         response.headers_mut().insert(ISOLATED_HEADER, HeaderValue::from_static("true"));
     }
     response

@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Environment, RuleDetails, RuleStatus};
 use crate::blocking::run_blocking;
+use crate::control::Freshness;
 use crate::data_directory::{DataDirectory, create_private_directory, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
 use crate::json_record::{decode_json_records, encode_json_record, load_json_record};
@@ -310,6 +311,6 @@ async fn run_rule(rule: &impl Rule, context: &RuleContext) -> Result<Infallible,
     if !tokio::fs::try_exists(path).await.map_err(describe_io_error("inspect", path))? {
         write_record(path.clone(), &rule.build_initial_state(&context.environment).await?).await?;
     }
-    context.environment.control.wait_until_synced().await;
+    context.environment.control.wait_until_fresh(Freshness::Reconciled).await;
     rule.run_until_failure(context).await
 }

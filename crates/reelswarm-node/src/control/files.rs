@@ -241,7 +241,10 @@ impl Control {
 impl Control {
     /// Publishes an offer. Either [`Self::finish_share`] or [`Self::fail_share`] must follow.
     pub async fn begin_share(&self, description: ShareDescription) -> Result<(FileId, FileKey), NodeError> {
-        self.wait_until_synced().await;
+        // Before the first reconciliation, only a caller that asked for the local view gets here.
+        if self.has_reconciled() {
+            self.wait_until_synced().await;
+        }
         let ShareDescription { name, size_bytes, kind, tags, copy_count } = description;
         let description =
             FileDescription { name, size_bytes, kind, tags, copy_count, shared_at_unix_seconds: get_unix_seconds() };
@@ -264,7 +267,8 @@ impl Control {
 
     pub async fn fail_share(&self, file_id: FileId, reason: String) {
         tracing::warn!(%file_id, ?reason, "share failed");
-        if let Err(error) = self.run_command(Command::FailShare { file_id, reason }).await {
+        let result = self.record_failed_share(file_id).await;
+        if let Err(error) = self.run_command(Command::FailShare { file_id, reason }).await.and(result) {
             tracing::warn!(%file_id, %error, "cannot record the failure of a share");
         }
     }
@@ -274,13 +278,11 @@ impl Control {
     }
 
     pub async fn reshare_file(&self, file_id: FileId) -> Result<(), NodeError> {
-        self.wait_until_synced().await;
         self.run_command(Command::Reshare(file_id)).await.map(drop)
     }
 
     /// Makes the voided file with the name or ID prefix `selector` live again.
     pub async fn restore_file(&self, selector: &str, root_key_path: Option<&Path>) -> Result<FileId, NodeError> {
-        self.wait_until_synced().await;
         let files = self.list_voided_files();
         let candidates = files.iter().map(|file| (file.file_id, Some(file.name.as_str())));
         let file_id = select_candidate(candidates, selector, &VOIDED_FILES)?;

@@ -19,6 +19,7 @@ mod listing;
 mod maintenance;
 mod member_names;
 mod membership;
+mod readiness;
 mod reinstatement;
 mod removal_check;
 mod root_key;
@@ -28,6 +29,7 @@ mod storage;
 mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
+mod unsaved_shares;
 mod views;
 
 use std::collections::{HashMap, VecDeque};
@@ -39,7 +41,7 @@ use parking_lot::{Mutex, MutexGuard};
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
 use reelswarm_log::{DeviceInfo, GroupId, Role};
 use reelswarm_proto::replica::{Command, CommandId, CommandOutput, Event, Replica, ReplicaError};
-use reelswarm_proto::sync::{Presence, SyncState};
+use reelswarm_proto::sync::Presence;
 use reelswarm_store::{DatabaseBatch, EntryDatabase, PieceStore};
 use tokio::sync::{Notify, broadcast, oneshot, watch};
 
@@ -52,9 +54,13 @@ pub use self::invitations::DEFAULT_INVITATION_LIFETIME;
 use self::invitations::InvitationTable;
 pub use self::listing::{FileAttributes, FileSelection};
 pub(crate) use self::maintenance::{start_maintenance, update_contacts};
+pub use self::readiness::Freshness;
+use self::readiness::get_node_state;
 pub(crate) use self::reinstatement::run_reinstatement_polls;
 pub use self::startup::load_device;
 pub use self::storage::CopyLease;
+use self::unsaved_shares::FailedShareTable;
+pub use self::unsaved_shares::UnsavedShare;
 pub use self::views::*;
 use crate::audit::AuditLog;
 use crate::blocking::run_blocking;
@@ -65,8 +71,8 @@ use crate::wall_clock::get_unix_time;
 
 type CommandReply = oneshot::Sender<Result<CommandOutput, ReplicaError>>;
 
-/// A handle on the control plane. Queries answer from the local index at once; [`Self::wait_until_synced`] waits for it
-/// to be recent. Commands return once their effect is on disk.
+/// A handle on the control plane. Queries answer from the local index at once; [`Freshness`] says when it is
+/// recent enough. Commands return once their effect is on disk.
 #[derive(Clone)]
 pub struct Control(Arc<Shared>);
 
@@ -96,6 +102,8 @@ struct Shared {
     invitations: Mutex<InvitationTable>,
     /// Held from the last check of a token until its admission is in the log.
     admission_lock: tokio::sync::Mutex<()>,
+    /// Locked after `replica`.
+    failed_shares: Mutex<FailedShareTable>,
     /// Why the piece store was unusable at its last check.
     store_error: Mutex<Option<String>>,
 }
@@ -118,29 +126,13 @@ impl Control {
         self.0.changes.subscribe()
     }
 
-    /// Returns [`NodeState::Ready`] or [`NodeState::Isolated`].
-    pub async fn wait_until_synced(&self) -> NodeState {
-        // A request can precede the first tick after a system sleep.
-        self.update_replica(|replica, now| replica.handle_tick(now));
-        self.wait_until(|| Some(get_node_state(&self.lock_replica())).filter(|state| *state != NodeState::Syncing))
-            .await
-    }
-
-    /// Whether this process has ever been [`NodeState::Ready`].
-    pub(crate) fn has_reconciled(&self) -> bool {
-        self.lock_replica().has_reconciled()
-    }
-
-    pub(crate) async fn wait_until_ready(&self) {
-        self.wait_until(|| (get_node_state(&self.lock_replica()) == NodeState::Ready).then_some(())).await
-    }
-
     pub fn get_status(&self) -> NodeStatus {
         let replica = self.lock_replica();
         let (log, storage) = (replica.log(), replica.get_storage_status());
         let device = log.get_device(self.device_id()).expect("the log contains the admission chain of the identity");
         NodeStatus {
             state: get_node_state(&replica),
+            has_reconciled: replica.has_reconciled(),
             group_id: self.0.group_id.to_string(),
             group_name: log.group_name().unwrap_or_default().to_owned(),
             member: device.member_name.to_owned(),
@@ -189,14 +181,15 @@ impl Control {
         self.0.replica.lock()
     }
 
-    fn update_replica(&self, update: impl FnOnce(&mut Replica, Duration)) {
+    fn update_replica<T>(&self, update: impl FnOnce(&mut Replica, Duration) -> T) -> T {
         // The clock is read under the lock, so that the replica never sees it go back.
         let mut replica = self.lock_replica();
         let now = self.0.clock.lock().read_time();
         replica.set_wall_time(get_unix_time(), now);
-        update(&mut replica, now);
+        let result = update(&mut replica, now);
         drop(replica);
         self.0.has_actions.notify_one();
+        result
     }
 
     fn report_event(&self, event: Event) {
@@ -239,13 +232,5 @@ impl PeerDirectory for Control {
             addresses: info.addresses.clone(),
             is_same_site: info.site == self.0.device_info.site,
         })
-    }
-}
-
-fn get_node_state(replica: &Replica) -> NodeState {
-    match replica.get_sync_state() {
-        SyncState::Syncing => NodeState::Syncing,
-        SyncState::Ready => NodeState::Ready,
-        SyncState::Isolated => NodeState::Isolated,
     }
 }

@@ -15,6 +15,7 @@ use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
 use super::maintenance::ScrubProgress;
 use super::storage::convert_usage;
+use super::unsaved_shares::FailedShareTable;
 use super::{Control, Shared};
 use crate::audit::AuditLog;
 use crate::config::Config;
@@ -50,6 +51,8 @@ impl Control {
 
         let (invitations, scrub_progress) =
             (InvitationTable::load(&local_records), ScrubProgress::load(&local_records));
+        let signing_key = Arc::new(identity.to_signing_key());
+        let failed_shares = FailedShareTable::load(&local_records, &log, signing_key.device_id(), &database);
         let describe_copy = |CopySummary { file_id, size_bytes, is_committed, .. }| StoredCopyInfo {
             file_id,
             size_bytes,
@@ -57,7 +60,6 @@ impl Control {
         };
         let copies = store.list_copies()?.into_iter().map(describe_copy).collect();
         let stored_state = StoredState { log, local_records, copies, volume: convert_usage(store.measure_volume()?) };
-        let signing_key = Arc::new(identity.to_signing_key());
         let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
         let replica = Replica::new(
             keys,
@@ -86,6 +88,7 @@ impl Control {
             verified_change_times: Mutex::default(),
             invitations: Mutex::new(invitations),
             admission_lock: tokio::sync::Mutex::default(),
+            failed_shares: Mutex::new(failed_shares),
             store_error: Mutex::default(),
         }));
         // The configuration is validated, and the replica retries the write by itself.

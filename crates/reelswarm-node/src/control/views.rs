@@ -18,6 +18,9 @@ pub enum NodeState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub state: NodeState,
+    /// The daemon has been ready since it started. Until then, queries need the local view.
+    #[serde(default)]
+    pub has_reconciled: bool,
     pub group_id: String,
     pub group_name: String,
     pub member: String,

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::{Job, get_output_directory};
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
-use crate::control::{Control, FileLookup};
+use crate::control::{Control, FileLookup, Freshness};
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
@@ -29,6 +29,7 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
         &self,
         file_id: FileId,
         path: PathBuf,
+        is_offline: bool,
     ) -> impl Future<Output = Result<Self::Output, NodeError>> + Send;
 
     /// Cannot be cancelled: once the future is polled, only its result tells whether the output exists.
@@ -61,8 +62,14 @@ pub(crate) struct SwarmFetcher {
 impl Fetcher for SwarmFetcher {
     type Output = PreparedOutput;
 
-    async fn prepare_output(&self, file_id: FileId, path: PathBuf) -> Result<PreparedOutput, NodeError> {
-        self.transfers.prepare_output(file_id, path).await
+    async fn prepare_output(
+        &self,
+        file_id: FileId,
+        path: PathBuf,
+        is_offline: bool,
+    ) -> Result<PreparedOutput, NodeError> {
+        let freshness = if is_offline { Freshness::Local } else { Freshness::Reconciled };
+        self.transfers.prepare_publication(file_id, path, freshness).await
     }
 
     async fn publish_output(&self, file_id: FileId, path: &Path, output: PreparedOutput) -> FetchResult {
@@ -225,7 +232,7 @@ async fn prepare_on_volume<F: Fetcher>(fetcher: &F, job: &Job) -> Result<F::Outp
         }
     };
     let output = tokio::select! {
-        result = fetcher.prepare_output(job.file_id, job.path.to_path_buf()) => result?,
+        result = fetcher.prepare_output(job.file_id, job.path.to_path_buf(), job.is_offline) => result?,
         error = wait_for_unmount => return Err(error),
     };
     check_job_volume().await.map(|_| output)

@@ -84,6 +84,9 @@ pub struct Job {
     #[serde(default)]
     pub is_retracted: bool,
     pub should_write_mhl: bool,
+    /// The job publishes its output even if the device has not reconciled.
+    #[serde(default)]
+    pub is_offline: bool,
     pub mhl_path: Option<LocalPath>,
     /// With `should_write_mhl`, the fingerprint of the output when it was verified.
     pub output_fingerprint: Option<Digest>,
@@ -126,6 +129,7 @@ pub(crate) struct JobRequest {
     pub path: LocalPath,
     pub priority: i32,
     pub should_write_mhl: bool,
+    pub is_offline: bool,
     pub should_retry: bool,
     pub alternative_path: Option<LocalPath>,
     /// Defaults to the present mount point of the directory of `path`.
@@ -140,6 +144,7 @@ impl JobRequest {
             path,
             priority: 0,
             should_write_mhl: false,
+            is_offline: false,
             should_retry: false,
             alternative_path: None,
             mount_point: None,
@@ -153,6 +158,7 @@ impl JobRequest {
             path,
             priority,
             should_write_mhl,
+            is_offline,
             should_retry,
             alternative_path,
             mount_point,
@@ -170,6 +176,7 @@ impl JobRequest {
             error_kind: None,
             is_retracted: false,
             should_write_mhl,
+            is_offline,
             mhl_path: None,
             output_fingerprint: None,
             should_retry,

@@ -34,7 +34,7 @@ struct MockFetcher(watch::Receiver<FetchMode>);
 impl Fetcher for MockFetcher {
     type Output = ();
 
-    async fn prepare_output(&self, _: FileId, _: PathBuf) -> Result<(), NodeError> {
+    async fn prepare_output(&self, _: FileId, _: PathBuf, _: bool) -> Result<(), NodeError> {
         let mode = *self.0.borrow();
         match mode {
             FetchMode::Failing { is_transient: true } => {

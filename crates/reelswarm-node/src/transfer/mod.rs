@@ -13,6 +13,7 @@ mod open_file;
 mod piece_cache;
 mod piece_io;
 mod plaintext;
+mod publication;
 mod seal;
 mod seal_pacer;
 mod session;

@@ -2,6 +2,13 @@
 
 const TOKEN_STORAGE_KEY = "token";
 
+/** The `state` in the latest reply of `GET /v1/status`. */
+let deviceState = "syncing";
+
+export function setDeviceState(state) {
+  deviceState = state;
+}
+
 export class ApiError extends Error {
   constructor({ kind, message }) {
     super(message);
@@ -18,19 +25,20 @@ export function storeToken() {
   }
 }
 
-/** Omits the `parameters` that are undefined or empty. */
+/** Omits the `parameters` that are undefined or empty. Asks for the local view only while a banner says so. */
 export function getJson(route, parameters = {}) {
   const entries = Object.entries(parameters).filter(([, value]) => value !== undefined && value !== "");
-  return sendRequest(`${route}?${new URLSearchParams(entries)}`, { method: "GET" });
+  return sendRequest(`${route}?${new URLSearchParams(entries)}`, { method: "GET" }, deviceState !== "ready");
 }
 
+/** A command waits for a running catch-up. */
 export function postJson(route, body) {
-  return sendRequest(route, { method: "POST", body: JSON.stringify(body) });
+  return sendRequest(route, { method: "POST", body: JSON.stringify(body) }, deviceState === "isolated");
 }
 
-async function sendRequest(route, options) {
+async function sendRequest(route, options, isOffline) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
-  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", "Reelswarm-Offline": isOffline };
   const response = await fetch(`/v1/${route}`, { ...options, headers }).catch(() => {
     const message = "the daemon does not answer; start it, then run `reelswarm ui` to open this page again";
     throw new ApiError({ kind: "daemon_not_running", message });

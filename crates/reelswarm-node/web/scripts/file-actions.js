@@ -4,7 +4,7 @@ import { postJson } from "./api.js";
 import { openConfirmation, openDialog } from "./dialog.js";
 import { createElement, replaceControlCharacters } from "./dom.js";
 import { formatBaseName, formatSize } from "./format.js";
-import { showNotification } from "./notifications.js";
+import { showChange, showNotification } from "./notifications.js";
 import { createPathPicker, joinPath } from "./path-picker.js";
 import { followTransfer, invalidateIndex, trackShare, untrackShare } from "./state.js";
 import { createField, createHint, createInput } from "./widgets.js";
@@ -68,8 +68,8 @@ export function openRetractDialog(file) {
       "It is removed from every member's list, permanently. Files that were already fetched are not deleted.",
     submitLabel: "Retract",
     onSubmit: async () => {
-      await postJson("retract", { file: file.file_id });
-      showNotification(`Retracted “${file.name}”.`);
+      const reply = await postJson("retract", { file: file.file_id });
+      showChange(reply, `Retracted “${file.name}”.`);
       untrackShare(file.file_id);
       invalidateIndex();
     },
@@ -82,8 +82,8 @@ export function openReshareDialog(file) {
     content: createHint("Members who joined after it was shared get its key and can fetch it. This cannot be undone."),
     submitLabel: "Reshare",
     onSubmit: async () => {
-      await postJson("reshare", { file: file.file_id });
-      showNotification(`Reshared “${file.name}” with every current member.`);
+      const reply = await postJson("reshare", { file: file.file_id });
+      showChange(reply, `Reshared “${file.name}” with every current member.`);
     },
   });
 }

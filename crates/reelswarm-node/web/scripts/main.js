@@ -41,8 +41,7 @@ function renderPage() {
   document.title = `${capitalizeText(currentView.name)} · reelswarm`;
   patchChildren(document.getElementById("navigation"), VIEWS.map(createNavigationLink));
   if (state.status || state.error) renderStatus(state);
-  // Queries block during the catch-up and would occupy the browser's connections.
-  if (state.status && state.status.state !== "syncing" && !state.error) currentView.refreshView();
+  if (state.status && !state.error) currentView.refreshView();
 }
 
 function showView(view) {

@@ -13,6 +13,12 @@ export function showNotification(message) {
   setTimeout(() => element.remove(), NOTIFICATION_DURATION_MS);
 }
 
+/** Reports the `reply` to a retraction, reshare or removal. If no other device has it, the message stays. */
+export function showChange(reply, message) {
+  if (reply.is_propagated) showNotification(message);
+  else showError(`${message} This applies only on this device so far: the group does not know yet.`);
+}
+
 export function showError(message) {
   const button = createElement("button.quiet", { onclick: () => button.parentElement.remove() }, "Dismiss");
   appendNotification(createElement("div.notification.failure", {}, capitalizeText(message), button));

@@ -1,6 +1,6 @@
 // Polls the daemon for the state that several views show. Polling pauses while the tab is hidden.
 
-import { coalesceCalls, getJson } from "./api.js";
+import { coalesceCalls, getJson, postJson, setDeviceState } from "./api.js";
 import { showError, showNotification } from "./notifications.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -11,8 +11,7 @@ const MIN_SAMPLE_INTERVAL_MS = 750;
 export const HISTORY_DURATION_MS = 60_000;
 /** In a large group the index digest changes at every poll, and each query of the index is a scan. */
 const MIN_INDEX_REFRESH_INTERVAL_MS = 5000;
-/** Each pending share costs one request per poll. */
-const MAX_TRACKED_SHARE_COUNT = 20;
+const MAX_SAVED_SHARE_COUNT = 20;
 const SHARES_STORAGE_KEY = "shares";
 
 export const state = {
@@ -26,7 +25,7 @@ export const state = {
   transfers: [],
   /** The total rates, oldest first: `timeMs`, `downloadRate` and `uploadRate`. */
   samples: [],
-  /** The shares that this tab started or observed during sealing, newest first: `file_id`, `name`, `state`, `reason`. */
+  /** The elements of `GET /v1/shares`, followed by the latest shares that this tab saw being saved. */
   shares: JSON.parse(sessionStorage.getItem(SHARES_STORAGE_KEY) ?? "[]"),
 };
 
@@ -38,8 +37,7 @@ export const refreshState = coalesceCalls(async () => {
     const [status, { transfers }] = await Promise.all([getJson("status"), getJson("transfers")]);
     recordStatus(status, performance.now());
     recordTransfers(transfers, performance.now());
-    // `GET /v1/share` would block until the catch-up ends.
-    if (status.state !== "syncing") await refreshShares();
+    await refreshShares();
     state.error = undefined;
   } catch (error) {
     Object.assign(state, { error, transfers: [], samples: [] });
@@ -66,12 +64,10 @@ export function invalidateIndex() {
   refreshState();
 }
 
+/** Makes the page report a share that is saved before the next poll. */
 export function trackShare(file_id, name) {
   if (state.shares.some((share) => share.file_id === file_id)) return;
-  // Drops the oldest saved share. If there is none, the index is -1, which drops the oldest share.
-  const index = state.shares.findLastIndex((share) => share.state === "saved");
-  const shares = state.shares.toSpliced(index, state.shares.length < MAX_TRACKED_SHARE_COUNT ? 0 : 1);
-  state.shares = [{ file_id, name, state: "pending" }, ...shares];
+  state.shares = [{ file_id, name, state: "pending" }, ...state.shares];
 }
 
 export function untrackShare(fileId) {
@@ -79,11 +75,17 @@ export function untrackShare(fileId) {
   refreshState();
 }
 
+export async function dismissShare({ file_id, is_dismissible }) {
+  if (is_dismissible) await postJson("shares/dismiss", { file: file_id });
+  untrackShare(file_id);
+}
+
 function recordStatus(status, timeMs) {
   state.status = status;
+  setDeviceState(status.state);
   const hasChanged = (field) => status[field] !== lastIndexRefresh[field];
   const isDue = timeMs - lastIndexRefresh.timeMs >= MIN_INDEX_REFRESH_INTERVAL_MS;
-  if (state.error || hasChanged("file_count") || hasChanged("device_count") || (isDue && hasChanged("index_digest"))) {
+  if (state.error || ["state", "file_count", "device_count"].some(hasChanged) || (isDue && hasChanged("index_digest"))) {
     lastIndexRefresh = { ...status, timeMs };
     state.indexVersion += 1;
   }
@@ -101,21 +103,25 @@ function recordTransfers(transfers, timeMs) {
   const sumRates = (field) => state.transfers.reduce((sum, transfer) => sum + transfer[field], 0);
   state.samples = state.samples.filter((sample) => timeMs - sample.timeMs <= HISTORY_DURATION_MS);
   state.samples.push({ timeMs, downloadRate: sumRates("downloadRate"), uploadRate: sumRates("uploadRate") });
-  for (const { phase, file_id, name } of transfers) {
-    if (phase === "sealing" && name) trackShare(file_id, name);
-  }
 }
 
 async function refreshShares() {
-  for (const share of state.shares.filter((share) => share.state === "pending")) {
-    const reply = await getJson("share", { file: share.file_id }).catch((error) => {
-      if (error.kind !== "unknown_file") throw error;
-      return { state: "failed", reason: error.message };
-    });
-    if (!state.shares.includes(share)) continue;
-    Object.assign(share, reply);
+  const pendingShares = state.shares.filter((share) => share.state === "pending");
+  const { shares } = await getJson("shares");
+  const sharesById = new Map(shares.map((share) => [share.file_id, share]));
+  for (const share of pendingShares) {
+    const listedShare = sharesById.get(share.file_id);
+    // A share also leaves the list when it is retracted or dismissed.
+    const reply = listedShare ?? (await getJson("share", { file: share.file_id }).catch(ignoreUnknownFile));
+    Object.assign(share, { state: reply?.state, reason: reply?.reason });
     if (share.state === "saved") showNotification(`“${share.name}” is saved.`);
-    if (share.state === "failed") showError(`“${share.name}” is not saved: ${share.reason}`);
+    if (listedShare?.state === "failed") showError(`“${share.name}” is not saved: ${share.reason}`);
   }
-  sessionStorage.setItem(SHARES_STORAGE_KEY, JSON.stringify(state.shares));
+  const isKept = (share) => !sharesById.has(share.file_id) && ["pending", "saved"].includes(share.state);
+  state.shares = [...shares, ...state.shares.filter(isKept).slice(0, MAX_SAVED_SHARE_COUNT)];
+  sessionStorage.setItem(SHARES_STORAGE_KEY, JSON.stringify(state.shares.slice(-MAX_SAVED_SHARE_COUNT)));
+}
+
+function ignoreUnknownFile(error) {
+  if (error.kind !== "unknown_file") throw error;
 }

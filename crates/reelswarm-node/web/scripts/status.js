@@ -6,8 +6,10 @@ import { createRateSummary } from "./throughput-plot.js";
 import { createBadge, createHint, createProgressBar } from "./widgets.js";
 
 const STATE_WARNINGS = {
-  syncing: "Catching up with the group. Files and members appear when that is complete.",
-  isolated: "No other device answers. Lists may be out of date, and new shares stay pending.",
+  syncing: "Catching up with the group. This page shows the local view, which may be out of date.",
+  isolated:
+    "No other device answers. This page shows the local view, which may be out of date. " +
+    "New shares stay pending, and the members listed here get their keys.",
 };
 
 export function renderStatus({ status, error, samples }) {

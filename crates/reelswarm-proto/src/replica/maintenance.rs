@@ -55,6 +55,7 @@ impl Maintenance {
     /// Waits for reconciliation: the log may lack the `Share` of an offer, or a removal that voids a retraction.
     pub fn is_due(&self, core: &Core) -> bool {
         core.synchronizer.get_state() == SyncState::Ready
+            && !core.synchronizer.is_resuming()
             && core.now >= self.retry_time
             && (!self.unreviewed_files.is_empty() || self.rekey_time.is_some_and(|time| core.now >= time))
     }

@@ -4,7 +4,7 @@
 //!
 //! Invariants:
 //! - An entry of this device enters the log only after it is durable, so no peer or query sees one that a crash loses.
-//! - Holdings and receipts wait for the first reconciliation of each process, because its disk may be old.
+//! - Holdings and receipts wait for a reconciliation after each start and suspension, because the log may be old.
 
 mod api;
 mod commands;
@@ -52,7 +52,6 @@ struct Core {
     synchronizer: Synchronizer,
     planner: PlacementPlanner,
     has_reconciled: bool,
-    has_reconciled_since_resume: bool,
     /// Why this device issues no receipts at present.
     refusal: Option<Refusal>,
     now: Duration,
@@ -77,6 +76,8 @@ pub struct Replica {
     rng: StdRng,
     next_share_number: ShareNumber,
     reported_sync_state: SyncState,
+    /// [`Self::get_sync_state`] and [`Synchronizer::is_propagated`] at the last notification.
+    reported_readiness: (SyncState, bool),
     durability: Durability,
     durability_limiter: RateLimiter,
     registers: RegisterPublisher,
@@ -112,7 +113,6 @@ impl Replica {
             synchronizer,
             planner: PlacementPlanner::default(),
             has_reconciled: false,
-            has_reconciled_since_resume: false,
             refusal: Some(Refusal::Syncing),
             now,
             sync_time: now,
@@ -123,6 +123,7 @@ impl Replica {
             rng,
             next_share_number: ShareNumber { device: device_id, run_id, counter: 0 },
             reported_sync_state: SyncState::Syncing,
+            reported_readiness: (SyncState::Syncing, true),
             durability,
             durability_limiter: RateLimiter::new(DURABILITY_MESSAGE_RATE),
             registers,
@@ -226,6 +227,7 @@ impl Replica {
             self.core.sync_time += now.saturating_sub(self.core.now);
         }
         self.core.now = self.core.now.max(now);
+        self.core.synchronizer.advance_clock(self.core.sync_time);
         self.core.now
     }
 
@@ -279,11 +281,10 @@ impl Replica {
     }
 
     fn update_device_state(&mut self) {
-        let sync_state = self.get_sync_state();
-        self.core.has_reconciled |= sync_state == SyncState::Ready;
-        if sync_state != SyncState::Isolated {
-            self.core.has_reconciled_since_resume = sync_state == SyncState::Ready;
-        }
+        let sync_state = self.core.synchronizer.get_state();
+        self.core.has_reconciled = self.core.synchronizer.has_reconciled();
+        let readiness = (self.get_sync_state(), self.core.synchronizer.is_propagated());
+        self.is_notification_pending |= std::mem::replace(&mut self.reported_readiness, readiness) != readiness;
         self.registers.expire_conflicts(self.core.now);
         let refusal =
             if !self.core.has_reconciled || !self.core.log.is_current(self.core.device_id) || self.is_removed() {

@@ -24,8 +24,12 @@ impl Replica {
         self.core.get_author()
     }
 
+    /// Unlike [`Synchronizer::get_state`], also reports the catch-up after a short suspension.
     pub fn get_sync_state(&self) -> SyncState {
-        self.core.synchronizer.get_state()
+        match self.core.synchronizer.get_state() {
+            SyncState::Ready if self.core.synchronizer.is_resuming() => SyncState::Syncing,
+            state => state,
+        }
     }
 
     /// Whether this process has caught up with another device, or knows of none.
@@ -35,7 +39,7 @@ impl Replica {
 
     /// As [`Self::has_reconciled`], but false again after a suspension, until the next reconciliation.
     pub fn has_reconciled_since_resume(&self) -> bool {
-        self.core.has_reconciled_since_resume
+        self.core.has_reconciled && !self.core.synchronizer.is_resuming()
     }
 
     pub fn is_removed(&self) -> bool {

@@ -136,7 +136,10 @@ impl RegisterPublisher {
     }
 
     pub fn is_due(&self, core: &Core) -> bool {
-        core.has_reconciled && !self.is_suspended && self.publication_time.is_some_and(|time| core.now >= time)
+        core.has_reconciled
+            && !core.synchronizer.is_resuming()
+            && !self.is_suspended
+            && self.publication_time.is_some_and(|time| core.now >= time)
     }
 
     pub fn author_entries(&mut self, core: &Core, durability: &Durability) -> Vec<VerifiedEntry> {

@@ -61,6 +61,12 @@ impl Writer {
     }
 }
 
+/// Whether the user is told if no other device has an entry of `kind`. Shares have receipts instead.
+fn is_propagation_reported(kind: EntryKind) -> bool {
+    use EntryKind::{Abandon, Admit, DeviceInfo, Holdings, Invite, Machine, Offer, Rekey, Share};
+    !matches!(kind, Offer | Abandon | Share | Invite | Admit | Rekey | Holdings | DeviceInfo | Machine)
+}
+
 impl Replica {
     pub(super) fn is_write_due(&mut self) -> bool {
         let (writer, now) = (&mut self.writer, self.core.now);
@@ -72,7 +78,7 @@ impl Replica {
             _ if !self.commands.is_empty() => true,
             Some((_, retry_time)) => now >= *retry_time,
             None => {
-                !writer.next.deferred_messages.is_empty()
+                (!writer.next.deferred_messages.is_empty() && !self.core.synchronizer.is_resuming())
                     || writer.write_time.is_some_and(|time| now >= time)
                     || self.durability.has_urgent_records()
                     || self.registers.is_due(&self.core)
@@ -124,14 +130,23 @@ impl Replica {
         self.writer.failure = None;
         self.durability.finish_write(true);
         for entry in transaction.authored_entries {
+            let tracked_id = is_propagation_reported(entry.kind()).then(|| entry.id());
             self.insert_entry(entry, EntryOrigin::Local);
+            if let Some(entry_id) = tracked_id {
+                self.core.synchronizer.track_propagation(entry_id);
+            }
         }
         // A copy may have changed again while its announcement was being written.
         for file_id in self.registers.take_published_files() {
             self.durability.mark_file(file_id);
         }
-        for (peer, message) in &transaction.deferred_messages {
-            self.send_message(*peer, message);
+        for (peer, message) in transaction.deferred_messages {
+            // A refusal would make the requester replace this replica, so the receipt waits for the catch-up instead.
+            if self.core.synchronizer.is_resuming() {
+                self.writer.defer_message(peer, message);
+            } else {
+                self.send_message(peer, &message);
+            }
         }
         if let Some((command_id, output)) = transaction.command {
             self.complete_command(command_id, Ok(output));

@@ -75,10 +75,13 @@ pub enum SyncMessage {
         should_subscribe: bool,
         /// The sender has enough other subscriptions, so a busy receiver may refuse this one.
         has_other_links: bool,
+        /// The sender's monotonic clock. The reply repeats it, which exposes a reply from before a suspension.
+        timestamp_ms: u32,
     },
     ProbeReply {
         summary: SetSummary,
         is_subscribed: bool,
+        timestamp_ms: u32,
     },
     /// Ends the neighbour link that the sender created.
     Unsubscribe,

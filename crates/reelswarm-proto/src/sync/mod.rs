@@ -17,6 +17,7 @@ pub mod link_model;
 mod message;
 mod neighbours;
 mod peers;
+mod propagation;
 mod reconciler;
 mod relay;
 mod session;

@@ -30,7 +30,7 @@ const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(16);
 /// The longest search interval of a device without subscriptions, and the sampling interval after a failed sample.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1500);
-/// Devices of other sites that a device without subscriptions probes in one search round.
+/// Devices of other sites that a device without subscriptions or without a ready peer probes in one search round.
 const REMOTE_SEARCH_WIDTH: usize = 4;
 /// The devices of one site together probe one random device of the group in this interval.
 const SITE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
@@ -43,6 +43,12 @@ struct Probe {
     send_time: Duration,
     /// Whether the peer was drawn at random, so that no message of it caused the probe.
     is_drawn: bool,
+}
+
+impl Probe {
+    fn get_timestamp_ms(&self) -> u32 {
+        self.send_time.as_millis() as u32
+    }
 }
 
 struct Subscription {
@@ -122,6 +128,14 @@ impl Neighbours {
         self.search_round = self.search_round.min(1);
     }
 
+    /// Renews every subscription now, and ignores the replies to earlier probes.
+    pub fn restart_probes(&mut self, now: Duration) {
+        self.unanswered_probes.clear();
+        self.subscriptions.iter_mut().for_each(|subscription| subscription.renewal_time = now);
+        // The search starts only if no neighbour answers promptly.
+        (self.search_round, self.last_search_time) = (1, self.has_subscriptions().then_some(now));
+    }
+
     /// Sends a probe, unless one to `peer` is unanswered.
     pub fn send_probe(
         &mut self,
@@ -135,8 +149,10 @@ impl Neighbours {
         let other_count = self.subscriptions.iter().filter(|subscription| subscription.peer != peer).count();
         let has_other_links = other_count >= MIN_SITE_SUBSCRIPTION_COUNT;
         self.unanswered_probes.entry(peer).or_insert_with(|| {
-            outbox.send_message(peer, SyncMessage::Probe { summary, should_subscribe, has_other_links });
-            Probe { send_time: now, is_drawn: false }
+            let probe = Probe { send_time: now, is_drawn: false };
+            let timestamp_ms = probe.get_timestamp_ms();
+            outbox.send_message(peer, SyncMessage::Probe { summary, should_subscribe, has_other_links, timestamp_ms });
+            probe
         });
     }
 
@@ -151,16 +167,18 @@ impl Neighbours {
         }
     }
 
-    /// Returns whether a probe to `peer` was unanswered.
+    /// Returns whether the reply belongs to the unanswered probe to `peer`.
     pub fn handle_reply(
         &mut self,
         peer: DeviceId,
+        timestamp_ms: u32,
         is_subscribed: bool,
         peers: &mut Peers,
         outbox: &mut Outbox,
         now: Duration,
     ) -> bool {
-        let Some(probe) = self.unanswered_probes.remove(&peer) else { return false };
+        let is_match = |_: &DeviceId, probe: &mut Probe| probe.get_timestamp_ms() == timestamp_ms;
+        let Some((_, probe)) = self.unanswered_probes.extract_if(peer..=peer, is_match).next() else { return false };
         if probe.is_drawn {
             self.record_drawn_peer(peer);
         }
@@ -202,7 +220,15 @@ impl Neighbours {
         });
     }
 
-    pub fn poll_timers(&mut self, summary: SetSummary, peers: &mut Peers, outbox: &mut Outbox, now: Duration) {
+    /// With `needs_ready_peer`, searches the whole group, because all neighbours may be as stale as this device.
+    pub fn poll_timers(
+        &mut self,
+        summary: SetSummary,
+        needs_ready_peer: bool,
+        peers: &mut Peers,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
         let timeout = peers.adapt_timeout(PROBE_TIMEOUT);
         let expired_probes: Vec<_> =
             self.unanswered_probes.extract_if(.., |_, probe| now >= probe.send_time + timeout).collect();
@@ -222,7 +248,7 @@ impl Neighbours {
             neighbours.send_probe(peer, should_subscribe, summary, outbox, now);
             neighbours.unanswered_probes.entry(peer).and_modify(|probe| probe.is_drawn = true);
         };
-        for peer in self.select_search_candidates(peers, now) {
+        for peer in self.select_search_candidates(needs_ready_peer, peers, now) {
             probe_drawn_peer(self, peer, true);
         }
         if let Some(peer) = self.select_sample(peers, now) {
@@ -230,8 +256,9 @@ impl Neighbours {
         }
     }
 
-    fn select_search_candidates(&mut self, peers: &mut Peers, now: Duration) -> Vec<DeviceId> {
-        let max_interval = if self.has_subscriptions() { MAX_SEARCH_INTERVAL } else { RETRY_INTERVAL };
+    fn select_search_candidates(&mut self, needs_ready_peer: bool, peers: &mut Peers, now: Duration) -> Vec<DeviceId> {
+        let is_urgent = needs_ready_peer || !self.has_subscriptions();
+        let max_interval = if is_urgent { RETRY_INTERVAL } else { MAX_SEARCH_INTERVAL };
         let interval = max_interval.min(MIN_SEARCH_INTERVAL * 2u32.saturating_pow(self.search_round.saturating_sub(1)));
         if self.last_search_time.is_some_and(|time| now < time + interval) || peers.is_empty() {
             return Vec::new();
@@ -246,8 +273,10 @@ impl Neighbours {
             candidates = peers.sample_devices(peers.get_own_site(), SITE_SUBSCRIPTION_COUNT - site_count, is_eligible);
         }
         let needs_remote_peer = site_count < MIN_SITE_SUBSCRIPTION_COUNT && site_count == self.subscriptions.len();
-        if needs_remote_peer && (self.search_round > 1 || candidates.len() < MIN_SITE_SUBSCRIPTION_COUNT) {
-            let width = if self.has_subscriptions() { 1 } else { REMOTE_SEARCH_WIDTH };
+        if (needs_remote_peer || needs_ready_peer)
+            && (self.search_round > 1 || candidates.len() < MIN_SITE_SUBSCRIPTION_COUNT)
+        {
+            let width = if is_urgent { REMOTE_SEARCH_WIDTH } else { 1 };
             candidates.extend(peers.sample_devices(None, width, is_eligible));
         }
         candidates

@@ -62,10 +62,10 @@ impl Reconciler {
         self.candidates.remove(&peer);
     }
 
-    /// Returns whether any session or candidate was removed.
-    pub fn remove_muted_peers(&mut self, peers: &Peers) -> bool {
-        let session_count = self.sessions.extract_if(.., |peer, _| peers.is_muted(*peer)).count();
-        session_count + self.candidates.extract_if(.., |peer, _| peers.is_muted(*peer)).count() > 0
+    /// Returns the peers whose session or candidate was removed.
+    pub fn remove_muted_peers(&mut self, peers: &Peers) -> Vec<DeviceId> {
+        let sessions = self.sessions.extract_if(.., |peer, _| peers.is_muted(*peer)).map(|(peer, _)| peer);
+        sessions.chain(self.candidates.extract_if(.., |peer, _| peers.is_muted(*peer)).map(|(peer, _)| peer)).collect()
     }
 
     pub fn record_root(&mut self, root: Digest, now: Duration) {
@@ -77,11 +77,11 @@ impl Reconciler {
     }
 
     /// Removes and returns the candidates whose entries this device has, as its root history shows.
-    pub fn take_covered_candidates(&mut self) -> Vec<SetSummary> {
+    pub fn take_covered_candidates(&mut self) -> Vec<(DeviceId, SetSummary)> {
         let is_covered =
             |candidate: &Candidate| self.root_history.iter().any(|(root, _)| *root == candidate.summary.root);
         let covered = self.candidates.extract_if(.., |_, candidate| is_covered(candidate));
-        covered.map(|(_, candidate)| candidate.summary).collect()
+        covered.map(|(peer, candidate)| (peer, candidate.summary)).collect()
     }
 
     /// Abandons the sessions that timed out, and starts at most one.

@@ -113,7 +113,13 @@ async fn fetch_output(node: &DemoNode, file_id: FileId, start_time: Instant) -> 
     let path = LocalPath::resolve(node.directory.path().with_extension("output")).map_err(NodeError::other)?;
     let output = node
         .client
-        .send_request(FetchFile { file: file_id.to_string(), path, should_write_mhl: false, timeout_seconds: None })
+        .send_request(FetchFile {
+            file: file_id.to_string(),
+            path,
+            should_write_mhl: false,
+            timeout_seconds: None,
+            ticket_id: None,
+        })
         .await?;
     Ok(NodeReport {
         member: node.member.clone(),

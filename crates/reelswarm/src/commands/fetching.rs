@@ -1,16 +1,24 @@
 //! `fetch`, `jobs` and `transfers`.
 
+use std::time::Duration;
+
 use reelswarm_node::api::messages::{
-    CreateJob, FetchFile, FetchedFile, ListJobs, ListTransfers, TransferProgress, TransferSummary, UpdateJob,
+    CreateJob, FetchFile, FetchedFile, GetStatus, ListJobs, ListTransfers, Seconds, TransferProgress, TransferSummary,
+    UpdateJob,
 };
+use reelswarm_node::api::{Client, PublicationTicket};
 use reelswarm_node::jobs::{Job, JobAction, JobId, JobState};
 use reelswarm_node::text::abbreviate_id;
+use reelswarm_node::{ErrorKind, NodeError};
 
-use super::CommandResult;
+use super::{CommandResult, REPLY_GRACE_PERIOD};
 use crate::arguments::{FetchArguments, JobCommand};
+use crate::output::print_diagnostic;
 use crate::output::table::{render_fields, render_table};
 use crate::output::text::{format_size, format_variant};
 use crate::session::Session;
+
+const LIVENESS_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> CommandResult {
     let FetchArguments { selector, output: path, timeout, no_wait, priority, mhl } = arguments;
@@ -18,9 +26,36 @@ pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> Command
         let request = CreateJob { file: selector.file, path, priority, should_write_mhl: mhl };
         return session.print_reply(request, render_job).await;
     }
-    let request = FetchFile { file: selector.file.clone(), path, should_write_mhl: mhl, timeout_seconds: timeout };
-    let file = session.send_with_progress(request, async || session.sample_transfer(&selector.file).await).await?;
-    session.format.print_result(&file, render_fetched_file)
+    // If the ticket cannot be created, as on a full disk, the command waits for the daemon's reply.
+    let ticket = timeout.and_then(|_| session.client.create_ticket().ok());
+    let (file, ticket_id) = (selector.file, ticket.as_ref().map(|ticket| ticket.ticket_id));
+    let request = FetchFile { file: file.clone(), path, should_write_mhl: mhl, timeout_seconds: timeout, ticket_id };
+    let fetched_file = tokio::select! {
+        biased;
+        reply = session.send_with_progress(request, async || session.sample_transfer(&file).await) => reply?,
+        Some(error) = cancel_unanswered_fetch(&session.client, timeout, ticket.as_ref()) => return Err(error.into()),
+    };
+    session.format.print_result(&fetched_file, render_fetched_file)
+}
+
+/// Returns the error to report once `timeout` has passed and the daemon no longer answers. Returns `None` if the daemon
+/// may publish the output, because only its reply is then a correct result.
+async fn cancel_unanswered_fetch(
+    client: &Client,
+    timeout: Option<Seconds>,
+    ticket: Option<&PublicationTicket>,
+) -> Option<NodeError> {
+    tokio::time::sleep(timeout?.0).await;
+    while tokio::time::timeout(REPLY_GRACE_PERIOD, client.request_json(GetStatus {})).await.is_ok() {
+        tokio::time::sleep(LIVENESS_PROBE_INTERVAL).await;
+    }
+    if ticket.is_none_or(|ticket| ticket.claim().is_err()) {
+        print_diagnostic("warning: the daemon does not answer and may be publishing the output; waiting for its reply");
+        return None;
+    }
+    let message =
+        "timed out without a reply from the daemon, so the fetch is cancelled; check that it is not suspended";
+    Some(NodeError::new(ErrorKind::Timeout, message))
 }
 
 pub fn render_fetched_file(file: &FetchedFile) -> String {

@@ -72,8 +72,8 @@ pub async fn remove_member(session: &Session, arguments: RemoveArguments) -> Com
     confirm_action(&format!("{consequence} Permanently remove {target} from the group?"), yes)?;
     let request = RemoveMember { member, device, is_forced: force, root_key_path: root_key.path };
     let reply = session.client.send_request(request).await?;
-    reply.warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
-    session.format.print_result(&reply, |_| format!("Removed {target}."))
+    reply.result.warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
+    session.print_change(&reply, |_| format!("Removed {target}."))
 }
 
 pub async fn list_voided_files(session: &Session) -> CommandResult {
@@ -82,5 +82,6 @@ pub async fn list_voided_files(session: &Session) -> CommandResult {
 
 pub async fn restore_file(session: &Session, file: String, root_key_path: Option<LocalPath>) -> CommandResult {
     let request = RestoreFile { file, root_key_path };
-    session.print_reply(request, |reply| format!("Restored {}.", abbreviate_id(reply.file_id))).await
+    let reply = session.client.send_request(request).await?;
+    session.print_change(&reply, |file| format!("Restored {}.", abbreviate_id(file.file_id)))
 }

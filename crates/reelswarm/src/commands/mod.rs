@@ -17,22 +17,21 @@ mod web_page;
 use std::time::Duration;
 
 use reelswarm_node::api::Client;
-use reelswarm_node::api::messages::{GetStatus, Seconds};
+use reelswarm_node::api::messages::Seconds;
 use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 
 pub use self::automation::AutomationCommand;
 pub use self::installation::ServiceManager;
-use crate::arguments::{ClientCommand, Command};
+use crate::arguments::{ClientCommand, Command, SharesCommand};
 use crate::output::{Failure, Format, print_diagnostic};
 use crate::session::Session;
 
 /// The daemon enforces `--timeout`, because it knows what is missing. The client allows this much longer for its reply.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_secs(10);
-const LIVENESS_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 type CommandResult = Result<(), Failure>;
 
-pub fn run_command(command: Command, directory: DataDirectory, format: Format) -> CommandResult {
+pub fn run_command(command: Command, directory: DataDirectory, format: Format, is_offline: bool) -> CommandResult {
     match command {
         Command::Demo(arguments) => run_future(demo::run_demo(arguments, format)),
         Command::Init { group, name, network, root_key } => {
@@ -47,7 +46,7 @@ pub fn run_command(command: Command, directory: DataDirectory, format: Format) -
         Command::Completions { shell } => installation::print_completions(shell, format),
         Command::Man => installation::print_man_page(format),
         Command::Client(command) => {
-            let session = Session { client: Client::new(directory), format };
+            let session = Session { client: Client::new(directory).with_offline(is_offline), format };
             let result = run_future(run_with_timeout(&session, command));
             if session.client.is_isolated() {
                 print_diagnostic(
@@ -68,33 +67,16 @@ async fn run_with_timeout(session: &Session, command: ClientCommand) -> CommandR
     let timeout = match &command {
         ClientCommand::Share(arguments) => arguments.wait.timeout,
         ClientCommand::Drain(arguments) => arguments.wait.timeout,
-        ClientCommand::Fetch(arguments) => arguments.timeout,
         ClientCommand::Seed { timeout, .. } => *timeout,
         _ => None,
     };
-    let is_fetch = matches!(command, ClientCommand::Fetch(_));
     let result = dispatch_command(session, command);
     let Some(Seconds(timeout)) = timeout else { return result.await };
-    let expiry = async {
-        tokio::time::sleep(timeout).await;
-        // A publication or manifest that has begun cannot be stopped, so only its result is a correct reply.
-        if is_fetch {
-            wait_until_unresponsive(&session.client).await
-        } else {
-            tokio::time::sleep(REPLY_GRACE_PERIOD).await
-        }
-    };
     let message = "timed out without a reply from the daemon, which may still complete the command; check that it is not suspended";
     tokio::select! {
         biased;
         result = result => result,
-        () = expiry => Err(NodeError::new(ErrorKind::Timeout, message).into()),
-    }
-}
-
-async fn wait_until_unresponsive(client: &Client) {
-    while tokio::time::timeout(REPLY_GRACE_PERIOD, client.request_json(GetStatus {})).await.is_ok() {
-        tokio::time::sleep(LIVENESS_PROBE_INTERVAL).await;
+        () = tokio::time::sleep(timeout + REPLY_GRACE_PERIOD) => Err(NodeError::new(ErrorKind::Timeout, message).into()),
     }
 }
 
@@ -104,6 +86,10 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Status { file: Some(file) } => sharing::print_share_status(session, file).await,
         ClientCommand::Ui { no_open } => web_page::open_web_page(session, !no_open).await,
         ClientCommand::Share(arguments) => sharing::share_file(session, arguments).await,
+        ClientCommand::Shares { command: None } => sharing::list_shares(session).await,
+        ClientCommand::Shares { command: Some(SharesCommand::Dismiss(selector)) } => {
+            sharing::dismiss_share(session, selector.file).await
+        }
         ClientCommand::Fetch(arguments) => fetching::fetch_file(session, arguments).await,
         ClientCommand::List(arguments) => queries::list_files(session, arguments).await,
         ClientCommand::Jobs { command: None } => fetching::list_jobs(session).await,

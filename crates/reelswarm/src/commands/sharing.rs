@@ -1,8 +1,10 @@
-//! `share`, `status FILE`, `retract` and `reshare`.
+//! `share`, `shares`, `status FILE`, `retract` and `reshare`.
 
 use std::time::Instant;
 
-use reelswarm_node::api::messages::{GetShareStatus, ReshareFile, RetractFile, Seconds, ShareFile};
+use reelswarm_node::api::messages::{
+    DismissShare, GetShareStatus, ListShares, ReshareFile, RetractFile, Seconds, ShareFile,
+};
 use reelswarm_node::control::{ShareState, ShareStatus};
 use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{ErrorKind, NodeError};
@@ -11,8 +13,8 @@ use super::CommandResult;
 use crate::arguments::ShareArguments;
 use crate::output::Failure;
 use crate::output::progress::Progress;
-use crate::output::table::render_fields;
-use crate::output::text::{format_count, format_duration, format_variant};
+use crate::output::table::{render_fields, render_table};
+use crate::output::text::{format_count, format_duration, format_size, format_timestamp, format_variant};
 use crate::session::{Session, confirm_action};
 
 pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {
@@ -86,14 +88,34 @@ fn render_share_status(status: &ShareStatus) -> String {
     render_fields(fields)
 }
 
+pub async fn list_shares(session: &Session) -> CommandResult {
+    let reply = session.client.send_request(ListShares {}).await?;
+    session.format.print_result(&reply, |reply| {
+        let rows = reply.shares.iter().map(|share| {
+            [
+                abbreviate_id(share.file_id),
+                share.name.clone(),
+                format_size(share.size_bytes),
+                format_timestamp(share.shared_at),
+                format_variant(share.state),
+                share.reason.clone().unwrap_or_default(),
+            ]
+        });
+        render_table(["ID", "NAME", "SIZE", "SHARED", "STATE", "REASON"], rows, "No pending or failed shares.")
+    })
+}
+
+pub async fn dismiss_share(session: &Session, file: String) -> CommandResult {
+    session.print_reply(DismissShare { file }, |reply| format!("Dismissed {}.", abbreviate_id(reply.file_id))).await
+}
+
 pub async fn retract_file(session: &Session, file: String, is_confirmed: bool) -> CommandResult {
     confirm_action(&format!("Permanently retract {file:?} for every member?"), is_confirmed)?;
-    session.print_reply(RetractFile { file }, |reply| format!("Retracted {}.", abbreviate_id(reply.file_id))).await
+    let reply = session.client.send_request(RetractFile { file }).await?;
+    session.print_change(&reply, |file| format!("Retracted {}.", abbreviate_id(file.file_id)))
 }
 
 pub async fn reshare_file(session: &Session, file: String) -> CommandResult {
     let reply = session.client.send_request(ReshareFile { file }).await?;
-    session
-        .format
-        .print_result(&reply, |reply| format!("Every current member can now fetch {}.", abbreviate_id(reply.file_id)))
+    session.print_change(&reply, |file| format!("Reshared {} with every current member.", abbreviate_id(file.file_id)))
 }

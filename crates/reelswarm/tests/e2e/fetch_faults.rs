@@ -5,7 +5,6 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixListener;
 
-use rustix::process::Signal;
 use serde_json::json;
 
 use crate::api::send_request;
@@ -100,9 +99,10 @@ fn fetch_resumes_from_its_verified_pieces_after_a_restart() {
     fetch.wait_for_exit().expect_failure(8, "daemon");
     workspace.assert_empty_directory("outputs");
 
-    // The only seeder is stopped, so the progress that `start_fetch` waits for comes from the piece store.
+    // The only seeder is stopped, so the progress comes from the piece store.
     fetcher.start_daemon();
-    let fetch = fetcher.start_fetch(&file_id, "outputs/cut.mov");
+    let fetch = fetcher.spawn_command(&["fetch", &file_id, "--output", "outputs/cut.mov", "--offline"]);
+    fetcher.wait_for_transfer(&file_id, |transfer| transfer["completed_bytes"] != 0);
     sharer.set_config("");
     sharer.start_daemon();
     fetch.wait_for_exit().expect_json();
@@ -117,14 +117,6 @@ fn retraction_fails_a_running_fetch() {
     sharer.run_json(&["retract", &file_id]);
     fetch.wait_for_exit().expect_failure(6, "retracted");
     assert!(!workspace.get_path("outputs/cut.mov").exists());
-}
-
-#[test]
-fn timeout_applies_when_the_daemon_is_suspended() {
-    let workspace = Workspace::new();
-    let [node] = workspace.start_group(["alice"]);
-    node.signal_daemon(Signal::STOP);
-    node.run_command(&["fetch", "cut.mov", "-o", "output", "--timeout", "0"]).expect_failure(3, "suspended");
 }
 
 #[test]

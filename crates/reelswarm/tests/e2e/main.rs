@@ -18,6 +18,7 @@ mod placement;
 mod promises;
 mod provisioning;
 mod queries;
+mod readiness;
 mod recovery;
 mod removal_checks;
 mod reports;

@@ -100,8 +100,9 @@ fn restored_disk_that_shares_while_isolated_loses_no_saved_share() {
     [&mut alice, &mut bob, &mut carol].into_iter().for_each(Node::stop_daemon);
 
     alice.restore_device();
-    let new_id = alice.publish_file(&["cut.mov", "--name", "new.mov"]);
-    assert_eq!(alice.run_json(&["status", &new_id])["state"], "pending");
+    let new_id = alice.start_share(&["cut.mov", "--name", "new.mov", "--offline"]);
+    alice.wait_for_json(&["list", "new.mov", "--offline"], |reply| reply["match_count"] == 1);
+    assert_eq!(alice.run_json(&["status", &new_id, "--offline"])["state"], "pending");
     [&mut bob, &mut carol].into_iter().for_each(Node::start_daemon);
     alice.wait_for_json(&["status", &new_id], |status| status["state"] == "saved");
     wait_for_equal_indexes(&[&alice, &bob, &carol]);

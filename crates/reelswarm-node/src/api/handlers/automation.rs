@@ -15,12 +15,12 @@ pub async fn list_subscriptions(
 
 pub async fn add_subscription(services: &Services, rule: Subscription) -> Result<RuleStatus<Subscription>, NodeError> {
     check_directories(std::slice::from_ref(&rule), &services.automation.watches.list_rules())?;
-    if !rule.include_existing && services.control.wait_until_synced().await == NodeState::Isolated {
-        let message = "an isolated device cannot tell new shares from existing ones; subscribe once it is connected";
+    if !rule.include_existing && services.control.get_state() != NodeState::Ready {
+        let message =
+            "a syncing or isolated device cannot tell new shares from existing ones; subscribe once it is ready";
         return Err(NodeError::other(message));
     }
     let Some(sharer) = rule.sharer.clone() else { return services.automation.subscriptions.add_rule(rule).await };
-    services.control.wait_until_synced().await;
     let sharer_id = services.control.resolve_member(sharer.as_str())?;
     let status = services.automation.subscriptions.add_rule(rule).await?;
     if status.details.sharer_id.is_some_and(|bound_id| bound_id != sharer_id) {

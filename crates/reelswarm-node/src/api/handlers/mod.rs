@@ -16,40 +16,16 @@ use bytesize::ByteSize;
 use reelswarm_crypto::FileId;
 
 use super::Services;
-use super::messages::Seconds;
+use super::context::{Deadline, RequestContext};
+use super::messages::Change;
 use crate::control::FileLookup;
 use crate::error::{ErrorKind, NodeError};
 use crate::transfer::{Phase, TransferProgress};
 
-/// The time limit of one request, across all of its steps.
-#[derive(Clone, Copy)]
-struct Deadline(Option<tokio::time::Instant>);
-
-impl Deadline {
-    fn new(timeout: Option<Seconds>) -> Self {
-        Self(timeout.map(|timeout| tokio::time::Instant::now() + timeout.0))
-    }
-
-    /// Returns `None` if the deadline passes first.
-    async fn run_future<T>(self, future: impl Future<Output = T>) -> Option<T> {
-        match self.0 {
-            Some(deadline) => tokio::time::timeout_at(deadline, future).await.ok(),
-            None => Some(future.await),
-        }
-    }
-}
-
 impl Services {
-    async fn wait_until_synced(&self, deadline: Deadline) -> Result<(), NodeError> {
-        let message = "timed out while the daemon was catching up with the group; nothing was started, so try again";
-        let state = deadline.run_future(self.control.wait_until_synced()).await;
-        state.map(drop).ok_or_else(|| NodeError::new(ErrorKind::Timeout, message))
-    }
-
-    /// Waits for the catch-up first, since a name or prefix may resolve differently in a stale index.
-    async fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
-        self.control.wait_until_synced().await;
-        self.control.resolve_file(selector)
+    /// Call it once the change is on disk.
+    async fn report_change<T>(&self, result: T) -> Change<T> {
+        Change { result, is_propagated: self.control.confirm_propagation().await }
     }
 
     /// Also covers a fetch that has no transfer yet, because the file's entry has not arrived.

@@ -17,7 +17,6 @@ pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus,
 }
 
 pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileSelection, NodeError> {
-    services.control.wait_until_synced().await;
     let control = services.control.clone();
     let sharer_devices = request.sharer.as_deref().map(|sharer| control.list_sharer_devices(sharer)).transpose()?;
     // A scan of a large index would delay the transfers that share this worker thread.
@@ -35,7 +34,7 @@ pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileS
 }
 
 pub async fn list_seeders(services: &Services, request: ListSeeders) -> Result<SeederList, NodeError> {
-    let file_id = services.resolve_file(&request.file).await?;
+    let file_id = services.control.resolve_file(&request.file)?;
     let control = &services.control;
     let seeders =
         if request.should_probe { control.probe_seeders(file_id).await } else { control.list_seeders(file_id) };

@@ -8,7 +8,7 @@ use crate::api::metrics::render_metrics;
 use crate::error::NodeError;
 
 pub async fn get_delivery(services: &Services, request: GetDelivery) -> Result<Delivery, NodeError> {
-    let file_id = services.resolve_file(&request.file).await?;
+    let file_id = services.control.resolve_file(&request.file)?;
     let seeders = services.control.list_seeders(file_id)?;
     let fetcher_counts =
         if request.is_local { BTreeMap::new() } else { services.transfers.count_fetchers(file_id).await };

@@ -1,6 +1,6 @@
 //! Operations on this device's stored copies.
 
-use super::Deadline;
+use super::{Deadline, RequestContext};
 use crate::api::Services;
 use crate::api::messages::{
     CollectGarbage, FetchedFile, FileList, FileReference, GarbageReport, GetDrainStatus, ListAtRiskFiles,
@@ -10,20 +10,18 @@ use crate::audit::AuditAction;
 use crate::control::{AtRiskFile, DrainStatus, FileLookup, RecoverableFile, ScrubReport};
 use crate::error::{ErrorKind, NodeError};
 
-pub async fn seed_file(services: &Services, request: SeedFile) -> Result<FileReference, NodeError> {
-    let deadline = Deadline::new(request.timeout_seconds);
-    services.wait_until_synced(deadline).await?;
+pub async fn seed_file(services: &RequestContext, request: SeedFile) -> Result<FileReference, NodeError> {
     let file_id = services.control.resolve_file(&request.file)?;
     if matches!(services.control.get_file(file_id), FileLookup::Unknown) {
         let message = format!("file {file_id} is not in the index; `reelswarm list` shows the live files");
         return Err(NodeError::new(ErrorKind::UnknownFile, message));
     }
-    services.run_transfer(file_id, deadline, services.transfers.fetch_live_ciphertext(file_id)).await?;
+    services.run_transfer(file_id, services.deadline, services.transfers.fetch_live_ciphertext(file_id)).await?;
     services.control.seed_file(file_id).await.map(|()| FileReference { file_id })
 }
 
 pub async fn unseed_file(services: &Services, request: UnseedFile) -> Result<FileReference, NodeError> {
-    let file_id = services.resolve_file(&request.file).await?;
+    let file_id = services.control.resolve_file(&request.file)?;
     services.control.unseed_file(file_id).await.map(|()| FileReference { file_id })
 }
 
@@ -36,7 +34,6 @@ pub async fn scrub_store(services: &Services, _: ScrubStore) -> Result<ScrubRepo
 }
 
 pub async fn list_at_risk_files(services: &Services, _: ListAtRiskFiles) -> Result<FileList<AtRiskFile>, NodeError> {
-    services.control.wait_until_synced().await;
     let mut files = services.control.list_at_risk_files();
     services.control.add_key_risks(&mut files).await;
     Ok(FileList { files })
@@ -74,12 +71,10 @@ pub async fn list_recoverable_files(
     services: &Services,
     _: ListRecoverable,
 ) -> Result<FileList<RecoverableFile>, NodeError> {
-    services.control.wait_until_synced().await;
     Ok(FileList { files: services.control.list_recoverable_files() })
 }
 
 pub async fn recover_file(services: &Services, request: RecoverFile) -> Result<FetchedFile, NodeError> {
-    services.control.wait_until_synced().await;
     let (file_id, file, file_key) = services.control.prepare_recovery(&request.file)?;
     let outcome = services.transfers.recover_file(file_id, file, file_key, request.path.to_path_buf()).await?;
     services.control.audit_log().record_action(AuditAction::Recover, Some(file_id), request.path.display().to_string());

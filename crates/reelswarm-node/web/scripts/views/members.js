@@ -4,7 +4,7 @@ import { coalesceCalls, getJson, postJson } from "../api.js";
 import { openConfirmation, openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
 import { capitalizeText, formatCount, formatId, formatTime } from "../format.js";
-import { showNotification } from "../notifications.js";
+import { showChange } from "../notifications.js";
 import { invalidateIndex, state } from "../state.js";
 import {
   createButton,
@@ -102,11 +102,11 @@ function openRemoval(description, request, needsRootKey) {
     fields: needsRootKey ? [createField("Root key file", rootKeyInput)] : [],
     submitLabel: "Remove",
     onSubmit: async (dialog) => {
-      const { warnings } = await postJson("remove", { ...request, root_key_path: rootKeyInput.value || undefined });
-      showNotification(`Removed ${description}.`);
+      const reply = await postJson("remove", { ...request, root_key_path: rootKeyInput.value || undefined });
+      showChange(reply, `Removed ${description}.`);
       invalidateIndex();
       dialog.close();
-      const hints = warnings.map((warning) => createHint(capitalizeText(warning)));
+      const hints = reply.warnings.map((warning) => createHint(capitalizeText(warning)));
       if (hints.length > 0) openDialog({ title: `Removed ${description}`, content: hints });
     },
   });

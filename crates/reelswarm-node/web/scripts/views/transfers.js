@@ -12,7 +12,7 @@ import {
   formatRate,
   formatSize,
 } from "../format.js";
-import { refreshState, state, untrackShare } from "../state.js";
+import { dismissShare, refreshState, state } from "../state.js";
 import { createRateSummary, createThroughputPlot } from "../throughput-plot.js";
 import {
   createBadge,
@@ -46,17 +46,17 @@ const refreshView = coalesceCalls(async () => {
   patchChildren(
     content,
     createCard("Throughput", createRateSummary(state.samples), createThroughputPlot(state.samples)),
-    state.shares.length && createCard("Recent shares", state.shares.map(renderShare)),
+    state.shares.length && createCard("Recent shares", createCardRows(state.shares, renderShare)),
     createCard("Queue", openJobs.length ? createCardRows(openJobs, renderJob) : emptyState),
     otherTransfers.length && createCard("Other transfers", createCardRows(otherTransfers, renderTransfer)),
     finishedJobs.length && createCard("Finished", createCardRows(finishedJobs, renderJob)),
   );
 });
 
-/** Counts the fetches and the pending shares. */
+/** Counts the fetches and the pending or failed shares. */
 export function countActiveTransfers() {
   const fetchCount = state.transfers.filter(({ phase }) => phase === "fetching").length;
-  return fetchCount + state.shares.filter((share) => share.state === "pending").length;
+  return fetchCount + state.shares.filter((share) => share.state !== "saved").length;
 }
 
 function findTransfer(fileId, phase) {
@@ -71,7 +71,8 @@ function renderShare(share) {
     labels: createBadge(share.state),
     details: [transfer && renderProgress(transfer), share.reason && createHint(capitalizeText(share.reason))],
     buttons:
-      share.state !== "pending" && createButton("Dismiss", () => untrackShare(share.file_id), { variant: "quiet" }),
+      (share.is_dismissible || share.state === "saved") &&
+      createButton("Dismiss", () => dismissShare(share), { variant: "quiet" }),
   });
 }
 

@@ -8,7 +8,7 @@ use super::Synchronizer;
 use crate::sync::gossip::push_entries;
 use crate::sync::message::{SetSummary, read_payload};
 use crate::sync::session::ProtocolViolation;
-use crate::sync::{EntryReader, Presence, PushedEntry, SyncMessage, SyncState};
+use crate::sync::{EntryReader, Presence, PushedEntry, SyncMessage};
 
 /// Lets the gossip in flight arrive before a root mismatch starts a session.
 const MISMATCH_DELAY: Duration = Duration::from_millis(200);
@@ -34,19 +34,26 @@ impl Synchronizer {
     ) -> Result<(), ProtocolViolation> {
         let now = self.now;
         match message {
-            SyncMessage::Probe { summary, should_subscribe, has_other_links } => {
-                self.handle_probe(peer, summary, should_subscribe, has_other_links);
+            SyncMessage::Probe { summary, should_subscribe, has_other_links, timestamp_ms } => {
+                self.handle_probe(peer, summary, should_subscribe, has_other_links, timestamp_ms);
             }
-            SyncMessage::ProbeReply { summary, is_subscribed } => {
+            SyncMessage::ProbeReply { summary, is_subscribed, timestamp_ms } => {
                 let is_neighbour = self.neighbours.is_neighbour(peer);
-                if self.neighbours.handle_reply(peer, is_subscribed, &mut self.peers, &mut self.outbox, now) {
+                if self.neighbours.handle_reply(
+                    peer,
+                    timestamp_ms,
+                    is_subscribed,
+                    &mut self.peers,
+                    &mut self.outbox,
+                    now,
+                ) {
                     self.record_reply(peer);
                     self.compare_roots(peer, summary, is_neighbour);
                 }
             }
             SyncMessage::Unsubscribe => self.neighbours.remove_subscriber(peer),
             SyncMessage::SetChanged { summary } => {
-                if self.state == SyncState::Ready {
+                if self.is_up_to_date() {
                     self.reconciler.add_candidate(peer, summary, now);
                 } else {
                     self.probe_peer(peer);
@@ -104,14 +111,15 @@ impl Synchronizer {
         peer_summary: SetSummary,
         should_subscribe: bool,
         has_other_links: bool,
+        timestamp_ms: u32,
     ) {
         // A request may have waited in a socket buffer during a suspension, so only replies end the syncing state.
-        if self.state == SyncState::Ready {
+        if self.is_up_to_date() {
             self.compare_roots(peer, peer_summary, self.neighbours.is_neighbour(peer));
         }
         let is_subscribed = should_subscribe && self.neighbours.accept_subscriber(peer, has_other_links, self.now);
         let summary = self.summarize_set();
-        self.outbox.send_message(peer, SyncMessage::ProbeReply { summary, is_subscribed });
+        self.outbox.send_message(peer, SyncMessage::ProbeReply { summary, is_subscribed, timestamp_ms });
         if !self.neighbours.has_subscriptions() && self.get_presence(peer) != Presence::Reachable {
             self.probe_peer(peer);
         }
@@ -123,6 +131,7 @@ impl Synchronizer {
     }
 
     fn handle_push(&mut self, peer: DeviceId, mut entries: Vec<PushedEntry>) {
+        entries.iter().for_each(|entry| self.propagation.remove_entry(entry.short_id));
         if self.verification.has_capacity(peer) && !self.peers.is_muted(peer) {
             entries.retain(|entry| self.index.resolve_short_id(entry.short_id).is_none());
             self.verification.submit_batch(peer, false, entries, &mut self.outbox);
@@ -130,7 +139,7 @@ impl Synchronizer {
     }
 
     fn compare_roots(&mut self, peer: DeviceId, summary: SetSummary, is_neighbour: bool) {
-        if self.state != SyncState::Ready {
+        if !self.is_up_to_date() {
             self.reconciler.add_candidate(peer, summary, self.now);
             return;
         }

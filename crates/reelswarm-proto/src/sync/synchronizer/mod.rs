@@ -9,12 +9,14 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, Digest};
 use reelswarm_log::{Charge, EntryId};
 
+use self::readiness::PartialReconciliations;
 use super::gossip::Gossip;
 use super::index::{EntryIndex, Partition};
 use super::intake::{Intake, Source};
 use super::message::SetSummary;
 use super::neighbours::Neighbours;
 use super::peers::{Peers, Presence};
+use super::propagation::PropagationTracker;
 use super::reconciler::Reconciler;
 use super::relay::Relay;
 use super::verification::VerificationQueue;
@@ -47,6 +49,7 @@ pub struct Synchronizer {
     neighbours: Neighbours,
     gossip: Gossip,
     relay: Relay,
+    propagation: PropagationTracker,
     reconciler: Reconciler,
     verification: VerificationQueue,
     message_limiter: RateLimiter,
@@ -55,8 +58,9 @@ pub struct Synchronizer {
     refusal_limiter: RateLimiter,
     outbox: Outbox,
     state: SyncState,
-    /// Set once this device has all entries of a peer that is itself syncing.
-    ready_peer_deadline: Option<Duration>,
+    has_reconciled: bool,
+    is_resuming: bool,
+    partial_reconciliations: PartialReconciliations,
     has_unannounced_entries: bool,
     isolation_deadline: Duration,
     gossip_settling_deadline: Duration,
@@ -72,6 +76,7 @@ impl Synchronizer {
             neighbours: Neighbours::default(),
             gossip: Gossip::default(),
             relay: Relay::default(),
+            propagation: PropagationTracker::default(),
             reconciler: Reconciler::default(),
             verification: VerificationQueue::default(),
             message_limiter: RateLimiter::new(PEER_MESSAGE_RATE),
@@ -80,7 +85,9 @@ impl Synchronizer {
             refusal_limiter: RateLimiter::new(PEER_REFUSAL_RATE),
             outbox: Outbox::default(),
             state: SyncState::Syncing,
-            ready_peer_deadline: None,
+            has_reconciled: false,
+            is_resuming: false,
+            partial_reconciliations: PartialReconciliations::default(),
             has_unannounced_entries: false,
             isolation_deadline: now + ISOLATION_TIMEOUT,
             gossip_settling_deadline: now,
@@ -109,7 +116,7 @@ impl Synchronizer {
     /// Returns the longest time until the next [`Self::poll_actions`] that keeps the timers accurate.
     pub fn get_poll_interval(&self) -> Duration {
         let is_idle = self.gossip.is_idle() && self.relay.is_idle() && self.reconciler.is_idle();
-        if is_idle { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL }
+        self.propagation.get_poll_interval().min(if is_idle { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL })
     }
 
     /// Adds a current device, which may be this one, or updates its site. Messages from other devices are ignored.
@@ -117,13 +124,6 @@ impl Synchronizer {
         if self.peers.set_device(device, site) {
             self.neighbours.reset_search_backoff();
         }
-    }
-
-    /// Reports [`SyncState::Syncing`] until a new session has completed.
-    pub fn restart_reconciliation(&mut self) {
-        self.reconciler = Reconciler::default();
-        self.isolation_deadline = self.now + ISOLATION_TIMEOUT;
-        self.set_state(SyncState::Syncing);
     }
 
     pub fn remove_device(&mut self, device: DeviceId) {
@@ -155,7 +155,7 @@ impl Synchronizer {
                         session.record_insertion(self.now);
                         session.inserted_count > MAX_ANNOUNCED_ENTRIES_PER_SESSION
                     });
-                    if is_bulk_load || self.state != SyncState::Ready {
+                    if is_bulk_load || !self.is_up_to_date() {
                         self.has_unannounced_entries = true;
                         return;
                     }
@@ -179,6 +179,19 @@ impl Synchronizer {
     /// Reports an entry that the log has compacted.
     pub fn remove_entry(&mut self, entry_id: EntryId) {
         self.index.remove(entry_id);
+        self.propagation.remove_entry(entry_id.into());
+    }
+
+    /// Makes [`Self::is_propagated`] false until another device has the stored entry `entry_id`.
+    pub fn track_propagation(&mut self, entry_id: EntryId) {
+        if self.index.contains(entry_id) && !self.peers.is_empty() {
+            self.propagation.insert_entry(entry_id.into(), self.now);
+        }
+    }
+
+    /// Whether each tracked entry has reached another device, or the group has no other device.
+    pub fn is_propagated(&self) -> bool {
+        self.propagation.is_idle() || self.peers.is_empty()
     }
 
     /// Returns the peer that delivered the unfinished batch `batch_id`.
@@ -191,9 +204,7 @@ impl Synchronizer {
         self.advance_clock(now);
         let source = match charge.peer.filter(|&peer| self.neighbours.is_drawn(peer)) {
             None => Source::Unsolicited,
-            Some(peer) if self.state != SyncState::Ready && self.reconciler.sessions.contains_key(&peer) => {
-                Source::CatchUp
-            }
+            Some(peer) if !self.is_up_to_date() && self.reconciler.sessions.contains_key(&peer) => Source::CatchUp,
             Some(_) => Source::Drawn,
         };
         let peer_count = self.peers.len().max(1) as u64;
@@ -240,11 +251,12 @@ impl Synchronizer {
         self.advance_clock(now);
         self.poll_sessions();
         self.update_state();
-        let summary = self.summarize_set();
-        self.neighbours.poll_timers(summary, &mut self.peers, &mut self.outbox, now);
+        let (summary, needs_ready_peer) = (self.summarize_set(), self.needs_ready_peer());
+        self.neighbours.poll_timers(summary, needs_ready_peer, &mut self.peers, &mut self.outbox, now);
         self.relay.poll_queues(reader, &mut self.peers, &mut self.outbox, now);
         self.gossip.flush_queues(reader, &self.neighbours, &self.peers, &mut self.outbox, now);
         self.gossip.poll_pulls(&self.peers, &mut self.outbox, now);
+        self.propagation.poll_pulls(&self.neighbours, &mut self.outbox, now);
         if now >= self.next_expiry_time {
             self.next_expiry_time = now + EXPIRY_INTERVAL;
             self.remove_expired_records();
@@ -254,7 +266,7 @@ impl Synchronizer {
     }
 
     fn summarize_set(&self) -> SetSummary {
-        let is_syncing = self.state != SyncState::Ready;
+        let is_syncing = !self.is_up_to_date();
         SetSummary { root: self.index.get_root(), is_syncing }
     }
 

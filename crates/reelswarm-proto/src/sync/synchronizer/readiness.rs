@@ -1,46 +1,136 @@
-//! Derives the device's [`SyncState`] from finished sessions, replies and suspensions.
+//! Derives the device's [`SyncState`] from finished sessions, replies and suspensions (invariant I4).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
 
 use super::{ISOLATION_TIMEOUT, Synchronizer};
+use crate::sync::index::{Partition, Prefix};
+use crate::sync::reconciler::Reconciler;
 use crate::sync::{Presence, SyncMessage, SyncState};
 
-/// How long a device that has reconciled only with syncing peers waits for a ready one.
-const READY_PEER_TIMEOUT: Duration = Duration::from_secs(1);
-/// A longer interval between two calls means that the process was suspended.
-const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(15);
+/// How long a device that has reconciled only with syncing peers searches the group for a ready one.
+const READY_PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same after a start, while the device has fewer syncing peers than the quorum. Both disks may be old.
+const MINORITY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Syncing peers that restart a stopped group together with this device. A majority of the group also does.
+const QUORUM_PEER_COUNT: usize = 2;
+/// A longer interval between two calls means that the process may have missed entries. It is four poll intervals.
+const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(1);
+/// After a longer one, the neighbours have ended their subscriptions, and the links may be bound to a previous address.
+const LINK_RESET_THRESHOLD: Duration = Duration::from_secs(15);
+
+/// The reconciliations that did not suffice by themselves: the peer was syncing, or some of its entries were refused.
+#[derive(Default)]
+pub(super) struct PartialReconciliations {
+    peers: BTreeSet<DeviceId>,
+    /// When the device stops waiting for a ready peer.
+    deadline: Option<Duration>,
+}
 
 impl Synchronizer {
+    /// Whether this process has ever been ready.
+    pub fn has_reconciled(&self) -> bool {
+        self.has_reconciled
+    }
+
+    /// Whether the device has not reconciled since it was last suspended. After a short suspension, which may be only
+    /// scheduling delay, the state stays [`SyncState::Ready`] meanwhile, so that replicas and repairs continue.
+    pub fn is_resuming(&self) -> bool {
+        self.is_resuming
+    }
+
+    /// Whether a session is loading the entries of a ready peer.
+    pub fn has_ready_source(&self) -> bool {
+        self.reconciler.has_ready_source()
+    }
+
+    /// Returns to the state of a new process.
+    pub fn restart_reconciliation(&mut self) {
+        self.has_reconciled = false;
+        self.discard_sessions();
+        self.set_state(SyncState::Syncing);
+    }
+
+    /// Detects a suspension. Every input that has the time does so too.
+    pub fn advance_clock(&mut self, now: Duration) {
+        let interval = now.saturating_sub(std::mem::replace(&mut self.now, now));
+        if self.peers.is_empty() {
+            return;
+        }
+        if interval >= LINK_RESET_THRESHOLD {
+            for peer in std::mem::take(&mut self.neighbours).list_neighbours() {
+                self.outbox.disconnect_peer(peer);
+            }
+            self.set_state(SyncState::Syncing);
+        } else if interval >= SUSPENSION_THRESHOLD && self.state != SyncState::Isolated {
+            self.neighbours.restart_probes(now);
+        } else {
+            return;
+        }
+        self.is_resuming = true;
+        self.discard_sessions();
+    }
+
+    /// Keeps the deadline of the partial reconciliations, which a host that stalls repeatedly would never reach.
+    fn discard_sessions(&mut self) {
+        self.reconciler = Reconciler::default();
+        self.partial_reconciliations.peers.clear();
+        self.isolation_deadline = self.now + ISOLATION_TIMEOUT;
+    }
+
+    pub(super) fn is_up_to_date(&self) -> bool {
+        self.state == SyncState::Ready && !self.is_resuming
+    }
+
+    pub(super) fn needs_ready_peer(&self) -> bool {
+        !self.is_up_to_date() && !self.reconciler.has_ready_source()
+    }
+
     pub(super) fn poll_sessions(&mut self) {
         let now = self.now;
         self.reconciler.record_root(self.index.get_root(), now);
-        if self.reconciler.remove_muted_peers(&self.peers) && self.state == SyncState::Syncing {
+        for peer in self.reconciler.remove_muted_peers(&self.peers) {
             // This device has all that it takes from that peer. It would otherwise stay syncing if no other answers.
-            self.record_reconciliation(true);
+            self.record_reconciliation(peer, false, true);
         }
-        for summary in self.reconciler.take_covered_candidates() {
-            self.record_reconciliation(summary.is_syncing);
+        for (peer, summary) in self.reconciler.take_covered_candidates() {
+            self.record_reconciliation(peer, summary.is_syncing, false);
         }
         while !self.reconciler.is_idle() {
             self.reconciler.schedule_sessions(&mut self.peers, now);
             let mut finished_sessions = self.reconciler.sessions.extract_if(.., |&peer, session| {
                 session.poll_requests(peer, &self.index, &mut self.verification, &mut self.outbox, now)
             });
-            let Some((_, session)) = finished_sessions.next() else { return };
-            self.record_reconciliation(session.is_peer_syncing || session.has_refusals);
+            let Some((peer, session)) = finished_sessions.next() else { return };
+            self.record_reconciliation(peer, session.is_peer_syncing, session.has_refusals);
             self.report_unannounced_entries();
         }
     }
 
-    /// Records that this device has all that it takes from one peer. With `is_partial`, it first waits for another.
-    fn record_reconciliation(&mut self, is_partial: bool) {
-        if is_partial && self.peers.len() > 1 {
-            self.ready_peer_deadline.get_or_insert(self.now + READY_PEER_TIMEOUT);
-        } else {
-            self.set_state(SyncState::Ready);
+    /// Records that this device has all entries that it takes from `peer`.
+    fn record_reconciliation(&mut self, peer: DeviceId, is_peer_syncing: bool, has_refusals: bool) {
+        if self.is_up_to_date() {
+            return;
         }
+        self.partial_reconciliations.peers.insert(peer);
+        let peer_count = self.partial_reconciliations.peers.len();
+        if !(is_peer_syncing || has_refusals) || peer_count >= self.peers.len() {
+            return self.set_state(SyncState::Ready);
+        }
+        let mut timeout = self.peers.adapt_timeout(READY_PEER_TIMEOUT);
+        if is_peer_syncing && !self.has_reconciled && peer_count < QUORUM_PEER_COUNT {
+            // Two devices without content entries may both have lost their databases.
+            if self.index.summarize_range(Partition::Content, Prefix::ROOT, [0; 8]).is_none() {
+                return;
+            }
+            if peer_count < self.peers.len().div_ceil(2) {
+                timeout = MINORITY_TIMEOUT;
+            }
+        }
+        let deadline = self.partial_reconciliations.deadline.get_or_insert(Duration::MAX);
+        *deadline = (self.now + timeout).min(*deadline);
     }
 
     pub(super) fn record_reply(&mut self, peer: DeviceId) {
@@ -48,6 +138,7 @@ impl Synchronizer {
         self.isolation_deadline = self.now + self.peers.adapt_timeout(ISOLATION_TIMEOUT);
         if self.state == SyncState::Isolated {
             self.set_state(SyncState::Syncing);
+            self.neighbours.reset_search_backoff();
         }
     }
 
@@ -55,17 +146,20 @@ impl Synchronizer {
         if self.peers.is_empty() || self.neighbours.has_subscriptions() {
             self.isolation_deadline = self.now + self.peers.adapt_timeout(ISOLATION_TIMEOUT);
         }
-        let is_wait_over = self.ready_peer_deadline.is_some_and(|deadline| self.now >= deadline);
+        let PartialReconciliations { peers, deadline } = &self.partial_reconciliations;
+        let is_wait_over = !peers.is_empty() && deadline.is_some_and(|deadline| self.now >= deadline);
         if self.now >= self.isolation_deadline {
             self.set_state(SyncState::Isolated);
-        } else if self.peers.is_empty() || (is_wait_over && !self.reconciler.has_ready_source()) {
+        } else if self.peers.is_empty() || (is_wait_over && self.reconciler.is_idle()) {
             self.set_state(SyncState::Ready);
         }
     }
 
-    pub(super) fn set_state(&mut self, state: SyncState) {
-        self.ready_peer_deadline = None;
-        if std::mem::replace(&mut self.state, state) != state && state == SyncState::Ready {
+    fn set_state(&mut self, state: SyncState) {
+        let was_up_to_date = self.is_up_to_date();
+        (self.state, self.partial_reconciliations) = (state, PartialReconciliations::default());
+        if state == SyncState::Ready && !was_up_to_date {
+            (self.has_reconciled, self.is_resuming) = (true, false);
             self.relay.resume_queues(|_| true);
             // Ready peers did not pull from this device while it was syncing.
             self.has_unannounced_entries = true;
@@ -74,23 +168,11 @@ impl Synchronizer {
     }
 
     pub(super) fn report_unannounced_entries(&mut self) {
-        if self.state == SyncState::Ready && std::mem::take(&mut self.has_unannounced_entries) {
+        if self.is_up_to_date() && std::mem::take(&mut self.has_unannounced_entries) {
             let summary = self.summarize_set();
             for peer in self.neighbours.list_neighbours() {
                 self.outbox.send_message(peer, SyncMessage::SetChanged { summary });
             }
         }
-    }
-
-    pub(super) fn advance_clock(&mut self, now: Duration) {
-        if now >= self.now + SUSPENSION_THRESHOLD && !self.peers.is_empty() {
-            // The neighbours have ended their subscriptions, and the links may be bound to a previous address.
-            for peer in std::mem::take(&mut self.neighbours).list_neighbours() {
-                self.outbox.disconnect_peer(peer);
-            }
-            self.now = now;
-            self.restart_reconciliation();
-        }
-        self.now = now;
     }
 }

@@ -34,9 +34,9 @@ fn count_batches(actions: &[SyncAction]) -> usize {
 /// Answers `request` as a peer whose every range differs and never ends. Echoes other messages.
 fn build_false_reply(request: SyncMessage) -> SyncMessage {
     match request {
-        SyncMessage::Probe { .. } => {
+        SyncMessage::Probe { timestamp_ms, .. } => {
             let summary = SetSummary { root: Digest::from_bytes([1; 32]), is_syncing: false };
-            SyncMessage::ProbeReply { summary, is_subscribed: true }
+            SyncMessage::ProbeReply { summary, is_subscribed: true, timestamp_ms }
         }
         SyncMessage::QueryRanges { request_id, ranges, .. } => {
             let child = RangeSummary { entry_count: u32::MAX, salted_fingerprint: [0; 8] };

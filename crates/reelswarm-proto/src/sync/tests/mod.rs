@@ -3,6 +3,7 @@
 mod cluster;
 mod hostile_peers;
 mod index;
+mod readiness;
 
 use std::time::Duration;
 

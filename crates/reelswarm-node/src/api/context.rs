@@ -1,0 +1,56 @@
+//! What a handler knows about its request besides the parameters, and the one gate that every request passes.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use tokio::time::{Instant, timeout_at};
+
+use super::Services;
+use super::messages::Seconds;
+use crate::control::Freshness;
+use crate::error::NodeError;
+
+/// The time limit of one request, across all of its steps.
+#[derive(Clone, Copy)]
+pub(super) struct Deadline(Option<Instant>);
+
+impl Deadline {
+    pub fn new(timeout: Option<Seconds>) -> Self {
+        Self(timeout.map(|timeout| Instant::now() + timeout.0))
+    }
+
+    /// Returns `None` if the deadline passes first.
+    pub async fn run_future<T>(self, future: impl Future<Output = T>) -> Option<T> {
+        match self.0 {
+            Some(deadline) => timeout_at(deadline, future).await.ok(),
+            None => Some(future.await),
+        }
+    }
+}
+
+/// Exists only once the index has the `freshness` that the request needs. Most handlers take it as [`Services`].
+pub(crate) struct RequestContext {
+    services: Arc<Services>,
+    pub(super) freshness: Freshness,
+    pub(super) deadline: Deadline,
+}
+
+impl RequestContext {
+    pub(super) async fn admit_request(
+        services: Arc<Services>,
+        freshness: Freshness,
+        timeout: Option<Seconds>,
+    ) -> Result<Self, NodeError> {
+        let deadline = Deadline::new(timeout);
+        services.control.require_freshness(freshness, deadline.0).await?;
+        Ok(Self { services, freshness, deadline })
+    }
+}
+
+impl Deref for RequestContext {
+    type Target = Services;
+
+    fn deref(&self) -> &Services {
+        &self.services
+    }
+}

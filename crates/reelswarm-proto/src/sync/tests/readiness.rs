@@ -1,0 +1,120 @@
+//! When a device counts as reconciled (invariant I4), and when its entries count as propagated.
+
+use std::time::Duration;
+
+use super::cluster::{Cluster, get_device_id};
+use super::start_cluster;
+use crate::sync::EntryClass::Urgent;
+use crate::sync::{SyncAction, SyncMessage, SyncState};
+
+fn is_any_resuming(cluster: &Cluster) -> bool {
+    cluster.nodes.iter().any(|node| node.synchronizer.is_resuming())
+}
+
+#[test]
+fn reply_from_before_a_suspension_does_not_end_the_catch_up() {
+    for suspension_seconds in [2, 20] {
+        let mut cluster = start_cluster(2, 1);
+        let (node, mut now) = (&mut cluster.nodes[0], cluster.now);
+        let answer_probe = |action| match action {
+            SyncAction::Send { message: SyncMessage::Probe { mut summary, timestamp_ms, .. }, .. } => {
+                summary.is_syncing = false;
+                Some(SyncMessage::ProbeReply { summary, is_subscribed: true, timestamp_ms })
+            }
+            _ => None,
+        };
+        let old_reply = loop {
+            now += Duration::from_millis(100);
+            if let Some(reply) = node.synchronizer.poll_actions(&node.entries, now).into_iter().find_map(answer_probe) {
+                break reply;
+            }
+        };
+        now += Duration::from_secs(suspension_seconds);
+        let new_reply = node.synchronizer.poll_actions(&node.entries, now).into_iter().find_map(answer_probe).unwrap();
+        node.synchronizer.handle_message(get_device_id(1), old_reply, &node.entries, now);
+        node.synchronizer.poll_actions(&node.entries, now);
+        assert!(node.synchronizer.is_resuming());
+        node.synchronizer.handle_message(get_device_id(1), new_reply, &node.entries, now);
+        node.synchronizer.poll_actions(&node.entries, now);
+        assert!(!node.synchronizer.is_resuming());
+    }
+}
+
+#[test]
+fn short_suspension_loads_the_missed_entries() {
+    let mut cluster = start_cluster(12, 2);
+    cluster.nodes[0].is_frozen = true;
+    cluster.publish_entry(1, Urgent);
+    cluster.advance_seconds(2);
+    cluster.nodes[0].is_frozen = false;
+    cluster.advance_clock(Duration::from_millis(300));
+    assert!(cluster.is_converged() && !is_any_resuming(&cluster));
+}
+
+#[test]
+fn repeated_stalls_of_every_device_cause_bounded_traffic_and_delay() {
+    const NODE_COUNT: usize = 30;
+    const STALL_COUNT: usize = 10;
+    let mut cluster = start_cluster(NODE_COUNT, 1);
+    let mut max_delay = Duration::ZERO;
+    for _ in 0..STALL_COUNT {
+        cluster.nodes.iter_mut().for_each(|node| node.is_frozen = true);
+        cluster.advance_seconds(2);
+        for node in &mut cluster.nodes {
+            node.is_frozen = false;
+            node.synchronizer.advance_clock(cluster.now);
+        }
+        max_delay = max_delay.max(cluster.run_until(3, |cluster| !is_any_resuming(cluster)));
+        assert!((0..NODE_COUNT).all(|index| cluster.get_state(index) == SyncState::Ready));
+    }
+    let bytes_per_stall = cluster.traffic.wire_bytes / NODE_COUNT / STALL_COUNT;
+    println!("stall of every device: {bytes_per_stall} B per node, at most {max_delay:?}");
+    assert!(bytes_per_stall < 20_000);
+}
+
+#[test]
+fn two_stale_devices_wait_for_the_rest_of_the_group() {
+    for own_entry_count in [0, 10] {
+        let mut cluster = Cluster::new(6, 1, 1);
+        cluster.preload_entries(&[0, 1, 2, 3, 4, 5], Urgent, own_entry_count);
+        cluster.preload_entries(&[2, 3, 4, 5], Urgent, 10);
+        cluster.is_blocked = |first, second| (first < 2) != (second < 2);
+        cluster.advance_seconds(25);
+        assert_eq!([0, 1, 2].map(|index| cluster.nodes[index].synchronizer.has_reconciled()), [false, false, true]);
+        // The two may be all that is left of the group, unless they have no entries.
+        cluster.advance_seconds(100);
+        assert_eq!(cluster.nodes[0].synchronizer.has_reconciled(), own_entry_count > 0);
+        cluster.is_blocked = |_, _| false;
+        cluster.run_until(10, |cluster| cluster.is_converged() && cluster.get_state(0) == SyncState::Ready);
+    }
+}
+
+#[test]
+fn restarted_site_loads_the_entries_of_another_site_before_it_is_ready() {
+    let mut cluster = start_cluster(24, 2);
+    let (restarted_indexes, other_indexes): (Vec<_>, Vec<_>) = (0..24).partition(|index| index % 2 == 0);
+    cluster.preload_entries(&other_indexes, Urgent, 10);
+    restarted_indexes.iter().for_each(|&index| cluster.nodes[index].is_frozen = true);
+    cluster.advance_seconds(20);
+    for &index in &restarted_indexes {
+        cluster.nodes[index].is_frozen = false;
+        cluster.nodes[index].synchronizer.restart_reconciliation();
+    }
+    cluster.run_until(5, |cluster| {
+        let ready_nodes = cluster.nodes.iter().filter(|node| node.synchronizer.has_reconciled());
+        ready_nodes.inspect(|node| assert_eq!(node.entries.len(), 10)).count() == 24
+    });
+}
+
+#[test]
+fn entry_is_propagated_only_once_another_device_has_it() {
+    let mut cluster = start_cluster(6, 2);
+    cluster.is_blocked = |sender, _| sender == 0;
+    let entry_id = cluster.publish_entry(0, Urgent);
+    cluster.nodes[0].synchronizer.track_propagation(entry_id);
+    cluster.advance_seconds(20);
+    assert!(!cluster.nodes[0].synchronizer.is_propagated());
+    cluster.is_blocked = |_, _| false;
+    cluster.run_until(15, |cluster| cluster.nodes[0].synchronizer.is_propagated());
+    assert!(cluster.nodes[1..].iter().any(|node| node.entries.contains_key(&entry_id)));
+}
