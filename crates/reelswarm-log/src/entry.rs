@@ -50,6 +50,10 @@ pub enum EntryKind {
     Finalize,
     Machine,
     Invite,
+    ConfirmRetractions,
+    Reject,
+    Preserve,
+    PersistentRetract,
     /// An entry of a later release.
     Unknown,
 }
@@ -58,8 +62,24 @@ impl EntryKind {
     fn from_tag(tag: u8) -> Self {
         use EntryKind::*;
         let kinds = [
-            Genesis, Admit, Remove, Rekey, DeviceInfo, Retract, Offer, Abandon, Share, Grant, Holdings, Finalize,
-            Machine, Invite,
+            Genesis,
+            Admit,
+            Remove,
+            Rekey,
+            DeviceInfo,
+            Retract,
+            Offer,
+            Abandon,
+            Share,
+            Grant,
+            Holdings,
+            Finalize,
+            Machine,
+            Invite,
+            ConfirmRetractions,
+            Reject,
+            Preserve,
+            PersistentRetract,
         ];
         kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
     }
@@ -69,7 +89,7 @@ impl EntryKind {
     }
 
     pub fn is_membership(self) -> bool {
-        self <= Self::Rekey
+        self <= Self::Rekey || matches!(self, Self::ConfirmRetractions | Self::Reject)
     }
 }
 

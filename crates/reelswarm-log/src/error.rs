@@ -50,6 +50,8 @@ pub enum AuthorError {
     DuplicateDevice(DeviceId),
     #[error("{0} is unknown or already removed")]
     UnknownTarget(RemovalTarget),
+    #[error("{0} is not removed; `reelswarm unconfirmed` lists the removed devices with undecided entries")]
+    TargetNotRemoved(RemovalTarget),
     #[error("the join request was signed for another inviting device or member")]
     WrongInviter,
     #[error("every holdings slot of this device is full; unseed some files")]

@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::ops::{Range, RangeBounds};
-use std::sync::OnceLock;
 
 use reelswarm_crypto::{DeviceId, FileId, ShareNumber};
 use serde::{Deserialize, Serialize};
 
+use crate::decisions::Validity;
 use crate::membership::Membership;
 use crate::payload::Retract;
+use crate::retractions::{DeviceRetractions, Retraction};
 use crate::{EntryKind, FileRef, LogChange, ShareRanges, VerifiedEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -62,35 +63,27 @@ impl fmt::Display for FileState {
     }
 }
 
-#[derive(Clone)]
-pub(crate) struct Retraction {
-    pub entry: VerifiedEntry,
-    pub ranges: ShareRanges,
-}
-
-impl Retraction {
-    pub fn is_strict_superset(&self, ranges: &ShareRanges) -> bool {
-        self.ranges.is_superset(ranges) && self.ranges != *ranges
-    }
-
-    /// Compares two retractions by the sharing device.
-    fn supersedes(&self, other: &Self) -> bool {
-        self.ranges.is_superset(&other.ranges) && (self.ranges != other.ranges || self.entry.id() < other.entry.id())
-    }
-}
-
 #[derive(Clone, Default)]
 struct DeviceFiles {
     /// The run ID and counter of each file that has entries.
     numbers: BTreeSet<(u64, u32, FileRef)>,
-    /// Signed by the sharing device itself. No removal voids them.
-    own_retractions: Vec<Retraction>,
-    /// Signed by siblings, and made permanent by the root key.
-    finalized_retractions: Vec<Retraction>,
-    /// All others. They supersede nothing: a removal could void one while naming its subset as a survivor.
-    voidable_retractions: Vec<Retraction>,
-    /// The union of the valid `voidable_retractions`. Any member can sign many, so no query of a file scans them.
-    hidden_ranges: OnceLock<ShareRanges>,
+    retractions: DeviceRetractions,
+    /// The entries inside `Preserve`s, by run ID and counter.
+    preserved: BTreeMap<(u64, u32), Preserved>,
+}
+
+#[derive(Clone)]
+enum Preserved {
+    /// The entries have no effect until the sharing device retracts their file.
+    Inactive(Vec<VerifiedEntry>),
+    /// They are in the file's bucket, in place of the compacted entries.
+    Active,
+}
+
+impl DeviceFiles {
+    fn has_preserved_entries(&self, number: ShareNumber) -> bool {
+        matches!(self.preserved.get(&(number.run_id, number.counter)), Some(Preserved::Active))
+    }
 }
 
 #[derive(Clone, Default)]
@@ -103,28 +96,50 @@ pub(crate) struct FileTable {
 impl FileTable {
     /// Adds an `Offer`, `Abandon`, `Share` or `Grant`. Returns `false` if it is obsolete.
     pub fn add_entry(&mut self, file_id: FileId, entry: &VerifiedEntry, change: &mut LogChange) -> bool {
-        if self.is_permanently_retracted(file_id) {
+        if self.is_compacted(file_id) {
             return false;
         }
-        let (file_ref, kind) = (FileRef::new(file_id), entry.kind());
-        let bucket = self.buckets.entry(file_ref).or_insert_with(|| Vec::with_capacity(1));
-        let get_key = |entry: &VerifiedEntry| (get_file_id(entry), entry.kind());
+        let (bucket, kind) = (self.open_bucket(file_id), entry.kind());
         // Each of these kinds supersedes those before it.
         let stages = [EntryKind::Offer, EntryKind::Abandon, EntryKind::Share];
         for stage in stages.into_iter().filter(|_| kind != EntryKind::Grant) {
-            let range = find_range(bucket, (file_id, stage), get_key);
+            let range = find_range(bucket, (file_id, stage), |other| (get_file_id(other), other.kind()));
             if stage < kind {
                 change.dropped.extend(bucket.drain(range));
             } else if stage > kind && !range.is_empty() {
                 return false;
             }
         }
-        let index = bucket.partition_point(|other| (get_key(other), other.id()) < ((file_id, kind), entry.id()));
-        bucket.insert(index, entry.clone());
-        let number = file_id.share_number();
-        self.devices.entry(number.device).or_default().numbers.insert((number.run_id, number.counter, file_ref));
-        change.changed_files.push(file_id);
+        self.insert_into_bucket(entry.clone(), change);
         true
+    }
+
+    fn open_bucket(&mut self, file_id: FileId) -> &mut Vec<VerifiedEntry> {
+        self.buckets.entry(FileRef::new(file_id)).or_insert_with(|| Vec::with_capacity(1))
+    }
+
+    fn insert_into_bucket(&mut self, entry: VerifiedEntry, change: &mut LogChange) {
+        let file_id = get_file_id(&entry);
+        let get_key = |entry: &VerifiedEntry| (get_file_id(entry), entry.kind(), entry.id());
+        let bucket = self.open_bucket(file_id);
+        // Each holder of a file preserves the same entries.
+        let Err(index) = bucket.binary_search_by_key(&get_key(&entry), get_key) else { return };
+        bucket.insert(index, entry);
+        let ShareNumber { device, run_id, counter } = file_id.share_number();
+        self.devices.entry(device).or_default().numbers.insert((run_id, counter, FileRef::new(file_id)));
+        change.changed_files.push(file_id);
+    }
+
+    /// Adds the `Share` or `Grant` from inside a `Preserve`.
+    pub fn preserve_entry(&mut self, entry: VerifiedEntry, change: &mut LogChange) {
+        let number = get_file_id(&entry).share_number();
+        let device = self.devices.entry(number.device).or_default();
+        let initial =
+            if device.retractions.has_own(number) { Preserved::Active } else { Preserved::Inactive(Vec::new()) };
+        match device.preserved.entry((number.run_id, number.counter)).or_insert(initial) {
+            Preserved::Inactive(entries) => entries.push(entry),
+            Preserved::Active => self.insert_into_bucket(entry, change),
+        }
     }
 
     /// Returns `false` if the retraction is obsolete.
@@ -136,112 +151,96 @@ impl FileTable {
         change: &mut LogChange,
     ) -> bool {
         let Retract { device_id, ranges } = retract;
-        let retraction = Retraction { entry: entry.clone(), ranges };
-        let (device, is_own) = (self.devices.entry(device_id).or_default(), entry.is_own_retraction());
-        let ranges = retraction.ranges.clone();
-        if is_own {
-            if device.own_retractions.iter().any(|other| other.supersedes(&retraction)) {
+        let retraction = Retraction { entry: entry.clone(), ranges: ranges.clone() };
+        let retractions = &mut self.devices.entry(device_id).or_default().retractions;
+        if entry.is_own_retraction() {
+            if !retractions.add_own(retraction, &mut change.dropped) {
                 return false;
             }
-            let own = device.own_retractions.extract_if(.., |other| retraction.supersedes(other));
-            let others = [&mut device.finalized_retractions, &mut device.voidable_retractions].into_iter();
-            let others = others.flat_map(|others| others.extract_if(.., |other| ranges.is_superset(&other.ranges)));
-            change.dropped.extend(own.chain(others).map(|other| other.entry));
-            device.own_retractions.push(retraction);
-        } else if device.own_retractions.iter().any(|other| other.ranges.is_superset(&ranges))
-            || device.finalized_retractions.iter().any(|other| other.is_strict_superset(&ranges))
-        {
-            return false;
+            self.compact_files(device_id, &ranges, change);
+            self.activate_preserved_entries(device_id, &ranges, change);
         } else {
-            device.voidable_retractions.push(retraction);
-            if membership.is_valid_for(entry, device_id) {
-                device.hidden_ranges.take();
+            if retractions.is_superseded(&ranges) {
+                return false;
             }
+            retractions.voidable.add_retraction(retraction, device_id, membership);
+            change.changed_files.extend(self.list_files_in_ranges(device_id, &ranges));
         }
-        self.retract_files(device_id, &ranges, is_own, change);
         true
+    }
+
+    pub fn add_persistent_retraction(
+        &mut self,
+        entry: &VerifiedEntry,
+        retract: Retract,
+        membership: &Membership,
+        change: &mut LogChange,
+    ) {
+        let Retract { device_id, ranges } = retract;
+        change.changed_files.extend(self.list_files_in_ranges(device_id, &ranges));
+        let retractions = &mut self.devices.entry(device_id).or_default().retractions;
+        retractions.persistent.add_retraction(Retraction { entry: entry.clone(), ranges }, device_id, membership);
     }
 
     /// Makes the sibling's retraction in `entry` permanent, unless compaction has dropped it.
     pub fn finalize_retraction(&mut self, entry: &VerifiedEntry, retract: &Retract, change: &mut LogChange) {
-        let DeviceFiles { finalized_retractions: finalized, voidable_retractions: voidable, .. } =
-            self.devices.entry(retract.device_id).or_default();
-        let Some(retraction) = voidable.extract_if(.., |other| other.entry == *entry).next() else { return };
-        for others in [&mut *finalized, voidable] {
-            let subsets = others.extract_if(.., |other| retraction.is_strict_superset(&other.ranges));
-            change.dropped.extend(subsets.map(|other| other.entry));
+        if self.devices.entry(retract.device_id).or_default().retractions.finalize_entry(entry, &mut change.dropped) {
+            self.compact_files(retract.device_id, &retract.ranges, change);
         }
-        finalized.push(retraction);
-        self.retract_files(retract.device_id, &retract.ranges, true, change);
     }
 
-    /// Reports the files in `ranges` as changed, and with `is_permanent` drops their entries.
-    fn retract_files(&mut self, device_id: DeviceId, ranges: &ShareRanges, is_permanent: bool, change: &mut LogChange) {
-        let numbers = &mut self.devices.entry(device_id).or_default().numbers;
+    /// Drops the entries of the files in `ranges`, except preserved ones.
+    fn compact_files(&mut self, device_id: DeviceId, ranges: &ShareRanges, change: &mut LogChange) {
+        for file_id in self.list_files_in_ranges(device_id, ranges) {
+            let (number, file_ref) = (file_id.share_number(), FileRef::new(file_id));
+            let device = self.devices.entry(device_id).or_default();
+            if device.has_preserved_entries(number) {
+                continue;
+            }
+            device.numbers.remove(&(number.run_id, number.counter, file_ref));
+            let bucket = self.open_bucket(file_id);
+            change.dropped.extend(bucket.extract_if(.., |other| get_file_id(other) == file_id));
+            if bucket.is_empty() {
+                self.buckets.remove(&file_ref);
+            }
+            change.changed_files.push(file_id);
+        }
+    }
+
+    fn activate_preserved_entries(&mut self, device_id: DeviceId, ranges: &ShareRanges, change: &mut LogChange) {
+        let (preserved, mut entries) = (&mut self.devices.entry(device_id).or_default().preserved, Vec::new());
         for range in ranges.as_slice() {
-            let bounds = (range.run_id, range.first, FileRef::MIN)..=(range.run_id, range.last, FileRef::MAX);
-            for key @ (run_id, counter, file_ref) in numbers.range(bounds).copied().collect::<Vec<_>>() {
-                let number = ShareNumber { device: device_id, run_id, counter };
-                let bucket = self.buckets.get_mut(&file_ref).expect("`numbers` lists only files that have entries");
-                let file_ids = split_bucket(bucket).map(|(file_id, _)| file_id);
-                change.changed_files.extend(file_ids.filter(|file_id| file_id.share_number() == number));
-                if is_permanent {
-                    change.dropped.extend(bucket.extract_if(.., |other| get_file_id(other).share_number() == number));
-                    if bucket.is_empty() {
-                        self.buckets.remove(&file_ref);
-                    }
-                    numbers.remove(&key);
+            for (_, state) in preserved.range_mut((range.run_id, range.first)..=(range.run_id, range.last)) {
+                if let Preserved::Inactive(inactive) = std::mem::replace(state, Preserved::Active) {
+                    entries.extend(inactive);
                 }
             }
         }
+        entries.into_iter().for_each(|entry| self.insert_into_bucket(entry, change));
     }
 
-    /// Returns the retractions that `device_id` signed for its own files, in arrival order.
-    pub fn get_own_retractions(&self, device_id: DeviceId) -> &[Retraction] {
-        self.devices.get(&device_id).map_or(&[], |device| &device.own_retractions)
+    pub fn get_retractions(&self, device_id: DeviceId) -> Option<&DeviceRetractions> {
+        self.devices.get(&device_id).map(|device| &device.retractions)
     }
 
-    pub fn get_finalized_retractions(&self, device_id: DeviceId) -> &[Retraction] {
-        self.devices.get(&device_id).map_or(&[], |device| &device.finalized_retractions)
+    pub fn is_compacted(&self, file_id: FileId) -> bool {
+        self.get_retractions(file_id.device()).is_some_and(|all| all.is_compacted(file_id.share_number()))
     }
 
-    pub fn get_voidable_retractions(&self, device_id: DeviceId) -> &[Retraction] {
-        self.devices.get(&device_id).map_or(&[], |device| &device.voidable_retractions)
-    }
-
-    pub fn is_permanently_retracted(&self, file_id: FileId) -> bool {
-        let Some(device) = self.devices.get(&file_id.device()) else { return false };
-        let range = file_id.share_number().into();
-        device
-            .own_retractions
-            .iter()
-            .chain(&device.finalized_retractions)
-            .any(|other| other.ranges.contains_range(range))
+    /// Returns `Void` if no retraction covers `file_id`.
+    pub fn get_retraction_validity(&self, file_id: FileId, membership: &Membership) -> Validity {
+        let retractions = self.get_retractions(file_id.device());
+        retractions.map_or(Validity::Void, |all| all.get_validity(file_id.share_number(), membership))
     }
 
     /// Must follow a change of the member of `device_id`.
     pub fn invalidate_device(&mut self, device_id: DeviceId) {
-        self.devices.entry(device_id).and_modify(|device| _ = device.hidden_ranges.take());
+        self.devices.entry(device_id).and_modify(|device| device.retractions.invalidate_unions());
     }
 
     /// Must follow a change that can void or restore entries.
     pub fn invalidate_all_devices(&mut self) {
-        self.devices.values_mut().for_each(|device| _ = device.hidden_ranges.take());
-    }
-
-    fn is_hidden(&self, file_id: FileId, membership: &Membership) -> bool {
-        let Some(device) = self.devices.get(&file_id.device()) else { return false };
-        let hidden_ranges = device.hidden_ranges.get_or_init(|| {
-            let is_valid = |retraction: &&Retraction| membership.is_valid_for(&retraction.entry, file_id.device());
-            device
-                .voidable_retractions
-                .iter()
-                .filter(is_valid)
-                .flat_map(|other| other.ranges.as_slice())
-                .copied()
-                .collect()
-        });
-        hidden_ranges.contains_range(file_id.share_number().into())
+        self.devices.values_mut().for_each(|device| device.retractions.invalidate_unions());
     }
 
     /// Returns the entries of `file_id` by kind and entry ID.
@@ -260,13 +259,26 @@ impl FileTable {
 
     /// Returns the files of `device_id` that have entries, by share number.
     pub fn list_device_files(&self, device_id: DeviceId) -> Vec<FileId> {
-        let numbers = self.devices.get(&device_id).into_iter().flat_map(|device| &device.numbers);
-        numbers
-            .flat_map(|&(run_id, counter, file_ref)| {
-                let number = ShareNumber { device: device_id, run_id, counter };
-                self.resolve_reference(file_ref).filter(move |file_id| file_id.share_number() == number)
-            })
-            .collect()
+        self.iter_device_files(device_id, ..).collect()
+    }
+
+    /// Like `list_device_files`, for the share numbers in `ranges`.
+    pub fn list_files_in_ranges(&self, device_id: DeviceId, ranges: &ShareRanges) -> Vec<FileId> {
+        let bounds = (ranges.as_slice().iter())
+            .map(|range| (range.run_id, range.first, FileRef::MIN)..=(range.run_id, range.last, FileRef::MAX));
+        bounds.flat_map(|bounds| self.iter_device_files(device_id, bounds)).collect()
+    }
+
+    fn iter_device_files(
+        &self,
+        device_id: DeviceId,
+        bounds: impl RangeBounds<(u64, u32, FileRef)>,
+    ) -> impl Iterator<Item = FileId> {
+        let numbers = self.devices.get(&device_id).map(|device| device.numbers.range(bounds)).into_iter().flatten();
+        numbers.flat_map(move |&(run_id, counter, file_ref)| {
+            let number = ShareNumber { device: device_id, run_id, counter };
+            self.resolve_reference(file_ref).filter(move |file_id| file_id.share_number() == number)
+        })
     }
 
     /// Iterates over the files in `range` and their entries, by reference and ID.
@@ -289,12 +301,15 @@ impl FileTable {
         let device_id = file_id.device();
         let select_kind = |kind| &entries[find_range(entries, kind, VerifiedEntry::kind)];
         let shares = select_kind(EntryKind::Share);
-        let mut valid_shares = shares.iter().filter(|entry| membership.is_valid(entry));
-        let (state, entry) = if let Some(share) = valid_shares.next() {
-            let is_conflicted = valid_shares.any(|other| !have_equal_content(share, other));
-            (if is_conflicted { FileState::Conflicted } else { FileState::Live }, Some(share))
-        } else if let Some(share) = shares.first() {
-            (FileState::Voided, Some(share))
+        let best_validity = shares.iter().map(|share| membership.get_validity(share)).max();
+        let mut best_shares = shares.iter().filter(|share| Some(membership.get_validity(share)) == best_validity);
+        let (state, entry) = if let Some(share) = best_shares.next() {
+            let state = match best_validity {
+                Some(Validity::Void) => FileState::Voided,
+                _ if best_shares.any(|other| !have_equal_content(share, other)) => FileState::Conflicted,
+                _ => FileState::Live,
+            };
+            (state, Some(share))
         } else if let Some(offer) = select_kind(EntryKind::Offer).first() {
             // A removed device cannot complete its offer.
             (if membership.is_current(device_id) { FileState::Offered } else { FileState::Abandoned }, Some(offer))
@@ -303,10 +318,20 @@ impl FileTable {
         } else {
             (FileState::Unknown, None)
         };
-        // A permanent retraction would have dropped `entries`, so a scan of all files searches few ranges.
-        let is_retracted =
-            (entries.is_empty() && self.is_permanently_retracted(file_id)) || self.is_hidden(file_id, membership);
-        (if is_retracted { FileState::Retracted } else { state }, entry)
+        let (Some(device), number) = (self.devices.get(&device_id), file_id.share_number()) else {
+            return (state, entry);
+        };
+        // Only a file without entries, or with preserved ones, can be compacted. A scan of all files skips that search.
+        let is_compacted =
+            (entries.is_empty() || device.has_preserved_entries(number)) && device.retractions.is_compacted(number);
+        let get_validity =
+            if is_compacted { DeviceRetractions::get_validity } else { DeviceRetractions::get_uncompacted_validity };
+        let state = match get_validity(&device.retractions, number, membership) {
+            Validity::Void if !is_compacted || !shares.is_empty() => state,
+            Validity::Unconfirmed if !shares.is_empty() => FileState::Withdrawn,
+            _ => FileState::Retracted,
+        };
+        (state, entry)
     }
 }
 

@@ -63,7 +63,7 @@ pub struct Log {
     needs_upgrade: bool,
     pub(crate) membership: Membership,
     pub(crate) epochs: EpochGraph,
-    /// The number of `Admit`, `Remove`, `Rekey` and `Finalize` entries, which identifies the inputs of a key cover.
+    /// The number of membership and `Finalize` entries, which identifies the inputs of a key cover.
     pub(crate) membership_version: u64,
     pub(crate) files: FileTable,
     pub(crate) holdings: HoldingsTable,
@@ -218,12 +218,12 @@ impl Log {
                 let creator = if is_signed_by_root { admit.request.inviter } else { entry.author() };
                 self.epochs.add_epoch(entry, creator, &admit.epoch);
                 self.epochs.add_inheritance(&admit);
-                for device_id in self.membership.add_admission(entry.clone(), &admit.request) {
+                for device_id in self.membership.add_admission(entry.clone(), creator, &admit.request) {
                     worklist.extend(self.postponed.take_entries(device_id));
                 }
             }
-            Payload::Remove(removal) => {
-                change.is_validity_changed |= self.membership.add_removal(entry.clone(), removal)
+            Payload::Remove(_) | Payload::ConfirmRetractions { .. } | Payload::Reject { .. } => {
+                change.is_validity_changed |= self.membership.add_decision(entry)
             }
             Payload::Rekey(epoch) => self.epochs.add_epoch(entry, entry.author(), &epoch),
             Payload::Invite(invite) => return record_write(self.invites.write_invite(entry, invite), change),
@@ -250,6 +250,15 @@ impl Log {
                 );
             }
             Payload::Retract(retract) => return self.files.add_retraction(entry, retract, &self.membership, change),
+            Payload::PersistentRetract(retract) => {
+                self.files.add_persistent_retraction(entry, retract, &self.membership, change);
+                return true;
+            }
+            Payload::Preserve(encoding) => {
+                let preserved = VerifiedEntry::from_trusted_bytes(&encoding).expect("`decode_payload` has verified it");
+                self.files.preserve_entry(preserved, change);
+                return true;
+            }
             Payload::Offer { file_id, .. }
             | Payload::Abandon { file_id }
             | Payload::Share { file_id, .. }

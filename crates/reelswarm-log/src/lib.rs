@@ -7,6 +7,7 @@
 //! The crate performs no I/O, reads no clock and takes its randomness as a parameter.
 
 mod author;
+mod decisions;
 mod entry;
 mod epochs;
 mod error;
@@ -26,8 +27,10 @@ mod postponed;
 mod query;
 mod ranges;
 mod register;
+mod retractions;
 mod shards;
 mod snapshot;
+mod unconfirmed;
 mod usage;
 mod validation;
 
@@ -49,4 +52,5 @@ pub use payload::{
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};
 pub use snapshot::{FileMatch, FileSnapshot};
+pub use unconfirmed::{Effect, UnconfirmedEffect};
 pub use usage::{Account, Charge};

@@ -1,32 +1,45 @@
-//! Folds `Admit` and `Remove` entries into the set of current devices.
+//! Folds admissions and the decisions of admins into the set of current devices, and into the validity of each entry.
 //!
 //! An admission is *authorized* if a chain of admissions links it to the root key, whatever was removed. That only
-//! ever becomes true, so it decides whose entries are stored. An admission is *valid* if, in addition, its author is
-//! current or a removal names it as a survivor. That can change in both directions, so it only decides what is shown.
+//! ever becomes true, so it decides whose entries are stored. Its [`Validity`] can change in both directions, so it
+//! only decides what is shown.
+//!
+//! Invariant: an unconfirmed entry never makes a device current or another entry valid.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
-use reelswarm_crypto::{AgreementPublicKey, DeviceId};
+use reelswarm_crypto::{AgreementPublicKey, DeviceId, ShareNumber};
 
-use crate::payload::{Invitation, JoinRequest, RemovalTarget, Remove, Role};
+use crate::decisions::{DecisionTable, Removal, Validity};
+use crate::payload::{Invitation, JoinRequest, Payload, RemovalTarget, Remove, Role};
 use crate::{EntryId, EntryKind, MemberId, VerifiedEntry};
+
+/// Follows the name of a member whose admission is unconfirmed, since a removed admin can choose any name.
+const UNCONFIRMED_SUFFIX: &str = " (unconfirmed)";
 
 #[derive(Clone)]
 pub(crate) struct Admission {
     pub entry: VerifiedEntry,
     pub device_id: DeviceId,
     pub member_id: MemberId,
-    /// Present if the admission founds the member.
-    pub member_name: Option<String>,
+    /// The author, or the device that used the root key.
+    pub inviter: DeviceId,
+    /// Present if the admission founds the member. It ends with `UNCONFIRMED_SUFFIX`.
+    suffixed_name: Option<String>,
     pub role: Role,
     pub agreement_key: AgreementPublicKey,
     is_authorized: bool,
-    is_valid: bool,
+    validity: Validity,
 }
 
 impl Admission {
+    pub fn get_targets(&self) -> [RemovalTarget; 2] {
+        [RemovalTarget::Device(self.device_id), RemovalTarget::Member(self.member_id)]
+    }
+
     pub fn is_covered_by(&self, target: RemovalTarget) -> bool {
-        [RemovalTarget::Device(self.device_id), RemovalTarget::Member(self.member_id)].contains(&target)
+        self.get_targets().contains(&target)
     }
 }
 
@@ -40,9 +53,9 @@ pub(crate) struct Membership {
     /// The keys of `devices`, for iteration.
     sorted_devices: BTreeSet<DeviceId>,
     current_devices: HashSet<DeviceId>,
-    removals: Vec<(VerifiedEntry, Remove)>,
-    /// Indexes of the removals whose author has authority over the target.
-    effective_removals: HashMap<RemovalTarget, Vec<usize>>,
+    /// Every `Remove`, `ConfirmRetractions` and `Reject`, with or without authority.
+    decision_entries: Vec<VerifiedEntry>,
+    decisions: DecisionTable,
     /// The `Finalize` with the lowest ID that names each finalized entry, which may not have arrived.
     finalizers: HashMap<EntryId, VerifiedEntry>,
     /// Whether an entry has arrived that can change the validity of earlier entries.
@@ -61,9 +74,9 @@ impl Membership {
     }
 
     /// Returns the devices that became known. The first admission of a regular device takes logarithmic time.
-    pub fn add_admission(&mut self, entry: VerifiedEntry, request: &JoinRequest) -> Vec<DeviceId> {
+    pub fn add_admission(&mut self, entry: VerifiedEntry, inviter: DeviceId, request: &JoinRequest) -> Vec<DeviceId> {
         let (member_id, member_name, role) = match &request.invitation {
-            Invitation::Member { name, role } => (MemberId::from_founder(request.device_id), Some(name.clone()), *role),
+            Invitation::Member { name, role } => (MemberId::from_founder(request.device_id), Some(name), *role),
             Invitation::Device { member_id } => (*member_id, None, Role::Regular),
         };
         let mut worklist = vec![self.admissions.len()];
@@ -72,18 +85,19 @@ impl Membership {
             entry,
             device_id: request.device_id,
             member_id,
-            member_name,
+            inviter,
+            suffixed_name: member_name.map(|name| format!("{name}{UNCONFIRMED_SUFFIX}")),
             role,
             agreement_key: request.agreement_key,
             is_authorized: false,
-            is_valid: false,
+            validity: Validity::Void,
         });
 
         let mut new_devices = Vec::new();
         while let Some(index) = worklist.pop() {
             let admission = &self.admissions[index];
             let device_id = admission.device_id;
-            if admission.is_authorized || self.root_id == Some(device_id) || !self.has_authority(admission, |_| true) {
+            if admission.is_authorized || self.root_id == Some(device_id) || !self.has_authority(admission) {
                 continue;
             }
             let admission_indexes = self.devices.entry(device_id).or_default();
@@ -100,21 +114,23 @@ impl Membership {
         new_devices
     }
 
-    /// Returns whether the removal is effective. Any member can sign one that is not, so that must cost little.
+    /// Adds a `Remove`, `ConfirmRetractions` or `Reject`, and returns whether it is in effect. Any member can sign one
+    /// that is not, so that must cost little.
     ///
     /// The usual removal, which names all of its target's admissions as survivors, needs no revalidation.
-    pub fn add_removal(&mut self, entry: VerifiedEntry, removal: Remove) -> bool {
-        let target = removal.target;
-        self.removals.push((entry, removal));
-        if !self.apply_removal(self.removals.len() - 1) {
+    pub fn add_decision(&mut self, entry: &VerifiedEntry) -> bool {
+        self.decision_entries.push(entry.clone());
+        if !self.apply_decision(entry) {
             return false;
         }
+        self.needs_revalidation |= entry.kind() == EntryKind::Reject;
+        let Some(Payload::Remove(Remove { target, .. })) = entry.decode_payload() else { return true };
         let covered =
             self.admissions.iter().filter(|admission| admission.is_authorized && admission.is_covered_by(target));
         for device_id in covered.map(|admission| admission.device_id).collect::<Vec<_>>() {
             let mut authored = self.admissions_by_author.get(&device_id).into_iter().flatten();
-            let has_cascade = authored.any(|index| self.compute_validity(*index) != self.admissions[*index].is_valid);
-            // An admin's removal also affects its removals, and repeated admissions can form a cycle.
+            let has_cascade = authored.any(|index| self.compute_validity(*index) != self.admissions[*index].validity);
+            // An admin's removal also affects its decisions, and repeated admissions can form a cycle.
             self.needs_revalidation |= has_cascade || self.is_admin(device_id) || self.devices[&device_id].len() > 1;
             self.update_device(device_id);
         }
@@ -131,7 +147,8 @@ impl Membership {
     ) -> bool {
         let is_first = !self.is_finalized(entry_id);
         self.needs_revalidation |= is_first
-            && stored_entry.is_some_and(|entry| entry.kind() == EntryKind::Remove && self.is_voided_removal(entry));
+            && stored_entry
+                .is_some_and(|entry| entry.kind() == EntryKind::Remove && self.get_validity(entry) != Validity::Valid);
         if self.get_finalizer(entry_id).is_none_or(|other| finalizer.id() < other.id()) {
             self.finalizers.insert(entry_id, finalizer.clone());
         }
@@ -151,8 +168,8 @@ impl Membership {
         if !std::mem::take(&mut self.needs_revalidation) {
             return false;
         }
-        self.select_effective_removals();
-        self.admissions.iter_mut().for_each(|admission| admission.is_valid = false);
+        self.rebuild_decisions();
+        self.admissions.iter_mut().for_each(|admission| admission.validity = Validity::Void);
         let mut worklist: VecDeque<usize> = (0..self.admissions.len()).collect();
         while let Some(index) = worklist.pop_front() {
             if self.validate_admission(index) {
@@ -165,59 +182,83 @@ impl Membership {
         true
     }
 
-    /// Only the root removes an admin, so its removals decide which removals by admins count.
-    fn select_effective_removals(&mut self) {
-        self.effective_removals.clear();
-        let (by_root, by_others): (Vec<usize>, Vec<usize>) =
-            (0..self.removals.len()).partition(|index| self.is_signed_by_root(&self.removals[*index].0));
-        by_root.into_iter().chain(by_others).for_each(|index| _ = self.apply_removal(index));
+    /// The root's decisions determine which decisions of admins are valid, and their rejections which removals are void.
+    fn rebuild_decisions(&mut self) {
+        self.decisions = DecisionTable::default();
+        let mut entries = self.decision_entries.clone();
+        entries.sort_by_key(|entry| (!self.is_signed_by_root(entry), entry.kind() == EntryKind::Remove));
+        entries.iter().for_each(|entry| _ = self.apply_decision(entry));
     }
 
-    /// Records the removal as effective if its author has authority over its target, and returns whether it has.
-    fn apply_removal(&mut self, index: usize) -> bool {
-        let (entry, removal) = &self.removals[index];
-        let author = entry.author();
-        let is_effective = self.is_signed_by_root(entry)
-            || (self.is_admin(author)
-                && !self.requires_root(removal.target)
-                && (!self.is_voided_removal(entry) || self.is_finalized(entry.id())));
-        if is_effective {
-            self.effective_removals.entry(removal.target).or_default().push(index);
+    /// Adds `entry` to the decision table if its author has the authority, and returns whether it has.
+    fn apply_decision(&mut self, entry: &VerifiedEntry) -> bool {
+        let validity = match self.iter_admissions(entry.author()).find(|admission| admission.role == Role::Admin) {
+            _ if self.is_signed_by_root(entry) => Validity::Valid,
+            None => return false,
+            Some(_) if entry.kind() == EntryKind::Remove && self.is_finalized(entry.id()) => Validity::Valid,
+            Some(admission) => self.compute_entry_validity(entry, admission),
+        };
+        let is_valid = validity == Validity::Valid;
+        let may_remove = |target| self.is_signed_by_root(entry) || !self.requires_root(target);
+        match entry.decode_payload() {
+            Some(Payload::Remove(payload)) if validity != Validity::Void && may_remove(payload.target) => {
+                self.decisions.add_removal(Removal { entry: entry.clone(), payload, is_valid })
+            }
+            Some(Payload::ConfirmRetractions { removal_id, retract }) if is_valid => {
+                self.decisions.confirm_retractions(removal_id, &retract)
+            }
+            Some(Payload::Reject { removal_id }) if is_valid => self.decisions.add_rejection(removal_id, entry),
+            _ => return false,
         }
-        is_effective
+        true
     }
 
-    /// Returns whether the admin that signed the removal in `entry` was removed without keeping it.
-    fn is_voided_removal(&self, entry: &VerifiedEntry) -> bool {
-        self.is_targeted(entry.author(), MemberId::from_founder(entry.author())) && !self.is_survivor(entry)
-    }
-
-    /// Returns whether the admission changed from void to valid.
+    /// Returns whether the validity of the admission has risen.
     fn validate_admission(&mut self, index: usize) -> bool {
-        let has_become_valid = !self.admissions[index].is_valid && self.compute_validity(index);
-        self.admissions[index].is_valid |= has_become_valid;
-        has_become_valid
+        let (previous, validity) = (self.admissions[index].validity, self.compute_validity(index));
+        self.admissions[index].validity = previous.max(validity);
+        validity > previous
     }
 
-    fn compute_validity(&self, index: usize) -> bool {
+    fn compute_validity(&self, index: usize) -> Validity {
         let admission = &self.admissions[index];
-        admission.is_authorized
-            && (self.has_authority(admission, |parent| self.is_active(parent)) || self.is_survivor(&admission.entry))
+        if admission.is_authorized && self.is_signed_by_root(&admission.entry) {
+            return Validity::Valid;
+        }
+        let parents = self.iter_parents(admission).filter(|_| admission.is_authorized);
+        let validities = parents.map(|parent| self.compute_entry_validity(&admission.entry, parent));
+        validities.max().unwrap_or(Validity::Void)
     }
 
-    /// Returns whether the root signed `admission`, or its author has an admission that permits it and passes `filter`.
-    fn has_authority(&self, admission: &Admission, filter: impl Fn(&Admission) -> bool) -> bool {
-        let is_founding = admission.member_name.is_some();
-        if self.is_signed_by_root(&admission.entry) {
-            return admission.role == Role::Admin;
+    /// The removal rule. Returns the validity of `entry` by virtue of one `admission` of its author.
+    fn compute_entry_validity(&self, entry: &VerifiedEntry, admission: &Admission) -> Validity {
+        let mut validity = admission.validity;
+        for removal in admission.get_targets().into_iter().flat_map(|target| self.decisions.get_removals(target)) {
+            let is_strict =
+                || !removal.has_survivor(Remove::UNCONFIRMED_MARKER) || self.decisions.get_rejection(removal).is_some();
+            match (removal.is_valid, removal.has_survivor(entry.id())) {
+                (true, true) => return Validity::Valid,
+                (true, false) if is_strict() => validity = Validity::Void,
+                (_, false) => validity = validity.min(Validity::Unconfirmed),
+                (false, true) => {}
+            }
         }
-        self.iter_admissions(admission.entry.author()).any(|parent| {
-            let is_permitted = if is_founding {
-                parent.role == Role::Admin && admission.role == Role::Regular
-            } else {
-                parent.member_id == admission.member_id
-            };
-            is_permitted && filter(parent)
+        validity
+    }
+
+    fn has_authority(&self, admission: &Admission) -> bool {
+        if self.is_signed_by_root(&admission.entry) {
+            admission.role == Role::Admin
+        } else {
+            self.iter_parents(admission).next().is_some()
+        }
+    }
+
+    /// Iterates over the admissions of the author of `admission` that permit it.
+    fn iter_parents<'a>(&'a self, admission: &'a Admission) -> impl Iterator<Item = &'a Admission> {
+        self.iter_admissions(admission.entry.author()).filter(|parent| match admission.suffixed_name {
+            Some(_) => parent.role == Role::Admin && admission.role == Role::Regular,
+            None => parent.member_id == admission.member_id,
         })
     }
 
@@ -225,7 +266,12 @@ impl Membership {
         let mut admission_indexes = self.devices[&device_id].clone();
         admission_indexes.sort_by_key(|index| {
             let admission = &self.admissions[*index];
-            (!self.is_active(admission), !admission.is_valid, admission.role != Role::Admin, admission.entry.id())
+            (
+                !self.is_active(admission),
+                Reverse(admission.validity),
+                admission.role != Role::Admin,
+                admission.entry.id(),
+            )
         });
         if self.is_active(&self.admissions[admission_indexes[0]]) {
             self.current_devices.insert(device_id);
@@ -245,27 +291,16 @@ impl Membership {
     }
 
     fn is_active(&self, admission: &Admission) -> bool {
-        admission.is_valid && !self.is_targeted(admission.device_id, admission.member_id)
+        admission.validity == Validity::Valid
+            && admission.get_targets().into_iter().all(|target| self.decisions.get_removals(target).is_empty())
     }
 
-    fn is_targeted(&self, device_id: DeviceId, member_id: MemberId) -> bool {
-        self.has_removal(RemovalTarget::Device(device_id)) || self.has_removal(RemovalTarget::Member(member_id))
-    }
-
-    pub fn has_removal(&self, target: RemovalTarget) -> bool {
-        self.effective_removals.contains_key(&target)
+    pub fn decisions(&self) -> &DecisionTable {
+        &self.decisions
     }
 
     fn is_admin(&self, device_id: DeviceId) -> bool {
         self.iter_admissions(device_id).any(|admission| admission.role == Role::Admin)
-    }
-
-    fn is_survivor(&self, entry: &VerifiedEntry) -> bool {
-        let (author, entry_id) = (entry.author(), entry.id());
-        self.iter_removals(author).any(|(removal_entry, removal)| {
-            removal.survivors.binary_search(&entry_id).is_ok()
-                && (self.is_signed_by_root(removal_entry) || !self.is_admin(author))
-        })
     }
 
     /// Returns whether `target` is an admin device or the member that one founded.
@@ -285,14 +320,37 @@ impl Membership {
         self.current_devices.contains(&device_id)
     }
 
-    /// Returns whether the author of `entry` is current or a removal names `entry` as a survivor.
-    pub fn is_valid(&self, entry: &VerifiedEntry) -> bool {
-        self.is_current(entry.author()) || self.is_survivor(entry)
+    pub fn get_validity(&self, entry: &VerifiedEntry) -> Validity {
+        if self.is_current(entry.author()) {
+            return Validity::Valid;
+        }
+        let validities =
+            self.iter_admissions(entry.author()).map(|admission| self.compute_entry_validity(entry, admission));
+        validities.max().unwrap_or(Validity::Void)
     }
 
-    /// Returns whether `entry` is valid and its author belongs to the same member as `device_id`.
-    pub fn is_valid_for(&self, entry: &VerifiedEntry, device_id: DeviceId) -> bool {
-        self.is_valid(entry) && self.get_member_id(entry.author()) == self.get_member_id(device_id)
+    /// Like `get_validity`, but `Void` unless the author of `entry` belongs to the same member as `device_id`.
+    pub fn get_sharer_validity(&self, entry: &VerifiedEntry, device_id: DeviceId) -> Validity {
+        let is_sharer = self.get_member_id(entry.author()) == self.get_member_id(device_id);
+        if is_sharer { self.get_validity(entry) } else { Validity::Void }
+    }
+
+    pub fn get_admission_validity(&self, device_id: DeviceId) -> Validity {
+        self.iter_admissions(device_id).next().map_or(Validity::Void, |admission| admission.validity)
+    }
+
+    /// Returns how far a retraction of `number` by the sharing device counts.
+    pub fn get_own_retraction_validity(&self, number: ShareNumber) -> Validity {
+        let iter_removals = || self.iter_removals(number.device);
+        let mut ranges =
+            iter_removals().filter_map(|removal| self.decisions.get_confirmed_ranges(removal, number.device));
+        if self.is_current(number.device) || ranges.any(|ranges| ranges.contains_range(number.into())) {
+            Validity::Valid
+        } else if iter_removals().any(|removal| self.decisions.get_rejection(removal).is_some()) {
+            Validity::Void
+        } else {
+            Validity::Unconfirmed
+        }
     }
 
     /// Unlike a comparison of `get_member_id`, this only ever becomes true.
@@ -310,11 +368,13 @@ impl Membership {
     }
 
     pub fn get_member_name(&self, member_id: MemberId) -> Option<&str> {
-        self.get_founding_admission(member_id)?.member_name.as_deref()
+        let admission = self.get_founding_admission(member_id)?;
+        let name = admission.suffixed_name.as_deref()?;
+        if admission.validity == Validity::Unconfirmed { Some(name) } else { name.strip_suffix(UNCONFIRMED_SUFFIX) }
     }
 
     pub fn get_founding_admission(&self, member_id: MemberId) -> Option<&Admission> {
-        self.iter_admissions(member_id.founder()).find(|admission| admission.member_name.is_some())
+        self.iter_admissions(member_id.founder()).find(|admission| admission.suffixed_name.is_some())
     }
 
     /// Iterates over the authorized admissions of `device_id`. The first defines its member, role and agreement key.
@@ -328,19 +388,29 @@ impl Membership {
         self.sorted_devices.iter().map(|id| (&self.admissions[self.devices[id][0]], self.is_current(*id)))
     }
 
-    /// Iterates over the effective removals that cover `device_id`.
-    pub fn iter_removals(&self, device_id: DeviceId) -> impl Iterator<Item = &(VerifiedEntry, Remove)> {
+    /// Iterates over the valid and unconfirmed removals that cover `device_id`.
+    pub fn iter_removals(&self, device_id: DeviceId) -> impl Iterator<Item = &Removal> {
         self.iter_admissions(device_id)
             .map(|admission| RemovalTarget::Member(admission.member_id))
             .chain([RemovalTarget::Device(device_id)])
-            .filter_map(|target| self.effective_removals.get(&target))
-            .flatten()
-            .map(|index| &self.removals[*index])
+            .flat_map(|target| self.decisions.get_removals(target))
+    }
+
+    pub fn iter_valid_removals(&self, device_id: DeviceId) -> impl Iterator<Item = &Removal> {
+        self.iter_removals(device_id).filter(|removal| removal.is_valid)
+    }
+
+    /// Iterates over the admins whose removal has been followed by a `Reject`.
+    pub fn iter_rejected_admins(&self) -> impl Iterator<Item = DeviceId> {
+        let indexes = self.root_id.and_then(|root_id| self.admissions_by_author.get(&root_id)).into_iter().flatten();
+        indexes.map(|index| self.admissions[*index].device_id).filter(|&device_id| {
+            self.iter_removals(device_id).any(|removal| self.decisions.get_rejection(removal).is_some())
+        })
     }
 
     /// The order is unspecified.
     pub fn iter_revoked_epochs(&self) -> impl Iterator<Item = EntryId> {
-        self.effective_removals.values().flatten().flat_map(|index| &self.removals[*index].1.revoked_epochs).copied()
+        self.decisions.iter_removals().flat_map(|removal| &removal.payload.revoked_epochs).copied()
     }
 
     /// Returns the admissions of `device_id` and of its ancestors, each author's own admission first.

@@ -52,6 +52,21 @@ pub enum Payload {
         machine_id: MachineId,
     },
     Invite(Invite),
+    /// Keeps the own retractions of a device valid after its removal. A list of survivors cannot do that, because a
+    /// later superset replaces the named entry.
+    ConfirmRetractions {
+        removal_id: EntryId,
+        retract: Retract,
+    },
+    /// Voids the unconfirmed entries of the devices that the removal covers. Citing it by hash keeps an admin from
+    /// deciding about its own later entries in advance.
+    Reject {
+        removal_id: EntryId,
+    },
+    /// The encoding of a `Share` or `Grant` that a retraction by the sharing device has compacted.
+    Preserve(Vec<u8>),
+    /// A sibling's retraction that is never compacted, and counts for preserved files.
+    PersistentRetract(Retract),
 }
 
 impl Payload {
@@ -191,6 +206,11 @@ pub struct Remove {
     /// The epochs that the target inherited. A sharer that has this entry but not the target's `Admit` would
     /// otherwise consider them clean.
     pub revoked_epochs: Vec<EntryId>,
+}
+
+impl Remove {
+    /// Among the survivors, makes the target's other entries unconfirmed instead of void. Release 0.1.0 ignores it.
+    pub const UNCONFIRMED_MARKER: EntryId = EntryId::from_bytes([0; 32]);
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 
+use crate::decisions::Validity;
 use crate::files::get_file_id;
 use crate::holdings::decode_slot_files;
 use crate::limits::AUTHORING_QUOTA_BYTES;
@@ -52,7 +53,7 @@ impl Log {
         self.membership.is_current(device_id)
     }
 
-    /// Whether a removal covers the device or its admission is void. An unknown device is neither current nor removed.
+    /// Whether a removal covers the device or its admission is not valid. An unknown device is neither current nor removed.
     pub fn is_removed(&self, device_id: DeviceId) -> bool {
         !self.is_current(device_id)
             && (self.get_member_id(device_id).is_some() || self.membership.iter_removals(device_id).next().is_some())
@@ -146,17 +147,21 @@ impl Log {
     }
 
     /// Returns the entries that, added to the admission chain of `device_id`, decide whether it is current: the
-    /// removals of the devices in that chain with their `Finalize` entries, and the same for the authors of those
-    /// removals.
+    /// decisions about the devices in that chain, and about the admins who made them. It includes every rejection of
+    /// an admin, which may void a suspension that the recipient has and this log lacks.
     pub fn list_removal_proof(&self, device_id: DeviceId) -> Vec<VerifiedEntry> {
-        let mut entries = Vec::new();
-        for admission in self.membership.list_ancestry(device_id) {
-            for (removal, _) in self.membership.iter_removals(admission.device_id) {
-                // Only the root admits and removes the author of a removal, so one level suffices.
-                entries.extend(self.list_admission_chain(removal.author()));
-                entries.extend(self.membership.iter_removals(removal.author()).map(|(entry, _)| entry.clone()));
-                entries.extend(self.membership.get_finalizer(removal.id()).cloned());
-                entries.push(removal.clone());
+        let (membership, mut entries) = (&self.membership, Vec::new());
+        let ancestors = membership.list_ancestry(device_id).into_iter().map(|admission| admission.device_id);
+        for subject_id in membership.iter_rejected_admins().chain(ancestors) {
+            let decisions = membership
+                .iter_removals(subject_id)
+                .flat_map(|removal| membership.decisions().get_rejection(removal).into_iter().chain([&removal.entry]));
+            for decision in decisions {
+                // Only the root admits and removes the author of a decision, so one level suffices.
+                entries.extend(self.list_admission_chain(decision.author()));
+                entries.extend(membership.iter_removals(decision.author()).map(|removal| removal.entry.clone()));
+                entries.extend(membership.get_finalizer(decision.id()).cloned());
+                entries.push(decision.clone());
             }
         }
         let mut entry_ids = BTreeSet::new();
@@ -190,10 +195,15 @@ impl Log {
         self.files.get_state(file_id, &self.membership).0
     }
 
-    /// Whether the sharing device retracted the file, or the root key finalized its retraction by a sibling. A removal
-    /// can undo any other retraction.
+    /// Whether a valid retraction by the sharing device, or a finalized one, has compacted the file's entries.
     pub fn is_permanently_retracted(&self, file_id: FileId) -> bool {
-        self.files.is_permanently_retracted(file_id)
+        self.files.is_compacted(file_id) && self.is_validly_retracted(file_id)
+    }
+
+    /// Only such a retraction lets a holder free its pin. A file is also `Retracted` while an unconfirmed or void
+    /// retraction has compacted its `Share` and no holder has preserved it.
+    pub fn is_validly_retracted(&self, file_id: FileId) -> bool {
+        self.files.get_retraction_validity(file_id, &self.membership) == Validity::Valid
     }
 
     /// Returns `None` if the log retains neither a `Share` nor an `Offer` of `file_id`.
@@ -222,10 +232,11 @@ impl Log {
         self.files.list_device_files(device_id)
     }
 
-    /// Returns the retained `Offer`, `Abandon` and `Share` entries of `file_id`, and its sharer's valid `Grant`s.
+    /// Returns the retained `Offer`, `Abandon` and `Share` entries of `file_id`, and its sharer's `Grant`s that are not void.
     pub fn list_file_entries(&self, file_id: FileId) -> Vec<VerifiedEntry> {
         let is_effective = |entry: &&VerifiedEntry| {
-            entry.kind() != EntryKind::Grant || self.membership.is_valid_for(entry, file_id.device())
+            entry.kind() != EntryKind::Grant
+                || self.membership.get_sharer_validity(entry, file_id.device()) != Validity::Void
         };
         self.files.get_entries(file_id).iter().filter(is_effective).cloned().collect()
     }
@@ -240,10 +251,10 @@ impl Log {
         wraps.is_some_and(|(_, wraps)| wraps.epochs.iter().any(|(epoch_id, _)| !self.epochs.is_resolved(*epoch_id)))
     }
 
-    /// Whether `file_id` is live and this log has every entry that its recipients need to unwrap its key.
+    /// Whether `file_id` is live or restorable, and this log has every entry that its recipients need to unwrap its key.
     pub fn has_dependencies(&self, file_id: FileId) -> bool {
-        let (FileState::Live, Some(share)) = self.files.get_state(file_id, &self.membership) else { return false };
-        !self.has_unresolved_wraps(share)
+        let (state, Some(share)) = self.files.get_state(file_id, &self.membership) else { return false };
+        (state == FileState::Live || state.is_restorable()) && !self.has_unresolved_wraps(share)
     }
 
     fn describe_file(&self, state: FileState, entry: &VerifiedEntry) -> Option<File> {

@@ -79,9 +79,10 @@ impl Log {
                 // The list shows the member of a removed device too, which the rest of the digest omits.
                 if !self.is_current(share.author())
                     && let Some(member_id) = self.get_member_id(share.author())
-                    && let Some(founding) = self.membership.get_founding_admission(member_id)
+                    && let Some(member_name) = self.get_member_name(member_id)
                 {
-                    input.extend(founding.entry.id().as_bytes());
+                    input.extend(member_id.as_bytes());
+                    input.extend(blake3::hash(member_name.as_bytes()).as_bytes());
                 }
             }
             Shard { files, listed_count, listed_hash: blake3::hash(&input) }

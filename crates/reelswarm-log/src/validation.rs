@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use reelswarm_crypto::{DeviceId, MAX_FILE_BYTES};
 
 use crate::limits::*;
-use crate::payload::{Admit, FileDescription, Invitation, JoinRequest, Payload, Role, Wraps};
-use crate::{EntryError, GroupId};
+use crate::payload::{Admit, FileDescription, Invitation, JoinRequest, Payload, Retract, Role, Wraps};
+use crate::{EntryError, EntryKind, GroupId, VerifiedEntry, verify_entry};
 
 pub(crate) fn check_length(field: &'static str, length: usize, range: RangeInclusive<usize>) -> Result<(), EntryError> {
     let error = EntryError::InvalidLength { field, length, min: *range.start(), max: *range.end() };
@@ -46,15 +46,20 @@ impl Payload {
                     .iter()
                     .try_for_each(|address| check_length("address", address.len(), 1..=MAX_ADDRESS_BYTES))
             }
-            Self::Retract(retract) => {
-                check_length("range list", retract.ranges.as_slice().len(), 1..=MAX_RETRACT_RANGES)?;
-                check_field(retract.ranges.is_canonical(), "range list", "ranges must ascend and must not touch")
+            Self::Retract(retract) | Self::PersistentRetract(retract) => retract.validate(MAX_RETRACT_RANGES),
+            Self::ConfirmRetractions { retract, .. } => retract.validate(MAX_CONFIRMED_RANGES),
+            Self::Preserve(encoding) => {
+                // The kind is checked first, because nested entries would otherwise recurse without a bound.
+                let kind = VerifiedEntry::from_trusted_bytes(encoding)?.kind();
+                let is_permitted = matches!(kind, EntryKind::Share | EntryKind::Grant);
+                check_field(is_permitted, "preserved entry", "it must be a Share or a Grant")?;
+                verify_entry(encoding, group_id).map(|_| ())
             }
             Self::Offer { description, wraps, .. } | Self::Share { description, wraps, .. } => {
                 description.validate()?;
                 wraps.validate(MAX_EPOCH_WRAPS, MAX_DIRECT_WRAPS)
             }
-            Self::Abandon { .. } | Self::Machine { .. } | Self::Invite(_) => Ok(()),
+            Self::Abandon { .. } | Self::Machine { .. } | Self::Invite(_) | Self::Reject { .. } => Ok(()),
             Self::Grant { wraps, .. } => wraps.validate(MAX_EPOCH_WRAPS, MAX_DIRECT_WRAPS),
             Self::Finalize(finalize) => {
                 check_length("finalized device list", finalize.device_ids.len(), 0..=MAX_FINALIZED_IDS)?;
@@ -91,6 +96,13 @@ impl Admit {
         check_length("inherited epoch list", self.inherited_epochs.len(), 0..=max_epochs)?;
         check_length("inherited file list", self.inherited_files.len(), 0..=max_files)?;
         request.validate(group_id)
+    }
+}
+
+impl Retract {
+    fn validate(&self, max_range_count: usize) -> Result<(), EntryError> {
+        check_length("range list", self.ranges.as_slice().len(), 1..=max_range_count)?;
+        check_field(self.ranges.is_canonical(), "range list", "ranges must ascend and must not touch")
     }
 }
 

@@ -150,7 +150,25 @@ pub enum ClientCommand {
     Invite(InviteArguments),
     /// Permanently remove a member or a device
     Remove(RemoveArguments),
-    /// List the shares that are hidden because their sharer was removed
+    /// List what removed devices have signed that their removals did not include
+    Unconfirmed,
+    /// Make the unconfirmed removals, retractions and shares of a removed member or device permanent
+    Confirm {
+        #[command(flatten)]
+        target: TargetArguments,
+        /// Also confirm the admission of this device. May be repeated
+        #[arg(long, value_name = "ID")]
+        admit: Vec<String>,
+    },
+    /// Undo the present and future unconfirmed entries of a removed member or device
+    Reject {
+        #[command(flatten)]
+        target: TargetArguments,
+        /// Keep this suspended member or device removed. May be repeated
+        #[arg(long, value_name = "NAME_OR_ID")]
+        keep: Vec<String>,
+    },
+    /// List the hidden shares of removed devices
     Voided,
     /// Make a voided share live again
     Restore {
@@ -372,21 +390,33 @@ pub struct RootKeyArguments {
 }
 
 #[derive(Args)]
-pub struct RemoveArguments {
+pub struct TargetArguments {
     /// A member's name or ID
     #[arg(required_unless_present = "device", value_parser = NonEmptyStringValueParser::new())]
     pub member: Option<String>,
-    /// Remove only this device
+    /// Only this device
     #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     pub device: Option<String>,
     #[command(flatten)]
     pub root_key: RootKeyArguments,
-    /// Remove the member even if its devices hold every copy of a file
-    #[arg(long)]
-    pub force: bool,
     /// Do not ask for confirmation
     #[arg(long, short)]
     pub yes: bool,
+}
+
+#[derive(Args)]
+pub struct RemoveArguments {
+    #[command(flatten)]
+    pub target: TargetArguments,
+    /// Keep this device, which the removed device has admitted. May be repeated
+    #[arg(long, value_name = "ID", requires = "device")]
+    pub keep: Vec<String>,
+    /// Keep every device that the removed device has admitted
+    #[arg(long, requires = "device", conflicts_with = "keep")]
+    pub keep_admitted: bool,
+    /// Remove at once, without checking that other devices have the copies and keys
+    #[arg(long)]
+    pub force: bool,
 }
 
 #[derive(Args)]

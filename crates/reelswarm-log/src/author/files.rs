@@ -1,4 +1,4 @@
-//! Signs `Offer`, `Abandon`, `Share`, `Grant` and `Retract` entries.
+//! Signs `Offer`, `Abandon`, `Share`, `Grant`, `Retract`, `PersistentRetract` and `Preserve` entries.
 
 use std::collections::BTreeMap;
 
@@ -6,10 +6,10 @@ use rand::CryptoRng;
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
 
 use super::{Author, AuthorResult};
-use crate::files::Retraction;
 use crate::limits::MAX_RETRACT_RANGES;
 use crate::payload::{FileDescription, Manifest, Payload, Retract, Wraps};
-use crate::{AuthorError, FileState, ShareRange, ShareRanges};
+use crate::retractions::Retraction;
+use crate::{AuthorError, FileState, ShareRange, ShareRanges, VerifiedEntry};
 
 impl Author<'_> {
     /// Announces a file before it is sealed, so that fetchers can start.
@@ -47,7 +47,24 @@ impl Author<'_> {
         self.require_state(file_id, FileState::Live)?;
         self.require_quota()?;
         let file_key = self.keyring.unwrap_file_key(self.log, file_id).ok_or(AuthorError::NoFileKey(file_id))?;
-        self.sign_with_wraps(file_id, &file_key, rng, |wraps| Payload::Grant { file_id, wraps })
+        let mut entries = self.sign_with_wraps(file_id, &file_key, rng, |wraps| Payload::Grant { file_id, wraps })?;
+        if let Some(grant) = entries.last_mut().filter(|_| self.log.files.is_compacted(file_id)) {
+            *grant = self.preserve_entry(grant)?;
+        }
+        Ok(entries)
+    }
+
+    /// Republishes the compacted `Share` and `Grant` `entries` of `file_id` that the log lacks, unless the file is validly
+    /// retracted. An admin can then make it live again.
+    pub fn preserve_file(&self, file_id: FileId, entries: &[VerifiedEntry]) -> AuthorResult {
+        self.require_current()?;
+        let is_needed = self.log.files.is_compacted(file_id) && !self.log.is_validly_retracted(file_id);
+        let is_missing = |entry: &&VerifiedEntry| is_needed && !self.log.files.get_entries(file_id).contains(entry);
+        entries.iter().filter(is_missing).map(|entry| self.preserve_entry(entry)).collect()
+    }
+
+    fn preserve_entry(&self, entry: &VerifiedEntry) -> Result<VerifiedEntry, AuthorError> {
+        self.sign_payload(&Payload::Preserve(entry.as_bytes().to_vec()))
     }
 
     /// Retracts files of this member. For a file of another device, the retraction only hides the file until that
@@ -64,7 +81,13 @@ impl Author<'_> {
         let mut entries = Vec::new();
         for (device_id, ranges) in ranges_by_device {
             for chunk in ShareRanges::from_iter(ranges).as_slice().chunks(MAX_RETRACT_RANGES) {
-                let ranges = self.merge_retractions(device_id, chunk.iter().copied().collect());
+                let ranges: ShareRanges = chunk.iter().copied().collect();
+                // A removed device can sign a retraction that compacts this one and is then rejected.
+                if !self.log.is_current(device_id) {
+                    let retract = Retract { device_id, ranges: ranges.clone() };
+                    entries.push(self.sign_payload(&Payload::PersistentRetract(retract))?);
+                }
+                let ranges = self.merge_retractions(device_id, ranges);
                 entries.push(self.sign_payload(&Payload::Retract(Retract { device_id, ranges }))?);
             }
         }
@@ -74,18 +97,14 @@ impl Author<'_> {
     /// Adds to `ranges` as many whole permanent retractions for `device_id` as fit, so that the new entry supersedes
     /// them. Those with the same run IDs come first, because their ranges can coalesce.
     fn merge_retractions(&self, device_id: DeviceId, ranges: ShareRanges) -> ShareRanges {
+        let Some(retractions) = self.log.files.get_retractions(device_id) else { return ranges };
         let mut candidates: Vec<&Retraction> = if device_id == self.device_id() {
-            self.log.files.get_own_retractions(device_id).iter().collect()
+            retractions.own.iter().collect()
         } else {
             // A sibling's entry supersedes them only once it is finalized, so only one entry repeats each.
-            let voidable = self.log.files.get_voidable_retractions(device_id);
-            let is_repeated = |ranges| voidable.iter().any(|other| other.is_strict_superset(ranges));
-            self.log
-                .files
-                .get_finalized_retractions(device_id)
-                .iter()
-                .filter(|other| !is_repeated(&other.ranges))
-                .collect()
+            let is_repeated =
+                |ranges| retractions.voidable.retractions.iter().any(|other| other.is_strict_superset(ranges));
+            retractions.finalized.iter().filter(|other| !is_repeated(&other.ranges)).collect()
         };
         candidates.sort_by_cached_key(|retraction| {
             let has_run = |other: &ShareRange| ranges.as_slice().iter().any(|range| range.run_id == other.run_id);

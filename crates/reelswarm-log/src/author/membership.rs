@@ -1,19 +1,17 @@
-//! Signs `Genesis`, `Admit` and `Remove` entries.
+//! Signs `Genesis` and `Admit` entries.
 
 use std::collections::BTreeSet;
 
 use rand::CryptoRng;
-use reelswarm_crypto::{DeviceId, EpochKey, FileId, SigningKey};
+use reelswarm_crypto::{EpochKey, SigningKey};
 
 use super::wraps::wrap_to_device;
 use super::{Author, AuthorResult};
 use crate::entry::GENESIS_GROUP_ID;
 use crate::keyring::compute_commitment;
-use crate::limits::{MAX_FINALIZED_IDS, MAX_INHERITED_EPOCHS, MAX_INHERITED_FILES, MAX_SURVIVORS};
-use crate::payload::{
-    Admit, Epoch, Finalize, Genesis, Invitation, JoinRequest, Payload, RemovalTarget, Remove, Role, Wraps,
-};
-use crate::{AuthorError, EntryId, EntryKind, FileState, GroupId, Keyring, Log, TokenId, VerifiedEntry, sign_entry};
+use crate::limits::{MAX_INHERITED_EPOCHS, MAX_INHERITED_FILES};
+use crate::payload::{Admit, Epoch, Genesis, Invitation, JoinRequest, Payload, Role, Wraps};
+use crate::{AuthorError, GroupId, Keyring, Log, TokenId, VerifiedEntry, sign_entry};
 
 /// Returns the ID and the first entries of a new group, whose only device is an admin.
 pub fn create_group(
@@ -80,86 +78,6 @@ impl<'a> Author<'a> {
         Ok(entries)
     }
 
-    /// Removes `target` and keeps every entry of it that is valid in this log. Insert the result, then call
-    /// `rotate_epoch`. Shares exclude the target without that rotation too, at the cost of direct wraps.
-    pub fn remove_target(&self, target: RemovalTarget) -> AuthorResult {
-        let signing_key = self.select_admin_key(self.log.membership.requires_root(target))?;
-        let devices: BTreeSet<DeviceId> = (self.log.membership.iter_devices())
-            .filter(|(admission, _)| admission.is_covered_by(target))
-            .map(|(admission, _)| admission.device_id)
-            .collect();
-        if devices.is_empty() || self.log.membership.has_removal(target) {
-            return Err(AuthorError::UnknownTarget(target));
-        }
-
-        let mut survivors: Vec<&VerifiedEntry> = (self.log.entries.iter())
-            .filter(|entry| {
-                devices.contains(&entry.author()) && can_survive(entry) && self.log.membership.is_valid(entry)
-            })
-            .collect();
-        // If the list is split, admissions go in the first entry, so that inserting it removes no other device.
-        survivors.sort_unstable_by_key(|entry| (entry.kind(), entry.id()));
-        // A member's devices inherit only from each other, so removing the member needs no such list.
-        let mut revoked_epochs = Vec::new();
-        if let RemovalTarget::Device(device_id) = target
-            && let Some(admission) = self.log.membership.iter_admissions(device_id).next()
-            && let Some(Payload::Admit(admit)) = admission.entry.decode_payload()
-        {
-            revoked_epochs.extend(admit.inherited_epochs.iter().map(|(epoch_id, _)| *epoch_id));
-        }
-        let chunks = survivors.chunks(MAX_SURVIVORS).chain(survivors.is_empty().then_some(&[][..]));
-        chunks
-            .map(|chunk| {
-                let mut survivors: Vec<EntryId> = chunk.iter().map(|entry| entry.id()).collect();
-                survivors.sort_unstable();
-                let removal = Remove { target, survivors, revoked_epochs: revoked_epochs.clone() };
-                Ok(sign_entry(signing_key, self.log.group_id(), &Payload::Remove(removal))?)
-            })
-            .collect()
-    }
-
-    /// Makes the effective removals permanent, so that every log can drop the holdings of the removed devices, and their
-    /// shares that a sibling has validly retracted. Returns no entry without the group's root key.
-    pub fn finalize_removals(&self) -> AuthorResult {
-        let Ok(root_key) = self.select_admin_key(true) else { return Ok(Vec::new()) };
-        let Log { membership, files, .. } = self.log;
-        let (mut device_ids, mut entry_ids) = (Vec::new(), BTreeSet::new());
-        for device_id in
-            membership.iter_devices().filter(|(_, is_current)| !is_current).map(|(admission, _)| admission.device_id)
-        {
-            // A device that only has a void admission can become current again.
-            if membership.iter_removals(device_id).next().is_some() {
-                device_ids.extend((!self.log.is_finalized(device_id)).then_some(device_id));
-                let removals = membership.iter_removals(device_id).map(|(entry, _)| entry);
-                let removal_ids =
-                    removals.filter(|entry| entry.author() != root_key.device_id()).map(VerifiedEntry::id);
-                entry_ids.extend(removal_ids.filter(|entry_id| !membership.is_finalized(*entry_id)));
-                let entries = files.get_voidable_retractions(device_id).iter().map(|retraction| &retraction.entry);
-                entry_ids
-                    .extend(entries.filter(|entry| membership.is_valid_for(entry, device_id)).map(VerifiedEntry::id));
-            }
-        }
-        let (mut device_ids, mut entry_ids) = (device_ids.into_iter(), entry_ids.into_iter());
-        let payloads = std::iter::repeat_with(|| Finalize {
-            device_ids: device_ids.by_ref().take(MAX_FINALIZED_IDS).collect(),
-            entry_ids: entry_ids.by_ref().take(MAX_FINALIZED_IDS).collect(),
-        });
-        payloads
-            .take_while(|finalize| *finalize != Finalize::default())
-            .map(|finalize| Ok(sign_entry(root_key, self.log.group_id(), &Payload::Finalize(finalize))?))
-            .collect()
-    }
-
-    /// Makes a voided file live again, with a further removal of its device that names the share.
-    pub fn restore_share(&self, file_id: FileId) -> AuthorResult {
-        let target = RemovalTarget::Device(file_id.device());
-        let signing_key = self.select_admin_key(self.log.membership.requires_root(target))?;
-        self.require_state(file_id, FileState::Voided)?;
-        let survivors = Vec::from_iter(self.log.get_file(file_id).map(|file| file.entry_id));
-        let removal = Remove { target, survivors, revoked_epochs: Vec::new() };
-        Ok(vec![sign_entry(signing_key, self.log.group_id(), &Payload::Remove(removal))?])
-    }
-
     fn select_admission_key(&self, invitation: &Invitation) -> Result<&'a SigningKey, AuthorError> {
         invitation.validate()?;
         match invitation {
@@ -219,10 +137,4 @@ impl<'a> Author<'a> {
 
 fn has_direct_wraps(entry: &VerifiedEntry) -> bool {
     entry.decode_payload().and_then(Payload::into_file_wraps).is_some_and(|(_, wraps)| !wraps.devices.is_empty())
-}
-
-/// Whether being named by a removal changes the effect of `entry`, in this version or in the one that wrote it.
-fn can_survive(entry: &VerifiedEntry) -> bool {
-    use EntryKind::{Admit, Grant, Remove, Retract, Share, Unknown};
-    matches!(entry.kind(), Admit | Remove | Retract | Share | Grant | Unknown)
 }

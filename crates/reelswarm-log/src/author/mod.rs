@@ -7,6 +7,7 @@ mod files;
 mod invitations;
 mod membership;
 mod registers;
+mod removal;
 mod wraps;
 
 use reelswarm_crypto::{DeviceId, SigningKey};

@@ -65,7 +65,7 @@ fn sibling_retraction_hides_a_share_until_its_device_reissues_it() {
 }
 
 #[test]
-fn void_superset_does_not_compact_a_surviving_sibling_retraction() {
+fn unconfirmed_superset_does_not_compact_a_surviving_sibling_retraction() {
     let mut group = Group::new(4, 1);
     let sibling = group.add_sibling(1).unwrap();
     let file_ids = [group.share_file(1), group.share_file(1)];
@@ -75,8 +75,8 @@ fn void_superset_does_not_compact_a_surviving_sibling_retraction() {
     group.remove_device(ADMIN, sibling).unwrap();
     group.publish(sibling, |author, _| author.retract_files(&[file_ids[0], file_ids[1], own_id])).unwrap();
     let log = group.fold_history();
-    assert_eq!(file_ids.map(|file_id| log.get_file_state(file_id)), [FileState::Retracted, FileState::Live]);
-    assert!(log.is_permanently_retracted(own_id));
+    assert_eq!(file_ids.map(|file_id| log.get_file_state(file_id)), [FileState::Retracted, FileState::Withdrawn]);
+    assert_eq!((log.get_file_state(own_id), log.is_validly_retracted(own_id)), (FileState::Retracted, false));
 }
 
 #[test]

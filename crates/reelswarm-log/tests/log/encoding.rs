@@ -187,6 +187,22 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
     let mut entries: Vec<_> = [genesis, admit].into_iter().chain(entries).collect();
     let finalize = Finalize { device_ids: vec![device_id], entry_ids: vec![entries[EntryKind::Retract as usize].id()] };
     entries.push(sign_entry(&root_key, group_id, &Payload::Finalize(finalize)).unwrap());
+    let removal_id = entries[EntryKind::Remove as usize].id();
+    let retract = Retract { device_id, ranges: [number.into()].into_iter().collect() };
+    let payloads = [
+        Payload::Machine { version: 0, machine_id: MachineId::from_bytes([11; 32]) },
+        Payload::Invite(Invite {
+            name_digest: Digest::from_bytes([12; 32]),
+            version: 0,
+            token_id: token_id.unwrap(),
+            former_member_count: 0,
+        }),
+        Payload::ConfirmRetractions { removal_id, retract: retract.clone() },
+        Payload::Reject { removal_id },
+        Payload::Preserve(entries[EntryKind::Share as usize].as_bytes().to_vec()),
+        Payload::PersistentRetract(retract),
+    ];
+    entries.extend(payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap()));
     entries
 }
 

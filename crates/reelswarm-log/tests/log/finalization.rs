@@ -43,6 +43,8 @@ fn only_the_root_key_finalizes_and_only_a_retraction_of_the_sharer() {
     group.set_holding(1, file_id, SEEDED).unwrap();
     group.sync_all();
     group.remove_device(ADMIN, sibling).unwrap();
+    let target = RemovalTarget::Device(group.nodes[sibling].device_id);
+    group.publish(ADMIN, |author, _| author.reject_entries(target, &[])).unwrap();
     let retraction = Payload::Retract(Retract {
         device_id: file_id.device(),
         ranges: [file_id.share_number().into()].into_iter().collect(),
@@ -73,6 +75,7 @@ fn finalized_removal_outlives_a_concurrent_removal_of_its_author() {
     // A second holder of the root key has not seen that removal, and voids it.
     let (root_key, target) = (group.root_key.clone(), RemovalTarget::Member(group.get_member_id(second_admin)));
     group.publish(sharer, |author, _| author.with_root_key(&root_key).remove_target(target)).unwrap();
+    group.publish(sharer, |author, _| author.with_root_key(&root_key).reject_entries(target, &[])).unwrap();
     group.sync_node(sharer, second_admin);
     let node = &group.nodes[sharer];
     assert!(node.log.is_current(group.nodes[removed].device_id));

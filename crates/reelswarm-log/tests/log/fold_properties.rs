@@ -54,7 +54,7 @@ fn compacted_fold_equals_the_naive_fold_in_any_order() {
         let known_entries = group.history.iter().filter(|entry| log.get_device(entry.author()).is_some());
         dropped_kinds.extend(known_entries.filter(|entry| !log.contains_entry(entry.id())).map(VerifiedEntry::kind));
     }
-    assert_eq!(observed_states.len(), 7, "the histories miss a file state: {observed_states:?}");
+    assert_eq!(observed_states.len(), 8, "the histories miss a file state: {observed_states:?}");
     assert_eq!(dropped_kinds.len(), 7, "the histories miss a compaction rule: {dropped_kinds:?}");
 }
 

@@ -51,7 +51,7 @@ pub fn run_honest_step(group: &mut Group, index: usize) {
     let other = group.rng.random_range(0..group.nodes.len());
     let file_id = choose_file(group, index);
     let small_number: u8 = group.rng.random_range(0..4);
-    let error = match group.rng.random_range(0..32) {
+    let error = match group.rng.random_range(0..37) {
         0..=5 => return group.sync_node(index, other),
         6..=7 => {
             let entries: Vec<VerifiedEntry> = group.history.sample(&mut group.rng, 12).cloned().collect();
@@ -83,6 +83,17 @@ pub fn run_honest_step(group: &mut Group, index: usize) {
                 .max_by_key(|file| (file.description.name.clone(), file.file_id));
             group.publish(index, |author, _| author.restore_share(voided.map_or(file_id, |file| file.file_id))).err()
         }
+        31..=32 => group.preserve_file(index, file_id).err(),
+        33..=35 => {
+            let effects = group.nodes[index].log.list_unconfirmed_effects();
+            let Some(effect) = effects.choose(&mut group.rng) else { return };
+            let (target, admitted_id) = (RemovalTarget::Device(effect.author), group.nodes[other].device_id);
+            let decide = |author: Author, _: &mut _| match small_number {
+                0 => author.confirm_entries(target, &[admitted_id]),
+                _ => author.reject_entries(target, &[]),
+            };
+            group.publish(index, decide).err()
+        }
         _ => {
             let info = DeviceInfo { site: format!("site-{small_number}"), ..DeviceInfo::default() };
             group.publish(index, |author, _| author.set_device_info(info)).err()
@@ -94,11 +105,13 @@ pub fn run_honest_step(group: &mut Group, index: usize) {
 }
 
 /// Signs a well-formed entry with arbitrary contents on the node at `index`, which may be removed or never admitted.
-fn run_dishonest_step(group: &mut Group, index: usize) {
+pub fn run_dishonest_step(group: &mut Group, index: usize) {
     let other = group.rng.random_range(0..group.nodes.len());
     let file_id = choose_file(group, index);
     let member_id = group.get_member_id(other);
-    let payload = match group.rng.random_range(0..5) {
+    let removals = group.history.iter().filter(|entry| entry.kind() == EntryKind::Remove);
+    let removal_id = removals.choose(&mut group.rng).map(VerifiedEntry::id);
+    let payload = match group.rng.random_range(0..8) {
         0 => {
             let invitation = choose_invitation(group, index);
             let (joiner, request) = group.request_join(index, invitation);
@@ -107,7 +120,12 @@ fn run_dishonest_step(group: &mut Group, index: usize) {
         }
         1 => {
             let targets = [RemovalTarget::Device(group.nodes[other].device_id), RemovalTarget::Member(member_id)];
-            let survivors = group.history.iter().map(VerifiedEntry::id).filter(|_| group.rng.random_bool(0.5));
+            let survivors = group
+                .history
+                .iter()
+                .map(VerifiedEntry::id)
+                .chain([Remove::UNCONFIRMED_MARKER])
+                .filter(|_| group.rng.random_bool(0.5));
             let survivors = survivors.collect::<BTreeSet<_>>().into_iter().collect();
             Payload::Remove(Remove {
                 target: *targets.choose(&mut group.rng).unwrap(),
@@ -115,11 +133,21 @@ fn run_dishonest_step(group: &mut Group, index: usize) {
                 revoked_epochs: Vec::new(),
             })
         }
-        2 => {
+        2 | 5 => {
             let mut range = ShareRange::from(file_id.share_number());
             range.last += group.rng.random_range(0..2);
-            Payload::Retract(Retract { device_id: file_id.device(), ranges: [range].into_iter().collect() })
+            let retract = Retract { device_id: file_id.device(), ranges: [range].into_iter().collect() };
+            match (group.rng.random_range(0..4), removal_id) {
+                (0, Some(removal_id)) => Payload::ConfirmRetractions { removal_id, retract },
+                (1, _) => Payload::PersistentRetract(retract),
+                _ => Payload::Retract(retract),
+            }
         }
+        6 => Payload::Reject { removal_id: removal_id.unwrap_or(Remove::UNCONFIRMED_MARKER) },
+        7 => match group.list_preservable_entries(file_id).choose(&mut group.rng) {
+            Some(entry) => Payload::Preserve(entry.as_bytes().to_vec()),
+            None => return,
+        },
         3 => Payload::Grant { file_id, wraps: Wraps::default() },
         _ => {
             let files = vec![(FileRef::new(file_id), Holding::from(group.rng.random_range(1..4u8)))];

@@ -236,6 +236,8 @@ fn removed_admin_gains_nothing_from_admissions_removals_and_epochs() {
     group.publish_unchecked(removed_admin, Payload::Rekey(epoch.clone()));
     let replay = group.publish_unchecked(removed_admin, Payload::Admit(Admit { epoch, ..admit }));
 
+    let target = RemovalTarget::Device(group.nodes[removed_admin].device_id);
+    group.publish(ADMIN, |author, _| author.reject_entries(target, &[])).unwrap();
     group.sync_all();
     assert!(group.nodes[sharer].keyring.list_derivable_epochs(&group.nodes[sharer].log).contains(&replay.id()));
     assert_eq!(group.fold_history().current_device_count(), 3);

@@ -8,4 +8,5 @@ mod history;
 mod keys;
 mod membership;
 mod naive_fold;
+mod removal;
 mod support;

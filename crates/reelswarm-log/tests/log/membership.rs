@@ -2,7 +2,7 @@
 
 use reelswarm_log::*;
 
-use crate::support::{ADMIN, Group, PINNED, SEEDED, describe_file};
+use crate::support::{ADMIN, Group, describe_file};
 
 #[test]
 fn author_refuses_operations_without_authority() {
@@ -80,30 +80,6 @@ fn removal_of_an_admin_keeps_its_earlier_admissions_and_removals() {
 }
 
 #[test]
-fn share_missed_by_a_removal_stays_pinned_and_can_be_restored() {
-    let mut group = Group::new(6, 2);
-    let surviving_id = group.share_file(1);
-    group.set_holding(1, surviving_id, SEEDED).unwrap();
-    group.sync_all();
-    let missed_id = group.share_file(1);
-    group.set_holding(2, missed_id, PINNED).unwrap();
-    group.remove_member(ADMIN, 1).unwrap();
-    group.share_content(1, surviving_id, "cut.mov", 1).unwrap();
-
-    let log = group.fold_history();
-    assert_eq!((log.get_file_state(surviving_id), log.get_file_state(missed_id)), (FileState::Live, FileState::Voided));
-    assert_eq!(log.list_seeders(surviving_id), []);
-    assert_eq!(log.list_pinners(missed_id), [group.nodes[2].device_id]);
-
-    group.sync_all();
-    assert_eq!(group.publish(2, |author, _| author.restore_share(missed_id)), Err(AuthorError::NotAdmin));
-    group.publish(ADMIN, |author, _| author.restore_share(missed_id)).unwrap();
-    let log = group.fold_history();
-    assert_eq!(log.iter_files(|state| state == FileState::Live).count(), 2);
-    assert!(log.is_removed(group.nodes[1].device_id));
-}
-
-#[test]
 fn restored_root_key_admits_a_new_admin_after_the_only_one_is_lost() {
     let mut group = Group::new(7, 1);
     let (new_admin, request) = group.request_join(2, group.invite_member(Role::Admin));
@@ -165,7 +141,9 @@ fn removal_names_entries_of_a_later_version_as_survivors() {
     let entry = entry.unwrap();
     group.nodes[ADMIN].log.insert(entry.clone());
     let removal = group.remove_member(ADMIN, 1).unwrap()[0].decode_payload();
-    assert!(matches!(removal, Some(Payload::Remove(removal)) if removal.survivors == [entry.id()]));
+    assert!(
+        matches!(removal, Some(Payload::Remove(removal)) if removal.survivors == [Remove::UNCONFIRMED_MARKER, entry.id()])
+    );
 }
 
 #[test]

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_crypto::{DeviceId, FileId, ShareNumber};
 use reelswarm_log::*;
 
 use crate::support::{FileRow, Group, Index};
@@ -12,14 +12,28 @@ use crate::support::{FileRow, Group, Index};
 struct NaiveFold {
     root_id: DeviceId,
     entries: Vec<(EntryId, DeviceId, Payload)>,
+    /// The entries inside the `Preserve`s of known devices.
+    preserved_entries: Vec<(EntryId, DeviceId, Payload)>,
 }
 
 /// The member ID, member name and role of a device.
 type Identity = (MemberId, String, Role);
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Validity {
+    Void,
+    Unconfirmed,
+    Valid,
+}
+
 pub fn compute_expected_index(group: &Group, entries: &[VerifiedEntry]) -> Index {
-    let entries = entries.iter().map(|entry| (entry.id(), entry.author(), entry.decode_payload().unwrap())).collect();
-    let fold = NaiveFold { root_id: group.root_key.device_id(), entries };
+    let decode_entry = |entry: &VerifiedEntry| (entry.id(), entry.author(), entry.decode_payload().unwrap());
+    let entries = entries.iter().map(decode_entry).collect();
+    let mut fold = NaiveFold { root_id: group.root_key.device_id(), entries, preserved_entries: Vec::new() };
+    fold.preserved_entries = Vec::from_iter(fold.entries.iter().filter_map(|(_, author, payload)| {
+        let Payload::Preserve(encoding) = payload else { return None };
+        fold.get_identity(*author).map(|_| decode_entry(&verify_entry(encoding, group.group_id).unwrap()))
+    }));
     let mut devices = BTreeMap::new();
     for device_id in group.nodes.iter().map(|node| node.device_id).filter(|device_id| fold.is_current(*device_id)) {
         let (member_id, name, role) = fold.get_identity(device_id).unwrap();
@@ -28,6 +42,11 @@ pub fn compute_expected_index(group: &Group, entries: &[VerifiedEntry]) -> Index
     let device_ids: Vec<DeviceId> = devices.keys().copied().collect();
     let files = group.file_keys.keys().map(|&file_id| (file_id, fold.compute_row(file_id, &device_ids))).collect();
     Index { devices, files }
+}
+
+fn is_covered(retract: &Retract, number: ShareNumber) -> bool {
+    let mut ranges = retract.ranges.as_slice().iter().filter(|_| retract.device_id == number.device);
+    ranges.any(|range| range.run_id == number.run_id && (range.first..=range.last).contains(&number.counter))
 }
 
 impl NaiveFold {
@@ -62,7 +81,8 @@ impl NaiveFold {
         self.get_identity(device_id).map(|identity| identity.0)
     }
 
-    fn list_removals(&self, device_id: DeviceId) -> Vec<&Remove> {
+    /// Returns the removals of `device_id` that have `expected_validity`.
+    fn list_removals(&self, device_id: DeviceId, expected_validity: Validity) -> Vec<(EntryId, &Remove)> {
         let mut removals = Vec::new();
         for (entry_id, author, payload) in &self.entries {
             let Payload::Remove(removal) = payload else { continue };
@@ -72,28 +92,73 @@ impl NaiveFold {
                     (self.get_member_id(device_id) == Some(member_id), member_id.founder())
                 }
             };
-            let is_finalized = || self.is_finalized(|finalize| finalize.entry_ids.contains(entry_id));
-            let has_admin_authority = || {
-                self.is_admin(*author)
-                    && !self.is_admin(principal)
-                    && (self.is_valid(*entry_id, *author) || is_finalized())
-            };
-            if is_covered && (*author == self.root_id || has_admin_authority()) {
-                removals.push(removal);
+            if is_covered && (*author == self.root_id || (self.is_admin(*author) && !self.is_admin(principal))) {
+                let is_finalized = self.is_finalized(|finalize| finalize.entry_ids.contains(entry_id));
+                let validity = if is_finalized { Validity::Valid } else { self.get_validity(*entry_id, *author) };
+                removals.extend((validity == expected_validity).then_some((*entry_id, removal)));
             }
         }
         removals
     }
 
-    fn is_current(&self, device_id: DeviceId) -> bool {
+    /// Returns the valid entries of admins that cite a valid removal of `device_id`.
+    fn list_citations(&self, device_id: DeviceId) -> Vec<&Payload> {
+        let removals = self.list_removals(device_id, Validity::Valid);
+        let citations = self.entries.iter().filter(|&&(entry_id, author, ref payload)| {
+            let (Payload::Reject { removal_id } | Payload::ConfirmRetractions { removal_id, .. }) = payload else {
+                return false;
+            };
+            removals.iter().any(|(other_id, _)| other_id == removal_id)
+                && (author == self.root_id || (self.is_admin(author) && self.is_valid(entry_id, author)))
+        });
+        citations.map(|(_, _, payload)| payload).collect()
+    }
+
+    fn is_rejected(&self, device_id: DeviceId) -> bool {
+        self.list_citations(device_id).iter().any(|payload| matches!(payload, Payload::Reject { .. }))
+    }
+
+    /// Whether only unconfirmed removals can keep `device_id` from being current.
+    fn is_admitted(&self, device_id: DeviceId) -> bool {
         self.get_identity(device_id).is_some()
             && self.find_admission(device_id).is_some_and(|(entry_id, author, _)| self.is_valid(entry_id, author))
-            && self.list_removals(device_id).is_empty()
+            && self.list_removals(device_id, Validity::Valid).is_empty()
+    }
+
+    fn is_current(&self, device_id: DeviceId) -> bool {
+        self.is_admitted(device_id) && self.list_removals(device_id, Validity::Unconfirmed).is_empty()
     }
 
     fn is_valid(&self, entry_id: EntryId, author: DeviceId) -> bool {
-        let is_survivor = || self.list_removals(author).iter().any(|removal| removal.survivors.contains(&entry_id));
-        author == self.root_id || self.is_current(author) || (self.get_identity(author).is_some() && is_survivor())
+        let is_named = |(_, removal): (EntryId, &Remove)| removal.survivors.contains(&entry_id);
+        author == self.root_id
+            || (self.get_identity(author).is_some()
+                && self.list_removals(author, Validity::Valid).into_iter().any(is_named))
+            || (self.is_admitted(author) && self.list_removals(author, Validity::Unconfirmed).into_iter().all(is_named))
+    }
+
+    fn get_validity(&self, entry_id: EntryId, author: DeviceId) -> Validity {
+        if self.is_valid(entry_id, author) {
+            return Validity::Valid;
+        }
+        let has_marker = |(_, removal): (EntryId, &Remove)| removal.survivors.contains(&Remove::UNCONFIRMED_MARKER);
+        let is_unconfirmed = self.get_identity(author).is_some()
+            && (self.find_admission(author))
+                .is_some_and(|(id, inviter, _)| self.get_validity(id, inviter) != Validity::Void)
+            && self.list_removals(author, Validity::Valid).into_iter().all(has_marker)
+            && !self.is_rejected(author);
+        if is_unconfirmed { Validity::Unconfirmed } else { Validity::Void }
+    }
+
+    fn get_own_retraction_validity(&self, number: ShareNumber) -> Validity {
+        let is_confirmation = |payload: &Payload| matches!(payload, Payload::ConfirmRetractions { retract, .. } if is_covered(retract, number));
+        if self.is_current(number.device) || self.list_citations(number.device).into_iter().any(is_confirmation) {
+            Validity::Valid
+        } else if self.is_rejected(number.device) {
+            Validity::Void
+        } else {
+            Validity::Unconfirmed
+        }
     }
 
     fn get_device_info(&self, device_id: DeviceId) -> Option<DeviceInfo> {
@@ -127,44 +192,56 @@ impl NaiveFold {
 
     fn compute_row(&self, file_id: FileId, current_devices: &[DeviceId]) -> FileRow {
         let number = file_id.share_number();
-        let is_sharer = |entry_id, author| {
-            self.is_valid(entry_id, author) && self.get_member_id(author) == self.get_member_id(number.device)
+        let get_sharer_validity = |entry_id, author| {
+            let is_sharer = self.get_member_id(author) == self.get_member_id(number.device);
+            if is_sharer { self.get_validity(entry_id, author) } else { Validity::Void }
         };
-        let (mut is_retracted, mut has_share, mut has_offer, mut has_abandon) = (false, false, false, false);
-        let mut valid_shares = BTreeMap::new();
-        let mut grant_ids = Vec::new();
+        let has_own_retraction = self.entries.iter().any(|(_, author, payload)| {
+            *author == number.device && matches!(payload, Payload::Retract(retract) if is_covered(retract, number))
+        });
+        let mut retraction = if has_own_retraction { self.get_own_retraction_validity(number) } else { Validity::Void };
         for &(entry_id, author, ref payload) in &self.entries {
-            match payload {
-                Payload::Retract(retract) if retract.device_id == number.device => {
-                    let is_covered = (retract.ranges.as_slice().iter()).any(|range| {
-                        range.run_id == number.run_id && (range.first..=range.last).contains(&number.counter)
-                    });
-                    let is_finalized = || {
-                        self.is_finalized(|finalize| finalize.entry_ids.contains(&entry_id))
-                            && self.get_member_id(author) == self.get_member_id(number.device)
-                    };
-                    is_retracted |=
-                        is_covered && (author == number.device || is_sharer(entry_id, author) || is_finalized());
+            let is_finalized = || {
+                self.is_finalized(|finalize| finalize.entry_ids.contains(&entry_id))
+                    && self.get_member_id(author) == self.get_member_id(number.device)
+            };
+            retraction = retraction.max(match (payload, has_own_retraction) {
+                (Payload::Retract(retract), false) if is_covered(retract, number) && is_finalized() => Validity::Valid,
+                (Payload::Retract(retract), false) | (Payload::PersistentRetract(retract), true)
+                    if is_covered(retract, number) =>
+                {
+                    get_sharer_validity(entry_id, author)
                 }
+                _ => Validity::Void,
+            });
+        }
+        let (mut has_offer, mut has_abandon, mut grant_ids) = (false, false, Vec::new());
+        let mut shares = BTreeMap::<Validity, BTreeMap<_, _>>::new();
+        for &(entry_id, author, ref payload) in if has_own_retraction { &self.preserved_entries } else { &self.entries }
+        {
+            match payload {
                 _ if payload.file_id() != Some(file_id) => {}
                 Payload::Share { description, manifest, .. } => {
-                    has_share = true;
-                    if self.is_valid(entry_id, author) {
-                        valid_shares.insert(entry_id, (description.size_bytes, description.kind, manifest));
-                    }
+                    let content = (description.size_bytes, description.kind, manifest);
+                    shares.entry(self.get_validity(entry_id, author)).or_default().insert(entry_id, content);
                 }
                 Payload::Offer { .. } => has_offer = true,
                 Payload::Abandon { .. } => has_abandon = true,
-                Payload::Grant { .. } if is_sharer(entry_id, author) => grant_ids.push(entry_id),
+                Payload::Grant { .. } if get_sharer_validity(entry_id, author) != Validity::Void => {
+                    grant_ids.push(entry_id)
+                }
                 _ => {}
             }
         }
-        let state = match valid_shares.values().next() {
+        let (share_validity, best_shares) = shares.pop_last().unwrap_or((Validity::Void, BTreeMap::new()));
+        let state = match best_shares.values().next() {
             _ if self.get_identity(number.device).is_none() => FileState::Unknown,
-            _ if is_retracted => FileState::Retracted,
-            Some(content) if valid_shares.values().all(|other| other == content) => FileState::Live,
+            Some(_) if retraction == Validity::Unconfirmed => FileState::Withdrawn,
+            _ if retraction != Validity::Void => FileState::Retracted,
+            Some(_) if share_validity == Validity::Void => FileState::Voided,
+            Some(content) if best_shares.values().all(|other| other == content) => FileState::Live,
             Some(_) => FileState::Conflicted,
-            None if has_share => FileState::Voided,
+            None if has_own_retraction => FileState::Retracted,
             None if has_abandon || (has_offer && !self.is_current(number.device)) => FileState::Abandoned,
             None if has_offer => FileState::Offered,
             None => FileState::Unknown,
@@ -173,7 +250,7 @@ impl NaiveFold {
             current_devices.iter().map(|&device_id| (device_id, self.get_holding(device_id, FileRef::new(file_id))));
         FileRow {
             state,
-            share_id: valid_shares.into_keys().next().filter(|_| state.is_listed()),
+            share_id: best_shares.into_keys().next().filter(|_| state.is_listed()),
             grant_ids: grant_ids.into_iter().filter(|_| state.is_listed()).collect(),
             holders: holders.filter(|(_, holding)| *holding != Holding::default()).collect(),
         }

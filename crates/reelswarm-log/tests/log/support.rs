@@ -189,6 +189,17 @@ impl Group {
         self.publish(index, |author, _| author.retract_files(&[file_id]))
     }
 
+    /// Acts as a holder that has retained every `Share` and `Grant` of `file_id`.
+    pub fn preserve_file(&mut self, index: usize, file_id: FileId) -> AuthorResult {
+        let entries = self.list_preservable_entries(file_id);
+        self.publish(index, |author, _| author.preserve_file(file_id, &entries))
+    }
+
+    pub fn list_preservable_entries(&self, file_id: FileId) -> Vec<VerifiedEntry> {
+        let entries = self.history.iter().filter(|entry| entry.file_id() == Some(file_id));
+        entries.filter(|entry| entry.kind() >= EntryKind::Share).cloned().collect()
+    }
+
     pub fn set_holding(&mut self, index: usize, file_id: FileId, holding: Holding) -> AuthorResult {
         self.publish(index, |author, _| author.update_holdings([(file_id, holding)]))
     }

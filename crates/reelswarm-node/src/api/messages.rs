@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::AuditRecord;
 use crate::automation::RuleStatus;
-use crate::control::{FileSummary, Invitee, MemberSummary, SeederSummary, UnsavedShare};
+use crate::control::{EffectSummary, FileSummary, Invitee, MemberSummary, SeederSummary, UnsavedShare};
 use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
 pub use crate::local_path::LocalPath;
@@ -258,11 +258,17 @@ pub struct CreateInvitation {
 }
 
 /// Removes `device` if it is present, and otherwise every device of `member`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RemoveMember {
     pub member: Option<String>,
     pub device: Option<String>,
+    /// ID prefixes of devices that `device` has admitted, and that stay in the group.
+    #[serde(default)]
+    pub kept_devices: Vec<String>,
+    /// Keeps every device that `device` has admitted.
+    #[serde(default)]
+    pub should_keep_admitted: bool,
     /// Removes a member even if its devices hold every copy of a file.
     #[serde(default)]
     pub is_forced: bool,
@@ -270,9 +276,39 @@ pub struct RemoveMember {
     pub root_key_path: Option<LocalPath>,
 }
 
+/// Asks what the removal would include, and changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct RemovalReply {
-    pub warnings: Vec<String>,
+pub struct PreviewRemoval(pub RemoveMember);
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListUnconfirmed {}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct EffectList {
+    pub effects: Vec<EffectSummary>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConfirmEntries {
+    pub member: Option<String>,
+    pub device: Option<String>,
+    /// ID prefixes of the devices whose admissions are confirmed too.
+    #[serde(default)]
+    pub admitted: Vec<String>,
+    pub root_key_path: Option<LocalPath>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RejectEntries {
+    pub member: Option<String>,
+    pub device: Option<String>,
+    /// Names or ID prefixes of the suspended members and devices that stay removed.
+    #[serde(default)]
+    pub kept: Vec<String>,
+    pub root_key_path: Option<LocalPath>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

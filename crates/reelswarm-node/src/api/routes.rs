@@ -16,8 +16,8 @@ use super::handlers::{automation, diagnosis, fetching, membership, queries, repo
 use super::messages::*;
 use crate::automation::{RuleStatus, Subscription, Watch};
 use crate::control::{
-    AtRiskFile, DrainStatus, FileSummary, Freshness, Invitation, NodeState, NodeStatus, RecoverableFile, ScrubReport,
-    ShareStatus,
+    AtRiskFile, DrainStatus, FileSummary, Freshness, Invitation, NodeState, NodeStatus, RecoverableFile, RemovalPlan,
+    ScrubReport, ShareStatus,
 };
 use crate::error::{ErrorKind, NodeError};
 use crate::jobs::Job;
@@ -113,7 +113,11 @@ define_routes! {
     POST "/v1/recover"       RecoverFile      => FetchedFile,               storage::recover_file;
     GET  "/v1/members"       ListMembers      => MemberList,                membership::list_members;
     POST "/v1/invite"        CreateInvitation => Invitation,                membership::create_invitation, BestEffort;
-    POST "/v1/remove"        RemoveMember     => Change<RemovalReply>,      membership::remove_member, BestEffort;
+    POST "/v1/remove"        RemoveMember     => Change<RemovalPlan>,       membership::remove_member, BestEffort;
+    POST "/v1/remove/preview" PreviewRemoval  => RemovalPlan,               membership::preview_removal, BestEffort;
+    GET  "/v1/unconfirmed"   ListUnconfirmed  => EffectList,                membership::list_unconfirmed;
+    POST "/v1/confirm"       ConfirmEntries   => Change<EffectList>,        membership::confirm_entries, BestEffort;
+    POST "/v1/reject"        RejectEntries    => Change<EffectList>,        membership::reject_entries, BestEffort;
     GET  "/v1/voided"        ListVoidedFiles  => FileList<FileSummary>,     membership::list_voided_files;
     POST "/v1/restore"       RestoreFile      => Change<FileReference>,     membership::restore_file, BestEffort;
     POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page, Local;

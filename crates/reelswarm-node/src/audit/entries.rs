@@ -1,7 +1,7 @@
 //! Derives audit records from log entries. An entry whose author never had the right to sign it gives no record.
 
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileState, Log, LogChange, Payload, RemovalTarget, Role, VerifiedEntry};
+use reelswarm_log::{Log, LogChange, Payload, RemovalTarget, Role, VerifiedEntry};
 
 use super::{AuditAction, AuditRecord};
 
@@ -38,7 +38,7 @@ pub(super) fn describe_change(log: &Log, change: &LogChange, recorded_at: u64) -
                     if file_id.device() == retract.device_id
                         && retract.ranges.contains_range(file_id.share_number().into())
                         && is_from_sharer(log, entry, file_id)
-                        && log.get_file_state(file_id) == FileState::Retracted
+                        && log.get_file_state(file_id).is_retracted()
                     {
                         let file = (file_id, find_name(log, change, file_id));
                         add_record(AuditAction::Retract, Some(file), String::new());
@@ -51,11 +51,14 @@ pub(super) fn describe_change(log: &Log, change: &LogChange, recorded_at: u64) -
                 }
             }
             Some(Payload::Remove(removal)) if may_remove(log, entry.author()) => {
-                let detail = match removal.target {
-                    RemovalTarget::Device(device_id) => describe_device(log, device_id),
-                    RemovalTarget::Member(id) => log.get_member_name(id).map(|name| format!("member {name} ({id})")),
+                add_record(AuditAction::Remove, None, describe_target(log, removal.target));
+            }
+            Some(Payload::Reject { removal_id }) if may_remove(log, entry.author()) => {
+                let detail = match log.get_entry(removal_id).and_then(VerifiedEntry::decode_payload) {
+                    Some(Payload::Remove(removal)) => describe_target(log, removal.target),
+                    _ => format!("the target of removal {removal_id}"),
                 };
-                add_record(AuditAction::Remove, None, detail.unwrap_or_else(|| removal.target.to_string()));
+                add_record(AuditAction::Reject, None, detail);
             }
             _ => {}
         }
@@ -69,6 +72,14 @@ fn is_from_sharer(log: &Log, entry: &VerifiedEntry, file_id: FileId) -> bool {
 
 fn may_remove(log: &Log, author: DeviceId) -> bool {
     log.root_id() == Some(author) || log.get_device(author).is_some_and(|device| device.role == Role::Admin)
+}
+
+fn describe_target(log: &Log, target: RemovalTarget) -> String {
+    let description = match target {
+        RemovalTarget::Device(device_id) => describe_device(log, device_id),
+        RemovalTarget::Member(id) => log.get_member_name(id).map(|name| format!("member {name} ({id})")),
+    };
+    description.unwrap_or_else(|| target.to_string())
 }
 
 fn describe_device(log: &Log, device_id: DeviceId) -> Option<String> {

@@ -32,6 +32,7 @@ pub enum AuditAction {
     Invite,
     Admit,
     Remove,
+    Reject,
     /// Events were lost, because the disk was full or too slow.
     Gap,
 }

@@ -21,6 +21,7 @@ mod member_names;
 mod membership;
 mod readiness;
 mod reinstatement;
+mod removal;
 mod removal_check;
 mod root_key;
 mod selector;
@@ -29,6 +30,7 @@ mod storage;
 mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
+mod unconfirmed;
 mod unsaved_shares;
 mod views;
 
@@ -57,8 +59,10 @@ pub(crate) use self::maintenance::{start_maintenance, update_contacts};
 pub use self::readiness::Freshness;
 use self::readiness::get_node_state;
 pub(crate) use self::reinstatement::run_reinstatement_polls;
+pub use self::removal::{KeptDevices, RemovalPlan, TargetSelector, execute_removal, plan_removal};
 pub use self::startup::load_device;
 pub use self::storage::CopyLease;
+pub use self::unconfirmed::{Decision, EffectKind, EffectSummary, decide_effects, list_unconfirmed_effects};
 use self::unsaved_shares::FailedShareTable;
 pub use self::unsaved_shares::UnsavedShare;
 pub use self::views::*;

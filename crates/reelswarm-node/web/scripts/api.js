@@ -38,7 +38,11 @@ export function postJson(route, body) {
 
 async function sendRequest(route, options, isOffline) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
-  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", "Reelswarm-Offline": isOffline };
+  const headers = {
+    Authorization: `Bearer ${token}`,
+    "Content-Type": "application/json",
+    "Reelswarm-Offline": isOffline,
+  };
   const response = await fetch(`/v1/${route}`, { ...options, headers }).catch(() => {
     const message = "the daemon does not answer; start it, then run `reelswarm ui` to open this page again";
     throw new ApiError({ kind: "daemon_not_running", message });

@@ -85,7 +85,11 @@ function recordStatus(status, timeMs) {
   setDeviceState(status.state);
   const hasChanged = (field) => status[field] !== lastIndexRefresh[field];
   const isDue = timeMs - lastIndexRefresh.timeMs >= MIN_INDEX_REFRESH_INTERVAL_MS;
-  if (state.error || ["state", "file_count", "device_count"].some(hasChanged) || (isDue && hasChanged("index_digest"))) {
+  if (
+    state.error ||
+    ["state", "file_count", "device_count"].some(hasChanged) ||
+    (isDue && hasChanged("index_digest"))
+  ) {
     lastIndexRefresh = { ...status, timeMs };
     state.indexVersion += 1;
   }

@@ -80,3 +80,7 @@ export function createCardRows(items, renderItem) {
   const footer = omittedCount > 0 && createElement("p.card-row.muted", {}, `${omittedCount} more not shown`);
   return [items.slice(0, MAX_CARD_ROW_COUNT).map(renderItem), footer];
 }
+
+export function createRootKeyInput() {
+  return createInput({ placeholder: "Absolute path, unless this device stores the key" });
+}

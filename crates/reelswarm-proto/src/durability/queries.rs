@@ -119,7 +119,7 @@ impl Durability {
         let retention = self.copies.get_copy(file_id)?.retention()?;
         // A sibling's retraction leaves the entries in the log.
         let mut entries = context.log.list_file_entries(file_id);
-        entries.extend(retention.entries.iter().filter_map(|bytes| VerifiedEntry::from_trusted_bytes(bytes).ok()));
+        entries.extend(self.copies.iter_retained_entries(file_id));
         let (description, manifest) = entries.iter().find(|entry| entry.kind() == EntryKind::Share)?.describe_file()?;
         let manifest = manifest?;
         let file = RecoverableFile {

@@ -56,10 +56,22 @@ pub enum Command {
     },
     /// `root_key` is required to remove an admin.
     Remove {
-        target: RemovalTarget,
+        targets: Vec<RemovalTarget>,
         root_key: Option<Arc<SigningKey>>,
     },
-    /// Restores a share that a removal voided.
+    /// Makes the unconfirmed entries of the removed `target` valid, and of its admissions those of `admitted_ids`.
+    Confirm {
+        target: RemovalTarget,
+        admitted_ids: Vec<DeviceId>,
+        root_key: Option<Arc<SigningKey>>,
+    },
+    /// Voids the unconfirmed entries of the removed `target`, but keeps `kept_targets` removed.
+    Reject {
+        target: RemovalTarget,
+        kept_targets: Vec<RemovalTarget>,
+        root_key: Option<Arc<SigningKey>>,
+    },
+    /// Makes a voided share live again.
     RestoreShare {
         file_id: FileId,
         root_key: Option<Arc<SigningKey>>,

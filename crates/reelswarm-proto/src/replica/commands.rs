@@ -3,7 +3,7 @@
 //! Each write carries at most one command, so every command is checked against a log that has its predecessors.
 
 use reelswarm_crypto::{FileId, FileKey, MAX_FILE_BYTES, SigningKey};
-use reelswarm_log::{Author, AuthorError, FileDescription, FileState, Manifest, VerifiedEntry};
+use reelswarm_log::{Author, AuthorError, FileDescription, FileState, Manifest, RemovalTarget, VerifiedEntry};
 
 use super::{Action, Command, CommandId, CommandOutput, MAX_COPY_COUNT, MIN_COPY_COUNT, Replica, ReplicaError};
 use crate::durability::SeedIntent;
@@ -25,6 +25,15 @@ fn attach_root_key<'a>(author: Author<'a>, root_key: Option<&'a SigningKey>) -> 
 }
 
 impl Replica {
+    /// Checks that this device may submit a [`Command::Remove`] of `target`.
+    pub fn check_removal_authority(
+        &self,
+        target: RemovalTarget,
+        root_key: Option<&SigningKey>,
+    ) -> Result<(), AuthorError> {
+        attach_root_key(self.core.get_author(), root_key).check_removal(target)
+    }
+
     pub(super) fn enqueue_command(&mut self, command_id: CommandId, command: Command) {
         if matches!(command, Command::ReserveSpace { .. } | Command::CollectGarbage) {
             let result = self.execute_command(command).map(|(output, _)| output);
@@ -93,10 +102,17 @@ impl Replica {
             Command::Admit { request, .. } if log.is_current(request.device_id) => Vec::new(),
             Command::Admit { request, token_id, root_key } => attach_root_key(author, root_key.as_deref())
                 .admit_device_with_token(request, token_id, &mut self.rng)?,
-            Command::Remove { target, root_key } => {
+            Command::Remove { targets, root_key } => {
                 let author = attach_root_key(author, root_key.as_deref());
                 // Only removals leave entries to finalize, so doing it for the earlier ones at each bounds them.
-                [author.remove_target(target)?, author.finalize_removals()?].concat()
+                let results = targets.into_iter().map(|target| author.remove_target(target));
+                results.chain([author.finalize_removals()]).collect::<Result<Vec<_>, _>>()?.concat()
+            }
+            Command::Confirm { target, admitted_ids, root_key } => {
+                attach_root_key(author, root_key.as_deref()).confirm_entries(target, &admitted_ids)?
+            }
+            Command::Reject { target, kept_targets, root_key } => {
+                attach_root_key(author, root_key.as_deref()).reject_entries(target, &kept_targets)?
             }
             Command::RestoreShare { file_id, root_key } => {
                 attach_root_key(author, root_key.as_deref()).restore_share(file_id)?

@@ -1,6 +1,6 @@
-//! Entries that a device authors without a command: rekeys, reissued retractions and abandoned offers.
+//! Entries that a device authors without a command: rekeys, reissued retractions, abandoned offers and preserved shares.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -17,10 +17,19 @@ use crate::sync::SyncState;
 const REKEY_INTERVAL: Duration = Duration::from_secs(5);
 /// Leaves the writes in between to commands, which have to fail promptly on a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Reissuing a sibling's retraction makes it valid for good, so it waits for a removal of that sibling to arrive.
+const MAX_REISSUE_DELAY: Duration = Duration::from_hours(24);
+/// A removal can arrive before the entry that confirms its target's retractions, and a `Preserve` is never compacted.
+const PRESERVATION_DELAY: Duration = Duration::from_secs(3);
 
 pub(super) struct Maintenance {
     /// Files of this device that may need a `Retract` or an `Abandon`.
     unreviewed_files: BTreeSet<FileId>,
+    /// Files that a sibling has retracted, in ascending order of the time at which this device reissues that.
+    reissues: VecDeque<(Duration, FileId)>,
+    reissue_delay: Duration,
+    /// When to look for pinned files whose retraction is not valid.
+    preservation_time: Option<Duration>,
     rekey_time: Option<Duration>,
     /// This device authored the removal. Others skip the rekey if clean epochs already cover every device.
     is_rekey_required: bool,
@@ -28,9 +37,16 @@ pub(super) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn new(core: &Core) -> Self {
-        let unreviewed_files = core.log.list_device_files(core.device_id).into_iter().collect();
-        Self { unreviewed_files, rekey_time: None, is_rekey_required: false, retry_time: Duration::ZERO }
+    pub fn new(core: &Core, grace_period: Duration) -> Self {
+        Self {
+            unreviewed_files: BTreeSet::from_iter(core.log.list_device_files(core.device_id)),
+            reissues: VecDeque::new(),
+            reissue_delay: MAX_REISSUE_DELAY.min(grace_period / 2),
+            preservation_time: Some(core.now + PRESERVATION_DELAY),
+            rekey_time: None,
+            is_rekey_required: false,
+            retry_time: Duration::ZERO,
+        }
     }
 
     pub fn handle_log_change(&mut self, change: &LogChange, is_local: bool, core: &Core, rng: &mut StdRng) {
@@ -38,6 +54,11 @@ impl Maintenance {
             file_id.device() == core.device_id && core.log.get_file_state(**file_id) != FileState::Live
         };
         self.unreviewed_files.extend(change.changed_files.iter().filter(|file_id| !is_local && needs_review(file_id)));
+        let is_late_retraction =
+            |entry: &VerifiedEntry| entry.kind() == EntryKind::Retract && !core.log.is_current(entry.author());
+        if change.is_validity_changed || change.added.iter().any(is_late_retraction) {
+            self.preservation_time = Some(core.now + PRESERVATION_DELAY);
+        }
         if change.is_validity_changed {
             let rank = rng.random_range(1.0..=core.log.current_device_count().max(2) as f64);
             self.is_rekey_required |= is_local;
@@ -48,16 +69,20 @@ impl Maintenance {
 
     pub fn handle_write_failure(&mut self, lost_entries: &[VerifiedEntry], core: &Core) {
         let is_rekey_lost = lost_entries.iter().any(|entry| entry.kind() == EntryKind::Rekey);
-        let rekey_time = is_rekey_lost.then_some(core.now).or(self.rekey_time);
-        *self = Self { rekey_time, retry_time: core.now + RETRY_DELAY, ..Self::new(core) };
+        self.rekey_time = is_rekey_lost.then_some(core.now).or(self.rekey_time);
+        self.unreviewed_files.extend(core.log.list_device_files(core.device_id));
+        self.reissues.clear();
+        self.preservation_time.get_or_insert(core.now);
+        self.retry_time = core.now + RETRY_DELAY;
     }
 
     /// Waits for reconciliation: the log may lack the `Share` of an offer, or a removal that voids a retraction.
     pub fn is_due(&self, core: &Core) -> bool {
+        let deadlines = [self.rekey_time, self.preservation_time, self.reissues.front().map(|(time, _)| *time)];
         core.synchronizer.get_state() == SyncState::Ready
             && !core.synchronizer.is_resuming()
             && core.now >= self.retry_time
-            && (!self.unreviewed_files.is_empty() || self.rekey_time.is_some_and(|time| core.now >= time))
+            && (!self.unreviewed_files.is_empty() || deadlines.into_iter().flatten().any(|time| core.now >= time))
     }
 
     /// Authoring fails only for a removed device, which has nothing to maintain.
@@ -72,10 +97,15 @@ impl Maintenance {
         {
             entries.extend(author.rotate_epoch(rng).unwrap_or_default());
         }
-        let mut retracted_ids = Vec::new();
+        if self.preservation_time.take_if(|time| core.now >= *time).is_some() {
+            for file_id in durability.copies().iter_file_ids() {
+                let retained_entries = Vec::from_iter(durability.copies().iter_retained_entries(file_id));
+                entries.extend(author.preserve_file(file_id, &retained_entries).unwrap_or_default());
+            }
+        }
         for file_id in std::mem::take(&mut self.unreviewed_files) {
             match log.get_file_state(file_id) {
-                FileState::Retracted => retracted_ids.push(file_id),
+                FileState::Retracted => self.reissues.push_back((core.now + self.reissue_delay, file_id)),
                 // Not a `Retract`: this disk may be a backup from the middle of a seal that was completed and saved.
                 FileState::Offered if !durability.is_sealing(file_id, FileState::Offered) => {
                     entries.extend(author.abandon_offer(file_id).unwrap_or_default());
@@ -83,6 +113,9 @@ impl Maintenance {
                 _ => {}
             }
         }
+        let due_count = self.reissues.partition_point(|(time, _)| core.now >= *time);
+        let due_ids = self.reissues.drain(..due_count).map(|(_, file_id)| file_id);
+        let retracted_ids: Vec<_> = due_ids.filter(|&file_id| log.is_validly_retracted(file_id)).collect();
         entries.extend(author.retract_files(&retracted_ids).unwrap_or_default());
         entries
     }

@@ -100,6 +100,7 @@ impl Replica {
     ) -> Result<Self, ReplicaError> {
         let (device_id, run_id) = (identity.signing_key.device_id(), rng.random());
         let registers = RegisterPublisher::new(settings.machine_id);
+        let grace_period = settings.grace_period;
         let durability = Durability::new(device_id, run_id, settings, &stored, StdRng::from_rng(&mut rng), now)?;
         let mut synchronizer = Synchronizer::new(device_id, StdRng::from_rng(&mut rng), now);
         for entry in stored.log.iter_entries() {
@@ -118,7 +119,7 @@ impl Replica {
             sync_time: now,
         };
         let mut replica = Self {
-            maintenance: Maintenance::new(&core),
+            maintenance: Maintenance::new(&core, grace_period),
             core,
             rng,
             next_share_number: ShareNumber { device: device_id, run_id, counter: 0 },

@@ -75,10 +75,16 @@ impl From<&VerifiedEntry> for EntrySummary {
             | EntryKind::Invite
             | EntryKind::DeviceInfo
             | EntryKind::Machine
+            | EntryKind::ConfirmRetractions
+            | EntryKind::Reject
             | EntryKind::Finalize => EntryClass::Membership,
-            EntryKind::Offer | EntryKind::Abandon | EntryKind::Share | EntryKind::Grant | EntryKind::Retract => {
-                EntryClass::Urgent
-            }
+            EntryKind::Offer
+            | EntryKind::Abandon
+            | EntryKind::Share
+            | EntryKind::Grant
+            | EntryKind::Retract
+            | EntryKind::Preserve
+            | EntryKind::PersistentRetract => EntryClass::Urgent,
             EntryKind::Holdings | EntryKind::Unknown => EntryClass::Background,
         };
         Self { entry_id: entry.id(), author: entry.author(), class, size_bytes: entry.as_bytes().len() }

@@ -112,23 +112,9 @@ fn removal_disconnects_the_device_and_is_followed_by_one_rekey() {
 }
 
 #[test]
-fn share_that_a_removal_missed_stays_pinned_and_can_be_restored() {
-    let mut cluster = Cluster::new("abcd", 7);
-    cluster.nodes[0].partition = 1;
-    let (file_id, replica) = cluster.save_file(1);
-    cluster.stop_node(1);
-    cluster.remove_device(1);
-    cluster.nodes[0].partition = 0;
-    cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Voided));
-    cluster.run_command(replica, Command::CollectGarbage).unwrap();
-    assert!(cluster.get_replica(replica).may_serve(file_id));
-    cluster.run_command(0, Command::RestoreShare { file_id, root_key: None }).unwrap();
-    cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 2);
-}
-
-#[test]
 fn sharing_device_reissues_the_retraction_of_its_sibling() {
     let mut cluster = Cluster::new("abc", 8);
+    cluster.reconfigure_nodes([0], |node| node.settings.grace_period = Duration::from_mins(1));
     let (file_id, replica) = cluster.save_file(0);
     let sibling = cluster.add_sibling(0, "a");
     cluster.wait_until_converged();
@@ -138,6 +124,8 @@ fn sharing_device_reissues_the_retraction_of_its_sibling() {
     cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Retracted));
     assert!(!cluster.get_replica(replica).log().is_permanently_retracted(file_id));
     cluster.start_node(0);
+    cluster.advance_clock(Duration::from_secs(20));
+    assert!(!cluster.get_replica(replica).log().is_permanently_retracted(file_id));
     cluster.wait_until(|cluster| cluster.get_replica(replica).log().is_permanently_retracted(file_id));
     assert!(cluster.get_replica(replica).get_recovery(file_id).is_ok());
 }

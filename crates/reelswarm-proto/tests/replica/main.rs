@@ -8,6 +8,7 @@ mod handover;
 mod log;
 mod node;
 mod rebalancing;
+mod removal;
 mod repair;
 mod saving;
 mod space;

@@ -96,7 +96,7 @@ impl World {
             match log.get_file_state(file_id) {
                 FileState::Live => self.check_live_file(file_id, file, &machines)?,
                 FileState::Offered => return Err(format!("the offer of {file_id} is neither completed nor withdrawn")),
-                FileState::Retracted | FileState::Voided => {}
+                FileState::Retracted | FileState::Voided | FileState::Withdrawn => {}
                 state => {
                     let has_stored_entry = machines.iter().any(|(index, _)| file.entry_machines.contains(index));
                     require!(!(file.is_saved && has_stored_entry), "P3: saved file {file_id} is {state}");

@@ -37,7 +37,7 @@ pub(super) struct FileRecord {
     pub key_recipients: BTreeSet<DeviceId>,
     /// The devices that were current in the sharer's view for the whole of `FinishShare`.
     pub required_readers: BTreeSet<DeviceId>,
-    /// The IDs of the processes that have seen a permanent retraction.
+    /// The IDs of the processes that have seen a retraction.
     retracting_processes: BTreeSet<u64>,
 }
 
@@ -86,16 +86,17 @@ impl FileRecord {
         let state = log.get_file_state(file_id);
         require!(state != FileState::Conflicted, "P2: {file_id} is conflicted, but its sharer signed one share");
         require!(
-            state != FileState::Retracted || self.is_retraction_requested,
+            !state.is_retracted() || self.is_retraction_requested,
             "P2: {file_id} is retracted, but not by its sharer"
         );
-        if log.is_permanently_retracted(file_id) {
+        if state.is_retracted() {
             self.retracting_processes.insert(process_id);
         }
         require!(
-            state == FileState::Retracted || !self.retracting_processes.contains(&process_id),
-            "I2: {file_id} is {state} after a permanent retraction"
+            state.is_retracted() || !self.retracting_processes.contains(&process_id) || has_rejection(log),
+            "I13: {file_id} is {state} after its retraction"
         );
+        require!(state != FileState::Voided || has_rejection(log), "I13: {file_id} is voided without a rejection");
         if let Some(file) = log.get_file(file_id) {
             let has_true_manifest = file.manifest.is_none_or(|manifest| manifest == self.manifest);
             require!(
@@ -108,6 +109,10 @@ impl FileRecord {
         }
         Ok(())
     }
+}
+
+fn has_rejection(log: &Log) -> bool {
+    log.iter_entries().any(|entry| entry.kind() == EntryKind::Reject)
 }
 
 #[derive(Default)]
@@ -296,8 +301,8 @@ impl World {
             "I4: machine {machine_index} issues a receipt before it reconciles"
         );
         let stored_log = machine.disk.load_log(self.group_id);
-        // A retraction or a removal can share the transaction that the receipt waited for.
-        let is_withdrawn = matches!(stored_log.get_file_state(file_id), FileState::Retracted | FileState::Voided);
+        // A retraction can share the transaction that the receipt waited for.
+        let is_withdrawn = stored_log.get_file_state(file_id) == FileState::Retracted;
         require!(
             is_withdrawn || stored_log.has_dependencies(file_id),
             "I10: machine {machine_index} issues a receipt for {file_id} before the entries are on disk"

@@ -35,7 +35,7 @@ pub(super) enum Operation {
     AdmitMember,
     AdmitDevice,
     Remove,
-    RestoreShare,
+    ReviewRemovals,
 }
 
 pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 13] = [
@@ -51,7 +51,7 @@ pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 13] = [
     (Operation::AdmitMember, 2),
     (Operation::AdmitDevice, 1),
     (Operation::Remove, 1),
-    (Operation::RestoreShare, 2),
+    (Operation::ReviewRemovals, 2),
 ];
 
 /// What the simulator does when a command completes.
@@ -93,7 +93,7 @@ impl World {
             (Operation::AdmitMember, _) => self.admit_member(machine_index),
             (Operation::AdmitDevice, _) => self.admit_device(machine_index, Invitation::Device { member_id }),
             (Operation::Remove, _) => self.remove_random_target(machine_index),
-            (Operation::RestoreShare, _) => self.restore_voided_share(machine_index),
+            (Operation::ReviewRemovals, _) => self.review_removals(machine_index),
             (_, None) => {}
             (Operation::Fetch, Some(file_id)) => self.start_fetch(machine_index, file_id, true),
             (Operation::Seed, Some(file_id)) => self.submit_simple_command(machine_index, Command::Seed(file_id)),
@@ -172,11 +172,22 @@ impl World {
             self.oracle.removal_targets.insert(target);
         }
         let root_key = self.get_root_key(machine_index);
-        self.submit_simple_command(machine_index, Command::Remove { target, root_key });
+        self.submit_simple_command(machine_index, Command::Remove { targets: vec![target], root_key });
     }
 
-    fn restore_voided_share(&mut self, machine_index: usize) {
+    /// Confirms or rejects an unconfirmed entry, or else restores a voided share.
+    fn review_removals(&mut self, machine_index: usize) {
         let log = self.machines[machine_index].get_replica().log();
+        if let Some(effect) = log.list_unconfirmed_effects().pop() {
+            let (target, root_key) = (RemovalTarget::Device(effect.author), self.get_root_key(machine_index));
+            let admitted_ids = self.oracle.inviters.keys().copied().collect();
+            let command = if self.rng.random() {
+                Command::Confirm { target, admitted_ids, root_key }
+            } else {
+                Command::Reject { target, kept_targets: Vec::new(), root_key }
+            };
+            return self.submit_simple_command(machine_index, command);
+        }
         if let Some(&file_id) = self.oracle.files.keys().find(|&&id| log.get_file_state(id) == FileState::Voided) {
             let root_key = self.get_root_key(machine_index);
             self.submit_simple_command(machine_index, Command::RestoreShare { file_id, root_key });
@@ -212,10 +223,9 @@ impl World {
                 self.fail_job(machine_index, (file_id, JobKind::Seal), false)
             }
             (Continuation::Retract(file_id), Ok(_)) => {
-                let is_effective = machine.get_replica().log().get_file_state(file_id) == FileState::Retracted;
+                let is_effective = machine.get_replica().log().get_file_state(file_id).is_retracted();
                 require!(
-                    (is_effective && get_stored_state(file_id) == FileState::Retracted)
-                        || machine.get_replica().is_removed(),
+                    (is_effective && get_stored_state(file_id).is_retracted()) || machine.get_replica().is_removed(),
                     "machine {machine_index} confirms the retraction of {file_id} before it is on disk"
                 );
                 self.count_event("completed.Retract");

@@ -1,7 +1,7 @@
-//! `members`, `invite`, `remove`, `voided` and `restore`.
+//! `members`, `invite`, `voided` and `restore`.
 
 use reelswarm_node::api::messages::{
-    CreateInvitation, ListMembers, ListVoidedFiles, LocalPath, MemberList, RemoveMember, RestoreFile,
+    CreateInvitation, ListMembers, ListVoidedFiles, LocalPath, MemberList, RestoreFile,
 };
 use reelswarm_node::control::Invitee;
 use reelswarm_node::get_unix_seconds;
@@ -10,11 +10,11 @@ use reelswarm_node::text::abbreviate_id;
 use super::CommandResult;
 use super::bulk_invitation::invite_members;
 use super::queries::render_files;
-use crate::arguments::{InviteArguments, RemoveArguments};
+use crate::arguments::InviteArguments;
 use crate::output::table::render_table;
 use crate::output::text::format_duration;
 use crate::output::{Format, print_diagnostic};
-use crate::session::{Session, confirm_action};
+use crate::session::Session;
 
 pub async fn list_members(session: &Session) -> CommandResult {
     session.print_reply(ListMembers {}, render_members).await
@@ -60,20 +60,6 @@ pub async fn create_invitation(session: &Session, arguments: InviteArguments) ->
         ));
     }
     Ok(())
-}
-
-pub async fn remove_member(session: &Session, arguments: RemoveArguments) -> CommandResult {
-    let RemoveArguments { member, device, root_key, force, yes } = arguments;
-    let target = match &device {
-        Some(device) => format!("device {device:?}"),
-        None => format!("member {:?}", member.as_deref().unwrap_or_default()),
-    };
-    let consequence = "Nobody can retract or reshare the files of a member that has no device left.";
-    confirm_action(&format!("{consequence} Permanently remove {target} from the group?"), yes)?;
-    let request = RemoveMember { member, device, is_forced: force, root_key_path: root_key.path };
-    let reply = session.client.send_request(request).await?;
-    reply.result.warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
-    session.print_change(&reply, |_| format!("Removed {target}."))
 }
 
 pub async fn list_voided_files(session: &Session) -> CommandResult {

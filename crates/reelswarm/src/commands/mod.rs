@@ -8,6 +8,7 @@ mod fetching;
 mod installation;
 mod membership;
 mod queries;
+mod removal;
 mod reports;
 mod setup;
 mod sharing;
@@ -104,7 +105,10 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Reshare(selector) => sharing::reshare_file(session, selector.file).await,
         ClientCommand::Members => membership::list_members(session).await,
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,
-        ClientCommand::Remove(arguments) => membership::remove_member(session, arguments).await,
+        ClientCommand::Remove(arguments) => removal::remove_member(session, arguments).await,
+        ClientCommand::Unconfirmed => removal::list_unconfirmed(session).await,
+        ClientCommand::Confirm { target, admit } => removal::confirm_entries(session, target, admit).await,
+        ClientCommand::Reject { target, keep } => removal::reject_entries(session, target, keep).await,
         ClientCommand::Voided => membership::list_voided_files(session).await,
         ClientCommand::Restore { selector, root_key } => {
             membership::restore_file(session, selector.file, root_key.path).await

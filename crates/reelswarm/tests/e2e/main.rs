@@ -20,6 +20,7 @@ mod provisioning;
 mod queries;
 mod readiness;
 mod recovery;
+mod removal;
 mod removal_checks;
 mod reports;
 mod rescue;

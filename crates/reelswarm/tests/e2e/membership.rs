@@ -1,4 +1,4 @@
-//! `invite`, `join`, `members`, `remove`, `voided`, `restore` and `root-key`.
+//! `invite`, `join`, `members`, `remove` and `root-key`.
 
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
@@ -60,7 +60,7 @@ fn archive_device_reshares_and_retracts_the_files_of_an_editor_who_has_left() {
     let archive = workspace.add_node("archive", &bob, &["--device"]);
     admin.wait_for_json(&["status"], |status| status["device_count"] == 4);
     admin.wait_for_json(&["at-risk"], |reply| collect_field(&reply["files"], "name").is_empty());
-    admin.run_json(&["remove", "--device", &get_string(&bob.run_json(&["status"]), "device_id")]);
+    admin.run_json(&["remove", "--keep-admitted", "--device", &get_string(&bob.run_json(&["status"]), "device_id")]);
     let dave = workspace.add_node("dave", &admin, &["dave"]);
     wait_for_equal_indexes(&[&admin, &archive, &dave]);
     dave.fetch_file("kept.mov", "output").expect_failure(5, "reshare");
@@ -74,7 +74,7 @@ fn archive_device_reshares_and_retracts_the_files_of_an_editor_who_has_left() {
 }
 
 #[test]
-fn admin_restores_a_share_that_a_removal_missed() {
+fn voided_share_is_handed_over_and_restored() {
     let workspace = Workspace::new();
     let [mut admin, mut sharer, mut holder] = workspace.start_group(["admin", "sharer", "holder"]);
     admin.stop_daemon();
@@ -87,6 +87,7 @@ fn admin_restores_a_share_that_a_removal_missed() {
     admin.run_json(&["remove", "sharer", "--force"]);
     holder.start_daemon();
 
+    admin.run_json(&["reject", "sharer"]);
     admin.wait_for_json(&["voided"], |reply| collect_field(&reply["files"], "name") == ["cut.mov"]);
     assert_eq!(admin.run_json(&["list"])["match_count"], 0);
     holder.wait_for_json(&["list"], |reply| reply["match_count"] == 0);

@@ -14,7 +14,7 @@ use crate::api::Services;
 use crate::api::messages::{Check, Diagnosis, GetDiagnosis, Severity};
 use crate::blocking::run_blocking;
 use crate::config::Config;
-use crate::control::{Control, NodeState, NodeStatus};
+use crate::control::{Control, NodeState, NodeStatus, list_unconfirmed_effects};
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::text::fold_text;
@@ -33,6 +33,7 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
         checks.push(Check::new("configuration", Severity::Warning, message));
     }
     checks.push(check_root_key(&services.data_directory, status.is_removed).await);
+    checks.extend(status.is_admin.then(|| check_unconfirmed_entries(control)).flatten());
     let site_devices = control.list_site_devices();
     checks.extend(check_site_names(site_devices.keys()));
     let probes = stream::iter(site_devices).map(|(site, devices)| probe_site(control, site, devices));
@@ -69,6 +70,13 @@ fn check_group(status: &NodeStatus) -> Vec<Check> {
         checks.push(Check::new("members", Severity::Warning, message));
     }
     checks
+}
+
+fn check_unconfirmed_entries(control: &Control) -> Option<Check> {
+    let effect_count = list_unconfirmed_effects(control).len();
+    let message =
+        format!("entries of removed devices that await a decision: {effect_count}; run `reelswarm unconfirmed`");
+    (effect_count > 0).then(|| Check::new("removals", Severity::Warning, message))
 }
 
 async fn check_root_key(directory: &DataDirectory, is_removed: bool) -> Check {

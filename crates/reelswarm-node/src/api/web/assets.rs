@@ -30,6 +30,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "/scripts/views/file-details.js",
     "/scripts/views/files.js",
     "/scripts/views/members.js",
+    "/scripts/views/unconfirmed.js",
     "/scripts/views/subscriptions.js",
     "/scripts/views/transfers.js",
     "/scripts/virtual-list.js",

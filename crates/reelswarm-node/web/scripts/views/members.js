@@ -1,7 +1,7 @@
 // The members and their devices, with invitations and removals.
 
 import { coalesceCalls, getJson, postJson } from "../api.js";
-import { openConfirmation, openDialog } from "../dialog.js";
+import { openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
 import { capitalizeText, formatCount, formatId, formatTime } from "../format.js";
 import { showChange } from "../notifications.js";
@@ -15,10 +15,12 @@ import {
   createField,
   createHint,
   createInput,
+  createRootKeyInput,
   createSelect,
   createTags,
   createViewHeader,
 } from "../widgets.js";
+import { renderUnconfirmedCard } from "./unconfirmed.js";
 
 const ROLES = { member: "Member", admin: "Admin (needs the root key)" };
 const LIFETIME_OPTIONS = [
@@ -40,6 +42,7 @@ const inviteButton = createButton("Invite member…", openMemberInvitation, {
   hidden: true,
 });
 let members = [];
+let effects = [];
 let loadedIndexVersion = 0;
 
 const refreshView = coalesceCalls(async () => {
@@ -47,6 +50,7 @@ const refreshView = coalesceCalls(async () => {
   loadedIndexVersion = state.indexVersion;
   inviteButton.hidden = !state.status.is_admin;
   ({ members } = await getJson("members"));
+  if (state.status.is_admin) ({ effects } = await getJson("unconfirmed"));
   renderMembers();
 });
 
@@ -54,7 +58,11 @@ function renderMembers() {
   const foldText = (text) => text.normalize("NFKD").toLowerCase();
   const isMatch = (text) => foldText(text).includes(foldText(filterInput.value.trim()));
   const matches = members.filter(({ name, devices }) => isMatch(name) || devices.some(({ site }) => isMatch(site)));
-  patchChildren(content, createCard(formatCount(matches.length, "member"), createCardRows(matches, renderMember)));
+  patchChildren(
+    content,
+    renderUnconfirmedCard(effects),
+    createCard(formatCount(matches.length, "member"), createCardRows(matches, renderMember)),
+  );
 }
 
 function isOwnDevice(device) {
@@ -89,20 +97,39 @@ function renderDevice(member, device) {
   );
 }
 
-function createRootKeyInput() {
-  return createInput({ placeholder: "Absolute path, unless this device stores the key" });
-}
-
-function openRemoval(description, request, needsRootKey) {
+async function openRemoval(description, request, needsRootKey) {
   const rootKeyInput = createRootKeyInput();
-  openConfirmation({
+  const { admitted_devices } = await postJson("remove/preview", request);
+  const checkboxes = admitted_devices.map(({ device_id }) =>
+    createElement("input", { type: "checkbox", value: device_id }),
+  );
+  const choices = admitted_devices.map(({ device_id, site, addresses }, index) =>
+    createElement(
+      "label.inline",
+      {},
+      checkboxes[index],
+      `Keep ${[formatId(device_id), site, ...addresses].join(" · ")}`,
+    ),
+  );
+  openDialog({
     title: `Remove ${description}?`,
-    explanation:
-      "Removal is permanent. A removed device is disconnected and gets no new keys, but keeps what it fetched.",
-    fields: needsRootKey ? [createField("Root key file", rootKeyInput)] : [],
+    content: [
+      createHint(
+        "Removal is permanent. A removed device is disconnected and gets no new keys, but keeps what it fetched.",
+      ),
+      choices.length > 0 && createHint("The devices that it admitted are removed too, unless you keep them."),
+      choices,
+      needsRootKey && createField("Root key file", rootKeyInput),
+    ],
     submitLabel: "Remove",
+    isDestructive: true,
     onSubmit: async (dialog) => {
-      const reply = await postJson("remove", { ...request, root_key_path: rootKeyInput.value || undefined });
+      const kept_devices = checkboxes.filter(({ checked }) => checked).map(({ value }) => value);
+      const reply = await postJson("remove", {
+        ...request,
+        kept_devices,
+        root_key_path: rootKeyInput.value || undefined,
+      });
       showChange(reply, `Removed ${description}.`);
       invalidateIndex();
       dialog.close();

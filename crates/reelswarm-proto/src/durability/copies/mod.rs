@@ -137,7 +137,7 @@ impl CopyTable {
         self.copies.iter().map(|(&file_id, copy)| (file_id, copy))
     }
 
-    pub(super) fn iter_file_ids(&self) -> impl Iterator<Item = FileId> {
+    pub fn iter_file_ids(&self) -> impl Iterator<Item = FileId> {
         self.copies.keys().copied()
     }
 
@@ -402,10 +402,11 @@ impl CopyTable {
         });
     }
 
-    /// Returns the compacted `Share` and `Grant` entries that the copies keep, whether or not still retracted.
-    #[allow(dead_code)]
-    pub fn iter_retained_entries(&self) -> impl Iterator<Item = (FileId, &[serde_bytes::ByteBuf])> {
-        self.iter_copies().filter_map(|(file_id, copy)| Some((file_id, &copy.record.retention.as_ref()?.entries[..])))
+    /// Iterates over the compacted `Share` and `Grant` entries that the copy of `file_id` keeps.
+    pub fn iter_retained_entries(&self, file_id: FileId) -> impl Iterator<Item = VerifiedEntry> {
+        let retention = self.get_copy(file_id).and_then(|copy| copy.record.retention.as_ref());
+        let encodings = retention.into_iter().flat_map(|retention| &retention.entries);
+        encodings.filter_map(|bytes| VerifiedEntry::from_trusted_bytes(bytes).ok())
     }
 
     /// Adopts the pins of a `Holdings` entry that this device signed and has forgotten. The peer of the first
@@ -425,7 +426,7 @@ impl CopyTable {
     pub(super) fn apply_file_state(&mut self, file_id: FileId, state: FileState, context: Context) {
         self.timers.cancel_timer(file_id);
         let Some(copy) = self.copies.get_mut(&file_id) else { return };
-        copy.may_expire = state == FileState::Retracted;
+        copy.may_expire = state == FileState::Retracted && context.log.is_validly_retracted(file_id);
         // The only device of its log has reconciled with nobody, so a file that it does not know may still be live.
         let is_log_recent = context.has_reconciled && (context.log.current_device_count() > 1 || state.is_listed());
         if (is_log_recent || state == FileState::Retracted) && std::mem::take(&mut copy.is_unrecorded) {

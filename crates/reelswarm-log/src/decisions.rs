@@ -1,0 +1,76 @@
+//! Indexes the decisions of admins that are in effect: removals, and the entries that cite one.
+//!
+//! `Membership` decides which decisions have authority, and builds a new table when that can have changed.
+
+use std::collections::HashMap;
+
+use reelswarm_crypto::DeviceId;
+
+use crate::payload::{RemovalTarget, Remove, Retract};
+use crate::{EntryId, ShareRanges, VerifiedEntry};
+
+/// How far an entry counts, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Validity {
+    Void,
+    /// No removal of its author names it. It has only the effects that grant no access and can be undone.
+    Unconfirmed,
+    Valid,
+}
+
+#[derive(Clone)]
+pub(crate) struct Removal {
+    pub entry: VerifiedEntry,
+    pub payload: Remove,
+    /// An unconfirmed removal only suspends its target.
+    pub is_valid: bool,
+}
+
+impl Removal {
+    pub fn has_survivor(&self, entry_id: EntryId) -> bool {
+        self.payload.survivors.binary_search(&entry_id).is_ok()
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct DecisionTable {
+    removals: HashMap<RemovalTarget, Vec<Removal>>,
+    /// By cited removal, the valid `Reject` with the lowest ID.
+    rejections: HashMap<EntryId, VerifiedEntry>,
+    /// By cited removal and sharing device.
+    confirmed_ranges: HashMap<(EntryId, DeviceId), ShareRanges>,
+}
+
+impl DecisionTable {
+    pub fn add_removal(&mut self, removal: Removal) {
+        self.removals.entry(removal.payload.target).or_default().push(removal);
+    }
+
+    pub fn add_rejection(&mut self, removal_id: EntryId, entry: &VerifiedEntry) {
+        if self.rejections.get(&removal_id).is_none_or(|other| entry.id() < other.id()) {
+            self.rejections.insert(removal_id, entry.clone());
+        }
+    }
+
+    pub fn confirm_retractions(&mut self, removal_id: EntryId, retract: &Retract) {
+        let ranges = self.confirmed_ranges.entry((removal_id, retract.device_id)).or_default();
+        *ranges = ranges.union(&retract.ranges);
+    }
+
+    pub fn get_removals(&self, target: RemovalTarget) -> &[Removal] {
+        self.removals.get(&target).map_or(&[], Vec::as_slice)
+    }
+
+    /// The order is unspecified.
+    pub fn iter_removals(&self) -> impl Iterator<Item = &Removal> {
+        self.removals.values().flatten()
+    }
+
+    pub fn get_rejection(&self, removal: &Removal) -> Option<&VerifiedEntry> {
+        self.rejections.get(&removal.entry.id()).filter(|_| removal.is_valid)
+    }
+
+    pub fn get_confirmed_ranges(&self, removal: &Removal, device_id: DeviceId) -> Option<&ShareRanges> {
+        self.confirmed_ranges.get(&(removal.entry.id(), device_id)).filter(|_| removal.is_valid)
+    }
+}
