@@ -28,6 +28,9 @@ whose holders only sleep, but a removed machine is usually about to be wiped. Th
 
 The reply has the first missing index, not the set of missing pieces. That suffices to resume, and says less.
 
+The first version offered what the replica believed complete. Rereading it showed that a removed device with an unplugged
+store would then make every device in turn reserve space for an upload that never starts. It now asks the store first.
+
 Not handled: a removed device stops offering a copy in which it finds a damaged piece, so two damaged copies on removed
 devices are not combined. The throughput of the single connection was not measured.
 

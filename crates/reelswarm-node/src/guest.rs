@@ -31,7 +31,7 @@ impl Record for Token {
 pub(crate) enum GuestMessage {
     /// Redeems a token. The reply holds the joiner's admission chain and its contacts.
     Join { secret: TokenSecret, request: Box<JoinRequest>, site: String },
-    /// Presents the sender's admission chain and `DeviceInfo`. The reply proves the sender's removal, or is empty.
+    /// Presents the sender's admission chain, `DeviceInfo` and any reinstatement. The reply proves its removal, or is empty.
     Present(EntryList),
     /// Tests reachability. The reply is empty.
     Ping,

@@ -1,13 +1,14 @@
 //! Both sides of the guest protocol in a running daemon: serving joiners, and answering a peer that refuses this device.
 //!
 //! Invariant: a guest can add only its own admission chain and `DeviceInfo` to the log, and only if no removal that
-//! this device knows covers them. Without a valid token, it learns nothing but its own removal or reinstatement.
+//! this device knows covers them, or the entries that undo its removal. Without a valid token, it
+//! learns nothing but its own removal or reinstatement.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::DeviceInfo;
+use reelswarm_log::{DeviceInfo, Log};
 use reelswarm_proto::replica::Event;
 use reelswarm_proto::sync::Presence;
 use tokio::sync::mpsc;
@@ -108,6 +109,9 @@ impl Control {
         if entries.len() > MAX_PRESENTED_ENTRY_COUNT {
             return Err(refuse_guest("the admission chain is too long"));
         }
+        if self.lock_replica().log().is_removed(peer) {
+            accept_reinstatement(self, peer, entries.clone()).await?;
+        }
         let group_id = self.0.group_id;
         let presented_log = run_blocking(move || entries.build_log(group_id).map_err(NodeError::other)).await?;
         if !presented_log.is_current(peer) {
@@ -153,6 +157,33 @@ impl Control {
     }
 }
 
+/// Inserts the entries of `proof` that make `device_id` current again, or none. The sender may be a removed device, so
+/// they are first folded apart from the log, with what the log knows of their authors.
+pub(super) async fn accept_reinstatement(
+    control: &Control,
+    device_id: DeviceId,
+    proof: EntryList,
+) -> Result<(), NodeError> {
+    if !(1..=MAX_PRESENTED_ENTRY_COUNT).contains(&proof.len()) {
+        return Ok(());
+    }
+    let (control, group_id) = (control.clone(), control.0.group_id);
+    run_blocking(move || {
+        let mut entries = proof.verify(group_id).map_err(NodeError::other)?;
+        for author_id in BTreeSet::from_iter(entries.iter().map(|entry| entry.author()).chain([device_id])) {
+            let replica = control.lock_replica();
+            entries.extend(replica.log().list_admission_chain(author_id));
+            entries.extend(replica.log().list_removal_proof(author_id));
+        }
+        let log = Log::load(group_id, entries);
+        if log.is_current(device_id) {
+            control.receive_entries(log.list_removal_proof(device_id).into_iter().collect());
+        }
+        Ok::<_, NodeError>(())
+    })
+    .await
+}
+
 fn refuse_guest(reason: &str) -> NodeError {
     NodeError::new(ErrorKind::NotPermitted, reason)
 }
@@ -179,7 +210,12 @@ impl Presenter {
 }
 
 async fn run_presentation(control: Control, peer: DeviceId) {
-    let credentials = list_credentials(control.lock_replica().log(), control.device_id()).collect();
+    let credentials = {
+        let (replica, own_id) = (control.lock_replica(), control.device_id());
+        let reinstatement = (!replica.is_removed()).then(|| replica.log().list_removal_proof(own_id));
+        let entries = list_credentials(replica.log(), own_id).chain(reinstatement.into_iter().flatten());
+        entries.take(MAX_PRESENTED_ENTRY_COUNT).collect()
+    };
     match control.send_guest_message(peer, GuestMessage::Present(credentials)).await {
         // The replica verifies the proof, so a peer cannot make this device believe in a removal that nobody signed.
         Ok(removal_proof) => control.receive_entries(removal_proof),

@@ -8,14 +8,12 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::{Log, Role};
+use reelswarm_log::Role;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Control;
-use super::admission::MAX_PRESENTED_ENTRY_COUNT;
-use crate::blocking::run_blocking;
-use crate::contacts::EntryList;
+use super::admission::accept_reinstatement;
 use crate::error::NodeError;
 use crate::guest::GuestMessage;
 
@@ -65,25 +63,6 @@ fn select_devices(control: &Control) -> BTreeSet<DeviceId> {
 }
 
 async fn request_reinstatement(control: Control, peer: DeviceId) -> Result<(), NodeError> {
-    let proof: EntryList = control.send_guest_message(peer, GuestMessage::QueryReinstatement).await?;
-    if !(1..=MAX_PRESENTED_ENTRY_COUNT).contains(&proof.len()) {
-        return Ok(());
-    }
-    run_blocking(move || {
-        // `peer` may be removed itself, so its entries are first folded apart from the log, with what that knows of their
-        // authors. Only those that make this device current are taken.
-        let (own_id, group_id) = (control.device_id(), control.0.group_id);
-        let mut entries = proof.verify(group_id).map_err(NodeError::other)?;
-        for device_id in BTreeSet::from_iter(entries.iter().map(|entry| entry.author()).chain([own_id])) {
-            let replica = control.lock_replica();
-            entries.extend(replica.log().list_admission_chain(device_id));
-            entries.extend(replica.log().list_removal_proof(device_id));
-        }
-        let log = Log::load(group_id, entries);
-        if log.is_current(own_id) {
-            control.receive_entries(log.list_removal_proof(own_id).into_iter().collect());
-        }
-        Ok::<_, NodeError>(())
-    })
-    .await
+    let proof = control.send_guest_message(peer, GuestMessage::QueryReinstatement).await?;
+    accept_reinstatement(&control, control.device_id(), proof).await
 }

@@ -19,8 +19,9 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(30);
 /// Receivers that have to decline an offer. One alone may be cut off from the group, and not know the file.
 const DECLINING_RECEIVER_COUNT: usize = 2;
 const OFFER_INTERVAL: Duration = Duration::from_millis(1000 / OFFERS_PER_SECOND);
-/// An interrupted upload is resumed this many times before another receiver starts it anew.
-const MAX_RESUMPTION_COUNT: usize = 3;
+/// After this many attempts without progress, another receiver starts an interrupted upload anew. They outlast a restart.
+const MAX_RETRY_COUNT: usize = 12;
+const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 struct Uploader {
     control: Control,
@@ -39,10 +40,9 @@ impl Uploader {
         let mut interval = MIN_ROUND_INTERVAL;
         loop {
             let copies = self.control.lock_replica().list_local_copies().into_iter();
-            let file_ids: Vec<_> =
-                copies.filter(|copy| copy.is_pinned && copy.is_complete).map(|copy| copy.file_id).collect();
+            let file_ids: Vec<_> = copies.filter(|copy| copy.is_pinned).map(|copy| copy.file_id).collect();
             for file_ids in file_ids.chunks(MAX_OFFERED_FILE_COUNT) {
-                self.offer_to_group(file_ids.to_vec()).await;
+                self.offer_to_group(self.select_stored_copies(file_ids.to_vec()).await).await;
             }
             sleep(interval * file_ids.len().div_ceil(MAX_OFFERED_FILE_COUNT).max(1) as u32).await;
             interval = MAX_ROUND_INTERVAL.min(2 * interval);
@@ -74,27 +74,58 @@ impl Uploader {
 
     /// Uploads files, and deletes them from `file_ids`, until `receiver` declines the others.
     async fn offer_to_device(&self, receiver: DeviceId, file_ids: &mut Vec<FileId>) -> Result<(), NodeError> {
-        let mut resumption_count = 0;
+        let (mut last_position, mut retry_count) = (None, 0);
         while !file_ids.is_empty() {
             sleep(OFFER_INTERVAL).await;
-            let mut stream = run_step(self.transport.open_upload(receiver)).await?;
-            run_step(stream.write_message(&*file_ids)).await?;
-            let OfferReply::Accepted { file_id, first_index } = run_step(stream.read_message()).await? else { break };
-            if !file_ids.contains(&file_id) {
-                return Err(NodeError::other(format!("the receiver accepted {file_id}, which was not offered")));
-            }
-            match self.send_pieces(stream, file_id, first_index).await {
-                Ok(()) => {
-                    tracing::info!(%file_id, %receiver, "uploaded a pinned copy that the group lacked");
-                    file_ids.retain(|other_id| *other_id != file_id);
+            let error = match self.send_offer(receiver, file_ids).await {
+                Ok((_, OfferReply::Declined)) => break,
+                Ok((stream, OfferReply::Accepted { file_id, first_index })) => {
+                    if last_position.is_none_or(|(last_id, last_index)| file_id == last_id && first_index > last_index)
+                    {
+                        (last_position, retry_count) = (Some((file_id, first_index)), 0);
+                    }
+                    let Err(error) = self.send_pieces(stream, file_id, first_index).await else {
+                        tracing::info!(%file_id, %receiver, "uploaded a pinned copy that the group lacked");
+                        file_ids.retain(|other_id| *other_id != file_id);
+                        last_position = None;
+                        continue;
+                    };
+                    *file_ids = self.select_stored_copies(file_ids.clone()).await;
+                    error
                 }
-                Err(_) if resumption_count < MAX_RESUMPTION_COUNT => resumption_count += 1,
-                Err(error) => return Err(error),
+                Err(error) => error,
+            };
+            if last_position.is_none() || retry_count == MAX_RETRY_COUNT {
+                return Err(error);
             }
-            let replica = self.control.lock_replica();
-            file_ids.retain(|file_id| replica.get_local_copy(*file_id).is_some_and(|copy| copy.is_complete));
+            retry_count += 1;
+            sleep(RETRY_DELAY).await;
         }
         Ok(())
+    }
+
+    /// An accepted offer reserves space on the receiver, so a damaged copy or an unplugged store must cause none.
+    async fn select_stored_copies(&self, file_ids: Vec<FileId>) -> Vec<FileId> {
+        let store = self.control.store().clone();
+        let is_stored = move |id: &FileId| matches!(store.get_copy_summary(*id), Ok(Some(copy)) if copy.is_committed);
+        run_blocking(move || Ok::<_, NodeError>(file_ids.into_iter().filter(is_stored).collect()))
+            .await
+            .unwrap_or_default()
+    }
+
+    async fn send_offer(
+        &self,
+        receiver: DeviceId,
+        file_ids: &[FileId],
+    ) -> Result<(UploadStream, OfferReply), NodeError> {
+        let mut stream = run_step(self.transport.open_upload(receiver)).await?;
+        run_step(stream.write_message(file_ids)).await?;
+        match run_step(stream.read_message()).await? {
+            OfferReply::Accepted { file_id, .. } if !file_ids.contains(&file_id) => {
+                Err(NodeError::other(format!("the receiver accepted {file_id}, which was not offered")))
+            }
+            reply => Ok((stream, reply)),
+        }
     }
 
     async fn send_pieces(&self, mut stream: UploadStream, file_id: FileId, first_index: u32) -> Result<(), NodeError> {

@@ -77,3 +77,22 @@ impl CopyImport {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::control::tests::{Admin, start_transfers};
+
+    #[tokio::test]
+    async fn piece_without_the_signature_of_the_sharer_fails_the_import_and_is_not_stored() {
+        let mut admin = Admin::new();
+        let (_root, control) = admin.admit_member();
+        let (transfers, _stop_sender) = start_transfers(&control).await;
+        let file_id = admin.deliver_offers(&control, 1)[0];
+        let mut import = transfers.start_import(file_id, 1).await.unwrap();
+        let piece = (Signature::from_bytes([0; 64]), vec![0; import.layout().ciphertext_len(0)][..].into());
+        let error = import.append_pieces(file_id.device(), vec![piece]).await.unwrap_err();
+        assert_eq!(error.message, "piece 0 does not match its signed hash");
+        assert_eq!(transfers.start_import(file_id, 1).await.unwrap().next_index(), 0);
+    }
+}

@@ -1,4 +1,4 @@
-//! A removed device uploads the pinned copies that the group needs.
+//! A removed device uploads the pinned copies that the group needs, and returns if its removal is undone.
 
 use serde_json::json;
 
@@ -95,5 +95,63 @@ fn damaged_copy_of_a_removed_device_is_never_seeded() {
 
     sharer.start_daemon();
     admin.fetch_file(&file_id, "output").expect_json();
+    workspace.assert_equal_files("output", "cut.mov");
+}
+
+#[test]
+fn hidden_share_that_can_be_restored_is_uploaded_too() {
+    let workspace = Workspace::new();
+    let [mut admin, mut sharer, mut witness] = workspace.start_group(["admin", "sharer", "witness"]);
+    witness.run_json(&["drain"]);
+    wait_for_equal_indexes(&[&admin, &sharer, &witness]);
+    [&mut sharer, &mut witness].into_iter().for_each(Node::stop_daemon);
+    admin.run_json(&["remove", "sharer", "--force"]);
+    admin.stop_daemon();
+    [&mut sharer, &mut witness].into_iter().for_each(Node::start_daemon);
+    wait_for_equal_indexes(&[&sharer, &witness]);
+    workspace.write_source("cut.mov", 50_000);
+    witness.wait_until_listed(&sharer.publish_file(&["cut.mov"]));
+    sharer.stop_daemon();
+    admin.start_daemon();
+    wait_for_equal_indexes(&[&admin, &witness]);
+    admin.run_json(&["reject", "sharer"]);
+
+    sharer.start_daemon();
+    admin.wait_for_json(&["status"], |status| status["pinned_bytes"] == 50_000);
+    sharer.stop_daemon();
+    assert_eq!(admin.run_json(&["list"])["match_count"], 0);
+    admin.run_json(&["restore", "cut.mov"]);
+    admin.fetch_file("cut.mov", "output").expect_json();
+    workspace.assert_equal_files("output", "cut.mov");
+}
+
+#[test]
+fn suspended_device_returns_through_a_device_that_it_knows_as_suspended() {
+    let workspace = Workspace::new();
+    let [mut founder, mut first, mut second] = workspace.start_group(["founder", "first", "second"]);
+    let mut former_admin = workspace.add_node("former", &founder, &["former", "--admin"]);
+    workspace.write_source("cut.mov", 50_000);
+    let file_id = second.save_file("cut.mov");
+    wait_for_equal_indexes(&[&founder, &first, &second, &former_admin]);
+    [&mut former_admin, &mut first, &mut second].into_iter().for_each(Node::stop_daemon);
+    founder.run_json(&["remove", "former", "--force"]);
+    founder.stop_daemon();
+    [&mut former_admin, &mut first, &mut second].into_iter().for_each(Node::start_daemon);
+    former_admin.run_json(&["remove", "first", "--force"]);
+    wait_for_equal_indexes(&[&former_admin, &second]);
+    former_admin.run_json(&["remove", "second", "--force"]);
+    for node in [&first, &second] {
+        node.wait_for_json(&["status"], |status| status["is_removed"] == true);
+    }
+    [&mut former_admin, &mut second].into_iter().for_each(Node::stop_daemon);
+
+    founder.start_daemon();
+    founder.run_json(&["reject", "former"]);
+    wait_for_equal_indexes(&[&founder, &first]);
+    founder.stop_daemon();
+    second.start_daemon();
+    let status = wait_for_equal_indexes(&[&second, &first]);
+    assert_eq!([&status["is_removed"], &status["pinned_bytes"]], [&json!(false), &json!(50_000)]);
+    second.fetch_file(&file_id, "output").expect_json();
     workspace.assert_equal_files("output", "cut.mov");
 }
