@@ -11,14 +11,20 @@ import traceback
 from contextlib import closing
 from pathlib import Path
 
+from faulttest import settings
 from faulttest.checker.report import report_history
 from faulttest.driver import Driver
 from faulttest.group import create_group
 from faulttest.history import HISTORY_FILE_NAME, HistoryWriter
+from faulttest.turnover import driver as turnover
 from faulttest.volume import enter_private_mount_namespace
 
-# With one member removed and two at their quota, three machines can still hold a file shared with --copies 3.
-MIN_NODE_COUNT = 6
+MIN_NODE_COUNTS = {
+    # With one member removed and two at their quota, three machines can still hold a file shared with --copies 3.
+    "random": 6,
+    # It needs a removable admin and two storage devices.
+    "turnover": 12,
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -27,7 +33,8 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("binary", type=Path, help="the reelswarm executable")
     parser.add_argument("--output-dir", type=Path, required=True, help="a new directory for the history and the logs")
-    parser.add_argument("--node-count", type=int, default=MIN_NODE_COUNT, help="number of daemons")
+    parser.add_argument("--scenario", choices=MIN_NODE_COUNTS, default="random", help="the kinds of round")
+    parser.add_argument("--node-count", type=int, help="number of daemons, if more than the scenario's minimum")
     parser.add_argument("--duration-s", type=float, default=60, help="minimum duration")
     parser.add_argument("--min-fault-count", type=int, default=0, help="minimum number of faults")
     parser.add_argument("--seed", type=int, default=1, help="seed of the fault schedule and the workload")
@@ -39,8 +46,11 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"{arguments.binary} is not an executable file")
     if not shutil.which("b3sum"):
         parser.error("b3sum is not on PATH; install the package b3sum")
-    if arguments.node_count < MIN_NODE_COUNT:
-        parser.error(f"--node-count is {arguments.node_count}, expected at least {MIN_NODE_COUNT}")
+    min_node_count = MIN_NODE_COUNTS[arguments.scenario]
+    if arguments.node_count is None:
+        arguments.node_count = min_node_count
+    if arguments.node_count < min_node_count:
+        parser.error(f"--node-count is {arguments.node_count}, expected at least {min_node_count}")
     if (arguments.output_dir / HISTORY_FILE_NAME).exists():
         parser.error(f"{arguments.output_dir} already contains a history; choose another --output-dir")
     return arguments
@@ -54,13 +64,17 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    is_turnover = arguments.scenario == "turnover"
+    select_profile = turnover.select_profile if is_turnover else settings.select_profile
     with closing(HistoryWriter(output_directory / HISTORY_FILE_NAME)) as history:
-        history.record_event("start", seed=arguments.seed, node_count=arguments.node_count, unix_time=time.time())
+        details = {name: getattr(arguments, name) for name in ("scenario", "seed", "node_count")}
+        history.record_event("start", unix_time=time.time(), **details)
         try:
             with create_group(
-                arguments.binary, arguments.node_count, work_directory, output_directory, history
+                arguments.binary, arguments.node_count, work_directory, output_directory, history, select_profile
             ) as group:
-                Driver(group, arguments.seed).run_rounds(arguments.duration_s, arguments.min_fault_count)
+                driver = (turnover.TurnoverDriver if is_turnover else Driver)(group, arguments.seed)
+                driver.run_rounds(arguments.duration_s, arguments.min_fault_count)
             history.record_event("finish")
         except (Exception, KeyboardInterrupt):
             # The partial history is still checked. Without a `finish` event it cannot pass.

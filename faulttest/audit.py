@@ -21,26 +21,27 @@ def list_holders(group: Group, file: SharedFile) -> list[Node]:
     return [node for node in group.list_current_nodes() if hash_copy(node, file.file_id, file.size_bytes)]
 
 
-def find_copies(group: Group, file: SharedFile, excluded_node: Node | None) -> dict[int, str]:
+def find_copies(group: Group, file: SharedFile, nodes: list[Node]) -> dict[int, str]:
     """Returns ciphertext hashes by node index. Stops at `file.copy_count` equal copies."""
     # The damaged node is read last, since the checker disregards its copy until the repair.
-    nodes = sorted(group.list_current_nodes(), key=lambda node: node is group.damaged_node)
+    nodes = sorted(nodes, key=lambda node: node is group.damaged_node)
     for _ in range(MAX_SCAN_COUNT):
         hashes_by_node = {}
         for node in nodes:
-            if node is not excluded_node and (ciphertext_hash := hash_copy(node, file.file_id, file.size_bytes)):
+            if ciphertext_hash := hash_copy(node, file.file_id, file.size_bytes):
                 hashes_by_node[node.index] = ciphertext_hash
                 if has_required_copies(hashes_by_node, file):
                     return hashes_by_node
     return hashes_by_node
 
 
-def scan_copies(group: Group, files: list[SharedFile], excluded_node: Node | None = None) -> dict[str, dict[int, str]]:
-    return dict(map_concurrently(lambda file: (file.file_id, find_copies(group, file, excluded_node)), files, 4))
+def scan_copies(group: Group, files: list[SharedFile], nodes: list[Node]) -> dict[str, dict[int, str]]:
+    return dict(map_concurrently(lambda file: (file.file_id, find_copies(group, file, nodes)), files, 4))
 
 
 def audit_copies(group: Group, files: list[SharedFile], trigger: str, excluded_node: Node | None = None) -> None:
-    start, copies = group.history.get_time(), scan_copies(group, files, excluded_node)
+    nodes = [node for node in group.list_audited_nodes() if node is not excluded_node]
+    start, copies = group.history.get_time(), scan_copies(group, files, nodes)
     group.history.record_event("copy_audit", None, start, trigger=trigger, copies=copies)
 
 
@@ -54,7 +55,7 @@ def audit_entries(group: Group, files: list[SharedFile]) -> None:
     """Records which members' databases contain each file's unique name. The daemons must be stopped."""
     start = group.history.get_time()
     members: dict[str, list[str]] = {file.file_id: [] for file in files}
-    for node in group.list_current_nodes():
+    for node in group.list_audited_nodes():
         database = read_entry_database(node)
         for file in files:
             if file.name.encode() in database:

@@ -26,6 +26,12 @@ class SharedFile:
     # `pending`, `saved` or `failed` as last reported, or `untracked` once the driver has stopped waiting for it.
     state: str = "pending"
     is_retraction_requested: bool = False
+    # The retraction is unconfirmed, so an admin can still undo it.
+    is_withdrawn: bool = False
+
+    @property
+    def needs_copies(self) -> bool:
+        return self.state == "saved" and (self.is_live or self.is_withdrawn)
 
     @property
     def is_live(self) -> bool:

@@ -2,7 +2,6 @@
 
 import random
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
 from bench.concurrency import map_concurrently
@@ -11,6 +10,7 @@ from faulttest.faults import inject_fault
 from faulttest.group import Group
 from faulttest.history import Phase
 from faulttest.jobs import CROWD_TAG
+from faulttest.load import Load
 from faulttest.node import Node
 from faulttest.recovery import VERIFY_TIMEOUT_S, poll_until
 from faulttest.schedule import PEAK_TIMEOUT_S, Crowd
@@ -32,21 +32,21 @@ class CrowdRunner:
         )
         self.file.tag, self.file.is_permanent = CROWD_TAG, True
 
-    def run_crowd(self, pool: ThreadPoolExecutor) -> list[Future[None]]:
-        """Returns the fetches that it submitted to `pool`, once the faults of the peak have ended.
+    def run_crowd(self, load: Load) -> None:
+        """Returns once the faults of the peak have ended. The fetches continue as tasks of `load`.
 
         The subscribers start by themselves. Every other machine runs `fetch` as soon as the file ID exists.
         """
         time.sleep(self._plan.offset_s)
         self._workload.share_source(self._sharer, self.file, "--no-wait")
         if not self.file.file_id:
-            return []
+            return
         excluded_indexes = {self._plan.sharer, *self._plan.subscribers}
         fetchers = [node for node in self._group.list_current_nodes() if node.index not in excluded_indexes]
-        fetches = [pool.submit(self._fetch_file, node) for node in fetchers]
+        for node in fetchers:
+            load.start_task(partial(self._fetch_file, node))
         self._wait_for_peak()
         map_concurrently(partial(inject_fault, self._group), self._plan.peak_faults, len(self._plan.peak_faults))
-        return fetches
 
     def repeat_fetches(self) -> None:
         """After the faults, each fetcher that did not get the file tries again."""

@@ -3,24 +3,23 @@
 import itertools
 import random
 import sys
-import threading
 import time
 from collections import deque
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
-from bench.concurrency import MAX_ACTION_COUNT, map_concurrently
+from bench.concurrency import map_concurrently
 from faulttest import storage_probes
 from faulttest.crowd import CrowdRunner
-from faulttest.faults import get_backup_path, inject_fault
+from faulttest.faults import get_backup_path
 from faulttest.feature_workload import FeatureClient
 from faulttest.group import Group
 from faulttest.jobs import JobObserver, create_job_observers
+from faulttest.load import start_load
 from faulttest.node import Node
-from faulttest.partitions import apply_partition, list_blocked_pairs
 from faulttest.recovery import Recovery
 from faulttest.schedule import OPERATIONS, Fault, Round, plan_rounds
 from faulttest.watches import Exporter
-from faulttest.workload import CLIENTS_PER_NODE, Workload
+from faulttest.workload import Workload
 
 # An old disk is a backup from this many rounds before the round that restores it.
 BACKUP_AGE_ROUNDS = 2
@@ -51,10 +50,7 @@ class Driver:
                 f"{plan.destructive_fault.name} on node {plan.destructive_fault.nodes[0]}), {fault_count} faults",
                 file=sys.stderr,
             )
-        self._recovery.wait_for_repair(self._group.list_current_nodes())
-        self._recovery.verify_files(is_exhaustive=True)
-        storage_probes.wait_for_expiry(self._group)
-        self._recovery.measure_convergence("repair")
+        verify_final_state(self._group, self._recovery)
 
     def _create_backup(self, fault: Fault) -> None:
         node = self._group.machines[fault.nodes[0]]
@@ -92,50 +88,21 @@ class Driver:
     def _run_load_and_faults(
         self, plan: Round, jobs: dict[Node, JobObserver], crowd: CrowdRunner, exporter: Exporter
     ) -> None:
-        stop_event = threading.Event()
-
-        def run_fault(fault: Fault) -> None:
-            if not stop_event.wait(fault.offset_s):
-                inject_fault(self._group, fault)
-
-        def run_client(client_index: int) -> None:
-            rank = client_index // CLIENTS_PER_NODE
-            rng = random.Random(f"{self._seed}/{plan.index}/{client_index}")
-            self._workload.run_client(self._nodes_by_activity[rank], rank + 1, rng, stop_event)
-
-        def run_feature_client(node: Node) -> None:
-            rng = random.Random(f"{self._seed}/{plan.index}/features/{node.index}")
-            client = FeatureClient(self._group, self._workload, node, jobs[node], rng)
-            client.run_client(self._nodes_by_activity.index(node) + 1, stop_event)
-
-        client_count = CLIENTS_PER_NODE * len(self._group.machines)
-        with ThreadPoolExecutor(MAX_ACTION_COUNT) as pool:
-            try:
-                load_start = self._history.get_time()
-                clients = [pool.submit(run_client, index) for index in range(client_count)]
-                clients += [pool.submit(run_feature_client, node) for node in jobs]
-                export_rng = random.Random(f"{self._seed}/{plan.index}/exports")
-                clients.append(pool.submit(exporter.write_exports, export_rng, stop_event))
-                crowd_fetches = pool.submit(crowd.run_crowd, pool)
-                injections = [pool.submit(run_fault, fault) for fault in plan.node_faults]
-                time.sleep(plan.partition.offset_s)
-                with apply_partition(self._group.network, plan.partition):
-                    partition_start = self._history.get_time()
-                    time.sleep(plan.partition.duration_s)
-                    for injection in injections:
-                        injection.result()
-                    clients += crowd_fetches.result()
-            finally:
-                stop_event.set()
-            self._record_partition(plan.partition, partition_start)
-            self._history.record_event("load", None, load_start, round=plan.index)
+        seed = f"{self._seed}/{plan.index}"
+        with start_load(self._group, self._workload, self._nodes_by_activity, plan.node_faults, seed) as load:
+            for node in jobs:
+                rng = random.Random(f"{seed}/features/{node.index}")
+                client = FeatureClient(self._group, self._workload, node, jobs[node], rng)
+                load.start_task(partial(client.run_client, self._nodes_by_activity.index(node) + 1, load.stop_event))
+            load.start_task(partial(exporter.write_exports, random.Random(f"{seed}/exports"), load.stop_event))
+            load.start_fault(partial(crowd.run_crowd, load))
+            load.run_partition(plan.partition)
             # Requests in flight and background repair continue during the measurement.
             self._recovery.measure_convergence("heal")
-            for client in clients:
-                client.result()
 
-    def _record_partition(self, partition: Fault, start: float) -> None:
-        pairs = list_blocked_pairs(partition, self._group.network.hosts)
-        blocked = [(source.index, destination.index) for source, destination in pairs]
-        name = f"partition_{partition.name}"
-        self._history.record_event("fault", None, start, name=name, is_destructive=False, blocked=blocked)
+
+def verify_final_state(group: Group, recovery: Recovery) -> None:
+    recovery.wait_for_repair(group.list_current_nodes())
+    recovery.verify_files(is_exhaustive=True)
+    storage_probes.wait_for_expiry(group)
+    recovery.measure_convergence("repair")

@@ -114,7 +114,7 @@ def run_clone(group: Group, node: Node, fault: Fault) -> None:
     """Runs a copy of the data directory at another address, with its own clients, and then discards it."""
     clone = group.clone_host
     node.copy_data_directory(clone.data_directory)
-    clone.update_config({"listen": clone.listen_address})
+    clone.update_config({"listen": clone.listen_address, "machine": clone.machine_name})
     stores.delete_rules_and_jobs(clone)
     clone.device = node.device
     clone.start_daemon()

@@ -13,7 +13,14 @@ from faulttest.history import get_member_name
 from faulttest.jobs import TAGS, JobObserver
 from faulttest.node import Node
 from faulttest.outputs import ExistingOutput
-from faulttest.workload import MAX_FILE_BYTES, REQUEST_TIMEOUT_S, Workload, draw_file_size, draw_request_delay_s
+from faulttest.workload import (
+    MAX_FILE_BYTES,
+    REQUEST_TIMEOUT_S,
+    Workload,
+    draw_file_size,
+    draw_request_delay_s,
+    retract_file,
+)
 
 # Relative to the delay of the other clients.
 REQUEST_DELAY_FACTOR = 3
@@ -70,8 +77,7 @@ class FeatureClient:
         if not files:
             return
         file: SharedFile = self._rng.choice(files)
-        file.is_retraction_requested = True
-        self._node.run_command("retract", file.file_id)
+        retract_file(self._node, file)
         time.sleep(self._rng.uniform(0, REQUEST_TIMEOUT_S))
         audit_copies(self._group, [file], "retraction")
         holders = list_holders(self._group, file)

@@ -4,8 +4,10 @@ import itertools
 import lzma
 import re
 import tempfile
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from datetime import datetime
 from pathlib import Path
 
 from bench.concurrency import map_concurrently
@@ -13,13 +15,14 @@ from bench.network import Link, Network, Site
 from faulttest.catalog import Catalog
 from faulttest.history import HistoryWriter, Phase, get_member_name
 from faulttest.node import Node, VolumeCluster
-from faulttest.settings import PERMANENT_NODE_COUNT, has_admin_role, list_sibling_pairs
+from faulttest.settings import PERMANENT_NODE_COUNT, MachineProfile, has_admin_role, list_sibling_pairs
 
 # Slow enough that the larger transfers last seconds, so that faults interrupt them.
 NODE_LINK = Link(50, 50)
 SITE_LINK = Link(200, 200)
 # Before compression, for all daemons together. The end of each log is kept.
 MAX_LOG_BYTES = 160 << 20
+RESCUE_LOG_LINE = re.compile(rb"(?m)^(\S+) +INFO stored a copy that a removed device uploaded file_id=(\w+)")
 
 
 class Group:
@@ -32,6 +35,8 @@ class Group:
         # The machine whose device is being removed. Its daemon may still be running.
         self.removed_node: Node | None = None
         self.removed_device = ""
+        # Running devices that are being removed without a loss of data, so the audits still count their copies.
+        self.removal_targets: list[Node] = []
         self.last_used_token = ""
         self._serial_numbers = itertools.count()
 
@@ -39,7 +44,20 @@ class Group:
         return next(self._serial_numbers)
 
     def list_current_nodes(self) -> list[Node]:
-        return [node for node in self.machines[:-1] if node.device and node is not self.removed_node]
+        removed_nodes = [self.removed_node, *self.removal_targets]
+        return [node for node in self.machines[:-1] if node.device and node not in removed_nodes]
+
+    def list_audited_nodes(self) -> list[Node]:
+        return self.list_current_nodes() + self.removal_targets
+
+    def list_current_device_ids(self) -> set[str]:
+        """Asks the first admin. No fault may be active."""
+        members = self.admin.run_command("members", phase=Phase.VERIFY).reply.get("members", [])
+        return {device["device_id"] for member in members for device in member["devices"]}
+
+    def list_unconfirmed_effects(self) -> list[dict[str, str]]:
+        """Asks the first admin. No fault may be active."""
+        return list(self.admin.run_command("unconfirmed", phase=Phase.VERIFY).reply.get("effects", []))
 
     def find_node(self, device: str) -> Node | None:
         return next((node for node in self.list_current_nodes() if node.device == device), None)
@@ -72,9 +90,9 @@ class Group:
         """Removes the device of `node`, which is `removed_node`, or its member if that has no other device."""
         member = get_member_name(self.removed_device)
         has_sibling = any(other.member == member for other in self.list_current_nodes())
-        arguments = ["remove", member, *(["--device", node.device_id] if has_sibling else [])]
+        arguments = ["remove", member, *(["--device", node.device_id, "--keep-admitted"] if has_sibling else [])]
         # Without --force, a pending share whose only copy is on the device would prevent the fault.
-        admin.run_command(*arguments, "--force", phase=phase, kill_after_s=kill_after_s, device=self.removed_device)
+        admin.run_command(*arguments, "--force", phase=phase, kill_after_s=kill_after_s, devices=[self.removed_device])
 
     def _admit_device(self, node: Node, inviter: Node, device: str, phase: Phase, *invite_arguments: str) -> None:
         invitation = inviter.run_command("invite", *invite_arguments, phase=phase)
@@ -87,7 +105,12 @@ class Group:
 
 @contextmanager
 def create_group(
-    binary: Path, node_count: int, work_directory: Path, output_directory: Path, history: HistoryWriter
+    binary: Path,
+    node_count: int,
+    work_directory: Path,
+    output_directory: Path,
+    history: HistoryWriter,
+    select_profile: Callable[[int], MachineProfile],
 ) -> Iterator[Group]:
     """Starts `node_count` devices, and prepares one more machine for clones. Saves the daemons' logs on exit."""
     site_count = min(6, node_count // 2)
@@ -96,7 +119,7 @@ def create_group(
         root = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="faulttest-", dir=work_directory)))
         network = cleanup.enter_context(Network(sites))
         cluster = VolumeCluster(network.hosts, [root / str(host.index) for host in network.hosts], binary)
-        machines = [Node(host, cluster, history) for host in network.hosts]
+        machines = [Node(host, cluster, history, select_profile(host.index)) for host in network.hosts]
         for node in machines:
             node.volume.create_file_system()
             cleanup.callback(node.volume.unmount_image)
@@ -118,5 +141,8 @@ def _save_logs(cluster: VolumeCluster, output_directory: Path, history: HistoryW
             log = path.read_bytes()
             for message in set(re.findall(rb"panicked at .*\n.*", log)):
                 history.record_event("crash", host.index, message=message.decode(errors="replace"))
+            for timestamp, file_id in RESCUE_LOG_LINE.findall(log):
+                age_s = time.time() - datetime.fromisoformat(timestamp.decode()).timestamp()
+                history.record_event("rescue", host.index, history.get_time() - age_s, file_id=file_id.decode())
             tail = log[-(MAX_LOG_BYTES // len(cluster.hosts)) :]
             (output_directory / f"daemon-{host.index}.log.xz").write_bytes(lzma.compress(tail, preset=1))

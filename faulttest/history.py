@@ -56,7 +56,7 @@ class Call:
     reply: dict[str, Any]
     reply_hash: str
     stderr: str = ""
-    # What only the driver knows: a share's source, a sweep's number, a job's path or the affected device.
+    # What only the driver knows: a share's source, a sweep's number, a job's path or the affected devices.
     context: dict[str, Any] = field(default_factory=dict)
 
     @property

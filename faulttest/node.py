@@ -14,7 +14,7 @@ from typing import Any
 from bench.cluster import PORT, Cluster
 from bench.network import Host
 from faulttest.history import Call, HistoryWriter, Phase, get_member_name, hash_bytes
-from faulttest.settings import select_settings
+from faulttest.settings import MachineProfile
 from faulttest.volume import Volume, write_durably
 
 # Longer than every --timeout that the driver passes.
@@ -34,17 +34,19 @@ class VolumeCluster(Cluster):
 
 
 class Node:
-    def __init__(self, host: Host, cluster: VolumeCluster, history: HistoryWriter) -> None:
+    def __init__(self, host: Host, cluster: VolumeCluster, history: HistoryWriter, profile: MachineProfile) -> None:
         self.host, self.index = host, host.index
         self.directory = cluster.directories[host.index]
-        self.volume = Volume(self.directory)
+        self.volume = Volume(self.directory, profile.image_bytes)
         self.data_directory = cluster.get_data_directory(host)
         self.listen_address = f"{host.address}:{PORT}"
+        # All daemons share one kernel, so they would otherwise detect a single machine.
+        self.machine_name = f"machine{self.index}"
         # Empty while the machine has no identity. A name, as defined for `Call.device`, is never reused.
         self.device = self.device_id = ""
         # Held for the duration of a fault, so that faults on one machine never overlap.
         self.fault_lock = threading.Lock()
-        self._cluster, self._history = cluster, history
+        self._cluster, self._history, self._settings = cluster, history, profile.settings
 
     @property
     def member(self) -> str:
@@ -85,7 +87,7 @@ class Node:
         """Runs `init` or `join`, given in `arguments`. On success, configures and starts the daemon."""
         options = ["--site", f"site{self.host.site_index}", "--listen", self.listen_address]
         if (call := self.run_command(*arguments, *options, phase=phase, device=device)).is_success:
-            self.update_config(select_settings(self.index))
+            self.update_config(self._settings | {"machine": self.machine_name})
             self.start_daemon()
             self.device_id, self.device = call.reply["device_id"], device
 
@@ -106,6 +108,12 @@ class Node:
         """Records a daemon that has exited by itself, and signals its replacement."""
         self.restart_if_exited()
         self._cluster.signal_daemon(self.host, signal_number)
+
+    def pause_daemon(self) -> None:
+        """Returns once every thread has stopped."""
+        self.signal_daemon(signal.SIGSTOP)
+        with suppress(ChildProcessError):
+            os.waitid(os.P_PID, self._cluster.processes[self.index].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def wait_for_exit(self) -> None:
         """Follows `signal_daemon` with SIGKILL."""
@@ -131,9 +139,7 @@ class Node:
 
     def copy_data_directory(self, destination: Path) -> None:
         """Takes a crash-consistent snapshot, by stopping the daemon for the duration of the copy."""
-        self.signal_daemon(signal.SIGSTOP)
-        with suppress(ChildProcessError):
-            os.waitid(os.P_PID, self._cluster.processes[self.index].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        self.pause_daemon()
         copy_directory(self.data_directory, destination)
         self.signal_daemon(signal.SIGCONT)
 

@@ -15,8 +15,8 @@ from faulttest.node import CLIENT_TIMEOUT_S, Node
 from faulttest.volume import sync_path, write_durably
 
 POLL_INTERVAL_S = 0.02
-# Outputs stay on the volume until the end of the round, exposed to later faults, up to this size per node.
-MAX_RETAINED_BYTES = 96 << 20
+# Outputs stay on the volume until the end of the round, exposed to later faults, up to this part of its image.
+MAX_RETAINED_FRACTION = 1 / 32
 
 
 @dataclass(frozen=True)
@@ -99,7 +99,7 @@ class OutputObserver:
 
     def _retain_or_delete(self, node: Node, path: Path) -> bool:
         size_bytes = measure_size_bytes(path)
-        if self._retained_bytes[node.index] + size_bytes > MAX_RETAINED_BYTES:
+        if self._retained_bytes[node.index] + size_bytes > MAX_RETAINED_FRACTION * node.volume.image_bytes:
             delete_path(path)
             return False
         self._retained_bytes[node.index] += size_bytes

@@ -69,7 +69,7 @@ class Recovery:
     def wait_for_repair(self, inspected_nodes: list[Node]) -> None:
         """Waits until saved files have their copies, and `inspected_nodes` store every copy that they announce."""
         start = self._history.get_time()
-        files = {file.file_id: file for file in self._catalog.list_live_files("saved")}
+        files = {file.file_id: file for file in self._catalog.list_files() if file.needs_copies}
         copies: dict[str, dict[int, str]] = {}
         false_holdings: dict[int, list[str]] = {}
         at_risk_ids: set[str] = set()
@@ -82,7 +82,8 @@ class Recovery:
 
         def is_repaired() -> bool:
             nonlocal at_risk_ids, unrepaired_ids
-            copies.update(scan_copies(self._group, [files[file_id] for file_id in unrepaired_ids]))
+            unrepaired_files = [files[file_id] for file_id in unrepaired_ids]
+            copies.update(scan_copies(self._group, unrepaired_files, self._group.list_current_nodes()))
             false_holdings.update(map_concurrently(list_false_holdings, inspected_nodes))
             at_risk_ids = self._admin.run_command("at-risk", phase=Phase.VERIFY).list_file_ids() & files.keys()
             unrepaired_ids = {
@@ -98,7 +99,6 @@ class Recovery:
         self._group.damaged_node = None
 
     def verify_files(self, is_exhaustive: bool) -> None:
-        """Fetches saved files on a member that has every key, preferring one without a local copy."""
         files = self._catalog.list_live_files("saved")
         if is_exhaustive:
             # A retraction that failed cannot be repeated once its sharer is removed.
@@ -107,6 +107,10 @@ class Recovery:
             files += [file for file in listed_files if file.state == "saved" and file.is_retraction_requested]
         else:
             files = self._rng.sample(files, min(len(files), SAMPLE_FILE_COUNT))
+        self.fetch_saved_files(files)
+
+    def fetch_saved_files(self, files: list[SharedFile]) -> None:
+        """Fetches each file on a member that has every key, preferring one without a local copy."""
 
         def verify_file(file: SharedFile) -> None:
             verifiers = self._group.machines[:PERMANENT_NODE_COUNT]
@@ -133,13 +137,17 @@ class Recovery:
         node.run_command("join", self._group.last_used_token, "--site", "site0", "--listen", node.listen_address)
         node.delete_data_directory()
 
+    def probe_later_file(self, nodes: list[Node], timeout_s: float, phase: Phase) -> None:
+        """Saves a new file, which each of `nodes` then tries to fetch."""
+        options = ("--timeout", VERIFY_TIMEOUT_S)
+        file = self._workload.share_file(self._admin, 1000, self._rng, *options, phase=Phase.VERIFY)
+        map_concurrently(lambda node: self._workload.outputs.fetch_files(node, [file.file_id], timeout_s, phase), nodes)
+
     def retire_removed_node(self) -> None:
         """A removed device that is still running tries to fetch a new file, and is then erased."""
         node = self._group.removed_node
         if node and node.device:
-            options = ("--timeout", VERIFY_TIMEOUT_S)
-            file = self._workload.share_file(self._admin, 1000, self._rng, *options, phase=Phase.VERIFY)
-            self._workload.outputs.fetch_files(node, [file.file_id], 2)
+            self.probe_later_file([node], 2, Phase.LOAD)
             node.retire_device()
         self._group.removed_node = None
 
@@ -163,12 +171,12 @@ class Recovery:
         return calls[0]
 
     def _complete_removal(self, node: Node) -> None:
-        members = self._admin.run_command("members", phase=Phase.VERIFY).reply.get("members", [])
-        if any(device["device_id"] == node.device_id for member in members for device in member["devices"]):
+        if node.device_id in self._group.list_current_device_ids():
             self._group.request_removal(node, self._admin, Phase.VERIFY, CLIENT_TIMEOUT_S)
         self.measure_convergence("removal")
-        for file_id in self._admin.run_command("voided", phase=Phase.VERIFY).list_file_ids():
-            self._admin.run_command("restore", file_id, phase=Phase.VERIFY)
+        # An unconfirmed retraction keeps its pins.
+        if self._group.list_unconfirmed_effects():
+            self._admin.run_command("confirm", "--device", node.device_id, phase=Phase.VERIFY)
 
     def _reconcile_catalog(self) -> None:
         """Learns the IDs of shares whose command was interrupted, and repeats interrupted retractions."""

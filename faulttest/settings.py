@@ -1,5 +1,7 @@
 """The configuration and the role of each machine, by its index."""
 
+from dataclasses import dataclass
+
 GRACE_PERIOD_S = 20
 # The defaults are days. These values make repair, scrubbing and expiry happen many times in one run.
 COMMON_SETTINGS = {"repair_delay": "60s", "grace_period": f"{GRACE_PERIOD_S}s", "scrub_interval": "10s"}
@@ -9,6 +11,14 @@ SMALL_QUOTA_BYTES = 8_000_000
 LARGE_QUOTA_BYTES = 128_000_000
 # What the fault `lower_quota` leaves of LARGE_QUOTA_BYTES.
 LOWERED_QUOTA_BYTES = 1_000_000
+# An image is sparse and mounted with `discard`, so it occupies only what the file system currently stores.
+LARGE_IMAGE_BYTES = 3 << 30
+
+
+@dataclass(frozen=True)
+class MachineProfile:
+    settings: dict[str, str]
+    image_bytes: int = LARGE_IMAGE_BYTES
 
 
 def has_storage_role(node_index: int) -> bool:
@@ -26,11 +36,11 @@ def get_quota_bytes(node_index: int) -> int | None:
     return SMALL_QUOTA_BYTES if node_index % 3 == 2 else LARGE_QUOTA_BYTES
 
 
-def select_settings(node_index: int) -> dict[str, str]:
+def select_profile(node_index: int) -> MachineProfile:
     if has_storage_role(node_index):
-        return COMMON_SETTINGS | {"storage_role": "storage"}
+        return MachineProfile(COMMON_SETTINGS | {"storage_role": "storage"})
     quota_bytes = get_quota_bytes(node_index)
-    return COMMON_SETTINGS | ({"quota": f"{quota_bytes} B"} if quota_bytes else {})
+    return MachineProfile(COMMON_SETTINGS | ({"quota": f"{quota_bytes} B"} if quota_bytes else {}))
 
 
 def list_sibling_pairs(node_count: int) -> dict[int, int]:

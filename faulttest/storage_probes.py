@@ -13,6 +13,7 @@ from faulttest.outputs import OutputObserver
 from faulttest.recovery import REPAIR_TIMEOUT_S, VERIFY_TIMEOUT_S, Recovery, poll_until
 from faulttest.settings import LARGE_QUOTA_BYTES, LOWERED_QUOTA_BYTES
 from faulttest.stores import measure_copies
+from faulttest.workload import retract_file
 
 
 def finish_drain(group: Group, node: Node) -> None:
@@ -41,8 +42,7 @@ def restore_quota(group: Group, node: Node) -> None:
 def probe_recovery(group: Group, recovery: Recovery, outputs: OutputObserver, file: SharedFile) -> None:
     """Retracts `file`. Once every device knows that, each one tries to fetch it and to recover it."""
     if file.is_live and (sharer := group.find_node(file.sharer)):
-        file.is_retraction_requested = True
-        sharer.run_command("retract", file.file_id, phase=Phase.VERIFY)
+        retract_file(sharer, file, Phase.VERIFY)
     recovery.measure_convergence("retraction")
 
     def request_file(node: Node) -> None:

@@ -10,9 +10,8 @@ import threading
 from pathlib import Path
 
 from bench.concurrency import wait_until
+from faulttest.settings import LARGE_IMAGE_BYTES
 
-# The image is sparse and mounted with `discard`, so it occupies only what the file system currently stores.
-IMAGE_BYTES = 3 << 30
 BLOCK_BYTES = 4096
 # From <linux/ext4.h>: stop all I/O without writing the journal or dirty pages.
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -52,17 +51,21 @@ def write_durably(path: Path, content: bytes) -> None:
 class Volume:
     """Hold `lock` while accessing anything under `path`: a power loss unmounts the volume."""
 
-    def __init__(self, directory: Path) -> None:
-        self.path = directory / "volume"
+    def __init__(self, directory: Path, image_bytes: int = LARGE_IMAGE_BYTES) -> None:
+        self.path, self.image_bytes = directory / "volume", image_bytes
         self.lock = threading.RLock()
         self._image_path = directory / "volume.img"
         self._control_path = self.path / "control"
         self._filler_path = self.path / "filler"
 
+    @property
+    def is_small(self) -> bool:
+        return self.image_bytes < LARGE_IMAGE_BYTES
+
     def create_file_system(self) -> None:
         self.path.mkdir(parents=True)
         with open(self._image_path, "xb") as image:
-            image.truncate(IMAGE_BYTES)
+            image.truncate(self.image_bytes)
         options = f"-q -m 0 -b {BLOCK_BYTES} -N 32768 -J size=16 -E lazy_journal_init=1".split()
         subprocess.run(["mkfs.ext4", *options, self._image_path], check=True)
         self._mount_image()
@@ -88,11 +91,20 @@ class Volume:
     def sync_file_system(self) -> None:
         subprocess.run(["sync", "--file-system", self.path], check=True)
 
+    def measure_space(self) -> tuple[int, int]:
+        """Returns the free and the total bytes."""
+        with self.lock:
+            usage = os.statvfs(self.path)
+        return usage.f_bavail * usage.f_frsize, usage.f_blocks * usage.f_frsize
+
+    def has_filler(self) -> bool:
+        with self.lock:
+            return self._filler_path.exists()
+
     def consume_free_space(self, remaining_bytes: int) -> None:
         """Allocates unwritten extents, which take no space in the image, until `remaining_bytes` are free."""
         with self.lock:
-            usage = os.statvfs(self.path)
-            excess_bytes = usage.f_bavail * usage.f_frsize - remaining_bytes
+            excess_bytes = self.measure_space()[0] - remaining_bytes
             if excess_bytes <= 0:
                 return
             try:

@@ -47,6 +47,11 @@ def describe_source(file: SharedFile) -> dict[str, Any]:
     return hashes | {name: getattr(file, name) for name in ("name", "size_bytes", "copy_count", "is_directory", "tag")}
 
 
+def retract_file(node: Node, file: SharedFile, phase: Phase = Phase.LOAD) -> Call:
+    file.is_retraction_requested = True
+    return node.run_command("retract", file.file_id, phase=phase)
+
+
 class Workload:
     def __init__(self, group: Group) -> None:
         self.outputs = OutputObserver(group)
@@ -68,6 +73,15 @@ class Workload:
     ) -> SharedFile:
         file = self.create_source(node, size_bytes, rng)
         self.share_source(node, file, *options, phase=phase)
+        return file
+
+    def share_permanent_file(
+        self, node: Node, size_bytes: int, rng: random.Random, timeout_s: float, phase: Phase = Phase.LOAD
+    ) -> SharedFile:
+        """Shares a file that only the caller retracts."""
+        file = self.create_source(node, size_bytes, rng)
+        file.is_permanent = True
+        self.share_source(node, file, "--timeout", timeout_s, phase=phase)
         return file
 
     def create_source(
@@ -128,8 +142,7 @@ class Workload:
 
     def _retract_own_file(self, node: Node, _: SharedFile, rng: random.Random) -> None:
         if file := _select_own_file(node, self._list_retractable_files(), rng):
-            file.is_retraction_requested = True
-            node.run_command("retract", file.file_id)
+            retract_file(node, file)
 
     def _retract_foreign_file(self, node: Node, file: SharedFile, _: random.Random) -> None:
         if get_member_name(file.sharer) != node.member:

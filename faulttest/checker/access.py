@@ -15,7 +15,7 @@ def check_foreign_retractions(model: Model) -> Iterator[Violation]:
 
 
 def check_seeders(model: Model) -> Iterator[Violation]:
-    """An agreed seeder has itself shared, fetched or seeded the file, and has not unseeded it since."""
+    """An agreed seeder has itself shared, fetched, seeded or rescued the file, and has not unseeded it since."""
     requests = defaultdict(list)
     for call in model.decryptions + model.calls["seed"] + model.calls["unseed"]:
         if call.command != "recover":
@@ -53,12 +53,23 @@ def check_late_joiners(model: Model) -> Iterator[Violation]:
 
 
 def check_removed_members(model: Model) -> Iterator[Violation]:
-    # The driver repeats `remove` until the device is gone, so the last request for a device took effect.
-    removal_times = {call.context["device"]: model.get_propagation_time(call.end) for call in model.calls["remove"]}
     for call in model.decryptions + model.calls["seed"]:
-        share = model.shares.get(call.operand)
-        if call.is_success and share and removal_times.get(call.device, math.inf) < share.call.start:
-            yield Violation(call, f"{call.device} received {call.operand}, which was shared after its removal")
+        if not call.is_success or not (share := model.shares.get(call.operand)):
+            continue
+        for removal in model.removals[call.device]:
+            # The driver repeats `remove` until the device is gone, so the last request for a device took effect.
+            is_known_to_all = model.get_propagation_time(removal.requests[-1].end) < share.call.start
+            # Until then, an uninformed device may serve the ciphertext, but the remover itself wraps no key.
+            is_known_to_sharer = call.command != "seed" and any(
+                request.is_success
+                and request.device == share.call.device
+                and request.end < share.call.start
+                and not model.may_be_lost(request)
+                for request in removal.requests
+            )
+            is_reinstated = removal.reinstatement and removal.reinstatement.start < call.end
+            if (is_known_to_all or is_known_to_sharer) and not is_reinstated:
+                yield Violation(call, f"{call.device} received {call.operand}, which was shared after its removal")
 
 
 def check_refusals(model: Model) -> Iterator[Violation]:
@@ -68,14 +79,13 @@ def check_refusals(model: Model) -> Iterator[Violation]:
         share = model.shares.get(call.operand)
         if call.exit_code not in (ExitCode.UNKNOWN_FILE, ExitCode.NOT_PERMITTED) or not share:
             continue
-        if not share.must_exist_during(call) or model.get_removal_time(call.device) < call.end:
+        if not share.must_exist_during(call) or model.may_be_removed(call.device, call.start, call.end):
             continue
         if call.exit_code == ExitCode.UNKNOWN_FILE:
-            # A share that its sharer's removal missed is void until the admin restores it.
-            removal_time = model.get_removal_time(share.call.device)
-            restoration_time = model.get_propagation_time(model.get_request_time("restore", call.operand))
-            may_be_missed = removal_time < min(call.end, model.get_propagation_time(share.saved_time))
-            is_wrong = not ((may_be_missed or restoration_time < math.inf) and call.start < restoration_time)
+            # A device that has the offer and the sharer's removal, but not yet the share, sees an abandoned file.
+            is_propagated = model.get_propagation_time(share.saved_time) < call.start
+            is_wrong = is_propagated or not model.may_be_removed(share.call.device, call.start, call.end)
+            is_wrong &= not model.may_be_voided(call.operand, call)
         else:
             admission_time = model.get_admission_time(call.device)
             is_wrong = model.must_have_key(call.device, share) or any(
@@ -83,6 +93,7 @@ def check_refusals(model: Model) -> Iterator[Violation]:
                 and admission_time < reshare.start
                 and model.get_propagation_time(reshare.end) < call.start
                 and not model.may_be_lost(reshare)
+                and not model.may_be_removed(call.device, reshare.start, reshare.end)
                 for reshare in reshares[call.operand]
             )
         if is_wrong:
@@ -98,6 +109,12 @@ def _may_seed(model: Model, device: str, file_id: str, requests: list[Call], int
     ]
     if model.shares[file_id].call.device == device:
         seed_times.append(model.shares[file_id].saved_time)
+    seed_times += [
+        rescue.start
+        for rescue in model.events["rescue"]
+        if (rescue.node, rescue.details["file_id"]) == (model.joins[device].node, file_id)
+        and model.joins[device].end < rescue.start < interval.end
+    ]
     if not seed_times:
         return False
     # A restored or cloned disk brings back the state from before an `unseed`.

@@ -12,9 +12,10 @@ REQUIRED_OTHER_MEMBER_COUNT = 2
 def check_saved_files_listed(model: Model) -> Iterator[Violation]:
     reported_ids: set[str] = set()
     for convergence in model.convergences:
-        if convergence.event.details["trigger"] == "repair" and (agreed_list := convergence.get_agreed_list()):
+        if agreed_list := convergence.get_agreed_list():
             for file_id in model.shares.keys() - agreed_list.list_file_ids() - reported_ids:
-                if model.shares[file_id].must_exist_during(convergence.event):
+                event = convergence.event
+                if model.shares[file_id].must_exist_during(event) and not model.may_be_voided(file_id, event):
                     reported_ids.add(file_id)
                     yield Violation(agreed_list, f"saved file {file_id} is listed by no member")
 

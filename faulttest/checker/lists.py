@@ -55,7 +55,7 @@ def check_listed_files(model: Model) -> Iterator[Violation]:
 
 
 def check_stale_lists(model: Model) -> Iterator[Violation]:
-    """What all members once agreed on holds in every later list, unless the node says that it is isolated."""
+    """What all members once agreed on holds in every later list, unless the caller passes `--offline`."""
     listing_times: dict[str, float] = {}
     deletion_times: dict[str, float] = {}
     for convergence in model.convergences:
@@ -67,31 +67,60 @@ def check_stale_lists(model: Model) -> Iterator[Violation]:
                 if model.shares[file_id].retraction_time < agreed_list.end:
                     deletion_times.setdefault(file_id, convergence.event.end)
     for call in model.calls["list"]:
-        if call.arguments != ["list"] or not call.is_success or "isolated" in call.stderr:
+        if call.arguments != ["list"] or not call.is_success:
             continue
         file_ids = call.list_file_ids()
         missing_ids = [
             file_id
             for file_id in listing_times.keys() - file_ids
-            if listing_times[file_id] < call.start and call.end < model.shares[file_id].retraction_time
+            if listing_times[file_id] < call.start
+            and call.end < model.shares[file_id].retraction_time
+            and not model.may_be_voided(file_id, call)
         ]
         if missing_ids:
             yield Violation(call, f"list omits {len(missing_ids)} live files, such as {min(missing_ids)}")
-        if revived_ids := [file_id for file_id in file_ids if deletion_times.get(file_id, math.inf) < call.start]:
+        revived_ids = [
+            file_id
+            for file_id in file_ids
+            if deletion_times.get(file_id, math.inf) < call.start and call.end < model.get_rejection_time(file_id)
+        ]
+        if revived_ids:
             yield Violation(call, f"list has {len(revived_ids)} retracted files, such as {min(revived_ids)}")
 
 
 def check_retractions(model: Model) -> Iterator[Violation]:
-    """An acknowledged retraction survives crashes, reaches every member and ends all fetching."""
-    retractions = [call for call in model.calls["retract"] if call.is_success and not model.may_be_lost(call)]
+    """An acknowledged retraction survives crashes, reaches every member and ends all fetching.
+
+    That of a device which is being removed does so if a remaining device has applied it, until an admin rejects it.
+    """
+    retractions = [
+        call
+        for call in model.calls["retract"]
+        if call.is_success
+        and (is_witnessed(model, call) if model.may_be_unconfirmed(call) else not model.may_be_lost(call))
+    ]
+    rejection_times = {call.operand: model.get_rejection_time(call.operand) for call in retractions}
     for convergence in model.convergences:
         if agreed_list := convergence.get_agreed_list():
             file_ids = agreed_list.list_file_ids()
             for call in retractions:
-                if call.end < convergence.event.start and call.operand in file_ids:
+                if call.end < convergence.event.start < rejection_times[call.operand] and call.operand in file_ids:
                     yield Violation(call, f"{call.operand} was retracted but is listed at {agreed_list.end:.1f} s")
     propagation_times = {call.operand: model.get_propagation_time(call.end) for call in reversed(retractions)}
     for call in model.calls["fetch"] + model.calls["seed"]:
-        is_late = propagation_times.get(call.operand, math.inf) < call.start < model.get_removal_time(call.device)
-        if call.is_success and is_late and "isolated" not in call.stderr:
+        is_late = propagation_times.get(call.operand, math.inf) < call.start < rejection_times[call.operand]
+        if call.is_success and is_late and not model.may_be_removed(call.device, call.start, call.start):
             yield Violation(call, f"{call.operand} was fetched after every member knew of its retraction")
+
+
+def is_witnessed(model: Model, retraction: Call) -> bool:
+    """Returns whether a remaining device, which had listed the file, omitted it before the end of the next heal."""
+    share, end = model.shares.get(retraction.operand), model.get_propagation_time(retraction.end)
+    if not share or model.get_propagation_time(share.saved_time) > retraction.start:
+        return False
+    return any(
+        retraction.operand not in call.list_file_ids()
+        and not (model.may_be_unconfirmed(call) or model.may_be_lost(call))
+        for call in model.calls["list"]
+        if retraction.end < call.start < end and call.arguments == ["list"] and call.is_success
+    )

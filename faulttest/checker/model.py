@@ -11,7 +11,7 @@ from typing import NamedTuple
 from faulttest.history import Call, Event, Phase, are_replies_identical, get_member_name, is_subscribed
 from faulttest.settings import GRACE_PERIOD_S
 
-# A subscription adds this many digits of the file ID to a name that is taken.
+# A subscription adds the time of the share to a name that is taken.
 TIMESTAMP_SUFFIX = re.compile(r"_\d{4}-\d\d-\d\d_\d{6}Z(_\d+)?")
 
 
@@ -66,6 +66,14 @@ class BackgroundFetch:
 
 
 @dataclass
+class Removal:
+    """The `remove` calls for one device, until a `reject` reinstates it."""
+
+    requests: list[Call]
+    reinstatement: Call | None = None
+
+
+@dataclass
 class Convergence:
     event: Event
     # For each query that converged, the first sweep in which every member gave the same reply.
@@ -97,6 +105,7 @@ class Model:
         self._converged_events = [item.event for item in self.convergences if item.compute_duration_s() < math.inf]
         joins = self.calls["init"] + self.calls["join"]
         self.joins = {call.context["device"]: call for call in joins if call.is_success and "device" in call.context}
+        self.removals = self._index_removals()
         self.background_fetches = list(self._list_background_fetches())
         # Every request that may have written plaintext.
         self.decryptions = self.calls["fetch"] + self.calls["recover"]
@@ -124,12 +133,38 @@ class Model:
         """Returns when every member provably knew `device`."""
         return next((event.end for event in self._converged_events if device in event.details["devices"]), math.inf)
 
-    def get_removal_time(self, device: str) -> float:
-        """Returns when an admin first asked to remove `device` or its member."""
-        return next((call.start for call in self.calls["remove"] if call.context["device"] == device), math.inf)
+    def may_be_removed(self, device: str, start: float, end: float) -> bool:
+        """Returns whether any member may have considered `device` removed at a time from `start` to `end`."""
+        return any(
+            removal.requests[0].start < end
+            and not (removal.reinstatement and self.get_propagation_time(removal.reinstatement.end) < start)
+            for removal in self.removals[device]
+        )
+
+    def may_be_unconfirmed(self, call: Call) -> bool:
+        """Returns whether a removal of the caller may have missed the entry of `call`."""
+        return self.may_be_removed(call.device, call.start, self.get_propagation_time(call.end))
+
+    def get_rejection_time(self, file_id: str) -> float:
+        """Returns the start of the `reject` that reported undoing the share or the retraction of `file_id`."""
+        return next((call.start for call in self.calls["reject"] if file_id in list_subject_ids(call)), math.inf)
+
+    def may_be_voided(self, file_id: str, record: Call | Event) -> bool:
+        """Returns whether `record` overlaps the time from the rejection of a share to its restoration."""
+        restoration_time = self.get_propagation_time(self.get_request_time("restore", file_id))
+        return self.get_rejection_time(file_id) < record.end and record.start < restoration_time < math.inf
 
     def must_have_key(self, device: str, share: Share) -> bool:
         """Disregards `reshare`. A further device inherits the keys of its member's first one, which admitted it."""
+        # A member gets no key while it is suspended.
+        if any(
+            self.may_be_removed(sibling, share.call.start, share.call.end)
+            and share.call.start < self.get_propagation_time(call.end)
+            for call in self.calls["reject"]
+            for sibling in call.context.get("reinstated_devices", [])
+            if get_member_name(sibling) == get_member_name(device)
+        ):
+            return False
         if device in self.joins and self.get_propagation_time(share.saved_time) < self.joins[device].start:
             device = get_member_name(device)
         # A sharer with an old or empty disk may not know every member.
@@ -171,6 +206,17 @@ class Model:
             if (share := shares.get(call.operand)) and call.member == share.call.member:
                 share.retraction_time = min(share.retraction_time, call.start)
         return shares
+
+    def _index_removals(self) -> dict[str, list[Removal]]:
+        removals: dict[str, list[Removal]] = defaultdict(list)
+        for call in self.all_calls:
+            for device in call.context["devices"] if call.command == "remove" else []:
+                if not removals[device] or removals[device][-1].reinstatement:
+                    removals[device].append(Removal([]))
+                removals[device][-1].requests.append(call)
+            for device in call.context.get("reinstated_devices", []):
+                removals[device][-1].reinstatement = call
+        return removals
 
     def _list_background_fetches(self) -> Iterator[BackgroundFetch]:
         inspections = {event.details["root"]: event for event in self.events["job_directory"]}
@@ -216,6 +262,11 @@ class Model:
                 if event.start <= sweep[0].start <= event.end and devices == set(event.details["devices"]):
                     convergence.identical_sweeps.setdefault(tuple(sweep[0].arguments), sweep)
         return convergences
+
+
+def list_subject_ids(call: Call, kind: str | None = None) -> set[str]:
+    """Returns the subjects of the effects in a reply of `unconfirmed`, `confirm` or `reject`."""
+    return {effect["subject_id"] for effect in call.reply.get("effects", []) if kind in (None, effect["kind"])}
 
 
 def _group_timestamped_paths(paths: set[str]) -> dict[str, list[str]]:

@@ -5,6 +5,9 @@ from collections.abc import Iterator
 from faulttest.checker.model import Model, Violation
 from faulttest.history import ExitCode, Phase
 
+# A removal can reach its target before that signs anything, so a short run may have no unconfirmed entry.
+MAX_REMOVAL_COUNT_WITHOUT_EFFECTS = 3
+
 
 def check_availability(model: Model) -> Iterator[Violation]:
     """Without faults every request succeeds. This includes the final fetch of every saved file."""
@@ -34,6 +37,14 @@ def check_run_validity(model: Model) -> Iterator[Violation]:
         yield Violation(start, "the run ended before its final verification")
     if not any(call.phase == Phase.VERIFY for call in model.calls["fetch"]):
         yield Violation(start, "no saved file was verified")
+    if start.details["scenario"] == "turnover":
+        if not any(event.details["evicted_bytes"] for event in model.events["space_request"]):
+            yield Violation(start, "no fetch or share evicted a copy from a small volume")
+        if not model.events["absence"]:
+            yield Violation(start, "no device missed a share and a retraction")
+        has_effects = any(call.reply.get("effects") for call in model.calls["unconfirmed"])
+        if len(model.events["removal"]) > MAX_REMOVAL_COUNT_WITHOUT_EFFECTS and not has_effects:
+            yield Violation(start, "no removal missed an entry of its target")
     for control in model.events["control_file"]:
         if not control.details["is_reverted"]:
             yield Violation(control, "the power loss did not drop the unsynced write to the control file")

@@ -8,7 +8,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from faulttest.checker import access, durability, fetches, jobs, lists, processes, storage
+from faulttest.checker import access, durability, fetches, freshness, jobs, lists, processes, removals, storage
 from faulttest.checker.model import Model, Violation
 from faulttest.history import ABSENT, HISTORY_FILE_NAME, read_history
 
@@ -21,12 +21,17 @@ CHECKS = [
     lists.check_listed_files,
     lists.check_stale_lists,
     lists.check_retractions,
+    freshness.check_stale_answers,
+    freshness.check_unreconciled_answers,
     access.check_foreign_retractions,
     access.check_seeders,
     access.check_tokens,
     access.check_late_joiners,
     access.check_removed_members,
     access.check_refusals,
+    removals.check_removals,
+    removals.check_unforced_removals,
+    removals.check_rejections,
     durability.check_saved_files_listed,
     durability.check_copy_counts,
     durability.check_entry_counts,
@@ -42,6 +47,8 @@ CHECKS = [
     jobs.check_queued_jobs,
     jobs.check_watches,
     storage.check_quotas,
+    storage.check_free_space,
+    storage.check_evictions,
     storage.check_drains,
     storage.check_recoveries,
     storage.check_expiry,
@@ -80,6 +87,7 @@ def summarize_run(model: Model) -> dict[str, Any]:
     faults, settings = model.events["fault"], model.events["start"][0].details
     heals = [convergence for convergence in model.convergences if convergence.event.details["trigger"] == "heal"]
     return {
+        "scenario": settings["scenario"],
         "seed": settings["seed"],
         "node_count": settings["node_count"],
         "duration_s": round(max((call.end for call in model.all_calls), default=0)),
@@ -90,7 +98,18 @@ def summarize_run(model: Model) -> dict[str, Any]:
         "call_count": len(model.all_calls),
         "exit_codes": {
             command: Counter(sorted(str(call.exit_code) for call in model.calls[command]))
-            for command in ("share", "fetch", "queue", "recover", "drain", "join", "remove")
+            for command in (
+                "share",
+                "fetch",
+                "queue",
+                "recover",
+                "drain",
+                "join",
+                "remove",
+                "confirm",
+                "reject",
+                "restore",
+            )
         },
         "saved_share_count": sum(share.saved_time < math.inf for share in model.shares.values()),
         "fetched_bytes": sum(call.reply["size_bytes"] for call in model.calls["fetch"] if call.is_success),
@@ -103,6 +122,9 @@ def summarize_run(model: Model) -> dict[str, Any]:
         "quota_audit_count": len(model.events["quota_audit"]),
         "crowd_count": len(model.events["crowd"]),
         "interrupted_crowd_fetcher_count": sum(map(fetches.count_interrupted_fetchers, model.events["crowd"])),
+        "removals": removals.count_removal_events(model),
+        "absences": freshness.count_absence_events(model),
+        "small_volumes": storage.count_space_events(model),
         "partition_s": _summarize_durations(
             [fault.end - fault.start for fault in faults if "blocked" in fault.details]
         ),

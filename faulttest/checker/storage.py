@@ -1,10 +1,17 @@
-"""A store respects its quota, a drain persists, and a retracted file is kept for the grace period and no longer."""
+"""A store respects its quota and its volume, a drain persists, and a retracted file is kept for the grace period."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from typing import Any
 
 from faulttest.checker.model import Model, Violation
 from faulttest.history import ExitCode, Phase
+
+# A fetch or share leaves this part of a small volume to the entry database and the copies' metadata.
+FLOOR_FRACTION = 0.02
+MIN_FREE_FRACTION = FLOOR_FRACTION / 4
+# One handover or upload of the largest file may end, and so create cache, between a request and the following `gc`.
+CACHE_TOLERANCE_BYTES = 12_000_000
 
 
 def check_quotas(model: Model) -> Iterator[Violation]:
@@ -12,6 +19,23 @@ def check_quotas(model: Model) -> Iterator[Violation]:
         stored_bytes, quota_bytes = audit.details["stored_bytes"], audit.details["quota_bytes"]
         if stored_bytes > quota_bytes:
             yield Violation(audit, f"the store has {stored_bytes} bytes of ciphertext, expected at most {quota_bytes}")
+
+
+def check_free_space(model: Model) -> Iterator[Violation]:
+    for samples in model.events["free_space"]:
+        free_bytes, total_bytes = samples.details["min_free_bytes"], samples.details["total_bytes"]
+        if free_bytes < MIN_FREE_FRACTION * total_bytes:
+            yield Violation(samples, f"the daemon left {free_bytes} of {total_bytes} bytes free")
+
+
+def check_evictions(model: Model) -> Iterator[Violation]:
+    """When a request exits 7 or the reserve stays in use, cache does not hold the missing space."""
+    for shortage in model.events["space_shortage"]:
+        details = shortage.details
+        missing_bytes = details["needed_bytes"] + FLOOR_FRACTION * details["total_bytes"] - details["free_bytes"]
+        # Nothing is evicted for a request that cannot fit, but the reserve takes whatever cache there is.
+        if details["cache_bytes"] - CACHE_TOLERANCE_BYTES > (0 if details["purpose"] == "reserve" else missing_bytes):
+            yield Violation(shortage, f"the space was free or held by cache: {details}")
 
 
 def check_drains(model: Model) -> Iterator[Violation]:
@@ -45,3 +69,16 @@ def check_expiry(model: Model) -> Iterator[Violation]:
     for expiry in model.events["expiry"]:
         for node, file_ids in expiry.details["copies"].items():
             yield Violation(expiry, f"node {node} keeps {len(file_ids)} retracted files, such as {file_ids[0]}")
+
+
+def count_space_events(model: Model) -> dict[str, Any]:
+    samples, requests = ([event.details for event in model.events[kind]] for kind in ("free_space", "space_request"))
+    free_fractions = [round(details["min_free_bytes"] / details["total_bytes"], 4) for details in samples]
+    return {
+        "sample_count": sum(details["sample_count"] for details in samples),
+        "min_free_fraction": min(free_fractions, default=None),
+        "requests": Counter(details["purpose"] for details in requests),
+        "evicting_requests": Counter(details["purpose"] for details in requests if details["evicted_bytes"]),
+        "evicted_bytes": sum(details["evicted_bytes"] for details in requests),
+        "shortages": Counter(event.details["purpose"] for event in model.events["space_shortage"]),
+    }

@@ -36,7 +36,7 @@ class HistoryBuilder:
         self.time = 0.0
         self.current_nodes = [0, 1, 2]
         self._copy_count = copy_count
-        self.add_event("start", seed=1, node_count=3)
+        self.add_event("start", scenario="random", seed=1, node_count=3)
         self.add_event("finish")
         for node in self.current_nodes:
             self.join_group(node)
@@ -91,7 +91,9 @@ class HistoryBuilder:
         self.add_event("output", node, None, path=path, is_retained=True, **defaults | contents)
         return path
 
-    def add_convergence(self, *sweeps: tuple[str, list[dict[str, Any]]], delay_s: float = 0) -> None:
+    def add_convergence(
+        self, *sweeps: tuple[str, list[dict[str, Any]]], delay_s: float = 0, trigger: str = "repair"
+    ) -> None:
         """Each sweep is a query and the replies of the first nodes."""
         start = self.time + 0.1
         self.time += delay_s
@@ -100,10 +102,10 @@ class HistoryBuilder:
             for node, reply in zip(self.current_nodes, replies, strict=False):
                 self.add_call(node, query, reply, phase=Phase.SWEEP, sweep=sweep)
         devices, queries = [DEVICES[node] for node in self.current_nodes], [query.split() for query, _ in sweeps]
-        self.add_event("convergence", None, start, trigger="repair", devices=devices, queries=queries)
+        self.add_event("convergence", None, start, trigger=trigger, devices=devices, queries=queries)
 
-    def agree_on_list(self, *file_ids: str) -> None:
-        self.add_convergence(("list", [build_list(*file_ids)] * len(DEVICES)))
+    def agree_on_list(self, *file_ids: str, trigger: str = "repair") -> None:
+        self.add_convergence(("list", [build_list(*file_ids)] * len(DEVICES)), trigger=trigger)
 
     def agree_on_seeder(self, node: int) -> None:
         seeder = {"member": get_member_name(DEVICES[node]), "device_id": f"id{node}"}

@@ -47,11 +47,11 @@ class ListTests(CheckerTestCase):
             self.history.add_call(1, "list", reply)
             self.assert_failed_checks("listed_files")
 
-    def test_stale_list_without_isolation_warning(self) -> None:
+    def test_stale_list_without_offline_option(self) -> None:
         self.history.agree_on_list(FILE_ID)
-        self.history.add_call(2, "list", build_list(), stderr="warning: this device is isolated")
+        self.history.add_call(2, "list --offline", build_list())
         self.assert_failed_checks()
-        self.history.add_call(2, "list", build_list())
+        self.history.add_call(2, "list", build_list(), stderr="warning: this device is isolated")
         self.assert_failed_checks("stale_lists")
 
     def test_retracted_file_is_listed_again(self) -> None:
@@ -152,7 +152,7 @@ class AccessTests(CheckerTestCase):
         self.assert_failed_checks("refusals")
 
     def test_removed_member_decrypts_later_file(self) -> None:
-        self.history.add_call(0, "remove cy", device="cy")
+        self.history.add_call(0, "remove cy", devices=["cy"])
         self.history.current_nodes.remove(2)
         self.history.agree_on_list(FILE_ID)
         self.history.share_file("f2")
@@ -166,15 +166,6 @@ class AccessTests(CheckerTestCase):
             self.history = HistoryBuilder()
             self.history.fetch_file(2, exit_codes=(exit_code,))
             self.assert_failed_checks(*expected)
-
-    def test_voided_share_is_unknown_until_restored(self) -> None:
-        self.history.add_call(1, "remove ann", device="ann")
-        self.history.fetch_file(2, exit_codes=(6,))
-        self.history.add_call(1, f"restore {FILE_ID}")
-        self.history.agree_on_list(FILE_ID)
-        self.assert_failed_checks()
-        self.history.fetch_file(2, exit_codes=(6,))
-        self.assert_failed_checks("refusals")
 
 
 class DurabilityTests(CheckerTestCase):
@@ -373,7 +364,7 @@ class ReportTests(CheckerTestCase):
         self.history.add_call(1, f"retract {FILE_ID}")
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         with closing(HistoryWriter(directory / HISTORY_FILE_NAME)) as writer:
-            writer.record_event("start", seed=1, node_count=3)
+            writer.record_event("start", scenario="random", seed=1, node_count=3)
             for call in self.history.calls:
                 writer.record_call(call)
             writer.record_event("finish")

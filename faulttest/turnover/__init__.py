@@ -1,0 +1,1 @@
+"""Directed rounds for long-term use: members leave, laptops sleep and disks fill."""
