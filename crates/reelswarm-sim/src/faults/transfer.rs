@@ -306,6 +306,8 @@ impl World {
     fn advance_job(&mut self, machine_index: usize, key @ (file_id, kind): JobKey, phase: JobPhase) {
         let machine = &self.machines[machine_index];
         let state = machine.get_replica().log().get_file_state(file_id);
+        // Replicas treat a restorable file like a live one.
+        let state = if kind == JobKind::ReplicaFetch && state.is_restorable() { FileState::Live } else { state };
         match (phase, state) {
             (JobPhase::Reserving | JobPhase::Publishing, _) | (_, FileState::Unknown) => {}
             (JobPhase::AwaitingEntry, FileState::Offered | FileState::Live) => {

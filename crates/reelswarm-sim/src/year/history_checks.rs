@@ -46,7 +46,7 @@ impl World {
         let previous_state = view.file_states.insert(file_id, state).unwrap_or(FileState::Unknown);
         let is_awaiting_share =
             matches!(state, FileState::Unknown | FileState::Offered) && previous_state != FileState::Live;
-        let kind = if previous_state == FileState::Retracted && state.is_listed() {
+        let kind = if previous_state.is_retracted() && state.is_listed() {
             ViolationKind::RetractionUndone
         } else if file.is_protected() && state != FileState::Live && !is_awaiting_share {
             ViolationKind::SavedShareHidden

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use reelswarm_crypto::FileId;
+use reelswarm_log::{KeyHolderIndex, Log};
 
 use super::ViolationKind;
 use super::world::World;
@@ -30,14 +31,26 @@ impl World {
     pub fn check_key_holders(&mut self) {
         let machines =
             self.list_machines(|index| self.get_founder_log().is_current(self.machines[index].device.device_id));
+        let key_index = KeyHolderIndex::new(self.get_founder_log());
         for file_id in self.oracle.list_protected_files() {
             if self.get_founder_log().has_dependencies(file_id) && !self.has_enough_readers(file_id, &machines) {
                 self.count_event("check.KeyShortage");
-                if self.machines[FOUNDER_INDEX].get_replica().list_files_at_risk(&[file_id]).is_empty() {
-                    let description = format!("can be read by fewer than {MIN_READER_COUNT} members");
+                // The daemon probes the indexed holders. It is least likely to report a file if all that exist answer.
+                let holders = self.list_indexed_key_holders(&key_index, self.get_founder_log(), file_id);
+                let answering = holders.iter().filter(|index| machines.contains(index));
+                let members: BTreeSet<_> = answering.map(|&index| self.machines[index].device.member_id).collect();
+                if members.len() >= key_index.required_member_count() {
+                    let description =
+                        format!("has fewer than {MIN_READER_COUNT} readers, but the index lists machines {holders:?}");
                     self.report_file_violation(ViolationKind::KeyShortageUnreported, file_id, description);
                 }
             }
         }
+    }
+
+    /// Returns the machines that have the key of `file_id` according to the product.
+    pub fn list_indexed_key_holders(&self, key_index: &KeyHolderIndex, log: &Log, file_id: FileId) -> Vec<usize> {
+        let holders = key_index.get_holders(log, file_id);
+        key_index.iter_devices(&holders).map(|(device_id, _)| self.find_machine(device_id)).collect()
     }
 }

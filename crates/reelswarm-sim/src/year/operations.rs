@@ -52,6 +52,8 @@ pub(super) enum Operation {
     Restart,
     Remove(Removal),
     Drain,
+    /// What the daemon of a removed machine does by itself.
+    OfferPins,
     /// Erases a removed machine once it has been online for this many further hours.
     Erase {
         remaining_hours: u32,
@@ -90,7 +92,7 @@ impl World {
         let Some(process) = &machine.process else { return Ok(()) };
         let sync_state = process.replica.get_sync_state();
         let is_possible = match operation {
-            Operation::Erase { .. } => self.is_online(machine_index),
+            Operation::Erase { .. } | Operation::OfferPins => self.is_online(machine_index),
             Operation::Share | Operation::Fetch | Operation::Retract(_) | Operation::Remove(_) | Operation::Drain
                 if process.replica.is_removed() =>
             {
@@ -130,6 +132,7 @@ impl World {
             }
             Operation::Remove(removal) => self.request_removal(machine_index, removal),
             Operation::Drain => self.submit_simple_command(machine_index, Command::SetDraining(true)),
+            Operation::OfferPins => self.offer_pins(machine_index)?,
             Operation::Erase { remaining_hours: 0 } => {
                 self.count_event("machine.Erased");
                 self.destroy_machine(machine_index);

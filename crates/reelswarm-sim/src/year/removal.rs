@@ -1,15 +1,22 @@
 //! Models the daemon's `remove` command, and what happens to a removed machine.
 
+use std::time::Duration;
+
 use rand::RngExt;
-use reelswarm_log::{FileState, RemovalTarget};
+use reelswarm_crypto::FileId;
+use reelswarm_log::{FileState, KeyHolderIndex, MIN_COPY_COUNT, RemovalTarget};
 use reelswarm_proto::replica::Command;
 
 use super::operations::{Continuation, Operation};
-use super::world::World;
+use super::transfer::JobKind;
+use super::world::{World, YearEvent};
 use super::{DAY, HOUR, MINUTE};
+use crate::cluster::CheckResult;
 
 /// An admin passes `--force` after this many refusals.
 const MAX_REFUSAL_COUNT: u32 = 3;
+/// The daemon offers at least every 30 s.
+const OFFER_INTERVAL: Duration = Duration::from_mins(10);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Removal {
@@ -26,6 +33,10 @@ impl Removal {
     fn is_forced(self) -> bool {
         self.unforced_attempt_count == 0
     }
+}
+
+fn is_kept(state: FileState) -> bool {
+    state == FileState::Live || state.is_restorable()
 }
 
 impl World {
@@ -53,13 +64,72 @@ impl World {
         self.schedule_operation(admin_index, HOUR..DAY, Operation::Remove(removal));
     }
 
-    fn is_removal_safe(&self, admin_index: usize, target_indexes: &[usize]) -> bool {
-        let log = self.machines[admin_index].get_replica().log();
-        !log.iter_files(|state| state == FileState::Live).any(|file| {
-            let holders = log.list_holders(file.file_id);
-            !holders.is_empty()
-                && holders.iter().all(|&(device_id, _)| target_indexes.contains(&self.find_machine(device_id)))
+    /// Returns the current devices that answer `machine_index`, including itself.
+    fn list_answering_machines(&self, machine_index: usize) -> Vec<usize> {
+        let log = self.machines[machine_index].get_replica().log();
+        self.list_machines(|index| {
+            self.is_reachable(machine_index, index) && log.is_current(self.machines[index].device.device_id)
         })
+    }
+
+    fn confirms_copy(&self, machine_index: usize, file_id: FileId) -> bool {
+        let machine = &self.machines[machine_index];
+        machine.disk.has_committed_copy(file_id) && machine.get_replica().may_serve(file_id)
+    }
+
+    /// Whether, for each file that a target pins or can read, another device confirms a copy or has the key.
+    fn is_removal_safe(&self, admin_index: usize, target_indexes: &[usize]) -> bool {
+        let (log, mut others) =
+            (self.machines[admin_index].get_replica().log(), self.list_answering_machines(admin_index));
+        let (is_connected, key_index) = (others.len() > 1, KeyHolderIndex::new(log));
+        others.retain(|index| !target_indexes.contains(index));
+        let is_target = |device_id| target_indexes.contains(&self.find_machine(device_id));
+        let keeps_copy = |file_id: FileId| {
+            let (holders, pinners) = (log.list_holders(file_id), log.list_pinners(file_id));
+            let is_affected =
+                is_target(file_id.device()) || holders.into_iter().any(|(device_id, _)| is_target(device_id));
+            let keeps_pins = pinners.len() >= MIN_COPY_COUNT.into() && !pinners.into_iter().any(is_target);
+            !is_affected || keeps_pins || others.iter().any(|&index| self.confirms_copy(index, file_id))
+        };
+        let keeps_key = |file_id| {
+            let holders = self.list_indexed_key_holders(&key_index, log, file_id);
+            !holders.iter().any(|index| target_indexes.contains(index))
+                || holders.iter().any(|index| others.contains(index))
+        };
+        is_connected && log.iter_files(is_kept).all(|file| keeps_copy(file.file_id) && keeps_key(file.file_id))
+    }
+
+    /// Models one round of a removed machine's offers. A receiver accepts a file of which no device confirms a copy.
+    pub fn offer_pins(&mut self, machine_index: usize) -> CheckResult {
+        self.schedule_after(OFFER_INTERVAL, YearEvent::Operation(machine_index, Operation::OfferPins));
+        let machine = &self.machines[machine_index];
+        if !machine.get_replica().is_removed() {
+            return Ok(());
+        }
+        let mut receivers = self.list_answering_machines(machine_index);
+        receivers.retain(|&index| {
+            let replica = self.machines[index].get_replica();
+            !replica.is_removed() && replica.log().is_removed(machine.device.device_id)
+        });
+        receivers.sort_by_key(|&index| {
+            (!self.machines[index].info.is_storage, self.machines[index].info.site != machine.info.site)
+        });
+        for receiver_index in receivers {
+            let (peers, receiver) = (self.list_answering_machines(receiver_index), &self.machines[receiver_index]);
+            let needed_ids = machine.disk.copies.keys().copied().filter(|&file_id| {
+                self.has_pin(machine_index, file_id)
+                    && is_kept(receiver.get_replica().log().get_file_state(file_id))
+                    && !peers.iter().any(|&index| self.confirms_copy(index, file_id))
+            });
+            // The lowest ID, so that a running upload is not joined by another.
+            if let Some(file_id) =
+                needed_ids.filter(|&file_id| self.oracle.get_size(file_id) < receiver.get_free_bytes()).min()
+            {
+                self.start_job(receiver_index, (file_id, JobKind::Rescue));
+                return self.drain_actions(receiver_index);
+            }
+        }
+        Ok(())
     }
 
     /// A machine is erased at once only if the command has found that safe.
@@ -68,6 +138,7 @@ impl World {
         self.count_event(if removal.is_forced() { "removal.Forced" } else { "removal.Unforced" });
         for machine_index in self.list_targets(removal) {
             self.oracle.removed_machines.insert(machine_index);
+            self.schedule_after(MINUTE, YearEvent::Operation(machine_index, Operation::OfferPins));
             let remaining_hours =
                 if removal.is_forced() || self.rng.random() { self.rng.random_range(24..120) } else { 0 };
             self.schedule_operation(machine_index, MINUTE..10 * MINUTE, Operation::Erase { remaining_hours });

@@ -17,14 +17,16 @@ const TICK_INTERVAL: Duration = Duration::from_secs(4);
 const DISK_BYTES_PER_SECOND: u64 = 500_000_000;
 const SITE_BYTES_PER_SECOND: u64 = 110_000_000;
 const WAN_BYTES_PER_SECOND: u64 = 40_000_000;
-/// A user cancels a fetch that has not ended after this time.
-const USER_FETCH_TIMEOUT: Duration = DAY;
+/// Ends a user's fetch without a source, and an upload whose uploader is gone.
+const JOB_TIMEOUT: Duration = DAY;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum JobKind {
     Seal,
     ReplicaFetch,
     UserFetch,
+    /// Receives the upload of a removed machine.
+    Rescue,
 }
 
 pub(super) type JobKey = (FileId, JobKind);
@@ -92,7 +94,7 @@ impl World {
     }
 
     pub fn fail_job(&mut self, machine_index: usize, key @ (file_id, kind): JobKey, is_out_of_space: bool) {
-        if is_out_of_space && kind != JobKind::ReplicaFetch {
+        if is_out_of_space && matches!(kind, JobKind::Seal | JobKind::UserFetch) {
             self.check_space_failure(machine_index, &format!("{kind:?}"), self.get_required_bytes(machine_index, key));
         }
         self.count_event(format!("failed.{kind:?}"));
@@ -101,7 +103,7 @@ impl World {
             JobKind::Seal => self
                 .submit_simple_command(machine_index, Command::FailShare { file_id, reason: "sealing failed".into() }),
             JobKind::ReplicaFetch => self.report_event(machine_index, Event::FetchFailed { file_id, is_out_of_space }),
-            JobKind::UserFetch => {}
+            JobKind::UserFetch | JobKind::Rescue => {}
         }
     }
 
@@ -137,7 +139,7 @@ impl World {
         if kind == JobKind::UserFetch {
             machine.user_bytes += size_bytes;
             self.scenario.profiles[machine_index].output_bytes += size_bytes;
-            self.schedule_operation(machine_index, USER_FETCH_TIMEOUT..4 * DAY, Operation::DeleteOutput { size_bytes });
+            self.schedule_operation(machine_index, JOB_TIMEOUT..4 * DAY, Operation::DeleteOutput { size_bytes });
         } else if kind == JobKind::ReplicaFetch && required_bytes > 0 {
             self.check_replica_allocation(machine_index);
         }
@@ -198,8 +200,10 @@ impl World {
     fn advance_job(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) {
         let process = self.machines[machine_index].get_process();
         let (state, job) = (process.replica.log().get_file_state(file_id), &process.transfers.jobs[&key]);
-        let is_expired = kind == JobKind::UserFetch && self.now > job.start_time + USER_FETCH_TIMEOUT;
-        let is_available = matches!(state, FileState::Offered | FileState::Live);
+        let is_expired =
+            matches!(kind, JobKind::UserFetch | JobKind::Rescue) && self.now > job.start_time + JOB_TIMEOUT;
+        let is_available = matches!(state, FileState::Offered | FileState::Live)
+            || (state.is_restorable() && matches!(kind, JobKind::ReplicaFetch | JobKind::Rescue));
         match job.phase {
             JobPhase::Reserving | JobPhase::Publishing => {}
             _ if state == FileState::Unknown => {}
@@ -208,7 +212,7 @@ impl World {
                 self.set_job_phase(machine_index, key, JobPhase::Reserving);
                 let purpose = match kind {
                     JobKind::Seal => SpacePurpose::Share,
-                    JobKind::ReplicaFetch => SpacePurpose::Store,
+                    JobKind::ReplicaFetch | JobKind::Rescue => SpacePurpose::Store,
                     JobKind::UserFetch => SpacePurpose::Fetch,
                 };
                 let command = Command::ReserveSpace { file_id, size_bytes: self.oracle.get_size(file_id), purpose };
@@ -246,7 +250,13 @@ impl World {
         let stored_bytes = self.machines[machine_index].disk.copies[&file_id].prefix_bytes;
         let source = match kind {
             JobKind::Seal => Some((DISK_BYTES_PER_SECOND, self.oracle.get_size(file_id))),
-            _ => self.find_source(machine_index, file_id, stored_bytes),
+            JobKind::Rescue => {
+                let is_uploader = |index| {
+                    self.is_reachable(machine_index, index) && !self.is_member(index) && self.has_pin(index, file_id)
+                };
+                (0..self.machines.len()).any(is_uploader).then(|| (WAN_BYTES_PER_SECOND, self.oracle.get_size(file_id)))
+            }
+            JobKind::ReplicaFetch | JobKind::UserFetch => self.find_source(machine_index, file_id, stored_bytes),
         };
         let Some((bytes_per_second, source_bytes)) = source else { return stored_bytes };
         let step_bytes =
@@ -256,6 +266,7 @@ impl World {
         let cause = match kind {
             JobKind::Seal => "seal",
             JobKind::UserFetch => "user_fetch",
+            JobKind::Rescue => "rescue",
             JobKind::ReplicaFetch => {
                 self.report_event(machine_index, Event::CopyProgress { file_id, completed_bytes });
                 self.oracle.last_replication_time = self.now;
@@ -276,7 +287,8 @@ impl World {
             let command = Command::FinishShare { file_id, manifest_root, sealed_digest };
             self.submit_command(machine_index, command, Continuation::FinishShare(file_id));
         } else {
-            self.report_event(machine_index, Event::CopyCompleted { file_id, should_seed: kind == JobKind::UserFetch });
+            let should_seed = kind != JobKind::ReplicaFetch;
+            self.report_event(machine_index, Event::CopyCompleted { file_id, should_seed });
             self.end_job(machine_index, key);
         }
     }
