@@ -103,6 +103,9 @@ fn hidden_share_that_can_be_restored_is_uploaded_too() {
     let workspace = Workspace::new();
     let [mut admin, mut sharer, mut witness] = workspace.start_group(["admin", "sharer", "witness"]);
     witness.run_json(&["drain"]);
+    // Two restarted devices without any file would wait for a third, since both may have lost their databases.
+    workspace.write_source("earlier.mov", 1000);
+    sharer.save_file("earlier.mov");
     wait_for_equal_indexes(&[&admin, &sharer, &witness]);
     [&mut sharer, &mut witness].into_iter().for_each(Node::stop_daemon);
     admin.run_json(&["remove", "sharer", "--force"]);
@@ -117,9 +120,9 @@ fn hidden_share_that_can_be_restored_is_uploaded_too() {
     admin.run_json(&["reject", "sharer"]);
 
     sharer.start_daemon();
-    admin.wait_for_json(&["status"], |status| status["pinned_bytes"] == 50_000);
+    admin.wait_for_json(&["status"], |status| status["pinned_bytes"] == 51_000);
     sharer.stop_daemon();
-    assert_eq!(admin.run_json(&["list"])["match_count"], 0);
+    assert_eq!(admin.run_json(&["list"])["match_count"], 1);
     admin.run_json(&["restore", "cut.mov"]);
     admin.fetch_file("cut.mov", "output").expect_json();
     workspace.assert_equal_files("output", "cut.mov");
