@@ -18,7 +18,7 @@ A process cannot tell SIGSTOP from scheduling delay, so the threshold has to be 
 | From 1 s, probe the neighbours again, and hold back answers, holdings and receipts; durability sees no change of state | Chosen |
 
 The worst case is a host that stalls all of its daemons, so that none is ready. In the synchronizer's test with 30 devices, that
-cost STALL_FIGURES. The deadline survives a further stall; otherwise stalls every 2 s would never let it expire.
+cost 10 kB per device and at most 2.05 s of simulated time. The deadline survives a further stall; otherwise stalls every 2 s would never let it expire.
 
 Reading the code showed a second cause. A probe reply that waited in a socket buffer during the suspension matched the new
 probe to that peer, with the old root. Replies now repeat the probe's timestamp.
@@ -33,6 +33,9 @@ probe to that peer, with the old root. Replies now repeat the probe's timestamp.
 
 The search matters after a site's power failure: all neighbours are of that site. Two old disks that reach only each other
 for 30 s still become ready. They cannot be told from the last two survivors, which have to repair.
+
+"Empty" first meant having no content entry. That was wrong: two restarted devices of a group without files stayed `syncing` until a
+third one started. It now means that the process found no entry in its database, which a second restart forgets.
 
 A device that was ready before a suspension and finds nobody afterwards answers, and says that it is isolated, like any
 other device in a partition.

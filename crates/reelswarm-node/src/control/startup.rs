@@ -42,6 +42,7 @@ impl Control {
         let device_info = config.build_device_info()?;
         let store = open_store(directory, config)?;
         let LoadedDatabase { database, mut log, local_records } = recover_database(directory, identity.group_id)?;
+        let is_database_empty = log.iter_entries().next().is_none();
         let mut known_entries = identity.admission_chain.verify(identity.group_id).map_err(NodeError::other)?;
         match load_contacts(directory, identity.group_id) {
             Ok(contacts) => known_entries.extend(contacts),
@@ -61,13 +62,16 @@ impl Control {
         let copies = store.list_copies()?.into_iter().map(describe_copy).collect();
         let stored_state = StoredState { log, local_records, copies, volume: convert_usage(store.measure_volume()?) };
         let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
-        let replica = Replica::new(
+        let mut replica = Replica::new(
             keys,
             build_settings(config, identity.group_id),
             stored_state,
             rand::make_rng(),
             Duration::ZERO,
         )?;
+        if is_database_empty {
+            replica.record_empty_start();
+        }
         let control = Self(Arc::new(Shared {
             directory: directory.clone(),
             group_id: identity.group_id,

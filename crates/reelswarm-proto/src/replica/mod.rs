@@ -140,6 +140,11 @@ impl Replica {
         Ok(replica)
     }
 
+    /// Call it right after [`Self::new`] if the database had no entries. See [`Synchronizer::record_empty_start`].
+    pub fn record_empty_start(&mut self) {
+        self.core.synchronizer.record_empty_start();
+    }
+
     /// Exactly one [`Action::CompleteCommand`] with `command_id` follows.
     pub fn handle_command(&mut self, command_id: CommandId, command: Command, now: Duration) {
         self.advance_clock(now);

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::api::send_request;
-use crate::harness::{Node, Relay, Workspace, collect_field, get_string, wait_for_equal_indexes};
+use crate::harness::{Node, Relay, Workspace, collect_field, get_string, wait_for_equal_indexes, wait_until};
 
 const SHORT_SUSPENSION: Duration = Duration::from_secs(2);
 
@@ -114,7 +114,11 @@ fn two_emptied_devices_do_not_make_each_other_ready() {
         fs::remove_file(node.data_directory.join("entries.redb")).unwrap();
         node.start_daemon();
     }
-    nodes[1].run_command(&["list"]).expect_failure(3, "still catching up");
+    // Every attempt has to fail. The last one does so after the two devices have found each other.
+    wait_until(|| {
+        let failure = nodes[1].run_command(&["list"]).expect_failure(3, "--offline").to_string();
+        if failure.contains("still catching up") { Ok(()) } else { Err(failure) }
+    });
     nodes[2].start_daemon();
     assert_eq!(list_names(&nodes[1].run_json(&["list"])), ["cut.mov"]);
 }

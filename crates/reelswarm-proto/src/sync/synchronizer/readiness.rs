@@ -6,7 +6,6 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 
 use super::{ISOLATION_TIMEOUT, Synchronizer};
-use crate::sync::index::{Partition, Prefix};
 use crate::sync::reconciler::Reconciler;
 use crate::sync::{Presence, SyncMessage, SyncState};
 
@@ -44,6 +43,11 @@ impl Synchronizer {
     /// Whether a session is loading the entries of a ready peer.
     pub fn has_ready_source(&self) -> bool {
         self.reconciler.has_ready_source()
+    }
+
+    /// Records that this process started with an empty database, so that one syncing peer never makes it ready.
+    pub fn record_empty_start(&mut self) {
+        self.has_started_empty = true;
     }
 
     /// Returns to the state of a new process.
@@ -121,8 +125,8 @@ impl Synchronizer {
         }
         let mut timeout = self.peers.adapt_timeout(READY_PEER_TIMEOUT);
         if is_peer_syncing && !self.has_reconciled && peer_count < QUORUM_PEER_COUNT {
-            // Two devices without content entries may both have lost their databases.
-            if self.index.summarize_range(Partition::Content, Prefix::ROOT, [0; 8]).is_none() {
+            // A peer with an intact database becomes ready by itself, and then ends this wait.
+            if self.has_started_empty {
                 return;
             }
             if peer_count < self.peers.len().div_ceil(2) {

@@ -78,6 +78,9 @@ fn two_stale_devices_wait_for_the_rest_of_the_group() {
         let mut cluster = Cluster::new(6, 1, 1);
         cluster.preload_entries(&[0, 1, 2, 3, 4, 5], Urgent, own_entry_count);
         cluster.preload_entries(&[2, 3, 4, 5], Urgent, 10);
+        if own_entry_count == 0 {
+            cluster.nodes[..2].iter_mut().for_each(|node| node.synchronizer.record_empty_start());
+        }
         cluster.is_blocked = |first, second| (first < 2) != (second < 2);
         cluster.advance_seconds(25);
         assert_eq!([0, 1, 2].map(|index| cluster.nodes[index].synchronizer.has_reconciled()), [false, false, true]);
