@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 
-use super::Context;
 use super::download::Download;
 use super::export::Export;
 use super::message::{SwarmId, SwarmMessage, Update};
@@ -17,6 +16,7 @@ use super::piece_set::{PieceRuns, PieceSet};
 use super::relay::Relay;
 use super::upload::Upload;
 use super::window::MAX_WINDOW_PIECES;
+use super::{Context, TrafficClass};
 
 /// Above the 8 importers of each of 12 sites. At the limit, a new peer replaces the least active one.
 const MAX_PEER_COUNT: usize = 128;
@@ -40,6 +40,7 @@ pub struct Exchange {
     pub layout: PieceLayout,
     /// Whether this device seals or seeds the file, as opposed to fetching it.
     pub is_source: bool,
+    pub traffic_class: TrafficClass,
     pub stored_pieces: PieceSet,
     /// `stored_pieces` in the order in which they were stored.
     pub stored_order: Vec<u32>,
@@ -58,6 +59,7 @@ impl Exchange {
             swarm_id: file_id.into(),
             layout,
             is_source,
+            traffic_class: TrafficClass::default(),
             stored_pieces: PieceSet::new(layout.piece_count()),
             stored_order: Vec::new(),
             peers: Vec::new(),

@@ -17,6 +17,7 @@ mod piece_set;
 mod relay;
 mod rendezvous;
 mod selection;
+mod traffic_class;
 mod uplink;
 mod upload;
 mod window;
@@ -32,6 +33,7 @@ use self::discovery::Discovery;
 use self::exchange::Exchange;
 pub use self::message::{Answer, PieceHeader, SwarmId, SwarmMessage, Update};
 use self::rendezvous::Rendezvous;
+pub use self::traffic_class::TrafficClass;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The driver closes a served copy after this long without a piece. A later request opens it as a source.
@@ -192,6 +194,18 @@ impl<D: SwarmDirectory> Swarm<D> {
         discovery.iter_mut().for_each(|discovery| discovery.advance(&mut exchange, context));
         self.files.insert(exchange.swarm_id, ActiveFile { exchange, discovery });
         pending_opens.into_iter().for_each(|open| self.handle_message(open.peer, open.message, now));
+    }
+
+    /// Sets the class of this device's download of the file. [`Self::add_file`] resets it to the default.
+    /// An upload has the class that its receiver announces.
+    pub fn set_traffic_class(&mut self, swarm_id: SwarmId, class: TrafficClass, now: Duration) {
+        self.update_exchange(swarm_id, now, |exchange, _| exchange.traffic_class = class);
+    }
+
+    /// Returns the class of this device's download of the file, or `None` if it is not downloading it.
+    pub fn get_traffic_class(&self, swarm_id: SwarmId) -> Option<TrafficClass> {
+        let exchange = &self.files.get(&swarm_id)?.exchange;
+        exchange.is_fetching().then_some(exchange.traffic_class)
     }
 
     pub fn remove_file(&mut self, file_id: FileId, now: Duration) {
