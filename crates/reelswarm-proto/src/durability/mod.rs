@@ -218,10 +218,6 @@ impl Durability {
         })
     }
 
-    pub fn copies(&self) -> &CopyTable {
-        &self.copies
-    }
-
     pub fn take_outputs(&mut self) -> Vec<Output> {
         let mut outputs = self.copies.take_outputs();
         outputs.append(&mut self.outputs);

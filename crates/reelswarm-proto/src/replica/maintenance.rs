@@ -98,8 +98,8 @@ impl Maintenance {
             entries.extend(author.rotate_epoch(rng).unwrap_or_default());
         }
         if self.preservation_time.take_if(|time| core.now >= *time).is_some() {
-            for file_id in durability.copies().iter_file_ids() {
-                let retained_entries = Vec::from_iter(durability.copies().iter_retained_entries(file_id));
+            for file_id in durability.copies.iter_file_ids() {
+                let retained_entries = Vec::from_iter(durability.copies.iter_retained_entries(file_id));
                 entries.extend(author.preserve_file(file_id, &retained_entries).unwrap_or_default());
             }
         }

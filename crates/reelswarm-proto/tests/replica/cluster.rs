@@ -191,10 +191,10 @@ impl Cluster {
         let copy = node.disk.copies.entry(file_id).or_insert(StoredCopy { size_bytes, ..StoredCopy::default() });
         let step_bytes = node.fetch_bytes_per_second * STEP.as_millis() as u64 / 1000;
         copy.completed_bytes = size_bytes.min(copy.completed_bytes + step_bytes);
+        let state = process.replica.log().get_file_state(file_id);
         if node.disk_mode == DiskMode::Full {
             process.events.push(Event::FetchFailed { file_id, is_out_of_space: true });
-        } else if copy.completed_bytes == size_bytes && process.replica.log().get_file_state(file_id) == FileState::Live
-        {
+        } else if copy.completed_bytes == size_bytes && (state == FileState::Live || state.is_restorable()) {
             copy.is_committed = true;
             process.events.push(Event::CopyCompleted { file_id, should_seed: false });
         } else {
