@@ -3,7 +3,7 @@
 import argparse
 import math
 import sys
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from random import Random
 
@@ -11,7 +11,7 @@ from bench.bounds import compute_transfer_s
 from bench.dataset import generate_source
 from bench.probes import Probes
 from bench.report import Result, summarize_values
-from bench.scenarios import Scale, Sleep, add_scale_options, build_uniform_sites, read_scale
+from bench.scenarios import PlannedShare, Scale, Sleep, add_scale_options, build_uniform_sites, read_scale
 from bench.testbed import Testbed, create_parser, parse_count, run_benchmark
 from bench.workload import Share, Workload
 
@@ -22,15 +22,6 @@ LAPTOP_FRACTION = 0.3
 SLEEP_PERIOD_COUNT = 2
 # The crowd starts at this fraction of the duration.
 CROWD_START = 0.4
-
-
-@dataclass
-class PlannedShare:
-    sharer: int
-    size_bytes: int
-    start_s: float
-    # The time of the fetch, by host index.
-    arrivals_s: dict[int, float] = field(default_factory=dict)
 
 
 @dataclass

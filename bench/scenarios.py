@@ -5,6 +5,7 @@ Rates are multiples of the scale's rates and times are multiples of its bound, s
 
 import argparse
 import dataclasses
+import itertools
 import math
 import statistics
 from collections.abc import Callable
@@ -12,8 +13,9 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
 
-from bench.bounds import compute_transfer_s
-from bench.network import Host, Link, Site
+from bench.bounds import compute_fetcher_bounds, compute_transfer_s
+from bench.groups import SeedCommand, generate_group, plan_seed_commands, split_geometrically
+from bench.network import TCP_GOODPUT_RATIO, Host, Link, Network, Site, SitePair
 from bench.report import Result, compute_percentiles, summarize_values
 from bench.testbed import parse_count
 
@@ -39,6 +41,7 @@ class Scale:
 SCALES = {
     "tiny": Scale(node_count=8, fetcher_count=6, size_mb=3, node_mbit_s=6, wan_mbit_s=12, site_count=3),
     "small": Scale(node_count=36, fetcher_count=30, size_mb=16, node_mbit_s=6, wan_mbit_s=12),
+    "medium": Scale(node_count=330, fetcher_count=264, size_mb=64, node_mbit_s=10, wan_mbit_s=40),
     "large": Scale(node_count=1000, fetcher_count=800, size_mb=32, node_mbit_s=3, wan_mbit_s=30),
     "full": Scale(node_count=1000, fetcher_count=800, size_mb=64, node_mbit_s=3, wan_mbit_s=30),
     # The main job at its real size, which only the simulator can run.
@@ -53,12 +56,24 @@ CLASS_CYCLE = ("server", "laptop", "standard", "fast", "standard", "laptop", "st
 SITE_DELAYS_MS = (2.5, 5, 10, 20, 30, 15)
 SLOW_NODE_FACTOR = 0.25
 SLOW_SITE_FACTOR = 0.4
+# The small files that `seed` and `unseed` commands name, and the rate of those commands for each node.
+SEEDED_FILE_COUNT = 10
+SEED_COMMANDS_PER_HOUR = 10
 
 
 class Sleep(NamedTuple):
     host_index: int
     start_s: float
     duration_s: float
+
+
+@dataclass
+class PlannedShare:
+    sharer: int
+    size_bytes: int
+    start_s: float
+    # The time of the fetch, by host index.
+    arrivals_s: dict[int, float] = field(default_factory=dict)
 
 
 @dataclass
@@ -82,6 +97,29 @@ class CrowdPlan:
     # The rates of the nodes' disks and of the source's disk. 0 uses the work directories as they are.
     disk_mbit_s: float = 0
     source_mbit_s: float = 0
+    seed_commands: list[SeedCommand] = field(default_factory=list)
+    # The remaining fields apply only to separate machines and to the simulator.
+    site_pairs: list[SitePair] = field(default_factory=list)
+    disks_mib_s: dict[int, float] = field(default_factory=dict)
+    # Their fetches have a lower priority than the crowd's.
+    background_shares: list[PlannedShare] = field(default_factory=list)
+    # The host and the time of each SIGKILL.
+    kills: list[tuple[int, float]] = field(default_factory=list)
+    goodput_ratio: float = TCP_GOODPUT_RATIO
+
+    def replace_links(self, links: dict[int, Link]) -> None:
+        indices = itertools.count()
+        self.sites = [
+            dataclasses.replace(site, node_links=[links.get(next(indices), link) for link in site.node_links])
+            for site in self.sites
+        ]
+
+    def compute_bounds(self, size_bytes: int) -> dict[Host, float]:
+        hosts = Network(self.sites).hosts
+        fetchers = [hosts[index] for index in self.fetchers]
+        return compute_fetcher_bounds(
+            self.sites, hosts[self.sharer], fetchers, size_bytes, self.site_pairs, self.disks_mib_s, self.goodput_ratio
+        )
 
     def summarize_durations(self, durations_s: dict[int, float], host_bounds_s: dict[Host, float]) -> Result:
         ranked = [index for index in durations_s if index not in self.unranked]
@@ -137,14 +175,17 @@ def plan_uniform(scale: Scale, rng: Random) -> CrowdPlan:
 def build_uneven_sites(scale: Scale, node_classes: list[str]) -> list[Site]:
     """Sizes and WAN rates fall tenfold from the first site to the last."""
     weights = [10 ** (-index / max(1, scale.site_count - 1)) for index in range(scale.site_count)]
-    sizes = [1 + int((scale.node_count - scale.site_count) * weight / sum(weights)) for weight in weights]
-    sizes[0] += scale.node_count - sum(sizes)
+    sizes = split_geometrically(scale.node_count, scale.site_count, 10)
     links = (LINKS_BY_CLASS[name].scale_rates(scale.node_mbit_s) for name in node_classes)
     sites = []
     for index, (size, weight) in enumerate(zip(sizes, weights, strict=True)):
         wan = Link(scale.wan_mbit_s, scale.wan_mbit_s).scale_rates(5 * weight)
         sites.append(Site(wan, [next(links) for _ in range(size)], SITE_DELAYS_MS[index % len(SITE_DELAYS_MS)]))
     return sites
+
+
+def plan_sleep(host_index: int, arrival_s: float, scale: Scale, rng: Random) -> Sleep:
+    return Sleep(host_index, arrival_s + scale.bound_s * rng.uniform(0.1, 0.5), scale.bound_s * rng.uniform(0.25, 0.5))
 
 
 def plan_uneven(scale: Scale, rng: Random) -> CrowdPlan:
@@ -156,11 +197,30 @@ def plan_uneven(scale: Scale, rng: Random) -> CrowdPlan:
     late, sleeping = sample_tenth(fetchers, rng), sample_tenth(fetchers, rng)
     for index in fetchers:
         plan.arrivals_s[index] = scale.bound_s * (rng.uniform(0.5, 1) if index in late else rng.uniform(0, 0.25))
-    for index in sleeping:
-        start_s = plan.arrivals_s[index] + scale.bound_s * rng.uniform(0.1, 0.5)
-        plan.sleeps.append(Sleep(index, start_s, scale.bound_s * rng.uniform(0.25, 0.5)))
+    plan.sleeps = [plan_sleep(index, plan.arrivals_s[index], scale, rng) for index in sleeping]
     plan.groups = {name: [index for index in fetchers if classes[index] == name] for name in LINKS_BY_CLASS}
     plan.groups |= {"late": late, "sleeping": sleeping}
+    return plan
+
+
+def plan_heterogeneous(scale: Scale, rng: Random) -> CrowdPlan:
+    """Fetchers arrive over a quarter of the bound, and 30% of the laptops among them sleep mid-fetch."""
+    if scale.site_count < 2:
+        raise SystemExit("scenario heterogeneous needs at least 2 sites")
+    group = generate_group(scale.node_count, scale.site_count, scale.node_mbit_s, scale.wan_mbit_s, rng)
+    sharer = group.select_sharer(rng)
+    others = [index for index in range(scale.node_count) if index != sharer]
+    plan = CrowdPlan(group.sites, sharer, rng.sample(others, scale.fetcher_count))
+    members = {name: group.list_hosts(name) for name in sorted({*group.node_classes})}
+    members["distant_site"] = group.list_distant_hosts()
+    plan.groups = {name: sorted({*indices} & {*plan.fetchers}) for name, indices in members.items()}
+    plan.groups["sleeping"] = rng.sample(plan.groups["laptop"], math.ceil(0.3 * len(plan.groups["laptop"])))
+    plan.arrivals_s = {index: rng.triangular(0, scale.bound_s / 4, 0) for index in plan.fetchers}
+    plan.sleeps = [plan_sleep(index, plan.arrivals_s[index], scale, rng) for index in plan.groups["sleeping"]]
+    awake = [index for index in others if index not in plan.groups["sleeping"]]
+    duration_s = 2 * scale.bound_s
+    command_count = math.ceil(SEED_COMMANDS_PER_HOUR * scale.node_count * duration_s / 3600)
+    plan.seed_commands = plan_seed_commands(awake, SEEDED_FILE_COUNT, command_count, duration_s, rng)
     return plan
 
 
@@ -199,6 +259,7 @@ def plan_sharer_killed(scale: Scale, rng: Random) -> CrowdPlan:
 SCENARIOS: dict[str, Callable[[Scale, Random], CrowdPlan]] = {
     "uniform": plan_uniform,
     "uneven": plan_uneven,
+    "heterogeneous": plan_heterogeneous,
     "slow": plan_slow,
     "killed": plan_killed,
     "throttled-disks": plan_throttled_disks,

@@ -6,7 +6,7 @@ import pytest
 
 from bench.bounds import compute_fetcher_bounds, compute_transfer_s
 from bench.link_trace import Sample, summarize_uplinks
-from bench.network import UNLIMITED_LINK, Link, LinkBytes, Network, Site, Traffic
+from bench.network import UNLIMITED_LINK, Link, LinkBytes, Network, Site, SitePair, Traffic
 from bench.report import format_json, summarize_values
 from bench.workload import Fetch, compute_awake_s
 
@@ -34,6 +34,31 @@ def test_bound_follows_the_slowest_link_on_each_path() -> None:
 def test_bound_is_at_least_total_bytes_over_total_uplink() -> None:
     sites = [Site(UNLIMITED_LINK, [Link(10, 10), *[Link(1, 10)] * 5])]
     assert list_bounds(sites) == pytest.approx([compute_transfer_s(5 * SIZE_BYTES, 15)] * 5)
+
+
+def test_uplink_that_a_slow_fetcher_cannot_use_goes_to_the_others() -> None:
+    sites = [Site(UNLIMITED_LINK, [Link(10, 10), Link(1, 1), Link(1, 10), Link(1, 10)])]
+    assert list_bounds(sites) == pytest.approx([compute_transfer_s(SIZE_BYTES, mbit_s) for mbit_s in (1, 6, 6)])
+
+
+def test_unlimited_links_have_a_bound_of_zero() -> None:
+    assert list_bounds([Site(UNLIMITED_LINK, [UNLIMITED_LINK] * 2)] * 2) == [0, 0, 0]
+
+
+def test_flow_between_sites_is_relayed_only_by_sites_with_fetchers() -> None:
+    sites = [Site(UNLIMITED_LINK, [Link(1000, 1000)])] * 3
+    pairs = [SitePair((0, 1), 10, 50), SitePair((0, 2), 10, 400), SitePair((1, 2), 10, 100)]
+    sharer, *fetchers = Network(sites).hosts
+    for count, expected_mbit_s in ((1, [50]), (2, [150, 450])):
+        bounds_s = compute_fetcher_bounds(sites, sharer, fetchers[:count], SIZE_BYTES, pairs)
+        assert list(bounds_s.values()) == [compute_transfer_s(SIZE_BYTES, mbit_s) for mbit_s in expected_mbit_s]
+
+
+def test_disk_bounds_only_its_own_host_and_has_no_header_overhead() -> None:
+    sites = [Site(UNLIMITED_LINK, [Link(1000, 1000)] * 3)]
+    sharer, *fetchers = Network(sites).hosts
+    bounds_s = compute_fetcher_bounds(sites, sharer, fetchers, 100 << 20, disks_mib_s={1: 50, 2: 150})
+    assert list(bounds_s.values()) == pytest.approx([2, compute_transfer_s(100 << 20, 1000)])
 
 
 @pytest.mark.parametrize(("completion_s", "expected_s"), [(30, 12), (math.inf, math.inf)])
