@@ -30,6 +30,10 @@ class Source:
     size_bytes: int
     digests: ChunkDigests
 
+    def compute_digest(self) -> str:
+        """Returns one digest of the names and the content, for comparison with a copy on another machine."""
+        return hashlib.sha256(repr(sorted(self.digests.items())).encode()).hexdigest()
+
 
 def generate_source(path: Path, size_bytes: int, frame_count: int = 0) -> Source:
     """Creates a file of random bytes, or a directory of `frame_count` files with `size_bytes` in total."""

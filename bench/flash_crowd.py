@@ -5,18 +5,22 @@ import json
 import re
 import statistics
 import sys
+from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
 from random import Random
 
-from bench.bounds import compute_fetcher_bounds
+from bench.bounds import compute_transfer_s
+from bench.cluster import Cluster
 from bench.concurrency import map_concurrently
 from bench.dataset import Source, evict_from_page_cache, generate_source
 from bench.disks import mount_disks, throttle_disk
+from bench.groups import SeedCommand
 from bench.link_trace import Sample, record_trace, summarize_copies, summarize_uplinks, summarize_wire_bytes
 from bench.network import Host, run_in_namespace
 from bench.probes import Probes
 from bench.report import Result, format_json
-from bench.scenarios import SCENARIOS, CrowdPlan, Scale, add_scale_options, read_scale
+from bench.scenarios import SCENARIOS, SEEDED_FILE_COUNT, CrowdPlan, Scale, add_scale_options, read_scale
 from bench.testbed import Testbed, create_parser, run_benchmark
 from bench.workload import Share, Workload
 
@@ -24,6 +28,8 @@ from bench.workload import Share, Workload
 DISK_HEADROOM_BYTES = 4 << 30
 # Fractions of the bound at which `--probes` shares an unrelated file.
 PROBE_TIMES = (0.25, 0.5, 0.75)
+# The `seed` commands are meant to load the index, not the links.
+SEEDED_FILE_BYTES = 10_000
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -64,8 +70,9 @@ class Crowd:
         self.hosts = testbed.network.hosts
         self.sharer, self.fetchers = self.hosts[plan.sharer], [self.hosts[index] for index in plan.fetchers]
         self.others = [host for host in self.hosts if host != self.sharer and host.index not in plan.fetchers]
-        self.bounds_s = compute_fetcher_bounds(plan.sites, self.sharer, self.fetchers, scale.size_bytes)
+        self.bounds_s = plan.compute_bounds(scale.size_bytes)
         self.bound_s = statistics.median_low(self.bounds_s.values())
+        self._seeded_file_ids: list[str] = []
 
     def measure_crowd(self) -> Result:
         arguments = self.arguments
@@ -92,8 +99,11 @@ class Crowd:
             result |= probes.summarize_probes(workload)
         if workload.killed_hosts:
             result["killed_count"] = len(workload.killed_hosts)
-        if self.plan.kills_sharer:
+        if isinstance(self.testbed.swarm, Cluster):
             result["saved_s"] = share.saved_after_s
+            if upload_s := compute_transfer_s(source.size_bytes, self.sharer.link.up_mbit_s):
+                result["saved_ratio"] = share.saved_after_s / upload_s
+        if self.plan.kills_sharer:
             result["fetching_at_kill_count"] = sum(
                 fetch.arrival_s < share.saved_after_s < fetch.completion_s for fetch in share.fetches
             )
@@ -110,11 +120,31 @@ class Crowd:
         testbed.time_setup(lambda: testbed.swarm.prepare(self.sharer, self.fetchers, source.path, deferred))
         if self.arguments.subscribe:
             self._add_subscriptions(source)
+        if plan.seed_commands and isinstance(testbed.swarm, Cluster):
+            self._seeded_file_ids = map_concurrently(self._share_seeded_file, range(SEEDED_FILE_COUNT))
         evict_from_page_cache(source)
         if plan.disk_mbit_s:
             throttle_disk(testbed.source_directory, plan.source_mbit_s)
             map_concurrently(lambda directory: throttle_disk(directory, plan.disk_mbit_s), directories)
         return source
+
+    def _share_seeded_file(self, index: int) -> str:
+        source = generate_source(self.testbed.source_directory / f"clip{index}.mov", SEEDED_FILE_BYTES)
+        candidates = self.plan.groups["standard"] or [self.plan.sharer]
+        host = self.hosts[candidates[index * len(candidates) // SEEDED_FILE_COUNT]]
+        return str(self.testbed.get_cluster().run_json(host, "share", source.path)["file_id"])
+
+    def _schedule_seed_commands(self, workload: Workload) -> None:
+        def run_command(command: SeedCommand, previous: Future[None] | None) -> None:
+            if previous:
+                previous.result()
+            host, file_id = self.hosts[command.host_index], self._seeded_file_ids[command.file_index]
+            self.testbed.get_cluster().run_json(host, command.verb, file_id)
+
+        latest: dict[tuple[int, int], Future[None]] = {}
+        for command in self.plan.seed_commands:
+            key = command.host_index, command.file_index
+            latest[key] = workload.schedule_action(command.start_s, partial(run_command, command, latest.get(key)))
 
     def _add_subscriptions(self, source: Source) -> None:
         """Omits the fetchers that arrive late, since a subscription would start them at once."""
@@ -143,6 +173,9 @@ class Crowd:
 
         share = workload.schedule_share(self.sharer, source, 0)
         sharer_killed = workload.schedule_action(0, kill_sharer) if self.plan.kills_sharer else None
+        if isinstance(self.testbed.swarm, Cluster) and not sharer_killed:
+            workload.schedule_action(0, partial(workload.wait_until_saved, share))
+            self._schedule_seed_commands(workload)
         for host in self.fetchers:
             prerequisite = sharer_killed if host.index in self.plan.groups.get("after_kill", []) else None
             workload.schedule_fetch(host, share, self.plan.arrivals_s.get(host.index, 0), prerequisite)

@@ -9,13 +9,11 @@ from typing import Any
 
 import libtorrent
 
-PORT = 6881
-
 
 def main() -> None:
     address, job = sys.argv[1], json.loads(sys.argv[2])
     settings: Any = {
-        "listen_interfaces": f"{address}:{PORT}",
+        "listen_interfaces": f"{address}:{job['port']}",
         "enable_dht": False,
         "dht_bootstrap_nodes": "",
         "enable_lsd": False,
@@ -36,7 +34,7 @@ def main() -> None:
     handle = client.add_torrent(parameters)
     print("ready", flush=True)
     for peer_address in json.loads(sys.stdin.readline()):
-        handle.connect_peer((peer_address, PORT))
+        handle.connect_peer((peer_address, job["port"]))
     is_finished = False
     while True:
         client.wait_for_alert(1000)

@@ -16,6 +16,8 @@ import libtorrent
 from bench.network import Host
 from bench.swarm import Swarm
 
+PORT = 6881
+
 
 @dataclass(frozen=True)
 class Profile:
@@ -23,6 +25,7 @@ class Profile:
     piece_bytes: int = 0  # 0 selects libtorrent's default.
     random_peer_count: int = 0
     same_site_peer_count: int = 0
+    other_site_peer_count: int = 0
     # Number of nodes in each site that also connect to one node of another site.
     cross_site_link_count: int = 0
 
@@ -43,34 +46,50 @@ PROFILES = {
         cross_site_link_count=8,
     ),
 }
+GIGABIT_PROFILES = {
+    "libtorrent": Profile(piece_bytes=1 << 20, random_peer_count=50),
+    "libtorrent-tuned": Profile(
+        settings={**libtorrent.high_performance_seed(), "unchoke_slots_limit": -1, "request_queue_time": 1},
+        piece_bytes=1 << 20,
+        same_site_peer_count=4,
+        other_site_peer_count=2,
+    ),
+}
 
 
 class LibtorrentSwarm(Swarm):
-    def __init__(self, hosts: list[Host], directories: list[Path], profile: Profile) -> None:
+    def __init__(self, hosts: list[Host], directories: list[Path], profile: Profile, port: int = PORT) -> None:
         super().__init__(hosts, directories)
-        self.profile = profile
+        self.profile, self.port = profile, port
         self._participants: list[Host] = []
         self._initial_peers: dict[Host, str] = {}
 
-    def prepare(self, sharer: Host, fetchers: list[Host], source_path: Path, deferred: Collection[Host] = ()) -> None:
+    def create_torrent(self, source_path: Path) -> bytes:
         files = libtorrent.list_files(str(source_path))
         torrent = libtorrent.create_torrent(files, self.profile.piece_bytes, libtorrent.create_torrent.v1_only)
         libtorrent.set_piece_hashes(torrent, str(source_path.parent))
-        torrent_path = self.directories[sharer.index] / "source.torrent"
-        torrent_path.write_bytes(libtorrent.bencode(torrent.generate()))
+        return bytes(libtorrent.bencode(torrent.generate()))
 
+    def start_node(self, host: Host, torrent_path: Path, output_directory: Path, is_seeder: bool) -> None:
+        job = {
+            "port": self.port,
+            "settings": self.profile.settings,
+            "torrent_path": str(torrent_path),
+            "output_directory": str(output_directory),
+            "flags": ["seed_mode"] if is_seeder else [],
+        }
         script = str(Path(__file__).with_name("libtorrent_node.py"))
-        for host in [sharer, *fetchers]:
-            job = {
-                "settings": self.profile.settings,
-                "torrent_path": str(torrent_path),
-                "output_directory": str(source_path.parent if host == sharer else self.directories[host.index]),
-                "flags": ["seed_mode"] if host == sharer else [],
-            }
-            command = host.wrap_command([sys.executable, script, host.address, json.dumps(job)])
-            self.start_process(host, command, has_pipes=True)
+        command = host.wrap_command([sys.executable, script, host.address, json.dumps(job)])
+        self.start_process(host, command, has_pipes=True)
+
+    def prepare(self, sharer: Host, fetchers: list[Host], source_path: Path, deferred: Collection[Host] = ()) -> None:
+        torrent_path = self.directories[sharer.index] / "source.torrent"
+        torrent_path.write_bytes(self.create_torrent(source_path))
+        self.start_node(sharer, torrent_path, source_path.parent, is_seeder=True)
+        for host in fetchers:
+            self.start_node(host, torrent_path, self.directories[host.index], is_seeder=False)
         self._participants = [sharer, *(host for host in fetchers if host not in deferred)]
-        self._initial_peers = {host: self._select_peers(host) for host in self._participants}
+        self._initial_peers = {host: self.select_peers(host, self._participants) for host in self._participants}
         for host in [sharer, *fetchers]:
             self.expect_line(host, "ready")
 
@@ -82,21 +101,22 @@ class LibtorrentSwarm(Swarm):
     def fetch_file(self, host: Host, file_id: str, output_path: Path) -> None:
         if host not in self._initial_peers:
             self._participants.append(host)
-            self.send_line(host, self._select_peers(host))
+            self.send_line(host, self.select_peers(host, self._participants))
         self.expect_line(host, "done")
 
-    def _select_peers(self, host: Host) -> str:
+    def select_peers(self, host: Host, participants: list[Host]) -> str:
         """Returns the addresses that a tracker would give `host` now, as a JSON list."""
 
         def sample_hosts(candidates: list[Host], count: int) -> list[Host]:
             others = [candidate for candidate in candidates if candidate.index != host.index]
             return random.sample(others, min(count, len(others)))
 
-        local = [peer for peer in self._participants if peer.site_index == host.site_index]
-        remote = [peer for peer in self._participants if peer.site_index != host.site_index]
+        local = [peer for peer in participants if peer.site_index == host.site_index]
+        remote = [peer for peer in participants if peer.site_index != host.site_index]
         peers = [
-            *sample_hosts(self._participants, self.profile.random_peer_count),
+            *sample_hosts(participants, self.profile.random_peer_count),
             *sample_hosts(local, self.profile.same_site_peer_count),
+            *sample_hosts(remote, self.profile.other_site_peer_count),
             *sample_hosts(remote, int(local.index(host) < self.profile.cross_site_link_count)),
         ]
         return json.dumps([peer.address for peer in peers])

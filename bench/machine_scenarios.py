@@ -1,5 +1,6 @@
 """The topologies and scenarios of a crowd on separate machines, at real link rates. Performs no I/O."""
 
+import argparse
 import dataclasses
 import itertools
 import math
@@ -94,3 +95,20 @@ def plan_machines(
     plan = CrowdPlan(sites, sharer, fetchers, site_pairs=site_pairs, goodput_ratio=1)
     MACHINE_SCENARIOS[scenario](plan, size_bytes, rng)
     return plan
+
+
+def parse_megabytes(text: str) -> int:
+    return round(float(text) * 1e6)
+
+
+def add_plan_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--scenario", choices=MACHINE_SCENARIOS, default="idle")
+    parser.add_argument("--size-mb", dest="size_bytes", metavar="MB", type=parse_megabytes, default="6000")
+    parser.add_argument("--node-mbit-s", type=float, default=1000, help="nominal rate of a machine's link")
+    parser.add_argument("--topology-seed", type=int, default=1, help="selects the round trips")
+    parser.add_argument("--seed", type=int, default=1, help="selects roles and limits, not data")
+
+
+def read_plan(arguments: argparse.Namespace, site_sizes: Sequence[int]) -> CrowdPlan:
+    seeds = arguments.topology_seed, arguments.seed
+    return plan_machines(arguments.scenario, site_sizes, arguments.size_bytes, *seeds, arguments.node_mbit_s)

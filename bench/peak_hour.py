@@ -7,10 +7,12 @@ from dataclasses import dataclass
 from functools import partial
 from random import Random
 
-from bench.bounds import compute_transfer_s
+from bench.bounds import compute_fetcher_bounds, compute_transfer_s
 from bench.dataset import generate_source
+from bench.groups import generate_group
+from bench.network import Site
 from bench.probes import Probes
-from bench.report import Result, summarize_values
+from bench.report import Result, compute_percentiles, summarize_values
 from bench.scenarios import PlannedShare, Scale, Sleep, add_scale_options, build_uniform_sites, read_scale
 from bench.testbed import Testbed, create_parser, parse_count, run_benchmark
 from bench.workload import Share, Workload
@@ -26,6 +28,7 @@ CROWD_START = 0.4
 
 @dataclass
 class PeakPlan:
+    sites: list[Site]
     shares: list[PlannedShare]
     crowd: PlannedShare
     sleeps: list[Sleep]
@@ -36,6 +39,7 @@ class PeakPlan:
 def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
     add_scale_options(parser)
+    parser.add_argument("--heterogeneous", action="store_true", help="use the sites and links of that crowd scenario")
     parser.add_argument("--duration-s", type=float, help="period of the arrivals; default: 4 times the crowd's bound")
     parser.add_argument("--share-count", type=parse_count, help="default: two thirds of the nodes, at most 300")
     parser.add_argument("--fetches-per-share", type=parse_count, default=5, help="mean over the shares")
@@ -61,8 +65,14 @@ def plan_fetches(
 def plan_peak_hour(arguments: argparse.Namespace, scale: Scale, rng: Random) -> PeakPlan:
     duration_s = arguments.duration_s or 4 * scale.bound_s
     share_count = arguments.share_count or min(300, 2 * scale.node_count // 3)
-    laptops = rng.sample(range(scale.node_count), int(LAPTOP_FRACTION * scale.node_count))
-    workstations = [index for index in range(scale.node_count) if index not in laptops]
+    if arguments.heterogeneous:
+        group = generate_group(scale.node_count, scale.site_count, scale.node_mbit_s, scale.wan_mbit_s, rng)
+        sites, laptops = group.sites, group.list_hosts("laptop")
+        workstations = group.list_hosts("standard", "very_fast")
+    else:
+        sites = build_uniform_sites(scale)
+        laptops = rng.sample(range(scale.node_count), int(LAPTOP_FRACTION * scale.node_count))
+        workstations = [index for index in range(scale.node_count) if index not in laptops]
 
     shares = []
     for _ in range(share_count):
@@ -81,36 +91,46 @@ def plan_peak_hour(arguments: argparse.Namespace, scale: Scale, rng: Random) -> 
         for index in laptops
         for period in range(SLEEP_PERIOD_COUNT)
     ]
-    return PeakPlan(shares, crowd, sleeps, workstations)
+    return PeakPlan(sites, shares, crowd, sleeps, workstations)
 
 
-def summarize_shares(workload: Workload, shares: list[Share], crowd: Share, mbit_s: float) -> Result:
+def summarize_shares(workload: Workload, shares: list[Share], crowd: Share) -> Result:
     """Ratios are against an idle link, so they include the time that concurrent transfers take from each other."""
 
     def list_fetch_ratios(share: Share) -> list[float]:
-        return [workload.get_duration_s(fetch) / get_bound_s(share) for fetch in share.fetches]
+        sites, size_bytes = workload.testbed.network.sites, share.source.size_bytes
+        return [
+            workload.get_duration_s(fetch)
+            / compute_fetcher_bounds(sites, share.sharer, [fetch.host], size_bytes)[fetch.host]
+            for fetch in share.fetches
+        ]
 
     def get_bound_s(share: Share) -> float:
-        return compute_transfer_s(share.source.size_bytes, mbit_s)
+        return compute_transfer_s(share.source.size_bytes, share.sharer.link.up_mbit_s)
 
     during_crowd = [share for share in shares if 0 <= share.start_s - crowd.start_s <= get_bound_s(crowd)]
     fetches = [fetch for share in shares for fetch in share.fetches]
+    fetch_ratios = [ratio for share in shares for ratio in list_fetch_ratios(share)]
+    saved_ratios = [share.saved_after_s / get_bound_s(share) for share in shares]
     return {
         "share_count": len(shares),
         "fetch_count": len(fetches),
         **summarize_values("fetch_{}_s", [workload.get_duration_s(fetch) for fetch in fetches]),
-        **summarize_values("fetch_{}_ratio", [ratio for share in shares for ratio in list_fetch_ratios(share)]),
+        **summarize_values("fetch_{}_ratio", fetch_ratios),
+        "fetch_p95_ratio": compute_percentiles(fetch_ratios, [95])[0],
         **summarize_values("saved_{}_s", [share.saved_after_s for share in shares]),
-        **summarize_values("saved_{}_ratio", [share.saved_after_s / get_bound_s(share) for share in shares]),
+        **summarize_values("saved_{}_ratio", saved_ratios),
+        "saved_p95_ratio": compute_percentiles(saved_ratios, [95])[0],
         **summarize_values("saved_in_crowd_{}_s", [share.saved_after_s for share in during_crowd]),
         **summarize_values("crowd_{}_ratio", list_fetch_ratios(crowd)),
         "crowd_saved_s": crowd.saved_after_s,
     }
 
 
-def measure_peak_hour(arguments: argparse.Namespace, scale: Scale, testbed: Testbed) -> Result:
-    rng = Random(arguments.seed)
-    plan, hosts = plan_peak_hour(arguments, scale, rng), testbed.start_group().hosts
+def measure_peak_hour(
+    arguments: argparse.Namespace, scale: Scale, plan: PeakPlan, rng: Random, testbed: Testbed
+) -> Result:
+    hosts = testbed.start_group().hosts
     planned_shares = [*plan.shares, plan.crowd]
     sources = [
         generate_source(testbed.source_directory / f"clip{index}.mov", planned.size_bytes)
@@ -129,7 +149,7 @@ def measure_peak_hour(arguments: argparse.Namespace, scale: Scale, testbed: Test
             workload.schedule_sleep(sleep)
         probes.schedule_probes(workload)
         outcome = workload.run_to_completion(arguments.timeout_s)
-    result = {"scale": arguments.scale} | summarize_shares(workload, shares, crowd, scale.node_mbit_s)
+    result = {"scale": arguments.scale} | summarize_shares(workload, shares, crowd)
     return result | probes.summarize_probes(workload) | outcome | workload.verify_outputs()
 
 
@@ -138,7 +158,9 @@ def main() -> int:
     scale = read_scale(arguments)
     if scale.node_mbit_s <= 0:
         raise SystemExit(f"--node-mbit-s is {scale.node_mbit_s}, but the schedule needs a positive rate")
-    return run_benchmark(arguments, build_uniform_sites(scale), partial(measure_peak_hour, arguments, scale))
+    rng = Random(arguments.seed)
+    plan = plan_peak_hour(arguments, scale, rng)
+    return run_benchmark(arguments, plan.sites, partial(measure_peak_hour, arguments, scale, plan, rng))
 
 
 if __name__ == "__main__":

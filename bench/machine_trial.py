@@ -1,0 +1,169 @@
+"""One machine's part in a crowd on separate machines."""
+
+import math
+import re
+import subprocess
+from abc import ABC, abstractmethod
+from collections import Counter
+from contextlib import ExitStack
+from functools import partial
+
+from bench.api import request_json
+from bench.cluster import Cluster
+from bench.concurrency import Timeline
+from bench.dataset import evict_from_page_cache, generate_source, load_source
+from bench.network import Host
+from bench.rendezvous import Rendezvous
+from bench.report import Result
+from bench.scenarios import CrowdPlan, PlannedShare
+from bench.swarm import Swarm
+from bench.usage import UsageMeter, read_host_ticks
+from bench.workload import SAVED_POLL_INTERVAL_S
+
+CUT_NAME = "cut.mov"
+CUT_PRIORITY = 10
+SAMPLE_INTERVAL_S = 1
+LOG_TAIL_CHARACTERS = 2000
+
+
+def name_shares(plan: CrowdPlan, size_bytes: int) -> dict[str, PlannedShare]:
+    cut = PlannedShare(plan.sharer, size_bytes, 0, dict.fromkeys(plan.fetchers, 0))
+    return {CUT_NAME: cut} | {f"other{index}.mov": share for index, share in enumerate(plan.background_shares)}
+
+
+class MachineTrial(ABC):
+    def __init__(self, rendezvous: Rendezvous, plan: CrowdPlan, size_bytes: int, swarm: Swarm, host: Host) -> None:
+        self.rendezvous, self.plan, self.swarm, self.host = rendezvous, plan, swarm, host
+        self.directory = swarm.directories[host.index]
+        self.cleanup = ExitStack()
+        self.shares = shares = name_shares(plan, size_bytes)
+        self.own_shares = {name: share for name, share in shares.items() if share.sharer == host.index}
+        self.fetches = {name: share for name, share in shares.items() if host.index in share.arrivals_s}
+        # Seconds after the start of the trial, by file name.
+        self.completions_s = dict.fromkeys(self.fetches, math.inf)
+        self.saved_s: dict[str, float] = {}
+        self._samples: list[Result] = []
+        # By local port, peer address and peer port. A closed connection keeps its last sampled count.
+        self._received_bytes: dict[tuple[str, str, str], int] = {}
+
+    @abstractmethod
+    def prepare_node(self) -> None:
+        """Does the untimed set-up."""
+
+    @abstractmethod
+    def share_file(self, timeline: Timeline, name: str) -> None:
+        """Shares the source `name`, and fills in `saved_s` if the system has such a state."""
+
+    @abstractmethod
+    def fetch_file(self, name: str) -> None:
+        """Blocks until the output `name` is complete."""
+
+    def read_transfers(self) -> list[Result]:
+        return []
+
+    def run_trial(self, timeout_s: float) -> Result:
+        """Returns this machine's measurements, and the digest of each source and output."""
+        with self.cleanup:
+            self.cleanup.callback(self.swarm.stop_processes)
+            return self._measure_node(timeout_s)
+
+    def _measure_node(self, timeout_s: float) -> Result:
+        digests = {}
+        for name, share in self.own_shares.items():
+            source = generate_source(self.directory / name, share.size_bytes)
+            evict_from_page_cache(source)
+            digests[name] = source.compute_digest()
+        self.prepare_node()
+        self.rendezvous.wait_for_start("start")
+        meter = UsageMeter(self.swarm)
+        with Timeline() as timeline, Timeline() as sampler:
+            sampler.schedule_action(0, partial(self._record_samples, sampler))
+            self._schedule_actions(timeline)
+            incomplete_count = timeline.wait_for_actions(timeout_s)
+            usage = meter.summarize_usage(sum(share.size_bytes for share in self.fetches.values()))
+            # This machine serves the others until they have finished too.
+            self.rendezvous.exchange_values("finished")
+            sampler.wait_for_actions(0)
+        for name, completion_s in self.completions_s.items():
+            if math.isfinite(completion_s) or (self.swarm.publishes_atomically and (self.directory / name).exists()):
+                digests[name] = load_source(self.directory / name).compute_digest()
+        return usage | {
+            "completions_s": self.completions_s,
+            "saved_s": self.saved_s,
+            "digests": digests,
+            "incomplete_count": incomplete_count,
+            "crashed_count": len(self.swarm.list_crashed_hosts()),
+            "log_tail": self.swarm.get_log_path(self.host).read_text(errors="replace")[-LOG_TAIL_CHARACTERS:],
+            "samples": self._samples,
+        }
+
+    def _schedule_actions(self, timeline: Timeline) -> None:
+        kill_at_s = dict(self.plan.kills).get(self.host.index, math.inf)
+
+        def time_fetch(name: str) -> None:
+            try:
+                self.fetch_file(name)
+                self.completions_s[name] = timeline.get_elapsed_s()
+            except RuntimeError:
+                if timeline.get_elapsed_s() < kill_at_s:
+                    raise
+
+        for name, share in self.own_shares.items():
+            timeline.schedule_action(share.start_s, partial(self.share_file, timeline, name))
+        for name, share in self.fetches.items():
+            timeline.schedule_action(share.arrivals_s[self.host.index], partial(time_fetch, name))
+        if math.isfinite(kill_at_s):
+            timeline.schedule_action(kill_at_s, partial(self.swarm.stop_daemon, self.host))
+
+    def _record_samples(self, timeline: Timeline) -> None:
+        indices = {host.address: host.index for host in self.swarm.hosts}
+        while True:
+            sockets = subprocess.check_output(["ss", "-HtinO", "src", self.host.address], text=True)
+            for port, address, peer_port, count in re.findall(
+                r":(\d+) +([\d.]+):(\d+) .*bytes_received:(\d+)", sockets
+            ):
+                self._received_bytes[port, address, peer_port] = int(count)
+            received_bytes: Counter[int] = Counter()
+            for (_, address, _), count in self._received_bytes.items():
+                if address in indices:
+                    received_bytes[indices[address]] += count
+            sample = {"time_s": timeline.get_elapsed_s(), "cpu_ticks": read_host_ticks()}
+            self._samples.append({**sample, "received_bytes": received_bytes, "transfers": self.read_transfers()})
+            timeline.sleep_for(SAMPLE_INTERVAL_S - timeline.get_elapsed_s() % SAMPLE_INTERVAL_S)
+
+
+class ReelswarmTrial(MachineTrial):
+    """Fetchers subscribe to the cut, and queue a job of the default priority for any other file."""
+
+    swarm: Cluster
+
+    def prepare_node(self) -> None:
+        cluster, host = self.swarm, self.host
+        if host.index == 0:
+            cluster.create_group(host)
+            self.rendezvous.publish_value("tokens", [cluster.invite_member(other) for other in cluster.hosts[1:]])
+        else:
+            cluster.join_group(host, self.rendezvous.wait_for_values("tokens", 1)[0][host.index - 1])
+        cluster.wait_until_ready(host, len(cluster.hosts))
+        if CUT_NAME in self.fetches:
+            cluster.add_subscription(host, self.directory / CUT_NAME, CUT_PRIORITY)
+
+    def share_file(self, timeline: Timeline, name: str) -> None:
+        self.saved_s[name] = math.inf
+        file_id = self.swarm.share_file(self.host, self.directory / name)
+        self.rendezvous.publish_value(name, file_id)
+        while not self.swarm.is_saved(self.host, file_id):
+            timeline.sleep_for(SAVED_POLL_INTERVAL_S)
+        self.saved_s[name] = timeline.get_elapsed_s()
+
+    def fetch_file(self, name: str) -> None:
+        file_id = self.rendezvous.wait_for_values(name, 1)[0]
+        if name != CUT_NAME:
+            self.swarm.queue_fetch(self.host, file_id, self.directory / name)
+        self.swarm.fetch_file(self.host, file_id, self.directory / name)
+
+    def read_transfers(self) -> list[Result]:
+        try:
+            return list(request_json(self.swarm, self.host, "transfers")["transfers"])
+        except ConnectionError:  # The daemon was killed.
+            return []
