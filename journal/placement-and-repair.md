@@ -108,3 +108,9 @@ own pin as a special case of the receipts, and the exception for voided shares i
 reports, confirmed downtime, moves, machines and lost sources. Saving, repair and release share the planner, but each keeps its own
 completion rule. I had expected a requested release to become a move with an unwilling holder. Its takeover and its search for a
 second member each answer a [recorded failure](receipts-and-pins.md), so both stay.
+
+## Two loops that never backed off
+
+Both were in 0.1.0, and the simulated year found them. A drain without a reachable successor started again every 25 s, and made the other
+holder reread one copy 63 times in 25 minutes. A release now queries no holder until it has a successor or a surplus, and its pause grows. And a
+search probed every 4 s for as long as it failed: 28,000 requests in a 4-hour partition of 10 machines. Its interval now grows to 2 minutes.

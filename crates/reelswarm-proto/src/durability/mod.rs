@@ -355,6 +355,7 @@ impl Durability {
 
     pub fn set_draining(&mut self, is_draining: bool, log: &Log) {
         self.is_draining = is_draining;
+        self.plans.values_mut().for_each(Plan::reset_backoff);
         self.mark_record(RecordKey::Device);
         self.mark_all_files(log);
     }
@@ -382,7 +383,7 @@ impl Durability {
             let inputs = (representatives, context.planner.is_single_machine());
             if (&inputs.0, inputs.1) != (&self.representatives, self.is_single_machine) {
                 (self.representatives, self.is_single_machine) = inputs;
-                self.plans.values_mut().for_each(|plan| plan.rebalance_attempt_count = 0);
+                self.plans.values_mut().for_each(Plan::reset_backoff);
                 self.marked_files.extend(self.plans.keys());
             }
         }

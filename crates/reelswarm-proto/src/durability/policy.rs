@@ -12,7 +12,7 @@ use super::contact::Contact;
 use super::planner::{Candidate, compute_affinity};
 use super::records::ShareRecord;
 use super::release::{SuccessorSearch, is_own_pin_undesired};
-use super::search::{Demand, SEARCH_TIMEOUT};
+use super::search::{BACKOFF_START_AGE, Demand, MAX_BACKOFF_INTERVAL, SEARCH_TIMEOUT};
 use super::shares::ANNOUNCEMENT_TIMEOUT;
 use super::{Context, Durability, DurabilityMessage, HolderStatus, Output, is_replicated};
 use crate::sync::SyncState;
@@ -26,6 +26,8 @@ const COLLECTION_TICK_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_COLLECTION_TICK_INTERVAL: Duration = Duration::from_secs(4);
 /// The mean delay before a background collection is repeated. It also lets new pins reach the log.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// The bound of that delay for a release that keeps failing although it makes other holders reread their copies.
+const MAX_REREAD_RETRY_DELAY: Duration = Duration::from_hours(1);
 /// Lets the two holdings entries of a handover arrive in either order.
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 /// Added for each holder that precedes this device, so that normally only the first one repairs.
@@ -49,7 +51,9 @@ pub(super) struct Plan {
     /// The purpose of the last collection, and the earliest time for another one with it.
     retry: Option<(Purpose, Duration)>,
     next_review_time: Duration,
-    pub rebalance_attempt_count: u32,
+    rebalance_attempt_count: u32,
+    /// When the first of the present series of collections ended without success.
+    first_failure_time: Option<Duration>,
     /// The most bytes that any replica has had since the pending share lost its source.
     max_replica_bytes: u64,
     /// The other devices whose pins the log listed at the last evaluation.
@@ -59,6 +63,15 @@ pub(super) struct Plan {
     /// A pin has disappeared, and none is to spare. The remaining holders then count only if they answer.
     has_lost_pin: bool,
     successor_search: SuccessorSearch,
+}
+
+impl Plan {
+    pub fn reset_backoff(&mut self) {
+        self.rebalance_attempt_count = 0;
+        if self.first_failure_time.take().is_some() {
+            self.retry = None;
+        }
+    }
 }
 
 pub(super) fn get_required_copy_count(description: &FileDescription) -> usize {
@@ -161,7 +174,7 @@ impl Durability {
             let delay = if holder_count > required_count { SURPLUS_DELAY } else { MOVE_DELAY };
             Some((Purpose::Rebalance, delay * (1 << plan.rebalance_attempt_count.min(MAX_REBALANCE_BACKOFF_EXPONENT))))
         } else {
-            plan.rebalance_attempt_count = 0;
+            plan.reset_backoff();
             None
         };
         self.debounce_condition(file_id, plan, condition, context.now)
@@ -309,8 +322,13 @@ impl Durability {
         let is_exhausted = !is_active && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
         plan.has_lost_pin &= !(purpose == Purpose::Repair && (is_finished || is_exhausted));
         if is_finished || (is_exhausted && should_yield && self.background_slots.has_slot(file_id)) {
+            let has_rereads = purpose == Purpose::Release && collection.contacts.values().any(Contact::has_pin);
             self.end_collection(file_id, plan);
-            let retry_time = context.now + self.rng.random_range(RETRY_DELAY / 2..RETRY_DELAY * 3 / 2);
+            plan.first_failure_time = plan.first_failure_time.or(Some(context.now)).filter(|_| !is_finished);
+            let failure_age = plan.first_failure_time.map_or(Duration::ZERO, |time| context.now - time);
+            let max_delay = if has_rereads { MAX_REREAD_RETRY_DELAY } else { MAX_BACKOFF_INTERVAL };
+            let delay = (failure_age.saturating_sub(BACKOFF_START_AGE) / 2).clamp(RETRY_DELAY, max_delay);
+            let retry_time = context.now + self.rng.random_range(delay / 2..delay * 3 / 2);
             plan.retry = Some((purpose, retry_time));
             if purpose == Purpose::Rebalance {
                 plan.trigger = None;
@@ -320,7 +338,8 @@ impl Durability {
         } else {
             collection.send_requests(&mut self.outputs, context.now);
             let is_polling = collection.contacts.values().any(Contact::is_polled);
-            let interval = if is_polling { COLLECTION_TICK_INTERVAL } else { IDLE_COLLECTION_TICK_INTERVAL };
+            let idle_interval = IDLE_COLLECTION_TICK_INTERVAL.max(collection.search.get_probe_interval(context.now));
+            let interval = if is_polling { COLLECTION_TICK_INTERVAL } else { idle_interval };
             self.timers.schedule_timer(file_id, context.now + interval);
         }
     }

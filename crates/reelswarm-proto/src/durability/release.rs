@@ -74,9 +74,15 @@ impl Durability {
     ) -> bool {
         let (file_id, required_count) = (collection.file_id, collection.required_copy_count);
         let mut holders = self.list_present_pinners(file_id, context);
-        collection.query_holders(&holders, context.now);
-        let (tally, awaited_count) =
-            (collection.tally_receipts(context), collection.count_awaited_holders(context.now));
+        // A query makes a holder reread its copy, so none is asked while the release lacks a successor.
+        let has_successor =
+            collection.contacts.values().any(|contact| contact.selection_count > 0 || contact.is_holder);
+        let mut awaited_count = holders.len();
+        if has_successor || holders.len() >= required_count {
+            collection.query_holders(&holders, context.now);
+            awaited_count = collection.count_awaited_holders(context.now);
+        }
+        let tally = collection.tally_receipts(context);
         // One member's pins end together with its removal, and it can admit any number of devices. They suffice only
         // for a requested release, after a search for a successor.
         let has_enough_pins = tally.copy_count >= required_count && awaited_count == 0;

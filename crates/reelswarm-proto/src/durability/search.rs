@@ -23,6 +23,9 @@ const LIVE_PROBE_COUNT: usize = 2;
 /// The interval between probe batches is a quarter of the search's age, within these bounds.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// Work that has found no device for this long backs off, up to `MAX_BACKOFF_INTERVAL`.
+pub(super) const BACKOFF_START_AGE: Duration = Duration::from_mins(2);
+pub(super) const MAX_BACKOFF_INTERVAL: Duration = Duration::from_mins(2);
 /// Probe intervals before a device is probed again, so that the batches in between reach other devices.
 const REPROBE_INTERVAL_COUNT: u32 = 3;
 /// Bounds the memory of a search that goes through a large group without success.
@@ -61,6 +64,11 @@ impl Search {
 
     pub fn is_running(&self) -> bool {
         self.start_time.is_some()
+    }
+
+    pub fn get_probe_interval(&self, now: Duration) -> Duration {
+        let backoff_interval = (self.get_age(now).saturating_sub(BACKOFF_START_AGE) / 16).min(MAX_BACKOFF_INTERVAL);
+        (self.get_age(now) / 4).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL).max(backoff_interval)
     }
 
     pub fn get_age(&self, now: Duration) -> Duration {
@@ -178,7 +186,7 @@ impl Collection {
 
     fn probe_candidates(&mut self, demand: &Demand, rng: &mut StdRng, context: Context) {
         let now = context.now;
-        let interval = (self.search.get_age(now) / 4).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+        let interval = self.search.get_probe_interval(now);
         self.search.next_probe_time = now + interval;
         let is_rebalance = self.purpose == Purpose::Rebalance;
         let rank_location = |device_id| context.planner.rank_location(device_id, demand.holders);

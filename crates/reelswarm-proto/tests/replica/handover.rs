@@ -97,6 +97,7 @@ fn unseeded_pin_is_served_until_a_successor_exists() {
     cluster.run_command(0, Command::Unseed(file_id)).unwrap();
     assert!(!cluster.is_listed_seeder(0, 0, file_id));
     cluster.advance_clock(2 * TIMEOUT);
+    assert_eq!(cluster.nodes[replica].successful_verification_count, 0);
     cluster.run_command(0, Command::CollectGarbage).unwrap();
     assert!(cluster.get_replica(0).may_serve(file_id) && cluster.nodes[0].disk.has_intact_copy(file_id));
     cluster.start_node(3 - replica);

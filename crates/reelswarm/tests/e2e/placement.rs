@@ -20,6 +20,7 @@ fn dead_holder_is_reported_by_an_admin_and_replaced_by_a_holder_that_rarely_runs
     let workspace = Workspace::new();
     let mut nodes = workspace.start_group(["admin", "laptop", "holder", "other"]);
     nodes.iter_mut().for_each(|node| node.set_config("repair_delay = '12s'"));
+    wait_for_equal_indexes(&nodes.each_ref());
     let [admin, mut laptop, holder, other] = nodes;
     for node in [&admin, &other] {
         node.run_json(&["drain"]);
