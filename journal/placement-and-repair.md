@@ -83,7 +83,8 @@ the grace period of a retraction that a laptop learned of on waking.
 There were three rankings: of probes, of replicas, and of surplus holders. The last put sites before members, the others members
 before sites. Now one function ranks what a device adds to the other holders, and `compute_desired_holders` drops the worst
 holder, adds the best candidate, or swaps one for a strictly better one, until nothing changes. Load is left out of swaps, so
-each move raises a score that depends on the log alone. A test checks on 1,000 random groups that no single swap beats the result.
+each move raises a score that depends on the log alone. A test checks on 1,000 random groups that no single swap beats the result. It failed
+for my first version, which never reconsidered a holder that it had dropped.
 
 | Question | Choice |
 |---|---|

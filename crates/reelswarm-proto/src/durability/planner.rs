@@ -109,6 +109,9 @@ impl PlacementPlanner {
     pub(super) fn compute_desired_holders(&self, placement: Placement) -> Vec<DeviceId> {
         let Placement { file_id, copy_count, holders, movable_holders, candidates } = placement;
         let mut desired = holders.to_vec();
+        // A holder that is dropped early may be the best complement of the final ones, and it needs no transfer.
+        let former_holders = holders.iter().map(|&id| Candidate { is_replicating: true, ..Candidate::new(id) });
+        let candidates = Vec::from_iter(candidates.iter().copied().chain(former_holders));
         loop {
             let others_by_holder = self.sort_holders(file_id, &desired);
             let machine_count = self.count_machines(&desired);
