@@ -2,6 +2,7 @@
 
 pub mod durability;
 mod error;
+pub mod link;
 pub mod rate_limit;
 pub mod replica;
 pub mod swarm;

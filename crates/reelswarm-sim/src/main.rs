@@ -3,13 +3,11 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use reelswarm_sim::{cluster, crowd, faults, flood, large_group, reference, year};
+use reelswarm_sim::{cluster, faults, flood, large_group, reference, year};
 
 /// Seeded, deterministic simulations of reelswarm's production state machines.
 #[derive(Parser)]
 enum Subcommand {
-    /// Simulates the flash crowd whose plan is on standard input. `python3 -m bench.simulate` writes one.
-    Crowd,
     /// Runs random commands under random faults and checks the invariants. Exits with 1 on a violation.
     Faults(cluster::SeedOptions),
     /// Floods a test group of real daemons with valid entries of one of its devices. `python3 -m bench.flood` runs it.
@@ -30,7 +28,6 @@ fn print_report(report: &impl serde::Serialize) {
 
 fn main() -> anyhow::Result<ExitCode> {
     match Subcommand::parse() {
-        Subcommand::Crowd => print_report(&crowd::simulate_crowd(&serde_json::from_reader(std::io::stdin().lock())?)?),
         Subcommand::Flood(options) => print_report(&flood::run_flood(options)?),
         Subcommand::LargeGroup(options) => print_report(&large_group::simulate_large_group(&options)?),
         Subcommand::Reference(options) => print_report(&reference::write_directories(options)?),

@@ -1,0 +1,307 @@
+//! The model of the daemon around one production [`Swarm`]: its jobs, sealing, and piece reads and writes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use reelswarm_proto::link::FRAME_HEADER_BYTES;
+use reelswarm_proto::swarm::{MAX_IDLE_TIME, PieceHeader, Role, Swarm, SwarmAction, TICK_INTERVAL, TrafficClass};
+
+use crate::disk::Disk;
+use crate::group::{Directory, Group, to_device_id, to_node};
+use crate::network::{Frame, Network, NodeState, PeerEvent};
+use crate::plan::{Environment, Plan};
+use crate::report::{FetchReport, PROGRESS_STEP_COUNT, Report};
+use crate::schedule::Schedule;
+use crate::to_duration;
+
+const SIGNATURE_BYTES: usize = 64;
+/// The daemon seals one piece on each core at a time.
+const SEAL_WORKER_COUNT: u32 = 4;
+/// The job queue runs this many fetches at a time. Replica fetches are not jobs.
+const MAX_ACTIVE_JOB_COUNT: usize = 4;
+
+pub enum DaemonEvent {
+    Tick,
+    SetState(NodeState),
+    Share { file_index: usize },
+    Fetch { file_index: usize, class: TrafficClass },
+    Sealed { file_index: usize, indexes: Range<u32> },
+    Stored { file_index: usize, index: u32 },
+    Loaded { file_index: usize, peer: usize, header: Box<PieceHeader> },
+    Committed { file_index: usize },
+}
+
+/// The inputs and outputs of one event.
+pub struct Context<'a> {
+    pub now: Duration,
+    pub now_s: f64,
+    pub group: &'a Group,
+    pub environment: &'a Environment,
+    pub network: &'a mut Network,
+    pub schedule: &'a mut Schedule<(usize, DaemonEvent)>,
+}
+
+/// A file that this node shares or fetches.
+#[derive(Default)]
+struct LocalCopy {
+    /// `None` for the sharer, and once every piece is stored.
+    fetch_class: Option<TrafficClass>,
+    /// Whether the swarm has the file.
+    is_open: bool,
+    is_stored: Vec<bool>,
+    stored_count: usize,
+    /// By piece, for [`Disk::is_cached`]. Empty if the disk is unlimited.
+    write_offsets: Vec<u64>,
+    last_piece_time: Duration,
+    /// By piece, when the sharer first sent it. Empty on other nodes.
+    first_send_times_s: Vec<Option<f64>>,
+    report: FetchReport,
+}
+
+impl LocalCopy {
+    fn is_job(&self) -> bool {
+        self.fetch_class > Some(TrafficClass::Replica)
+    }
+}
+
+pub struct Daemon {
+    node: usize,
+    swarm: Swarm<Directory>,
+    /// By file index.
+    copies: BTreeMap<usize, LocalCopy>,
+    disk: Option<Disk>,
+    rng: StdRng,
+    message_count: usize,
+}
+
+impl Daemon {
+    pub fn new(plan: &Plan, group: &Arc<Group>, node: usize, rng: &mut StdRng) -> Self {
+        Self {
+            node,
+            swarm: Swarm::new(to_device_id(node), Directory { group: group.clone(), node }, StdRng::from_rng(rng)),
+            copies: BTreeMap::new(),
+            disk: plan.disks.get(&node).map(|rates| Disk::new(*rates, &plan.environment)),
+            rng: StdRng::from_rng(rng),
+            message_count: 0,
+        }
+    }
+
+    pub fn handle_event(&mut self, event: DaemonEvent, context: &mut Context<'_>) {
+        match event {
+            DaemonEvent::Tick => self.handle_tick(context),
+            DaemonEvent::SetState(state) => context.network.set_node_state(self.node, state, context.now_s),
+            DaemonEvent::Share { file_index } => {
+                let copy = self.create_copy(file_index, context);
+                copy.first_send_times_s = vec![None; copy.is_stored.len()];
+                self.open_copy(file_index, context);
+                self.seal_pieces(file_index, 0, context);
+            }
+            DaemonEvent::Fetch { file_index, class } => {
+                let copy = self.create_copy(file_index, context);
+                if copy.stored_count < copy.is_stored.len() {
+                    copy.fetch_class = copy.fetch_class.max(Some(class));
+                    self.select_fetches(context);
+                }
+            }
+            DaemonEvent::Sealed { file_index, indexes } => {
+                self.seal_pieces(file_index, indexes.end, context);
+                self.handle_stored_pieces(file_index, indexes, context);
+            }
+            DaemonEvent::Stored { file_index, index } => {
+                self.handle_stored_pieces(file_index, index..index + 1, context)
+            }
+            DaemonEvent::Loaded { file_index, peer, header } => self.send_piece(file_index, peer, *header, context),
+            DaemonEvent::Committed { file_index } => {
+                self.get_copy(file_index).report.completion_s = Some(context.now_s)
+            }
+        }
+        self.execute_actions(context);
+    }
+
+    pub fn handle_peer_event(&mut self, peer: usize, event: PeerEvent, context: &mut Context<'_>) {
+        let (device, now) = (to_device_id(peer), context.now);
+        match event {
+            PeerEvent::Disconnected => self.swarm.handle_disconnect(device, now),
+            PeerEvent::Message(message) => self.swarm.handle_message(device, message, now),
+            PeerEvent::Piece(header) => self.handle_piece(peer, &header, context),
+            PeerEvent::PieceSent(swarm_id, index) => {
+                let copy = self.get_copy(context.group.get_file_index(swarm_id));
+                copy.last_piece_time = now;
+                copy.report.uploaded_count += 1;
+                if let Some(time_s) = copy.first_send_times_s.get_mut(index as usize) {
+                    time_s.get_or_insert(context.now_s);
+                }
+                self.swarm.handle_piece_sent(swarm_id, device, index, now);
+            }
+        }
+        self.execute_actions(context);
+    }
+
+    pub fn add_to_report(&self, group: &Group, is_killed: bool, report: &mut Report) {
+        report.message_count += self.message_count;
+        for (&file_index, copy) in &self.copies {
+            let share = &mut report.shares[file_index];
+            if group.files[file_index].sharer == self.node {
+                share.sharer_copies = f64::from(copy.report.uploaded_count) / f64::from(share.piece_count);
+                share.source_finish_s =
+                    copy.first_send_times_s.iter().try_fold(0.0, |last_s, time_s| Some(f64::max(last_s, (*time_s)?)));
+            } else if !is_killed {
+                share.fetches.insert(self.node, copy.report.clone());
+                if share.replica == Some(self.node) {
+                    share.saved_s = copy.report.completion_s;
+                }
+            }
+        }
+    }
+
+    fn schedule_event(&self, time_s: f64, event: DaemonEvent, context: &mut Context<'_>) {
+        context.schedule.push(to_duration(time_s), (self.node, event));
+    }
+
+    fn get_copy(&mut self, file_index: usize) -> &mut LocalCopy {
+        self.copies.get_mut(&file_index).expect("only a shared or fetched file has events")
+    }
+
+    fn create_copy(&mut self, file_index: usize, context: &Context<'_>) -> &mut LocalCopy {
+        let piece_count = context.group.files[file_index].layout.piece_count() as usize;
+        self.copies.entry(file_index).or_insert_with(|| LocalCopy {
+            is_stored: vec![false; piece_count],
+            write_offsets: vec![0; if self.disk.is_some() { piece_count } else { 0 }],
+            ..LocalCopy::default()
+        })
+    }
+
+    fn open_copy(&mut self, file_index: usize, context: &Context<'_>) {
+        let (file, copy) = (&context.group.files[file_index], self.get_copy(file_index));
+        (copy.is_open, copy.last_piece_time) = (true, context.now);
+        let indexes = Vec::from_iter((0..file.layout.piece_count()).filter(|index| copy.is_stored[*index as usize]));
+        let role = if copy.fetch_class.is_some() { Role::Fetcher } else { Role::Source };
+        self.swarm.add_file(file.file_id, file.layout, &indexes, role, context.now);
+    }
+
+    fn close_copies(&mut self, should_close: impl Fn(&LocalCopy) -> bool, context: &Context<'_>) {
+        for (file_index, copy) in self.copies.iter_mut().filter(|(_, copy)| copy.is_open && should_close(copy)) {
+            copy.is_open = false;
+            self.swarm.remove_file(context.group.files[*file_index].file_id, context.now);
+        }
+    }
+
+    /// Starts every replica fetch, and the jobs of the highest priority that the job queue has room for.
+    fn select_fetches(&mut self, context: &Context<'_>) {
+        let fetches = Vec::from_iter(self.copies.iter().filter_map(|(index, copy)| Some((*index, copy.fetch_class?))));
+        let max_class = fetches.iter().map(|(_, class)| *class).max();
+        self.close_copies(|copy| copy.is_job() && copy.fetch_class < max_class, context);
+        for (file_index, class) in fetches {
+            let active_count = self.copies.values().filter(|copy| copy.is_open && copy.is_job()).count();
+            let copy = &self.copies[&file_index];
+            if !copy.is_open && (!copy.is_job() || (Some(class) == max_class && active_count < MAX_ACTIVE_JOB_COUNT)) {
+                self.open_copy(file_index, context);
+            }
+            self.swarm.set_traffic_class(context.group.files[file_index].swarm_id, class, context.now);
+        }
+    }
+
+    fn handle_tick(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        context.schedule.push(now + TICK_INTERVAL, (self.node, DaemonEvent::Tick));
+        if !self.swarm.is_idle() && context.network.get_node_state(self.node) == NodeState::Awake {
+            self.close_copies(|copy| copy.fetch_class.is_none() && now > copy.last_piece_time + MAX_IDLE_TIME, context);
+            self.swarm.handle_tick(now);
+        }
+    }
+
+    fn seal_pieces(&mut self, file_index: usize, start_index: u32, context: &mut Context<'_>) {
+        let layout = context.group.files[file_index].layout;
+        let indexes = start_index..layout.piece_count().min(start_index + SEAL_WORKER_COUNT);
+        let byte_count = indexes.len() * layout.piece_bytes();
+        let mut end_s = context.now_s + byte_count as f64 * context.environment.seal_ms_per_mb / 1e9;
+        if let Some(disk) = &mut self.disk {
+            end_s =
+                end_s.max(disk.read_bytes(byte_count, context.now_s)).max(disk.write_bytes(byte_count, context.now_s));
+        }
+        if !indexes.is_empty() {
+            self.schedule_event(end_s, DaemonEvent::Sealed { file_index, indexes }, context);
+        }
+    }
+
+    fn handle_piece(&mut self, peer: usize, header: &PieceHeader, context: &mut Context<'_>) {
+        let (file_index, index) = (context.group.get_file_index(header.swarm_id), header.index);
+        let is_needed = self.swarm.handle_piece(to_device_id(peer), header, context.now);
+        let Some(copy) = self.copies.get_mut(&file_index) else { return };
+        copy.report.imported_count += u32::from(context.group.node_sites[peer] != context.group.node_sites[self.node]);
+        if !is_needed {
+            copy.report.duplicate_count += 1;
+            return;
+        }
+        let piece_bytes = context.group.files[file_index].layout.ciphertext_len(index);
+        let mean_delay_s = piece_bytes as f64 * context.environment.store_ms_per_mb / 1e9;
+        let mut end_s = context.now_s - mean_delay_s * (1.0 - self.rng.random::<f64>()).ln();
+        if let Some(disk) = &mut self.disk {
+            copy.write_offsets[index as usize] = disk.written_bytes();
+            // A job writes the ciphertext and the plaintext.
+            end_s = end_s.max(disk.write_bytes(piece_bytes * (1 + usize::from(copy.is_job())), context.now_s));
+        }
+        self.schedule_event(end_s, DaemonEvent::Stored { file_index, index }, context);
+    }
+
+    fn handle_stored_pieces(&mut self, file_index: usize, indexes: Range<u32>, context: &mut Context<'_>) {
+        self.swarm.handle_stored_pieces(context.group.files[file_index].swarm_id, indexes.clone(), context.now);
+        let copy = self.get_copy(file_index);
+        copy.last_piece_time = context.now;
+        for index in indexes {
+            copy.stored_count += usize::from(!std::mem::replace(&mut copy.is_stored[index as usize], true));
+        }
+        copy.report.progress_s.resize(copy.stored_count * PROGRESS_STEP_COUNT / copy.is_stored.len(), context.now_s);
+        if copy.stored_count == copy.is_stored.len() && copy.fetch_class.take().is_some() {
+            let sync_end_s = self.disk.as_ref().map_or(context.now_s, |disk| disk.compute_sync_end_s(context.now_s));
+            let end_s = sync_end_s + context.environment.commit_delay_ms / 1e3;
+            self.schedule_event(end_s, DaemonEvent::Committed { file_index }, context);
+            self.select_fetches(context);
+        }
+    }
+
+    fn execute_actions(&mut self, context: &mut Context<'_>) {
+        while let Some(action) = self.swarm.poll_action() {
+            match action {
+                SwarmAction::Send { peer, message } => {
+                    self.message_count += 1;
+                    let (frame_bytes, frame) = (measure_frame(&message), Frame::Message(message));
+                    context.network.send_frame(self.node, to_node(peer), frame_bytes, frame, context.now_s);
+                }
+                SwarmAction::SendPiece { peer, header, .. } => self.load_piece(to_node(peer), header, context),
+                SwarmAction::LoadFile(file_id) => {
+                    let file_index = context.group.get_file_index(file_id.into());
+                    match self.copies.get(&file_index) {
+                        Some(copy) if copy.fetch_class.is_none() => self.open_copy(file_index, context),
+                        _ => self.swarm.remove_file(file_id, context.now),
+                    }
+                }
+            }
+        }
+    }
+
+    fn load_piece(&mut self, peer: usize, header: PieceHeader, context: &mut Context<'_>) {
+        let file_index = context.group.get_file_index(header.swarm_id);
+        match &mut self.disk {
+            Some(disk) if !disk.is_cached(self.copies[&file_index].write_offsets[header.index as usize]) => {
+                let end_s = disk.read_bytes(context.group.files[file_index].layout.piece_bytes(), context.now_s);
+                self.schedule_event(end_s, DaemonEvent::Loaded { file_index, peer, header: Box::new(header) }, context);
+            }
+            _ => self.send_piece(file_index, peer, header, context),
+        }
+    }
+
+    fn send_piece(&self, file_index: usize, peer: usize, header: PieceHeader, context: &mut Context<'_>) {
+        let payload_bytes = FRAME_HEADER_BYTES + context.group.files[file_index].layout.ciphertext_len(header.index);
+        let frame_bytes = measure_frame(&header) + SIGNATURE_BYTES + payload_bytes;
+        context.network.send_frame(self.node, peer, frame_bytes, Frame::Piece(header), context.now_s);
+    }
+}
+
+fn measure_frame(value: &impl serde::Serialize) -> usize {
+    FRAME_HEADER_BYTES + postcard::experimental::serialized_size(value).expect("a message is serializable")
+}

@@ -1,0 +1,109 @@
+//! What the log tells every daemon: the devices, their sites, the files and their holders.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, RwLock};
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
+use reelswarm_proto::swarm::{SwarmDirectory, SwarmId};
+
+use crate::plan::{Plan, Share, to_seconds_per_byte};
+
+pub fn to_device_id(node: usize) -> DeviceId {
+    let mut bytes = [0; 32];
+    bytes[..4].copy_from_slice(&(node as u32).to_le_bytes());
+    DeviceId::from_bytes(bytes)
+}
+
+pub fn to_node(device: DeviceId) -> usize {
+    u32::from_le_bytes(*device.as_bytes().first_chunk().expect("a device ID has 32 bytes")) as usize
+}
+
+pub struct File {
+    pub file_id: FileId,
+    pub swarm_id: SwarmId,
+    pub layout: PieceLayout,
+    pub sharer: usize,
+    pub replica: Option<usize>,
+    holders: RwLock<Vec<DeviceId>>,
+}
+
+impl File {
+    pub fn add_holder(&self, node: usize) {
+        self.holders.write().expect("no thread has panicked").push(to_device_id(node));
+    }
+}
+
+pub struct Group {
+    pub node_sites: Vec<usize>,
+    /// In the order of the plan's shares.
+    pub files: Vec<File>,
+    file_indexes: BTreeMap<SwarmId, usize>,
+}
+
+impl Group {
+    pub fn new(plan: &Plan, rng: &mut StdRng) -> anyhow::Result<Self> {
+        let node_sites = plan.sites.iter().enumerate().flat_map(|(index, site)| vec![index; site.node_links.len()]);
+        let mut group = Self { node_sites: node_sites.collect(), files: Vec::new(), file_indexes: BTreeMap::new() };
+        for share in &plan.shares {
+            let (sharer, layout) = (share.sharer, PieceLayout::new(share.size_bytes)?);
+            let share_number = ShareNumber { device: to_device_id(sharer), run_id: 0, counter: 0 };
+            let file_id = FileKey::generate(rng).compute_file_id(share_number);
+            let (replica, holders) = (group.select_replica(plan, share, rng), RwLock::new(vec![share_number.device]));
+            group.file_indexes.insert(file_id.into(), group.files.len());
+            group.files.push(File { file_id, swarm_id: file_id.into(), layout, sharer, replica, holders });
+        }
+        Ok(group)
+    }
+
+    pub fn get_file_index(&self, swarm_id: SwarmId) -> usize {
+        self.file_indexes[&swarm_id]
+    }
+
+    /// Approximates the daemon's placement from the plan. The daemon replaces a replica that stops answering, so nodes
+    /// that sleep or are killed are left out.
+    fn select_replica(&self, plan: &Plan, share: &Share, rng: &mut StdRng) -> Option<usize> {
+        let faulty_nodes = BTreeSet::from_iter(plan.iterate_faulty_nodes());
+        let links = Vec::from_iter(plan.sites.iter().flat_map(|site| &site.node_links));
+        let candidates = (0..links.len()).filter(|node| *node != share.sharer && !faulty_nodes.contains(node));
+        candidates.max_by_key(|&node| {
+            let is_running = |other: &Share, start_s: f64| {
+                let duration_s = other.size_bytes as f64 * to_seconds_per_byte(links[node].down_mbit_s);
+                (start_s..=start_s + duration_s).contains(&share.start_s)
+            };
+            let is_fetching =
+                |other: &Share| other.arrivals_s.get(&node).is_some_and(|time_s| is_running(other, *time_s));
+            let replicated_shares = plan.shares.iter().zip(&self.files).filter(|(_, file)| file.replica == Some(node));
+            let fetch_count = replicated_shares.filter(|(other, _)| is_running(other, other.start_s)).count();
+            let adds_site = self.node_sites[node] != self.node_sites[share.sharer];
+            (adds_site, is_fetching(share), Reverse(fetch_count), rng.random::<u32>())
+        })
+    }
+}
+
+pub struct Directory {
+    pub group: Arc<Group>,
+    pub node: usize,
+}
+
+impl SwarmDirectory for Directory {
+    fn is_same_site(&self, device: DeviceId) -> bool {
+        self.group.node_sites[to_node(device)] == self.group.node_sites[self.node]
+    }
+
+    fn is_reachable(&self, _: DeviceId) -> bool {
+        true
+    }
+
+    fn list_holders(&self, file_id: FileId) -> Vec<DeviceId> {
+        let file = &self.group.files[self.group.get_file_index(file_id.into())];
+        file.holders.read().expect("no thread has panicked").clone()
+    }
+
+    fn list_site_devices(&self) -> Vec<Vec<DeviceId>> {
+        let mut devices = (0..).map(to_device_id);
+        self.group.node_sites.chunk_by(PartialEq::eq).map(|site| devices.by_ref().take(site.len()).collect()).collect()
+    }
+}

@@ -1,0 +1,137 @@
+//! The two halves of one direction of a TCP connection.
+
+use std::collections::VecDeque;
+
+use super::congestion::{Acknowledgement, CongestionControl, DeliveryState};
+use super::packet::{Batch, Frame};
+
+const MIN_RETRANSMISSION_TIMEOUT_S: f64 = 0.2;
+/// See [`Batch::delivery_state`].
+const MAX_SHORT_MESSAGE_BYTES: usize = 1400;
+
+pub struct FlowSender {
+    pub congestion: CongestionControl,
+    /// Frames that are not fully sent, with the stream offsets of their ends.
+    frames: VecDeque<(usize, Frame)>,
+    written_offset: usize,
+    sent_offset: usize,
+    unacknowledged_bytes: usize,
+    delivery_state: DeliveryState,
+    /// Batches count as application-limited until more than this is delivered.
+    application_limit_bytes: usize,
+    round_trip_s: f64,
+    last_send_s: f64,
+}
+
+impl FlowSender {
+    pub fn new(congestion: CongestionControl, round_trip_s: f64) -> Self {
+        Self {
+            congestion,
+            frames: VecDeque::new(),
+            written_offset: 0,
+            sent_offset: 0,
+            unacknowledged_bytes: 0,
+            delivery_state: DeliveryState::default(),
+            application_limit_bytes: 0,
+            round_trip_s,
+            last_send_s: 0.0,
+        }
+    }
+
+    pub fn count_unsent_bytes(&self) -> usize {
+        self.written_offset - self.sent_offset
+    }
+
+    pub fn write_frame(&mut self, frame_bytes: usize, frame: Frame) {
+        if self.frames.is_empty() {
+            self.application_limit_bytes = self.delivery_state.delivered_bytes + self.unacknowledged_bytes;
+            self.delivery_state.is_application_limited = true;
+        }
+        self.written_offset += frame_bytes;
+        self.frames.push_back((self.written_offset, frame));
+    }
+
+    /// Returns the next batch of segments that the congestion window allows.
+    pub fn send_batch(&mut self, max_bytes: usize, now_s: f64) -> Option<Batch> {
+        let (end_offset, frame) = self.frames.front()?;
+        let (mut batch_bytes, mut delivery_state) = (end_offset - self.sent_offset, None);
+        if batch_bytes > MAX_SHORT_MESSAGE_BYTES || matches!(frame, Frame::Piece(_)) {
+            if self.unacknowledged_bytes == 0 {
+                self.delivery_state.delivery_s = now_s;
+                if now_s > self.last_send_s + self.get_retransmission_timeout_s() {
+                    self.congestion.handle_idle_timeout();
+                }
+            }
+            let window_bytes = self.congestion.get_window_bytes(now_s);
+            let free_bytes = window_bytes.saturating_sub(self.unacknowledged_bytes);
+            batch_bytes = batch_bytes.min(max_bytes);
+            // Like Linux, it waits for room for a larger batch.
+            if free_bytes < batch_bytes.min(window_bytes / 3) {
+                return None;
+            }
+            batch_bytes = batch_bytes.min(free_bytes);
+            self.unacknowledged_bytes += batch_bytes;
+            delivery_state = Some(self.delivery_state);
+        }
+        let range = self.sent_offset..self.sent_offset + batch_bytes;
+        (self.sent_offset, self.last_send_s) = (range.end, now_s);
+        let frame = self.frames.pop_front_if(|(end_offset, _)| *end_offset == range.end).map(|(_, frame)| frame);
+        Some(Batch { range, frame, delivery_state, first_send_s: now_s, send_s: now_s, retransmission_count: 0 })
+    }
+
+    pub fn handle_acknowledgement(&mut self, batch: &Batch, now_s: f64) {
+        let state = &mut self.delivery_state;
+        state.delivered_bytes += batch.range.len();
+        state.delivery_s = now_s;
+        state.is_application_limited &= state.delivered_bytes <= self.application_limit_bytes;
+        let acknowledgement = Acknowledgement {
+            batch_bytes: batch.range.len(),
+            unacknowledged_bytes: self.unacknowledged_bytes,
+            round_trip_s: now_s - batch.send_s,
+            state_at_send: batch.delivery_state.expect("a short message is not acknowledged"),
+            delivered_bytes: state.delivered_bytes,
+        };
+        self.round_trip_s = (self.round_trip_s + acknowledgement.round_trip_s) / 2.0;
+        self.unacknowledged_bytes -= batch.range.len();
+        self.congestion.handle_acknowledgement(&acknowledgement, now_s);
+    }
+
+    /// Returns the time at which the lost batch is sent again.
+    pub fn handle_loss(&mut self, batch: &Batch, now_s: f64) -> f64 {
+        self.congestion.handle_loss(self.round_trip_s, now_s);
+        let delay_s = match batch.retransmission_count {
+            // A fast retransmission.
+            0 => self.round_trip_s,
+            count => self.get_retransmission_timeout_s() * f64::from(1 << (count - 1)),
+        };
+        now_s.max(batch.send_s + delay_s)
+    }
+
+    fn get_retransmission_timeout_s(&self) -> f64 {
+        self.round_trip_s + self.round_trip_s.max(MIN_RETRANSMISSION_TIMEOUT_S)
+    }
+}
+
+#[derive(Default)]
+pub struct FlowReceiver {
+    received_offset: usize,
+    /// The start offset, end offset and frame of each batch that is not read yet, in order.
+    batches: VecDeque<(usize, usize, Option<Frame>)>,
+}
+
+impl FlowReceiver {
+    pub fn receive_batch(&mut self, batch: &mut Batch) {
+        let index = self.batches.partition_point(|(start_offset, ..)| *start_offset < batch.range.start);
+        self.batches.insert(index, (batch.range.start, batch.range.end, batch.frame.take()));
+    }
+
+    pub fn read_frame(&mut self) -> Option<Frame> {
+        loop {
+            let (_, end_offset, frame) = self.batches.pop_front_if(|batch| batch.0 == self.received_offset)?;
+            self.received_offset = end_offset;
+            if frame.is_some() {
+                return frame;
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! One direction of a link: a FIFO queue behind a token bucket.
+
+use crate::plan::{Environment, to_seconds_per_byte};
+use crate::report::LinkReport;
+
+const MIN_BURST_BYTES: f64 = 16_384.0;
+const MIN_BUFFER_BYTES: f64 = 196_608.0;
+
+pub struct Link {
+    pub report: LinkReport,
+    pub seconds_per_byte: f64,
+    burst_s: f64,
+    buffer_s: f64,
+    /// The time at which the bucket is empty.
+    empty_s: f64,
+}
+
+impl Link {
+    pub fn new(mbit_s: f64, environment: &Environment) -> Self {
+        let seconds_per_byte = to_seconds_per_byte(mbit_s);
+        Self {
+            report: LinkReport::default(),
+            seconds_per_byte,
+            burst_s: (MIN_BURST_BYTES * seconds_per_byte).max(environment.burst_ms / 1e3),
+            buffer_s: (MIN_BUFFER_BYTES * seconds_per_byte).max(environment.buffer_ms / 1e3),
+            empty_s: 0.0,
+        }
+    }
+
+    pub fn is_full(&self, now_s: f64) -> bool {
+        self.empty_s > now_s + self.buffer_s
+    }
+
+    /// Queues `wire_bytes`, and returns the delays of their first and last byte.
+    pub fn queue_bytes(&mut self, wire_bytes: usize, now_s: f64) -> (f64, f64) {
+        let start_s = self.empty_s.max(now_s - self.burst_s);
+        self.empty_s = start_s + wire_bytes as f64 * self.seconds_per_byte;
+        let first_delay_s = (start_s - now_s).max(0.0);
+        self.report.carried_bytes += wire_bytes;
+        self.report.queued_byte_seconds += wire_bytes as f64 * first_delay_s;
+        (first_delay_s, (self.empty_s - now_s).max(0.0))
+    }
+}

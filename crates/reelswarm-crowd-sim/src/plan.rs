@@ -1,0 +1,158 @@
+//! The input of one simulation. `bench/simulate.py` writes it.
+//!
+//! Nodes are numbered through all sites in order. Times are seconds from the start. A rate of 0 is unlimited.
+
+use std::collections::BTreeMap;
+
+use anyhow::ensure;
+use serde::Deserialize;
+
+/// Bounds the step of the simulation, after which a completed copy appears in the list of holders.
+const MAX_STEP_S: f64 = 0.05;
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub struct LinkRates {
+    pub up_mbit_s: f64,
+    pub down_mbit_s: f64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Site {
+    pub wan: LinkRates,
+    pub node_links: Vec<LinkRates>,
+    /// Of each direction of the link between the site and the core.
+    pub delay_ms: f64,
+}
+
+/// The path between two sites, in addition to their own links. The rate and the loss apply to each direction.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct SitePair {
+    pub sites: [usize; 2],
+    pub round_trip_ms: f64,
+    pub mbit_s: f64,
+    pub loss_percent: f64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct DiskRates {
+    pub read_mbit_s: f64,
+    pub write_mbit_s: f64,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Share {
+    pub sharer: usize,
+    pub size_bytes: u64,
+    pub start_s: f64,
+    /// Of each of its fetches.
+    pub priority: i32,
+    /// By fetcher.
+    pub arrivals_s: BTreeMap<usize, f64>,
+}
+
+/// The properties of the machines and their network. The defaults are those of the testbed on one host.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Environment {
+    /// The TCP payload of one packet.
+    pub segment_bytes: usize,
+    /// Whether all connections use BBR. Lanes between sites always do.
+    pub uses_bbr: bool,
+    /// Includes the wakeups of both daemons.
+    pub lan_round_trip_ms: f64,
+    /// The size of each link's token bucket and of its queue, as the time that the link needs for them.
+    pub burst_ms: f64,
+    pub buffer_ms: f64,
+    /// A fetch starts up to this long after its fetcher arrives: the offer's gossip and the command take that long.
+    pub max_start_delay_ms: f64,
+    /// Syncs and the publication of the output, after the last write has reached the disk.
+    pub commit_delay_ms: f64,
+    /// The mean time to verify, decrypt and write a received piece. It is exponentially distributed.
+    pub store_ms_per_mb: f64,
+    pub seal_ms_per_mb: f64,
+    /// A write blocks while more than this is not on the disk yet.
+    pub max_dirty_mb: f64,
+    /// A piece is read from the disk once this much was written after it.
+    pub page_cache_mb: f64,
+}
+
+impl Default for Environment {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 1448,
+            uses_bbr: false,
+            lan_round_trip_ms: 0.4,
+            burst_ms: 4.0,
+            buffer_ms: 20.0,
+            max_start_delay_ms: 300.0,
+            commit_delay_ms: 0.0,
+            store_ms_per_mb: 4.0,
+            seal_ms_per_mb: 2.0,
+            max_dirty_mb: 2400.0,
+            page_cache_mb: 12_000.0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Plan {
+    pub seed: u64,
+    pub timeout_s: f64,
+    /// Runs each site on its own thread, which pays only for hundreds of fetchers on fast links with WAN delay.
+    pub uses_threads: bool,
+    pub environment: Environment,
+    pub sites: Vec<Site>,
+    pub site_pairs: Vec<SitePair>,
+    /// By node. Other disks are unlimited.
+    pub disks: BTreeMap<usize, DiskRates>,
+    pub shares: Vec<Share>,
+    /// (node, start, duration).
+    pub sleeps: Vec<(usize, f64, f64)>,
+    /// (node, time).
+    pub kills: Vec<(usize, f64)>,
+}
+
+impl Plan {
+    pub(crate) fn check_indexes(&self) -> anyhow::Result<()> {
+        let node_count: usize = self.sites.iter().map(|site| site.node_links.len()).sum();
+        for share in &self.shares {
+            ensure!(!share.arrivals_s.contains_key(&share.sharer), "node {} fetches its own share", share.sharer);
+        }
+        let nodes = self.shares.iter().flat_map(|share| share.arrivals_s.keys().chain([&share.sharer]));
+        for node in nodes.chain(self.disks.keys()).copied().chain(self.iterate_faulty_nodes()) {
+            ensure!(node < node_count, "the plan names node {node}, but its sites have {node_count} nodes");
+        }
+        for site in self.site_pairs.iter().flat_map(|pair| pair.sites) {
+            ensure!(site < self.sites.len(), "site_pairs names site {site}, but there are {} sites", self.sites.len());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn iterate_faulty_nodes(&self) -> impl Iterator<Item = usize> {
+        self.sleeps.iter().map(|sleep| sleep.0).chain(self.kills.iter().map(|kill| kill.0))
+    }
+
+    /// Returns the path between two sites, with the whole round trip between their nodes.
+    pub(crate) fn compute_path(&self, first_site: usize, second_site: usize) -> SitePair {
+        let mut path = SitePair::default();
+        if first_site != second_site {
+            let is_match = |pair: &&SitePair| pair.sites.contains(&first_site) && pair.sites.contains(&second_site);
+            path = self.site_pairs.iter().find(is_match).copied().unwrap_or_default();
+            path.round_trip_ms += 2.0 * (self.sites[first_site].delay_ms + self.sites[second_site].delay_ms);
+        }
+        path.round_trip_ms += self.environment.lan_round_trip_ms;
+        path
+    }
+
+    pub(crate) fn compute_min_site_delay_s(&self) -> f64 {
+        let pairs = (0..self.sites.len()).flat_map(|first| (0..first).map(move |second| (first, second)));
+        pairs.map(|(first, second)| self.compute_path(first, second).round_trip_ms / 2e3).fold(MAX_STEP_S, f64::min)
+    }
+}
+
+/// Returns 0 for an unlimited rate.
+pub(crate) fn to_seconds_per_byte(mbit_s: f64) -> f64 {
+    if mbit_s > 0.0 { 8e-6 / mbit_s } else { 0.0 }
+}

@@ -1,0 +1,124 @@
+//! Small crowds on slow links.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use reelswarm_crowd_sim::plan::{DiskRates, LinkRates, Plan, Share, Site, SitePair};
+use reelswarm_crowd_sim::report::Report;
+use reelswarm_crowd_sim::simulate_plan;
+
+const SIZE_BYTES: u64 = 8_000_000;
+
+/// The testbed's scale `small` with half of its file, which has a bound of 11 s.
+fn create_plan_for(fetchers: impl IntoIterator<Item = usize>, seed: u64) -> Plan {
+    let [node_link, wan] = [6.0, 12.0].map(|mbit_s| LinkRates { up_mbit_s: mbit_s, down_mbit_s: mbit_s });
+    let sites = vec![Site { wan, node_links: vec![node_link; 6], delay_ms: 0.0 }; 6];
+    let arrivals_s = fetchers.into_iter().map(|node| (node, 0.0)).collect();
+    let shares = vec![Share { size_bytes: SIZE_BYTES, arrivals_s, ..Share::default() }];
+    Plan { seed, timeout_s: 390.0, sites, shares, ..Plan::default() }
+}
+
+fn create_plan(seed: u64) -> Plan {
+    create_plan_for((1..36).filter(|node| node % 7 != 0), seed)
+}
+
+/// Site links have a fifth of the nodes' rate, for a bound of 56 s outside the sharer's site.
+fn create_plan_with_slow_site_links(seed: u64) -> Plan {
+    let mut plan = create_plan(seed);
+    plan.sites.iter_mut().for_each(|site| site.wan = LinkRates { up_mbit_s: 1.2, down_mbit_s: 1.2 });
+    plan
+}
+
+fn get_completion_s(report: &Report, node: usize) -> f64 {
+    report.shares[0].fetches[&node].completion_s.unwrap_or(f64::INFINITY)
+}
+
+fn list_incomplete_nodes(report: &Report) -> Vec<usize> {
+    report.shares[0].fetches.keys().copied().filter(|node| get_completion_s(report, *node).is_infinite()).collect()
+}
+
+#[test]
+fn each_piece_leaves_the_sharer_and_enters_each_site_about_once() {
+    let report = simulate_plan(&create_plan(1)).unwrap();
+    assert_eq!(list_incomplete_nodes(&report), [0; 0]);
+    for link in report.site_links.iter().map(|[_, downlink]| downlink).chain([&report.node_links[0][0]]) {
+        assert!((link.carried_bytes as f64) < 1.2 * SIZE_BYTES as f64, "{link:?}");
+    }
+}
+
+#[test]
+fn survivors_finish_when_half_of_the_fetchers_freeze() {
+    for seed in 0..3 {
+        let (mut plan, mut rng) = (create_plan(seed), StdRng::seed_from_u64(seed));
+        let mut survivors = Vec::new();
+        for (&node, arrival_s) in &mut plan.shares[0].arrivals_s {
+            *arrival_s = rng.random_range(0.0..4.0);
+            if rng.random_bool(0.2) {
+                plan.sites[node / 6].node_links[node % 6].up_mbit_s /= 10.0;
+            }
+            if rng.random_bool(0.5) {
+                plan.sleeps.push((node, 5.5, plan.timeout_s));
+            } else {
+                survivors.push(node);
+            }
+        }
+        let incomplete_nodes = list_incomplete_nodes(&simulate_plan(&plan).unwrap());
+        assert!(survivors.iter().all(|node| !incomplete_nodes.contains(node)), "seed={seed} {incomplete_nodes:?}");
+    }
+}
+
+#[test]
+fn a_seed_determines_the_report_with_and_without_threads() {
+    let mut plan = create_plan_for(1..=14, 1);
+    plan.sites.iter_mut().for_each(|site| site.delay_ms = 20.0);
+    assert_eq!(simulate_plan(&plan).unwrap(), simulate_plan(&Plan { uses_threads: true, ..plan.clone() }).unwrap());
+}
+
+#[test]
+fn plan_with_an_unknown_node_is_refused() {
+    let error = simulate_plan(&create_plan_for([36], 1)).unwrap_err();
+    assert_eq!(error.to_string(), "the plan names node 36, but its sites have 36 nodes");
+}
+
+#[test]
+fn disk_limits_a_fetch_that_writes_each_byte_twice() {
+    let mut plan = create_plan_for([1], 1);
+    plan.disks.insert(1, DiskRates { read_mbit_s: 0.0, write_mbit_s: 2.0 });
+    let completion_s = get_completion_s(&simulate_plan(&plan).unwrap(), 1);
+    assert!((64.0..67.0).contains(&completion_s), "completion_s={completion_s}");
+}
+
+#[test]
+fn rate_between_two_sites_limits_a_fetch() {
+    let mut plan = create_plan_for([6], 1);
+    plan.site_pairs.push(SitePair { sites: [1, 0], round_trip_ms: 50.0, mbit_s: 2.0, loss_percent: 0.1 });
+    let completion_s = get_completion_s(&simulate_plan(&plan).unwrap(), 6);
+    assert!((33.4..38.0).contains(&completion_s), "completion_s={completion_s}");
+}
+
+#[test]
+fn neighbour_with_a_slow_uplink_does_not_hold_back_a_fetcher() {
+    let (laptop, workstation) = (8, 9);
+    for seed in 0..3 {
+        let mut plan = create_plan_for([1, 2, laptop, workstation], seed);
+        plan.sites[1].node_links[laptop % 6] = LinkRates { up_mbit_s: 0.75, down_mbit_s: 3.0 };
+        let completion_s = get_completion_s(&simulate_plan(&plan).unwrap(), workstation);
+        // The laptop would need 45 s to pass on half of the file.
+        assert!(completion_s < 18.0, "seed={seed} completion_s={completion_s}");
+    }
+}
+
+#[test]
+fn slow_site_uplink_carries_few_duplicates_and_does_not_hold_back_its_own_site() {
+    let report = simulate_plan(&create_plan_with_slow_site_links(1)).unwrap();
+    for &node in report.shares[0].fetches.keys() {
+        let completion_s = get_completion_s(&report, node);
+        assert!(completion_s < if node < 6 { 25.0 } else { 75.0 }, "node={node} completion_s={completion_s}");
+    }
+}
+
+#[test]
+fn fetchers_export_the_remaining_pieces_of_a_sharer_that_stops_answering() {
+    let mut plan = create_plan_with_slow_site_links(1);
+    plan.sleeps.push((0, 25.0, plan.timeout_s));
+    assert_eq!(list_incomplete_nodes(&simulate_plan(&plan).unwrap()), [0; 0]);
+}
