@@ -23,6 +23,8 @@ const ACTION_TIMEOUT: Duration = Duration::from_hours(4);
 const SETTLING_TIMEOUT: Duration = Duration::from_hours(24);
 /// The sharer and the two other members that store the entry.
 const SAVING_MEMBER_COUNT: usize = 3;
+/// Of one copy in one day. A handover needs one or two.
+const MAX_REREAD_COUNT: u32 = 48;
 /// Upper bounds of the histogram of shortage durations.
 const SHORTAGE_HOURS: [u32; 6] = [2, 8, 24, 80, 168, 720];
 
@@ -77,6 +79,15 @@ impl World {
     pub fn check_deletion(&mut self, machine_index: usize, file_id: FileId) {
         if self.oracle.files[&file_id].is_protected() && self.count_copies(file_id) == 0 {
             self.record_file_loss(file_id, format!("machine {machine_index} deletes it"));
+        }
+    }
+
+    pub fn check_reread(&mut self, machine_index: usize, file_id: FileId) {
+        let reread_count = self.oracle.reread_counts.entry((machine_index, file_id)).or_default();
+        *reread_count += 1;
+        if *reread_count > MAX_REREAD_COUNT {
+            let description = format!("is reread {reread_count} times in one day on machine {machine_index}");
+            self.report_file_violation(ViolationKind::RepeatedReread, file_id, description);
         }
     }
 

@@ -27,6 +27,7 @@ pub enum ViolationKind {
     CopyShortageUnreported,
     KeyShortageUnreported,
     PinNotOnStorage,
+    RepeatedReread,
     VolumeFull,
     SpaceHeldByCache,
     RemovalUndone,
@@ -81,6 +82,8 @@ pub(super) struct Oracle {
     pub views: BTreeMap<usize, View>,
     /// By machine index: the online time for which its volume has been full.
     pub full_volume_times: BTreeMap<usize, Duration>,
+    /// Today's rereads, by machine index and file.
+    pub reread_counts: BTreeMap<(usize, FileId), u32>,
     /// When any replica last received bytes.
     pub last_replication_time: Duration,
     pub traffic_bytes: BTreeMap<&'static str, u64>,

@@ -158,6 +158,7 @@ impl World {
     pub fn start_verification(&mut self, machine_index: usize, file_id: FileId) {
         let size_bytes = self.oracle.get_size(file_id);
         self.get_transfers(machine_index).verifications.insert(file_id, size_bytes);
+        self.check_reread(machine_index, file_id);
     }
 
     pub fn schedule_transfer_tick(&mut self, machine_index: usize) {

@@ -100,6 +100,7 @@ impl Scenario for Year {
     fn handle_event(world: &mut World, event: YearEvent) -> CheckResult {
         match event {
             YearEvent::StartDay => {
+                world.oracle.reread_counts.clear();
                 world.check_key_holders();
                 world.schedule_day();
             }
