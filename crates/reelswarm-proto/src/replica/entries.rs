@@ -50,6 +50,7 @@ impl Replica {
     /// An entry with `EntryOrigin::Local` must be durable already.
     pub(super) fn insert_entry(&mut self, entry: VerifiedEntry, origin: EntryOrigin) {
         let (entry_id, is_local) = (entry.id(), origin == EntryOrigin::Local);
+        let is_holdings = entry.kind() == EntryKind::Holdings;
         let Core { log, synchronizer, sync_time, .. } = &mut self.core;
         let was_only_device = log.current_device_count() == 1;
         let peer = if let EntryOrigin::Batch(batch_id) = origin { synchronizer.get_batch_peer(batch_id) } else { None };
@@ -59,11 +60,16 @@ impl Replica {
         let change = match log.insert_filtered(entry, peer, is_accepted) {
             InsertOutcome::Applied(change) => change,
             InsertOutcome::Obsolete if is_local => return self.writer.delete_entry(entry_id),
+            InsertOutcome::Obsolete if is_holdings => return synchronizer.record_superseded_entry(entry_id),
             _ => return,
         };
         for dropped in &change.dropped {
             self.core.synchronizer.remove_entry(dropped.id());
             self.writer.delete_entry(dropped.id());
+            // A register's version never decreases. Other entries can be needed again, as when a retraction is undone.
+            if is_holdings && dropped.kind() == EntryKind::Holdings {
+                self.core.synchronizer.record_superseded_entry(dropped.id());
+            }
         }
         change.changed_devices.iter().for_each(|&device_id| self.mirror_device(device_id));
         if was_only_device && self.core.log.current_device_count() > 1 && !is_local {

@@ -18,9 +18,11 @@ mod message;
 mod neighbours;
 mod peers;
 mod propagation;
+mod pulls;
 mod reconciler;
 mod relay;
 mod session;
+mod superseded;
 mod synchronizer;
 #[cfg(test)]
 mod tests;

@@ -67,6 +67,7 @@ pub(super) struct Neighbours {
     search_round: u32,
     last_search_time: Option<Duration>,
     next_sample_time: Option<Duration>,
+    /// The peer of the latest sample, until it answers.
     sampled_peer: Option<DeviceId>,
 }
 
@@ -119,7 +120,7 @@ impl Neighbours {
         self.remove_subscriber(peer);
         self.unanswered_probes.remove(&peer);
         // Failed samples suggest a partition. The smaller side fails more often, so it samples faster.
-        if self.sampled_peer.take_if(|sampled_peer| *sampled_peer == peer).is_some() {
+        if self.sampled_peer == Some(peer) {
             self.next_sample_time = self.next_sample_time.min(Some(now + RETRY_INTERVAL));
         }
     }
@@ -295,7 +296,10 @@ impl Neighbours {
         let jitter_range = if self.next_sample_time.is_some() { 0.5..1.5 } else { 0.0..1.0 };
         // The first call only draws a phase, so that devices that start together do not sample together.
         self.next_sample_time.replace(now + interval.mul_f64(peers.rng.random_range(jitter_range)))?;
-        let peer = peers.sample_devices(None, 1, |peer| !self.unanswered_probes.contains_key(&peer)).pop();
+        // A site that is cut off as a whole samples often enough. Only a fragment of one needs to keep retrying.
+        let has_remote_failure = self.sampled_peer.is_some_and(|peer| !peers.is_in_own_site(peer));
+        let site = peers.get_own_site().filter(|_| has_remote_failure && interval > RETRY_INTERVAL);
+        let peer = peers.sample_devices(site, 1, |peer| !self.unanswered_probes.contains_key(&peer)).pop();
         self.sampled_peer = peer;
         peer
     }

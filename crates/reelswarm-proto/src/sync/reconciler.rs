@@ -1,12 +1,16 @@
 //! Decides with which peers to run a reconciliation session, and when.
+//!
+//! After a partition, many devices of a site find the same large difference at once, and one of them suffices: gossip
+//! spreads what it pulls. Each therefore waits for a random time, and gives up if the entries start to arrive meanwhile.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use rand::RngExt;
 use reelswarm_crypto::{DeviceId, Digest};
 
 use super::message::SetSummary;
-use super::peers::Peers;
+use super::peers::{Peers, SiteId};
 use super::session::Session;
 
 /// Concurrent sessions. A further one starts only while all are stalled or long, and replaces the least productive.
@@ -23,10 +27,28 @@ const INSERT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A peer whose root this device had within this time has nothing new.
 const ROOT_HISTORY_DURATION: Duration = Duration::from_secs(3);
 const MAX_ROOT_HISTORY_LENGTH: usize = 64;
+/// The longest random delay of a session with another site, for each other device of this site.
+const BACKOFF_PER_SITE_PEER: Duration = Duration::from_millis(500);
+const MAX_BACKOFF: Duration = Duration::from_secs(8);
+/// Entries from a site which show that a device of this site is pulling from it.
+const SUPPRESSING_ENTRY_COUNT: usize = 4;
+
+/// What may still prevent the session of a candidate.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Necessity {
+    Required,
+    /// The session starts, but a large difference may postpone it once.
+    Postponable,
+    /// The candidate is dropped when `remaining_count` further entries from its site arrive before it is due.
+    Suppressible {
+        remaining_count: usize,
+    },
+}
 
 struct Candidate {
     summary: SetSummary,
     start_time: Duration,
+    necessity: Necessity,
 }
 
 #[derive(Default)]
@@ -45,16 +67,44 @@ impl Reconciler {
 
     /// Returns whether a session with a peer that is not itself syncing is running or waiting.
     pub fn has_ready_source(&self) -> bool {
-        self.sessions.values().any(|session| !session.is_peer_syncing)
+        self.sessions.values().any(|session| !session.peer_summary.is_syncing)
             || self.candidates.values().any(|candidate| !candidate.summary.is_syncing)
     }
 
-    pub fn add_candidate(&mut self, peer: DeviceId, summary: SetSummary, start_time: Duration) {
+    /// Only `Necessity::Required` changes the schedule of an existing candidate.
+    pub fn add_candidate(&mut self, peer: DeviceId, summary: SetSummary, start_time: Duration, necessity: Necessity) {
         if let Some(candidate) = self.candidates.get_mut(&peer) {
             candidate.summary = summary;
+            if necessity == Necessity::Required {
+                (candidate.start_time, candidate.necessity) = (candidate.start_time.min(start_time), necessity);
+            }
         } else if self.candidates.len() < MAX_CANDIDATE_COUNT {
-            self.candidates.insert(peer, Candidate { summary, start_time });
+            self.candidates.insert(peer, Candidate { summary, start_time, necessity });
         }
+    }
+
+    /// Adds `peer`, which is in another site, after a random delay.
+    pub fn add_suppressible_candidate(
+        &mut self,
+        peer: DeviceId,
+        summary: SetSummary,
+        peers: &mut Peers,
+        now: Duration,
+    ) {
+        let max_delay = MAX_BACKOFF.min(BACKOFF_PER_SITE_PEER * peers.count_own_site_peers() as u32);
+        let necessity = Necessity::Suppressible { remaining_count: SUPPRESSING_ENTRY_COUNT };
+        self.add_candidate(peer, summary, now + max_delay.mul_f64(peers.rng.random()), necessity);
+    }
+
+    /// Records that a new entry by a device of `site` has arrived.
+    pub fn record_arrival(&mut self, site: Option<SiteId>, peers: &Peers) {
+        self.candidates.retain(|&peer, candidate| match &mut candidate.necessity {
+            Necessity::Suppressible { remaining_count } if peers.get_site(peer) == site => {
+                *remaining_count -= 1;
+                *remaining_count > 0
+            }
+            _ => true,
+        });
     }
 
     pub fn remove_peer(&mut self, peer: DeviceId) {
@@ -101,7 +151,7 @@ impl Reconciler {
             .iter()
             .filter(|(peer, candidate)| now >= candidate.start_time && !self.sessions.contains_key(peer));
         let next = due_candidates.min_by_key(|(_, candidate)| (candidate.summary.is_syncing, candidate.start_time));
-        let Some((&peer, &Candidate { summary, .. })) = next else { return };
+        let Some((&peer, &Candidate { summary, necessity, .. })) = next else { return };
         if self.sessions.len() == MAX_SESSION_COUNT {
             let old_sessions = self.sessions.iter().filter(|(_, session)| !is_recent(session));
             let Some((&evicted_peer, _)) = old_sessions.min_by_key(|(_, session)| session.inserted_count) else {
@@ -110,7 +160,8 @@ impl Reconciler {
             self.sessions.remove(&evicted_peer);
         }
         self.candidates.remove(&peer);
-        self.sessions.insert(peer, Session::new(summary.is_syncing, &mut peers.rng, now));
+        let is_postponable = necessity == Necessity::Postponable;
+        self.sessions.insert(peer, Session::new(summary, is_postponable, &mut peers.rng, now));
         self.last_start_time = now;
     }
 }

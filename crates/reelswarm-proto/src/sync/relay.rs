@@ -1,6 +1,7 @@
 //! Carries each entry that this device authors to one device of every other site, which gossips it there.
 //!
 //! No other gossip crosses between large sites, so an entry enters each site once unless an acknowledgement is late.
+//! A dial costs ten times the bytes of a `Holdings` entry, so in a storm those use only the links that are open.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use reelswarm_log::EntryId;
 
 use super::message::{MAX_ENTRIES_PER_MESSAGE, SyncMessage, read_payload};
 use super::peers::{Peers, SiteId};
-use super::{EntryReader, Outbox};
+use super::{EntryClass, EntryReader, EntrySummary, Outbox};
 
 /// Entries queued for one site. Further entries are left to reconciliation.
 const MAX_QUEUED_ENTRIES: usize = 4096;
@@ -28,7 +29,8 @@ const SEARCH_SEQUENCE: u32 = 0;
 #[derive(Default)]
 struct SiteQueue {
     entry_ids: Vec<EntryId>,
-    is_urgent: bool,
+    /// Devices whose dials are raced in one round. With 0, entries that no open link takes are left to reconciliation.
+    search_width: usize,
     /// The sequence number of the last message with entries, and how many of `entry_ids` it covers.
     unacknowledged: Option<(u32, usize)>,
     /// When the awaited reply is late. `None` if the next message can be sent.
@@ -52,12 +54,17 @@ impl Relay {
         self.queues.is_empty()
     }
 
-    pub fn enqueue_entry(&mut self, entry_id: EntryId, is_urgent: bool, peers: &Peers) {
+    pub fn enqueue_entry(&mut self, entry: EntrySummary, is_storm: bool, peers: &Peers) {
+        let search_width = match entry.class {
+            EntryClass::Urgent => URGENT_SEARCH_WIDTH,
+            EntryClass::Background if is_storm => 0,
+            _ => SEARCH_WIDTH,
+        };
         for site in peers.list_remote_sites() {
             let queue = self.queues.entry(site).or_default();
             if queue.entry_ids.len() < MAX_QUEUED_ENTRIES {
-                queue.entry_ids.push(entry_id);
-                queue.is_urgent |= is_urgent;
+                queue.entry_ids.push(entry.entry_id);
+                queue.search_width = queue.search_width.max(search_width);
                 queue.is_resumed = false;
             }
         }
@@ -65,9 +72,10 @@ impl Relay {
 
     /// Retries the suspended queues of the sites that pass `filter`. After a partition, reconciliation would take
     /// seconds to carry their entries to every site.
-    pub fn resume_queues(&mut self, filter: impl Fn(SiteId) -> bool) {
+    pub fn resume_queues(&mut self, is_storm: bool, filter: impl Fn(SiteId) -> bool) {
+        let search_width = if is_storm { 0 } else { URGENT_SEARCH_WIDTH };
         for (site, entry_ids) in self.suspended_ids.extract_if(.., |site, _| filter(*site)) {
-            let resumed_queue = SiteQueue { is_urgent: true, is_resumed: true, ..SiteQueue::default() };
+            let resumed_queue = SiteQueue { search_width, is_resumed: true, ..SiteQueue::default() };
             self.queues.entry(site).or_insert(resumed_queue).entry_ids.extend(entry_ids);
         }
     }
@@ -102,6 +110,9 @@ impl Relay {
                 outbox.send_message(peer, SyncMessage::Relay { sequence: self.last_sequence, entries });
                 return true;
             }
+            if queue.search_width == 0 {
+                return false;
+            }
             if queue.search_round == MAX_SEARCH_ROUNDS {
                 if !queue.is_resumed {
                     let entry_ids = self.suspended_ids.entry(site).or_default();
@@ -110,8 +121,7 @@ impl Relay {
                 }
                 return false;
             }
-            let width = if queue.is_urgent { URGENT_SEARCH_WIDTH } else { SEARCH_WIDTH };
-            for peer in peers.sample_devices(Some(site), width, |_| true) {
+            for peer in peers.sample_devices(Some(site), queue.search_width, |_| true) {
                 outbox.send_message(peer, SyncMessage::Relay { sequence: SEARCH_SEQUENCE, entries: Vec::new() });
             }
             queue.deadline = Some(now + peers.adapt_timeout(SEARCH_TIMEOUT) * (1 << queue.search_round));

@@ -14,7 +14,7 @@ use reelswarm_log::EntryId;
 use super::index::{EntryIndex, FANOUT, MAX_DEPTH, Partition, Prefix};
 use super::message::{
     MAX_ENTRIES_PER_MESSAGE, MAX_LISTED_IDS_PER_QUERY, MAX_RANGES_PER_QUERY, PushedEntry, RangeQuery, RangeReply,
-    RangeSummary, ShortId, SyncMessage,
+    RangeSummary, SetSummary, ShortId, SyncMessage,
 };
 use super::verification::VerificationQueue;
 use super::{BatchId, Outbox};
@@ -30,6 +30,8 @@ const MAX_WINDOW: usize = 24;
 const TARGET_REPLY_DELAY: Duration = Duration::from_millis(400);
 /// No range is queried while this many missing IDs wait for their request.
 const MAX_MISSING_IDS: usize = 4096;
+/// A difference is large if finding it lists more IDs than this, which it does from about 75 entries.
+const LARGE_DIFFERENCE_ID_COUNT: usize = 512;
 /// A depth-first traversal of a real index stays far below this many queued ranges.
 const MAX_QUEUED_RANGES: usize = 131_072;
 
@@ -42,7 +44,9 @@ enum Request {
 }
 
 pub(super) struct Session {
-    pub is_peer_syncing: bool,
+    pub peer_summary: SetSummary,
+    /// Whether the session may still end early because its difference is large.
+    pub is_postponable: bool,
     /// Whether the intake refused an entry of this peer, which another peer may still deliver.
     pub has_refusals: bool,
     pub start_time: Duration,
@@ -67,9 +71,10 @@ pub(super) struct Session {
 const ROOT_QUERY: RangeQuery = RangeQuery { prefix: Prefix::ROOT, max_listed_ids: SPARSE_LIST_LIMIT };
 
 impl Session {
-    pub fn new(is_peer_syncing: bool, rng: &mut StdRng, now: Duration) -> Self {
+    pub fn new(peer_summary: SetSummary, is_postponable: bool, rng: &mut StdRng, now: Duration) -> Self {
         Self {
-            is_peer_syncing,
+            peer_summary,
+            is_postponable,
             has_refusals: false,
             start_time: now,
             last_reply_time: now,
@@ -91,6 +96,11 @@ impl Session {
 
     pub fn is_awaiting_reply(&self) -> bool {
         !self.requests.is_empty()
+    }
+
+    pub fn is_difference_large(&self) -> bool {
+        let listed_id_count: usize = self.queued_ranges.iter().map(|range| usize::from(range.max_listed_ids)).sum();
+        listed_id_count > LARGE_DIFFERENCE_ID_COUNT
     }
 
     pub fn record_insertion(&mut self, now: Duration) {

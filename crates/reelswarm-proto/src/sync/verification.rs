@@ -7,6 +7,7 @@ use reelswarm_crypto::DeviceId;
 use reelswarm_log::{EntryId, MIN_ENTRY_COST_BYTES};
 
 use super::message::PushedEntry;
+use super::superseded::SupersededIds;
 use super::{BatchId, Outbox, SyncAction};
 
 /// Gossip from a peer is dropped while this many of its bytes await verification.
@@ -33,6 +34,7 @@ pub(super) struct VerificationQueue {
     pending_hashes: BTreeSet<[u8; 32]>,
     pending_bytes: BTreeMap<DeviceId, usize>,
     decline_deadlines: BTreeMap<EntryId, Duration>,
+    pub superseded_ids: SupersededIds,
 }
 
 impl VerificationQueue {
@@ -102,7 +104,7 @@ impl VerificationQueue {
     }
 
     pub fn is_declined(&self, entry_id: EntryId) -> bool {
-        self.decline_deadlines.contains_key(&entry_id)
+        self.decline_deadlines.contains_key(&entry_id) || self.superseded_ids.contains(entry_id)
     }
 
     pub fn clear_declined_entries(&mut self) {

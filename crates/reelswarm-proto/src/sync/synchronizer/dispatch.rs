@@ -7,7 +7,8 @@ use reelswarm_crypto::DeviceId;
 use super::Synchronizer;
 use crate::sync::gossip::push_entries;
 use crate::sync::message::{SetSummary, read_payload};
-use crate::sync::session::ProtocolViolation;
+use crate::sync::reconciler::Necessity;
+use crate::sync::session::{ProtocolViolation, Session};
 use crate::sync::{EntryReader, Presence, PushedEntry, SyncMessage};
 
 /// Lets the gossip in flight arrive before a root mismatch starts a session.
@@ -54,7 +55,7 @@ impl Synchronizer {
             SyncMessage::Unsubscribe => self.neighbours.remove_subscriber(peer),
             SyncMessage::SetChanged { summary } => {
                 if self.is_up_to_date() {
-                    self.reconciler.add_candidate(peer, summary, now);
+                    self.reconciler.add_candidate(peer, summary, now, Necessity::Required);
                 } else {
                     self.probe_peer(peer);
                 }
@@ -63,7 +64,7 @@ impl Synchronizer {
             SyncMessage::Announce { .. } if self.peers.is_muted(peer) => {}
             SyncMessage::Announce { mut short_ids } => {
                 short_ids.retain(|&short_id| self.index.resolve_short_id(short_id).is_none());
-                self.gossip.handle_announcement(peer, &short_ids, now);
+                self.pulls.handle_announcement(peer, &short_ids);
             }
             SyncMessage::Pull { short_ids } => {
                 let entry_ids: Vec<_> = short_ids.iter().filter_map(|&id| self.index.resolve_short_id(id)).collect();
@@ -85,6 +86,7 @@ impl Synchronizer {
                 if let Some(session) = self.reconciler.sessions.get_mut(&peer) {
                     session.handle_range_replies(request_id, replies, &self.index, now)?;
                     self.record_reply(peer);
+                    self.postpone_large_session(peer);
                 }
             }
             SyncMessage::GetEntries { request_id, entry_ids } => {
@@ -140,15 +142,44 @@ impl Synchronizer {
 
     fn compare_roots(&mut self, peer: DeviceId, summary: SetSummary, is_neighbour: bool) {
         if !self.is_up_to_date() {
-            self.reconciler.add_candidate(peer, summary, self.now);
+            self.reconciler.add_candidate(peer, summary, self.now, Necessity::Required);
             return;
         }
         let is_mismatch_expected = is_neighbour
-            && self.now < self.gossip_settling_deadline
+            && self.is_gossip_active()
             && self.now < self.reconciler.last_start_time + BUSY_SESSION_INTERVAL;
         // A syncing peer sends `SetChanged` once it has dropped its superseded entries.
-        if !summary.is_syncing && !is_mismatch_expected {
-            self.reconciler.add_candidate(peer, summary, self.now + MISMATCH_DELAY);
+        if summary.is_syncing || is_mismatch_expected {
+            return;
         }
+        if self.gossip.is_storm() && self.is_remote_sample(peer) {
+            self.reconciler.add_suppressible_candidate(peer, summary, &mut self.peers, self.now);
+        } else {
+            self.reconciler.add_candidate(peer, summary, self.now + MISMATCH_DELAY, Necessity::Postponable);
+        }
+    }
+
+    /// Ends the session with `peer` and schedules another, if gossip is likely to deliver its large difference.
+    fn postpone_large_session(&mut self, peer: DeviceId) {
+        let is_remote_sample = self.is_remote_sample(peer);
+        if !self.is_up_to_date() || !(is_remote_sample || self.is_gossip_active()) {
+            return;
+        }
+        let is_large = |_: &_, session: &mut Session| session.is_postponable && session.is_difference_large();
+        let Some((_, session)) = self.reconciler.sessions.extract_if(peer..=peer, is_large).next() else { return };
+        let summary = session.peer_summary;
+        if is_remote_sample {
+            self.reconciler.add_suppressible_candidate(peer, summary, &mut self.peers, self.now);
+        } else {
+            self.reconciler.add_candidate(peer, summary, self.now + BUSY_SESSION_INTERVAL, Necessity::Required);
+        }
+    }
+
+    fn is_remote_sample(&self, peer: DeviceId) -> bool {
+        !self.peers.is_in_own_site(peer) && !self.neighbours.is_neighbour(peer)
+    }
+
+    fn is_gossip_active(&self) -> bool {
+        self.now < self.gossip_settling_deadline || !self.pulls.is_idle()
     }
 }

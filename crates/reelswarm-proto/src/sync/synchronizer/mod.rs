@@ -17,6 +17,7 @@ use super::message::SetSummary;
 use super::neighbours::Neighbours;
 use super::peers::{Peers, Presence};
 use super::propagation::PropagationTracker;
+use super::pulls::{MAX_PULLS_PER_PEER, PullTable};
 use super::reconciler::Reconciler;
 use super::relay::Relay;
 use super::verification::VerificationQueue;
@@ -32,7 +33,7 @@ const PEER_REFUSAL_RATE: Rate = Rate { burst_tokens: 8 << 20, tokens_per_second:
 /// Larger urgent entries are announced, because flooding delivers several copies to each device.
 const MAX_FLOODED_ENTRY_BYTES: usize = 2048;
 /// Entries of one session that are announced. Beyond that, the neighbours are told to reconcile.
-const MAX_ANNOUNCED_ENTRIES_PER_SESSION: usize = 256;
+const MAX_ANNOUNCED_ENTRIES_PER_SESSION: usize = MAX_PULLS_PER_PEER;
 /// A device without subscriptions is isolated when it has received no reply for this long.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Neighbours' roots are expected to differ for this long after an entry was gossiped.
@@ -48,6 +49,7 @@ pub struct Synchronizer {
     peers: Peers,
     neighbours: Neighbours,
     gossip: Gossip,
+    pulls: PullTable,
     relay: Relay,
     propagation: PropagationTracker,
     reconciler: Reconciler,
@@ -76,6 +78,7 @@ impl Synchronizer {
             peers: Peers::new(own_device, rng),
             neighbours: Neighbours::default(),
             gossip: Gossip::default(),
+            pulls: PullTable::default(),
             relay: Relay::default(),
             propagation: PropagationTracker::default(),
             reconciler: Reconciler::default(),
@@ -117,7 +120,8 @@ impl Synchronizer {
 
     /// Returns the longest time until the next [`Self::poll_actions`] that keeps the timers accurate.
     pub fn get_poll_interval(&self) -> Duration {
-        let is_idle = self.gossip.is_idle() && self.relay.is_idle() && self.reconciler.is_idle();
+        let is_idle =
+            self.gossip.is_idle() && self.pulls.is_idle() && self.relay.is_idle() && self.reconciler.is_idle();
         self.propagation.get_poll_interval().min(if is_idle { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL })
     }
 
@@ -139,17 +143,18 @@ impl Synchronizer {
         if !self.index.insert(partition, entry.entry_id) {
             return;
         }
-        let is_urgent = entry.class == EntryClass::Urgent;
-        let mut should_push = is_urgent && entry.size_bytes <= MAX_FLOODED_ENTRY_BYTES;
-        let mut source = None;
+        let mut should_push = entry.class == EntryClass::Urgent && entry.size_bytes <= MAX_FLOODED_ENTRY_BYTES;
+        let mut sources = self.pulls.remove_pull(entry.entry_id.into());
         match origin {
             EntryOrigin::Disk => return,
-            EntryOrigin::Local => self.relay.enqueue_entry(entry.entry_id, is_urgent, &self.peers),
+            EntryOrigin::Local => self.relay.enqueue_entry(entry, self.gossip.is_storm(), &self.peers),
             EntryOrigin::External => {}
             EntryOrigin::Batch(batch_id) => {
                 let Some(batch) = self.verification.get_batch(batch_id) else { return };
-                source = Some(batch.peer);
-                self.relay.resume_queues(|site| self.peers.get_site(entry.author) == Some(site));
+                sources.push(batch.peer);
+                let author_site = self.peers.get_site(entry.author);
+                self.relay.resume_queues(self.gossip.is_storm(), |site| author_site == Some(site));
+                self.reconciler.record_arrival(author_site, &self.peers);
                 if batch.is_from_session {
                     should_push = false;
                     let session = self.reconciler.sessions.get_mut(&batch.peer);
@@ -165,7 +170,7 @@ impl Synchronizer {
             }
         }
         if self.gossip_limiter.take_tokens(entry.author, 1, self.now) {
-            self.gossip.forward_entry(entry, source, should_push);
+            self.gossip.forward_entry(entry, sources, should_push);
             self.gossip_settling_deadline = self.now + GOSSIP_SETTLING_TIME;
         } else {
             self.has_unannounced_entries = true;
@@ -182,6 +187,11 @@ impl Synchronizer {
     pub fn remove_entry(&mut self, entry_id: EntryId) {
         self.index.remove(entry_id);
         self.propagation.remove_entry(entry_id.into());
+    }
+
+    /// Reports an entry that the log will never store again, so that sessions do not request it.
+    pub fn record_superseded_entry(&mut self, entry_id: EntryId) {
+        self.verification.superseded_ids.insert(entry_id);
     }
 
     /// Makes [`Self::is_propagated`] false until another device has the stored entry `entry_id`.
@@ -226,7 +236,7 @@ impl Synchronizer {
         self.advance_clock(now);
         let Some(batch) = self.verification.remove_batch(batch_id) else { return };
         for &entry_id in valid_ids {
-            self.gossip.cancel_pull(entry_id);
+            self.pulls.remove_pull(entry_id.into());
             if batch.is_from_session && !self.index.contains(entry_id) {
                 // A refused entry has to be requested from the next peer, which may relay it.
                 if self.reconciler.sessions.get(&batch.peer).is_some_and(|session| !session.has_refusals) {
@@ -257,10 +267,11 @@ impl Synchronizer {
         self.neighbours.poll_timers(summary, needs_ready_peer, &mut self.peers, &mut self.outbox, now);
         self.relay.poll_queues(reader, &mut self.peers, &mut self.outbox, now);
         self.gossip.flush_queues(reader, &self.neighbours, &self.peers, &mut self.outbox, now);
-        self.gossip.poll_pulls(&self.peers, &mut self.outbox, now);
+        self.pulls.poll_requests(&self.peers, &mut self.outbox, now);
         self.propagation.poll_pulls(&self.neighbours, &mut self.outbox, now);
         if now >= self.next_expiry_time {
             self.next_expiry_time = now + EXPIRY_INTERVAL;
+            self.gossip.decay_entry_count();
             self.remove_expired_records();
             self.report_unannounced_entries();
         }

@@ -108,7 +108,7 @@ impl Synchronizer {
                 session.poll_requests(peer, &self.index, &mut self.verification, &mut self.outbox, now)
             });
             let Some((peer, session)) = finished_sessions.next() else { return };
-            self.record_reconciliation(peer, session.is_peer_syncing, session.has_refusals);
+            self.record_reconciliation(peer, session.peer_summary.is_syncing, session.has_refusals);
             self.report_unannounced_entries();
         }
     }
@@ -164,7 +164,7 @@ impl Synchronizer {
         (self.state, self.partial_reconciliations) = (state, PartialReconciliations::default());
         if state == SyncState::Ready && !was_up_to_date {
             (self.has_reconciled, self.is_resuming) = (true, false);
-            self.relay.resume_queues(|_| true);
+            self.relay.resume_queues(self.gossip.is_storm(), |_| true);
             // Ready peers did not pull from this device while it was syncing.
             self.has_unannounced_entries = true;
             self.report_unannounced_entries();

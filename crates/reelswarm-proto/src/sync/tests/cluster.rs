@@ -9,6 +9,7 @@ use reelswarm_crypto::DeviceId;
 use reelswarm_log::EntryId;
 
 use crate::sync::link_model::{HANDSHAKE_BYTES, LinkModel, MESSAGE_OVERHEAD_BYTES};
+use crate::sync::message::RangeReply;
 use crate::sync::*;
 
 pub const ENTRY_BYTES: usize = 400;
@@ -63,6 +64,10 @@ pub struct Traffic {
     pub announcement_count: usize,
     pub entry_copy_count: usize,
     pub cross_site_copy_count: usize,
+    pub listed_id_count: usize,
+    /// These two include lost messages.
+    pub cross_site_probe_count: usize,
+    pub relay_dial_count: usize,
 }
 
 pub struct Cluster {
@@ -225,6 +230,15 @@ impl Cluster {
         assert!(message.is_within_limits(), "node {sender} exceeds a message limit");
         let is_cross_site = sender % self.site_count != receiver % self.site_count;
         self.traffic.wire_bytes += MESSAGE_OVERHEAD_BYTES + postcard::to_stdvec(&message).unwrap().len();
+        match &message {
+            SyncMessage::Probe { .. } if is_cross_site => self.traffic.cross_site_probe_count += 1,
+            SyncMessage::Relay { sequence: 0, .. } => self.traffic.relay_dial_count += 1,
+            SyncMessage::RangeReplies { replies, .. } => {
+                let count_ids = |reply: &_| if let RangeReply::Ids(ids) = reply { ids.len() } else { 0 };
+                self.traffic.listed_id_count += replies.iter().map(count_ids).sum::<usize>();
+            }
+            _ => {}
+        }
         if (self.is_blocked)(sender, receiver) || self.nodes[receiver].is_frozen {
             return;
         }

@@ -79,7 +79,7 @@ fn flood_from_one_peer_is_bounded_and_others_are_served() {
             }
         }
     }
-    assert_eq!((batch_count, pull_count), (4096, 1024));
+    assert_eq!((batch_count, pull_count), (4096, 128));
     let push = build_push(ShortId([0; 8]), encode_entry(2, Urgent, 0));
     assert_eq!(count_batches(&deliver_message(&mut node, 9, push.clone(), Duration::ZERO)), 0, "node 9 is no member");
     assert_eq!(count_batches(&deliver_message(&mut node, 2, push, Duration::ZERO)), 1);

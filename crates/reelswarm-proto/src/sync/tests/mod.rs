@@ -4,6 +4,7 @@ mod cluster;
 mod hostile_peers;
 mod index;
 mod readiness;
+mod storms;
 
 use std::time::Duration;
 

@@ -1,0 +1,27 @@
+//! Remembers the IDs of recently superseded entries, so that they are not requested from a peer that lags behind.
+
+use std::collections::BTreeSet;
+
+use reelswarm_log::EntryId;
+
+/// Two generations cover at least one rewrite of a register by each of 2,000 devices, twice, in about 400 kB.
+const GENERATION_ID_COUNT: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct SupersededIds {
+    current: BTreeSet<EntryId>,
+    previous: BTreeSet<EntryId>,
+}
+
+impl SupersededIds {
+    pub fn insert(&mut self, entry_id: EntryId) {
+        if self.current.len() == GENERATION_ID_COUNT {
+            self.previous = std::mem::take(&mut self.current);
+        }
+        self.current.insert(entry_id);
+    }
+
+    pub fn contains(&self, entry_id: EntryId) -> bool {
+        self.current.contains(&entry_id) || self.previous.contains(&entry_id)
+    }
+}
