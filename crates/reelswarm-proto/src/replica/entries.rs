@@ -24,6 +24,10 @@ pub struct VerifiedBatch {
 }
 
 impl VerificationJob {
+    pub fn entry_count(&self) -> usize {
+        self.encodings.len()
+    }
+
     /// Needs no access to the replica, so jobs can run in parallel.
     pub fn run(self, rng: &mut impl CryptoRng) -> VerifiedBatch {
         let entries: Vec<_> = verify_entries(&self.encodings, self.group_id, rng).into_iter().flatten().collect();

@@ -59,9 +59,20 @@ fn select_entries(forwards: &[Forward], peer: DeviceId) -> Vec<EntryId> {
     forwards.iter().filter(|forward| !forward.sources.contains(&peer)).map(|forward| forward.entry_id).collect()
 }
 
+/// Returns the time until `bucket` has one token.
+fn get_token_delay(bucket: &TokenBucket, rate: Rate, now: Duration) -> Duration {
+    let mut charged_bucket = bucket.clone();
+    charged_bucket.charge_tokens(rate, 1, now);
+    charged_bucket.get_delay(rate, now)
+}
+
 impl Gossip {
-    pub fn is_idle(&self) -> bool {
-        self.queued_announcements.is_empty()
+    /// Returns the time until the queued announcements are due.
+    pub fn get_flush_delay(&self, now: Duration) -> Option<Duration> {
+        let foreground_delay =
+            self.has_foreground_announcement.then(|| get_token_delay(&self.foreground_bucket, ANNOUNCEMENT_RATE, now));
+        let background_delay = get_token_delay(&self.background_bucket, BACKGROUND_ANNOUNCEMENT_RATE, now);
+        (!self.queued_announcements.is_empty()).then(|| background_delay.min(foreground_delay.unwrap_or(Duration::MAX)))
     }
 
     /// Whether the group writes so many entries that a dial or a session for each would cost more than the entries.

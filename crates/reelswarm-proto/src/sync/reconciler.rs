@@ -65,6 +65,16 @@ impl Reconciler {
         self.sessions.is_empty() && self.candidates.is_empty()
     }
 
+    /// Returns the time until the next candidate becomes due.
+    pub fn get_start_delay(&self, now: Duration) -> Option<Duration> {
+        self.candidates
+            .values()
+            .map(|candidate| candidate.start_time)
+            .filter(|&time| time > now)
+            .min()
+            .map(|time| time - now)
+    }
+
     /// Returns whether a session with a peer that is not itself syncing is running or waiting.
     pub fn has_ready_source(&self) -> bool {
         self.sessions.values().any(|session| !session.peer_summary.is_syncing)

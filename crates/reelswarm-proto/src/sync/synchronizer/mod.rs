@@ -39,7 +39,7 @@ const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Neighbours' roots are expected to differ for this long after an entry was gossiped.
 const GOSSIP_SETTLING_TIME: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const RELAY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The synchronization state machine of one device. See the module documentation for the caller's obligations.
@@ -120,9 +120,10 @@ impl Synchronizer {
 
     /// Returns the longest time until the next [`Self::poll_actions`] that keeps the timers accurate.
     pub fn get_poll_interval(&self) -> Duration {
-        let is_idle =
-            self.gossip.is_idle() && self.pulls.is_idle() && self.relay.is_idle() && self.reconciler.is_idle();
-        self.propagation.get_poll_interval().min(if is_idle { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL })
+        // The timeouts of pulls and sessions rarely expire, and tolerate the idle interval.
+        let interval = if self.relay.is_idle() { IDLE_POLL_INTERVAL } else { RELAY_POLL_INTERVAL };
+        let delays = [self.gossip.get_flush_delay(self.now), self.reconciler.get_start_delay(self.now)];
+        delays.into_iter().flatten().fold(interval.min(self.propagation.get_poll_interval()), Duration::min)
     }
 
     /// Adds a current device, which may be this one, or updates its site. Messages from other devices are ignored.
