@@ -16,6 +16,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
+from pathlib import Path
 from random import Random
 
 from bench.api import query_hosts, request_json, send_request
@@ -50,8 +51,19 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--writes-per-s", type=float, default=25, help="commands during the partition")
     parser.add_argument("--crowd-lead-s", type=float, default=20, help="from the start of the crowd to the heal")
     parser.add_argument("--isolated-sites", type=int, nargs="+", default=[0, -1], help="0 is the largest")
+    parser.add_argument("--idle-s", type=float, default=15, help="of the measurement before any write")
     parser.set_defaults(timeout_s=120)
     return parser.parse_args()
+
+
+def count_connections(cluster: Cluster, hosts: list[Host]) -> int:
+    """Returns the number of TCP connections that `hosts` have dialed or accepted."""
+    total = 0
+    for host in hosts:
+        lines = Path(f"/proc/{cluster.processes[host.index].pid}/net/snmp").read_text().splitlines()
+        names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+        total += sum(int(values[names.index(name)]) for name in ("ActiveOpens", "PassiveOpens"))
+    return total
 
 
 def has_equal_digests(cluster: Cluster) -> bool:
@@ -82,7 +94,12 @@ class Trial:
         self._rng, self._cluster = Random(arguments.seed), testbed.start_group()
         self._hosts = self._rng.sample(self._cluster.hosts, scale.node_count)
         self._failed_commands: list[str] = []
+        # For each site, when a node last lacked the holdings of one of its writers.
+        self._missing_times = [0.0] * scale.site_count
         self._share_count = round(SHARE_FRACTION * arguments.writes_per_s * arguments.partition_s)
+        self._wait_until_identical()
+        time.sleep(arguments.idle_s / 3)
+        self._idle_cost = self._measure_cost(arguments.idle_s)
 
         # Each site has a seeder, so that `seed` succeeds on every side of the partition.
         seeders = list({host.site_index: host for host in self._hosts}.values())
@@ -125,28 +142,29 @@ class Trial:
                     timeline.schedule_action(
                         crowd_start_s + self._rng.uniform(0, arguments.crowd_lead_s / 2), send_fetch
                     )
-                storm = self._measure_storm(crowd_start_s)
+                storm = self._measure_cost(crowd_start_s)
                 timeline.sleep_for(arguments.partition_s - timeline.get_elapsed_s())
                 if count := timeline.wait_for_actions(arguments.partition_s + arguments.timeout_s):
                     raise TimeoutError(f"{count} writers did not finish within {arguments.timeout_s} s")
-                result = {"partition_s": timeline.get_elapsed_s(), "storm": storm}
+                result = {"partition_s": timeline.get_elapsed_s(), "idle": self._idle_cost, "storm": storm}
             result |= self._time_heal(fetches.close)
         completed_paths = [path for path in output_paths.values() if path.exists()]
         return result | {
+            "sharer": sharer.index,
             "failed_command_count": len(self._failed_commands),
             "completed_fetch_count": len(completed_paths),
             "mismatch_count": count_mismatches(source, completed_paths),
         }
 
-    def _measure_storm(self, duration_s: float) -> Result:
-        """Returns the cost of the writes before the crowd starts."""
+    def _measure_cost(self, duration_s: float) -> Result:
         cost = measure_cost(self._testbed, duration_s)
         return {name: cost[name] for name in ("cpu_percent", "up_p50_kb_s", "up_p99_kb_s", "host_cpu_utilization")}
 
     def _time_heal(self, cancel_fetches: Callable[[], None]) -> Result:
         """The crowd runs until every node has every write, and at least for `HEAL_WINDOW_S`."""
         meter, timeout_s = UsageMeter(self._cluster), self._arguments.timeout_s
-        print("healing the partition", file=sys.stderr, flush=True)
+        distant_hosts = [self._cluster.hosts[index] for index in self._group.list_distant_hosts()]
+        initial_connection_count = count_connections(self._cluster, distant_hosts)
         with Timeline() as timeline:
 
             def time_equal_digests() -> float:
@@ -154,6 +172,7 @@ class Trial:
                 self._wait_until_identical()
                 return timeline.get_elapsed_s()
 
+            start = time.monotonic()
             self._set_partitioned(False)
             times = timeline.schedule_action(
                 0, partial(time_convergence, self._hosts, self._select_converged, timeline, timeout_s)
@@ -161,6 +180,7 @@ class Trial:
             identical_s = timeline.schedule_action(0, time_equal_digests)
             with record_trace(self._testbed.network, None) as samples:
                 time.sleep(HEAL_WINDOW_S)
+            connection_count = count_connections(self._cluster, distant_hosts) - initial_connection_count
             usage, times_s = meter.summarize_usage(delivered_bytes=0), times.result()
             cancel_fetches()
             result: Result = {"identical_s": math.inf if identical_s.exception() else identical_s.result()}
@@ -170,6 +190,11 @@ class Trial:
         site_times_s = {host.site_index: time_s for host, time_s in times_s.items()}
         result["by_site_s"] = [site_times_s[index] for index in sorted(site_times_s)]
         result["by_class_s"] = {self._group.node_classes[host.index]: time_s for host, time_s in times_s.items()}
+        result["by_origin_site_s"] = [max(0, missing_time - start) for missing_time in self._missing_times]
+        result["slowest"] = [
+            [host.index, self._group.node_classes[host.index], times_s[host]] for host in list(times_s)[-6:]
+        ]
+        result["distant_connection_count"] = connection_count
         links = zip(self._group.sites, samples[0].traffic.sites, samples[1].traffic.sites, strict=True)
         result["wan_utilization"] = [
             (after.down - before.down) * 8e-6 / samples[1].time_s / site.wan.down_mbit_s
@@ -178,11 +203,16 @@ class Trial:
         return result | {name: usage[name] for name in ("daemon_cpu_s", "host_cpu_utilization")}
 
     def _select_converged(self, hosts: list[Host]) -> list[Host]:
-        pages = query_hosts(self._cluster, hosts, "files?search=storm&limit=0")
-        hosts = [host for host, page in pages if page["match_count"] == self._share_count]
-        replies = query_hosts(self._cluster, hosts, f"seeders?file={self._marker_id}")
-        writer_names = {f"member{host.index}" for host in self._writers}
-        return [host for host, reply in replies if writer_names.isdisjoint(row["member"] for row in reply["seeders"])]
+        writer_sites = {f"member{host.index}": host.site_index for host in self._writers}
+        current_hosts = []
+        for host, reply in query_hosts(self._cluster, hosts, f"seeders?file={self._marker_id}"):
+            missing_sites = {writer_sites[row["member"]] for row in reply["seeders"] if row["member"] in writer_sites}
+            for site_index in missing_sites:
+                self._missing_times[site_index] = time.monotonic()
+            if not missing_sites:
+                current_hosts.append(host)
+        pages = query_hosts(self._cluster, current_hosts, "files?search=storm&limit=0")
+        return [host for host, page in pages if page["match_count"] == self._share_count]
 
     def _schedule_writes(self, timeline: Timeline) -> None:
         """The markers' `unseed` commands fill the end of the partition, and all other commands the time before."""
