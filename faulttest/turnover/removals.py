@@ -127,7 +127,8 @@ class RemovalRounds:
         def draw_offset_s() -> float:
             return removal_offset_s + (rng.uniform(-0.1, 0.1) if rng.random() < 1 / 3 else rng.uniform(-2, 4))
 
-        load.start_fault(partial(self._request_removal_offline, requests[0]), 0)
+        other_admin = next(node for node in self._group.machines if node is not requests[0].admin)
+        load.start_fault(partial(self._request_removal_offline, replace(requests[-1], admin=other_admin)))
         for request in requests:
             offset_s = removal_offset_s if request is requests[0] else draw_offset_s()
             load.start_fault(partial(self._request_removal, request, rng.random() < 0.5), offset_s)
@@ -138,11 +139,11 @@ class RemovalRounds:
             load.start_fault(share, draw_offset_s())
 
     def _request_removal_offline(self, request: RemovalRequest) -> None:
-        """The other permanent admin tries the removal without `--force` while it reaches nobody."""
-        admin = next(node for node in self._group.machines if node is not request.admin)
+        """Tries the removal without `--force` while the admin reaches nobody."""
+        admin = request.admin
         with admin.fault_lock:
             self._group.network.set_host_offline(admin.host, True)
-            replace(request, admin=admin).send_request(is_cut_off=True)
+            request.send_request(is_cut_off=True)
             self._group.network.set_host_offline(admin.host, False)
 
     def _request_removal(self, request: RemovalRequest, is_forced: bool) -> None:
