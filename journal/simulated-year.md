@@ -60,3 +60,13 @@ The first runs were several times slower than on 0.1.0, and the traces showed tw
 - A draining device without a reachable successor restarted its release every 25 s, and each attempt made the other holder reread its copy:
   63 rereads of one file in 25 minutes. `RepeatedReread` now checks this.
 - A save, repair or release that found nobody never backed off: 28,000 requests around one partition of 4 hours, with 10 machines.
+
+Both are fixed. On ab2c1c6, seeds 0 to 3 with `--machines 7 --days 12 --incident-days 1` have no violation in 47 saved shares, 13 deaths,
+31 removals, 13 races and 7 uploads by removed devices. Repair transferred 984 GB and moves 2,346 GB, for 1,248 GB sealed. Holders reread
+12,211 GB for receipts. These runs are too short to fill a volume.
+
+## Cost
+
+The aim was a minute or two for each seed, and it is missed. A release build without LTO takes 10.5 s for the first 12 days of 14 machines on
+the busy 2-core machine, and more than 38 s for 25 days, so a year takes at least 5 to 10 minutes there. Curve arithmetic is 46% of that. The
+likely remedy, untried: a holder need not unwrap the file key and sign the same receipt again for each poll, nor the requester verify it again.
