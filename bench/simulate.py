@@ -42,14 +42,18 @@ TABLE_COLUMNS = {
 }
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_simulator_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("simulator", help="path of reelswarm-crowd-sim")
-    parser.add_argument("scenarios", nargs="+", help=f"names or glob patterns of: {', '.join(SIMULATED_SCENARIOS)}")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
-    parser.add_argument("--size-mb", type=float, help="replaces the size of the crowd's file")
     parser.add_argument("--environment", type=json.loads, default={}, help="JSON with fields of `Environment`")
     parser.add_argument("--threads", action="store_true", help="simulate each site on its own thread")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_simulator_options(parser)
+    parser.add_argument("scenarios", nargs="+", help=f"names or glob patterns of: {', '.join(SIMULATED_SCENARIOS)}")
+    parser.add_argument("--size-mb", type=float, help="replaces the size of the crowd's file")
     parser.add_argument("--json", action="store_true", help="print each run, with its ratios by site and role")
     arguments = parser.parse_args()
     matches = {pattern: fnmatch.filter(SIMULATED_SCENARIOS, pattern) for pattern in arguments.scenarios}
@@ -76,7 +80,6 @@ def build_request(scenario: SimulatedScenario, seed: int) -> Result:
     return {name: fields[name] for name in ("sites", "site_pairs", "sleeps", "kills")} | {
         "seed": seed,
         "timeout_s": timeout_ratio * max(plan.compute_bounds(scenario.size_bytes).values()),
-        "environment": scenario.environment,
         "shares": shares,
         "disks": {
             index: dict.fromkeys(("read_mbit_s", "write_mbit_s"), mib_s * 8 * 2**20 / 1e6)
@@ -174,11 +177,16 @@ def summarize_report(scenario: SimulatedScenario, report: Result) -> Result:
     return result | summarize_background(plan, hosts, other_reports)
 
 
+def run_simulator(arguments: argparse.Namespace, scenario: SimulatedScenario, seed: int) -> Result:
+    options = {"uses_threads": arguments.threads, "environment": scenario.environment | arguments.environment}
+    request = json.dumps(build_request(scenario, seed) | options)
+    return dict(json.loads(subprocess.check_output([arguments.simulator], input=request, text=True)))
+
+
 def run_scenario(arguments: argparse.Namespace, name: str, seed: int) -> Result:
     scenario = SIMULATED_SCENARIOS[name](seed, **{"size_mb": arguments.size_mb} if arguments.size_mb else {})
-    scenario.environment = scenario.environment | arguments.environment
-    request, start_s = build_request(scenario, seed) | {"uses_threads": arguments.threads}, time.monotonic()
-    report = json.loads(subprocess.check_output([arguments.simulator], input=json.dumps(request), text=True))
+    start_s = time.monotonic()
+    report = run_simulator(arguments, scenario, seed)
     labels = {"system": "simulated", "scenario": name, "seed": seed, "run_s": time.monotonic() - start_s}
     return labels | summarize_report(scenario, report)
 

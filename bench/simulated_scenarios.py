@@ -1,4 +1,4 @@
-"""The named scenarios of the simulator, built from the plans that the benchmarks of real daemons use. Performs no I/O."""
+"""The named scenarios of the simulator, built from the plans of the benchmarks. Performs no I/O."""
 
 import argparse
 import dataclasses

@@ -114,7 +114,7 @@ impl Daemon {
             DaemonEvent::Stored { file_index, index } => {
                 self.handle_stored_pieces(file_index, index..index + 1, context)
             }
-            DaemonEvent::Loaded { file_index, peer, header } => self.send_piece(file_index, peer, *header, context),
+            DaemonEvent::Loaded { file_index, peer, header } => self.send_piece(file_index, peer, header, context),
             DaemonEvent::Committed { file_index } => {
                 self.get_copy(file_index).report.completion_s = Some(context.now_s)
             }
@@ -126,7 +126,7 @@ impl Daemon {
         let (device, now) = (to_device_id(peer), context.now);
         match event {
             PeerEvent::Disconnected => self.swarm.handle_disconnect(device, now),
-            PeerEvent::Message(message) => self.swarm.handle_message(device, message, now),
+            PeerEvent::Message(message) => self.swarm.handle_message(device, *message, now),
             PeerEvent::Piece(header) => self.handle_piece(peer, &header, context),
             PeerEvent::PieceSent(swarm_id, index) => {
                 let copy = self.get_copy(context.group.get_file_index(swarm_id));
@@ -211,6 +211,13 @@ impl Daemon {
         if !self.swarm.is_idle() && context.network.get_node_state(self.node) == NodeState::Awake {
             self.close_copies(|copy| copy.fetch_class.is_none() && now > copy.last_piece_time + MAX_IDLE_TIME, context);
             self.swarm.handle_tick(now);
+            let mean_pause_s = context.environment.pause_ms / 1e3;
+            if self.rng.random::<f64>() * mean_pause_s
+                < context.environment.pause_fraction * TICK_INTERVAL.as_secs_f64()
+            {
+                let pause_s = sample_exponential(mean_pause_s, &mut self.rng);
+                context.network.router.pause_links(self.node, pause_s, context.now_s);
+            }
         }
     }
 
@@ -239,7 +246,7 @@ impl Daemon {
         }
         let piece_bytes = context.group.files[file_index].layout.ciphertext_len(index);
         let mean_delay_s = piece_bytes as f64 * context.environment.store_ms_per_mb / 1e9;
-        let mut end_s = context.now_s - mean_delay_s * (1.0 - self.rng.random::<f64>()).ln();
+        let mut end_s = context.now_s + sample_exponential(mean_delay_s, &mut self.rng);
         if let Some(disk) = &mut self.disk {
             copy.write_offsets[index as usize] = disk.written_bytes();
             // A job writes the ciphertext and the plaintext.
@@ -269,10 +276,12 @@ impl Daemon {
             match action {
                 SwarmAction::Send { peer, message } => {
                     self.message_count += 1;
-                    let (frame_bytes, frame) = (measure_frame(&message), Frame::Message(message));
+                    let (frame_bytes, frame) = (measure_frame(&message), Frame::Message(Box::new(message)));
                     context.network.send_frame(self.node, to_node(peer), frame_bytes, frame, context.now_s);
                 }
-                SwarmAction::SendPiece { peer, header, .. } => self.load_piece(to_node(peer), header, context),
+                SwarmAction::SendPiece { peer, header, .. } => {
+                    self.load_piece(to_node(peer), Box::new(header), context)
+                }
                 SwarmAction::LoadFile(file_id) => {
                     let file_index = context.group.get_file_index(file_id.into());
                     match self.copies.get(&file_index) {
@@ -284,22 +293,26 @@ impl Daemon {
         }
     }
 
-    fn load_piece(&mut self, peer: usize, header: PieceHeader, context: &mut Context<'_>) {
+    fn load_piece(&mut self, peer: usize, header: Box<PieceHeader>, context: &mut Context<'_>) {
         let file_index = context.group.get_file_index(header.swarm_id);
         match &mut self.disk {
             Some(disk) if !disk.is_cached(self.copies[&file_index].write_offsets[header.index as usize]) => {
                 let end_s = disk.read_bytes(context.group.files[file_index].layout.piece_bytes(), context.now_s);
-                self.schedule_event(end_s, DaemonEvent::Loaded { file_index, peer, header: Box::new(header) }, context);
+                self.schedule_event(end_s, DaemonEvent::Loaded { file_index, peer, header }, context);
             }
             _ => self.send_piece(file_index, peer, header, context),
         }
     }
 
-    fn send_piece(&self, file_index: usize, peer: usize, header: PieceHeader, context: &mut Context<'_>) {
+    fn send_piece(&self, file_index: usize, peer: usize, header: Box<PieceHeader>, context: &mut Context<'_>) {
         let payload_bytes = FRAME_HEADER_BYTES + context.group.files[file_index].layout.ciphertext_len(header.index);
         let frame_bytes = measure_frame(&header) + SIGNATURE_BYTES + payload_bytes;
         context.network.send_frame(self.node, peer, frame_bytes, Frame::Piece(header), context.now_s);
     }
+}
+
+fn sample_exponential(mean: f64, rng: &mut StdRng) -> f64 {
+    -mean * (1.0 - rng.random::<f64>()).ln()
 }
 
 fn measure_frame(value: &impl serde::Serialize) -> usize {

@@ -64,6 +64,11 @@ pub struct Environment {
     /// The size of each link's token bucket and of its queue, as the time that the link needs for them.
     pub burst_ms: f64,
     pub buffer_ms: f64,
+    /// Whether a node's uplink is limited outside its kernel, which otherwise waits for room in its own queue.
+    pub drops_at_uplink: bool,
+    /// The fraction of the time in which a node's links pause, and the mean of the exponentially distributed pauses.
+    pub pause_fraction: f64,
+    pub pause_ms: f64,
     /// A fetch starts up to this long after its fetcher arrives: the offer's gossip and the command take that long.
     pub max_start_delay_ms: f64,
     /// Syncs and the publication of the output, after the last write has reached the disk.
@@ -85,6 +90,9 @@ impl Default for Environment {
             lan_round_trip_ms: 0.4,
             burst_ms: 4.0,
             buffer_ms: 20.0,
+            drops_at_uplink: false,
+            pause_fraction: 0.0,
+            pause_ms: 20.0,
             max_start_delay_ms: 300.0,
             commit_delay_ms: 0.0,
             store_ms_per_mb: 4.0,

@@ -94,6 +94,12 @@ impl CongestionControl {
         (paced_bytes / bbr.pacing_rate, batch_bytes as f64 / bbr.pacing_rate)
     }
 
+    /// A batch that is paced over a long part of `round_trip_s` would be acknowledged so late that the window stalls.
+    pub fn compute_max_batch_bytes(&self, round_trip_s: f64) -> usize {
+        let Algorithm::Bbr(bbr) = &self.algorithm else { return usize::MAX };
+        (bbr.pacing_rate * round_trip_s / 3.0).max(bbr.compute_burst_bytes(self.segment_bytes)) as usize
+    }
+
     pub fn handle_idle_timeout(&mut self) {
         if let Algorithm::LossBased { .. } = self.algorithm {
             self.window_bytes = self.window_bytes.min(INITIAL_WINDOW_SEGMENTS * self.segment_bytes);

@@ -25,8 +25,8 @@ const SOCKET_BUFFER_BYTES: u32 = 64 << 10;
 const SILENCE_TIMEOUT_S: f64 = 20.0;
 
 pub enum PeerEvent {
-    Message(SwarmMessage),
-    Piece(PieceHeader),
+    Message(Box<SwarmMessage>),
+    Piece(Box<PieceHeader>),
     PieceSent(SwarmId, u32),
     Disconnected,
 }

@@ -64,7 +64,7 @@ impl FlowSender {
             }
             let window_bytes = self.congestion.get_window_bytes(now_s);
             let free_bytes = window_bytes.saturating_sub(self.unacknowledged_bytes);
-            batch_bytes = batch_bytes.min(max_bytes);
+            batch_bytes = batch_bytes.min(max_bytes).min(self.congestion.compute_max_batch_bytes(self.round_trip_s));
             // Like Linux, it waits for room for a larger batch.
             if free_bytes < batch_bytes.min(window_bytes / 3) {
                 return None;

@@ -31,6 +31,10 @@ impl Link {
         self.empty_s > now_s + self.buffer_s
     }
 
+    pub fn pause_queue(&mut self, duration_s: f64, now_s: f64) {
+        self.empty_s = self.empty_s.max(now_s) + duration_s;
+    }
+
     /// Queues `wire_bytes`, and returns the delays of their first and last byte.
     pub fn queue_bytes(&mut self, wire_bytes: usize, now_s: f64) -> (f64, f64) {
         let start_s = self.empty_s.max(now_s - self.burst_s);

@@ -8,8 +8,8 @@ use super::congestion::DeliveryState;
 
 pub enum Frame {
     Handshake { step: u8 },
-    Message(SwarmMessage),
-    Piece(PieceHeader),
+    Message(Box<SwarmMessage>),
+    Piece(Box<PieceHeader>),
 }
 
 pub struct Batch {

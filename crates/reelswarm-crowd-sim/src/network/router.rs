@@ -35,6 +35,7 @@ pub struct Router {
     site_index: usize,
     first_node: usize,
     segment_bytes: usize,
+    drops_at_uplink: bool,
     /// Each is an uplink and a downlink.
     node_links: Vec<[Link; 2]>,
     site_links: [Link; 2],
@@ -58,6 +59,7 @@ impl Router {
             site_index,
             first_node,
             segment_bytes: plan.environment.segment_bytes,
+            drops_at_uplink: plan.environment.drops_at_uplink,
             node_links: plan.sites[site_index].node_links.iter().map(create_links).collect(),
             site_links: create_links(&plan.sites[site_index].wan),
             paths: paths.collect(),
@@ -83,6 +85,10 @@ impl Router {
                 seconds_per_byte.max(self.site_links[0].seconds_per_byte).max(path.link.seconds_per_byte);
         }
         ((MAX_BATCH_S / seconds_per_byte) as usize).max(MIN_BATCH_LIMIT_BYTES).max(self.segment_bytes)
+    }
+
+    pub fn pause_links(&mut self, node: usize, duration_s: f64, now_s: f64) {
+        self.node_links[node - self.first_node].iter_mut().for_each(|link| link.pause_queue(duration_s, now_s));
     }
 
     pub fn get_next_time(&self) -> Duration {
@@ -142,8 +148,7 @@ impl Router {
             if is_bulk && link.seconds_per_byte > 0.0 && packet.head_s > now_s + 1e-6 {
                 return self.accept_packet(packet);
             }
-            // The sender's kernel waits for room in its own queue.
-            if is_bulk && packet.hop != Hop::Uplink && link.is_full(now_s) {
+            if is_bulk && (packet.hop != Hop::Uplink || self.drops_at_uplink) && link.is_full(now_s) {
                 link.report.drop_count += 1;
                 return self.drop_packet(packet, now_s);
             }

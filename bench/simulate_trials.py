@@ -1,0 +1,78 @@
+"""Simulates the plans of `multi_machine` trials with their measured link rates. Prints both results of each trial."""
+
+import argparse
+import dataclasses
+import json
+import os
+import statistics
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from bench.machine_scenarios import parse_megabytes
+from bench.machine_trial import CUT_NAME
+from bench.network import Link, Network, Site, SitePair
+from bench.report import Result, format_json
+from bench.scenarios import CrowdPlan, PlannedShare
+from bench.simulate import add_simulator_options, compute_durations_s, list_shares, run_simulator
+from bench.simulated_scenarios import CUT_PRIORITY, MACHINE_ENVIRONMENT, SimulatedScenario
+
+
+def parse_plan(fields: Result) -> CrowdPlan:
+    """Reverses the JSON encoding of `multi_machine --details`."""
+
+    def parse_keys(values: dict[str, float]) -> dict[int, float]:
+        return {int(key): value for key, value in values.items()}
+
+    return dataclasses.replace(
+        CrowdPlan(**fields),
+        sites=[Site(Link(**site["wan"]), [Link(**link) for link in site["node_links"]]) for site in fields["sites"]],
+        site_pairs=[SitePair(**pair) for pair in fields["site_pairs"]],
+        disks_mib_s=parse_keys(fields["disks_mib_s"]),
+        background_shares=[
+            PlannedShare(**share | {"arrivals_s": parse_keys(share["arrivals_s"])})
+            for share in fields["background_shares"]
+        ],
+    )
+
+
+def compare_trial(arguments: argparse.Namespace, path: Path) -> Result:
+    """Returns the real and the simulated [p50, max] against the nominal bounds, overall and by site and role."""
+    details = json.loads(path.read_text())
+    plan, measured_plan = parse_plan(details["plan"]), parse_plan(details["plan"])
+    measured_plan.replace_links({index: Link(**link) for index, link in enumerate(details["measured_links"])})
+    scenario = SimulatedScenario(measured_plan, arguments.size_bytes, 0, CUT_PRIORITY, MACHINE_ENVIRONMENT)
+    hosts, survivors = Network(plan.sites).hosts, [index for index in plan.fetchers if index not in dict(plan.kills)]
+    plan.groups = {"all": [index for index in survivors if index not in plan.unranked]} | plan.groups
+    for index in plan.groups["all"]:
+        plan.groups.setdefault(f"site{hosts[index].site_index}", []).append(index)
+
+    bounds_s, simulated = plan.compute_bounds(arguments.size_bytes), []
+    real_s = {index: details["hosts"][index]["completions_s"][CUT_NAME] for index in survivors}
+    for seed in arguments.seeds:
+        report = run_simulator(arguments, scenario, seed)["shares"][0]
+        durations_s = compute_durations_s(plan, hosts, list_shares(scenario)[0], report)
+        simulated.append(plan.summarize_durations(durations_s, bounds_s))
+    return {"trial": path.stem} | {
+        name: {
+            "real": ratios,
+            "simulated": [statistics.median(result[name][index] for result in simulated) for index in (0, 1)],
+        }
+        for name, ratios in plan.summarize_durations(real_s, bounds_s).items()
+        if name.endswith("_ratios")
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_simulator_options(parser)
+    parser.add_argument("details", type=Path, nargs="+", help="files written by `multi_machine --details`")
+    parser.add_argument("--size-mb", dest="size_bytes", metavar="MB", type=parse_megabytes, default="6000")
+    arguments = parser.parse_args()
+    with ThreadPoolExecutor(os.cpu_count()) as pool:
+        for result in pool.map(partial(compare_trial, arguments), arguments.details):
+            print(format_json(result), flush=True)
+
+
+if __name__ == "__main__":
+    main()
