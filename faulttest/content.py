@@ -26,15 +26,18 @@ def write_tree(root: Path, size_bytes: int, rng: random.Random) -> None:
         os.utime(path, ns=(0, rng.randrange(10**18, 2 * 10**18)), follow_symlinks=False)
 
 
-def read_plaintext(path: Path) -> bytes:
-    """Returns the bytes of a file, or the packed stream of a directory as docs/formats/pieces.md specifies it."""
+def read_plaintext(path: Path, has_root_mtime: bool = True) -> bytes:
+    """Returns the bytes of a file, or the packed stream of a directory as docs/formats/pieces.md specifies it.
+
+    Without `has_root_mtime`, the mtime of `path` itself, which a subscription replaces, is packed as 0.
+    """
     if not stat.S_ISDIR(path.stat().st_mode):
         return path.read_bytes()
     paths = {b"": path} | {os.fsencode(child.relative_to(path)): child for child in path.rglob("*")}
     listing, contents = b"", []
     for name, child in sorted(paths.items()):
         status = child.lstat()
-        seconds, nanoseconds = divmod(status.st_mtime_ns, 10**9)
+        seconds, nanoseconds = divmod(status.st_mtime_ns if name or has_root_mtime else 0, 10**9)
         # The zigzag encoding of a signed integer doubles a positive value.
         listing += _encode_bytes(name) + _encode_varint(2 * seconds) + _encode_varint(nanoseconds)
         if stat.S_ISDIR(status.st_mode):

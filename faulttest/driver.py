@@ -102,6 +102,7 @@ class Driver:
 
 
 def verify_final_state(group: Group, recovery: Recovery) -> None:
+    recovery.confirm_remaining_entries()
     recovery.wait_for_repair(group.list_current_nodes())
     recovery.verify_files(is_exhaustive=True)
     storage_probes.wait_for_expiry(group)

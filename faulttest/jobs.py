@@ -63,11 +63,11 @@ class JobObserver:
         if candidates := sorted(paths - self._deleted_paths):
             path = Path(rng.choice(candidates))
             with self._node.volume.lock:
-                content = describe_content(self._node, path)
+                content, mtimes = self._describe_output(path), _read_mtimes([path])
                 delete_path(path)
                 sync_path(path.parent)
             self._deleted_paths.add(str(path))
-            self._history.record_event("job_output", self._node.index, path=str(path), content=content)
+            self._history.record_event("job_output", self._node.index, path=str(path), content=content, mtimes=mtimes)
 
     def finish_jobs(self) -> None:
         """After the faults: resumes each paused or failed job once, waits for the saved files, and cancels the rest."""
@@ -92,11 +92,15 @@ class JobObserver:
 
     def inspect_directories(self) -> None:
         """Records and deletes every output. No job may be running."""
-        contents = {str(path): describe_content(self._node, path) for path in self._root.glob("*/*")}
+        paths = list(self._root.glob("*/*"))
+        contents = {str(path): self._describe_output(path) for path in paths}
         details = {"root": str(self._root), "contents": contents, "existing": self._existing_contents}
-        self._history.record_event("job_directory", self._node.index, None, **details)
+        self._history.record_event("job_directory", self._node.index, None, mtimes=_read_mtimes(paths), **details)
         delete_path(self._root)
         sync_path(self._root.parent)
+
+    def _describe_output(self, path: Path) -> str:
+        return describe_content(self._node, path, has_root_mtime=path.parent.name == "queued")
 
     def _create_directory(self, path: Path) -> None:
         path.mkdir()
@@ -122,6 +126,10 @@ class JobObserver:
             for rule in self._subscriptions
             if rule.device != self._damaged_device and is_subscribed(rule, file.name, file.tag, file.sharer)
         )
+
+
+def _read_mtimes(paths: list[Path]) -> dict[str, float]:
+    return {str(path): path.stat().st_mtime for path in paths if path.exists()}
 
 
 def _is_active(job: Job) -> bool:

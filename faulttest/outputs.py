@@ -27,10 +27,12 @@ class ExistingOutput:
     delay_s: float
 
 
-def describe_content(node: Node, path: Path) -> str:
+def describe_content(node: Node, path: Path, has_root_mtime: bool = True) -> str:
     with node.volume.lock:
         try:
-            return f"symlink:{os.readlink(path)}" if path.is_symlink() else hash_bytes(read_plaintext(path))
+            if path.is_symlink():
+                return f"symlink:{os.readlink(path)}"
+            return hash_bytes(read_plaintext(path, has_root_mtime))
         except FileNotFoundError:
             return ABSENT
 

@@ -119,6 +119,11 @@ class Recovery:
 
         map_concurrently(verify_file, files, 4)
 
+    def confirm_remaining_entries(self) -> None:
+        """A withdrawn file keeps its pins, and is listed for confirmation only once a holder has republished it."""
+        for device_id in {effect["device_id"] for effect in self._group.list_unconfirmed_effects()}:
+            self._admin.run_command("confirm", "--device", device_id, phase=Phase.VERIFY)
+
     def probe_late_joiner(self, joiner: Node, earlier_files: list[SharedFile]) -> None:
         """Fetches a file that was saved before `joiner` was invited, before and after `reshare`."""
         # Clients never reshare permanent files.
@@ -174,9 +179,7 @@ class Recovery:
         if node.device_id in self._group.list_current_device_ids():
             self._group.request_removal(node, self._admin, Phase.VERIFY, CLIENT_TIMEOUT_S)
         self.measure_convergence("removal")
-        # An unconfirmed retraction keeps its pins.
-        if self._group.list_unconfirmed_effects():
-            self._admin.run_command("confirm", "--device", node.device_id, phase=Phase.VERIFY)
+        self.confirm_remaining_entries()
 
     def _reconcile_catalog(self) -> None:
         """Learns the IDs of shares whose command was interrupted, and repeats interrupted retractions."""

@@ -44,6 +44,9 @@ def draw_request_delay_s(activity_rank: int, rng: random.Random) -> float:
 def describe_source(file: SharedFile) -> dict[str, Any]:
     plaintext = read_plaintext(file.source_path)
     hashes = {"content": hash_bytes(plaintext), "digest": compute_digest(plaintext)}
+    hashes["subscribed_content"] = (
+        hash_bytes(read_plaintext(file.source_path, has_root_mtime=False)) if file.is_directory else hashes["content"]
+    )
     return hashes | {name: getattr(file, name) for name in ("name", "size_bytes", "copy_count", "is_directory", "tag")}
 
 

@@ -9,6 +9,8 @@ from faulttest.checker.model import BackgroundFetch, Model, Violation
 from faulttest.history import ABSENT, Call
 
 NO_SPACE_REASON = re.compile("space|quota")
+# The time of a share is rounded down to a second.
+MTIME_RESOLUTION_S = 1
 
 
 def check_job_outputs(model: Model) -> Iterator[Violation]:
@@ -18,16 +20,28 @@ def check_job_outputs(model: Model) -> Iterator[Violation]:
         contents, existing = inspection.details["contents"], inspection.details["existing"]
         for path in contents.keys() | existing.keys():
             fetch = fetches_by_path.get(path)
-            expected = existing.get(path) or (fetch.share.content if fetch else ABSENT)
+            expected = existing.get(path) or (fetch.expected_content if fetch else ABSENT)
             if contents.get(path, ABSENT) != expected and not may_leave_staging(model, inspection, path):
                 yield Violation(inspection, f"{path} is {contents.get(path, ABSENT)}, expected {expected}")
     for output in model.events["job_output"]:
         path, content = output.details["path"], output.details["content"]
-        if path not in fetches_by_path or content != fetches_by_path[path].share.content:
+        if path not in fetches_by_path or content != fetches_by_path[path].expected_content:
             yield Violation(output, f"the job for {path} is completed, but the output is {content}")
     for fetch in model.background_fetches:
         if len(fetch.output_paths) > 1:
             yield Violation(fetch.request, f"{fetch.file_id} was written more than once: {fetch.output_paths}")
+
+
+def check_output_times(model: Model) -> Iterator[Violation]:
+    """The mtime of a subscription's output is the time of its share."""
+    fetches_by_path = {path: fetch for fetch in model.background_fetches for path in fetch.output_paths}
+    for event in model.events["job_directory"] + model.events["job_output"]:
+        for path, mtime in event.details.get("mtimes", {}).items():
+            if (fetch := fetches_by_path.get(path)) and fetch.request.command == "subscribe":
+                call, time = fetch.share.call, mtime - model.events["start"][0].details["unix_time"]
+                # Without a reply, the daemon may have started the share at any later time.
+                if not call.start - MTIME_RESOLUTION_S <= time <= (call.end if "file_id" in call.reply else event.end):
+                    yield Violation(event, f"{path} has mtime {time:.1f} s, but was shared at {call.start:.1f} s")
 
 
 def check_subscriptions(model: Model) -> Iterator[Violation]:

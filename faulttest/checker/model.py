@@ -26,6 +26,8 @@ class Share:
     name: str
     size_bytes: int
     content: str
+    # The content without the mtime of its root.
+    subscribed_content: str
     digest: str
     copy_count: int
     is_directory: bool
@@ -58,6 +60,10 @@ class BackgroundFetch:
     # The device's `jobs` calls after the round's faults.
     listings: list[Call]
     inspection: Event
+
+    @property
+    def expected_content(self) -> str:
+        return self.share.subscribed_content if self.request.command == "subscribe" else self.share.content
 
     def convert_to_call(self) -> Call:
         """Returns the equivalent `fetch`, which lasts until the end of the round."""
@@ -106,6 +112,7 @@ class Model:
         joins = self.calls["init"] + self.calls["join"]
         self.joins = {call.context["device"]: call for call in joins if call.is_success and "device" in call.context}
         self.removals = self._index_removals()
+        self._rejection_times = self._index_rejection_times()
         self.background_fetches = list(self._list_background_fetches())
         # Every request that may have written plaintext.
         self.decryptions = self.calls["fetch"] + self.calls["recover"]
@@ -146,8 +153,8 @@ class Model:
         return self.may_be_removed(call.device, call.start, self.get_propagation_time(call.end))
 
     def get_rejection_time(self, file_id: str) -> float:
-        """Returns the start of the `reject` that reported undoing the share or the retraction of `file_id`."""
-        return next((call.start for call in self.calls["reject"] if file_id in list_subject_ids(call)), math.inf)
+        """Returns the start of the `reject` that may have undone the share or the retraction of `file_id`."""
+        return self._rejection_times.get(file_id, math.inf)
 
     def may_be_voided(self, file_id: str, record: Call | Event) -> bool:
         """Returns whether `record` overlaps the time from the rejection of a share to its restoration."""
@@ -217,6 +224,19 @@ class Model:
             for device in call.context.get("reinstated_devices", []):
                 removals[device][-1].reinstatement = call
         return removals
+
+    def _index_rejection_times(self) -> dict[str, float]:
+        times = {}
+        for rejection in reversed(self.calls["reject"]):
+            device = rejection.context["device"]
+            for call in self.calls["retract"]:
+                is_own_file = call.operand in self.shares and self.shares[call.operand].call.member == call.member
+                if call.device == device and is_own_file and self.may_be_unconfirmed(call):
+                    times[call.operand] = rejection.start
+            for file_id, share in self.shares.items():
+                if share.call.device == device and self.may_be_unconfirmed(share.call):
+                    times[file_id] = rejection.start
+        return times
 
     def _list_background_fetches(self) -> Iterator[BackgroundFetch]:
         inspections = {event.details["root"]: event for event in self.events["job_directory"]}

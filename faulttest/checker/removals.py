@@ -1,5 +1,6 @@
 """I13: a removal outlives its author, and `reject` undoes exactly what a removal may have missed."""
 
+import itertools
 from collections import Counter
 from collections.abc import Iterator
 from typing import Any
@@ -26,6 +27,26 @@ def check_unforced_removals(model: Model) -> Iterator[Violation]:
     for call in model.calls["remove"]:
         if call.is_success and call.context.get("is_cut_off") and "--force" not in call.arguments:
             yield Violation(call, "a device that reached nobody removed a member without --force")
+
+
+def check_decisions(model: Model) -> Iterator[Violation]:
+    """`confirm` and `reject` end the listed effects of their device, and no others."""
+    decisions = model.calls["confirm"] + model.calls["reject"]
+    listings = [call for call in model.calls["unconfirmed"] if call.is_success]
+    for earlier, later in itertools.combinations(listings, 2):
+        started_decisions = [call for call in decisions if call.start < later.end]
+        for effect in earlier.reply["effects"]:
+            own_decisions = [call for call in started_decisions if call.get_option("--device") == effect["device_id"]]
+            if effect in later.reply["effects"]:
+                if any(
+                    earlier.end < call.start and model.get_propagation_time(call.end) < later.start
+                    for call in own_decisions
+                ):
+                    yield Violation(later, f"{effect} is still unconfirmed after a decision about its device")
+            elif not own_decisions and not any(
+                effect["subject_id"] in list_subject_ids(call) for call in started_decisions
+            ):
+                yield Violation(later, f"{effect} was decided by no command that selected or reported it")
 
 
 def check_rejections(model: Model) -> Iterator[Violation]:

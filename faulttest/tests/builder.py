@@ -36,7 +36,7 @@ class HistoryBuilder:
         self.time = 0.0
         self.current_nodes = [0, 1, 2]
         self._copy_count = copy_count
-        self.add_event("start", scenario="random", seed=1, node_count=3)
+        self.add_event("start", scenario="random", seed=1, node_count=3, unix_time=0)
         self.add_event("finish")
         for node in self.current_nodes:
             self.join_group(node)
@@ -68,6 +68,7 @@ class HistoryBuilder:
 
     def share_file(self, file_id: str, state: str = "saved", exit_code: int = 0, reason: str | None = None) -> None:
         source = {"name": f"{file_id}.mov", "size_bytes": SIZE_BYTES, "content": get_content(file_id)}
+        source["subscribed_content"] = get_content(file_id)
         reply = {"file_id": file_id, "state": state, "reason": reason}
         details = {"copy_count": self._copy_count, "digest": "digest", "is_directory": False, "tag": TAG}
         self.add_call(0, f"share {file_id}.mov", reply, exit_code, source=source | details)

@@ -41,6 +41,14 @@ class SubscriptionTests(JobTestCase):
             self.finish_round(contents)
             self.assert_failed_checks(*expected)
 
+    def test_output_lacks_the_time_of_its_share(self) -> None:
+        for offset_s, expected in ((-2, ["output_times"]), (-1, []), (1, ["output_times"])):
+            self.start_round()
+            mtimes = {PATH: self.history.time + offset_s}
+            self.history.add_event("job_output", NODE, path=PATH, content=CONTENT, mtimes=mtimes)
+            self.finish_round({})
+            self.assert_failed_checks(*expected)
+
     def test_filter_is_ignored(self) -> None:
         for options in ("--tag other", "--pattern *3.mov", "--sharer bob", "--pattern *2.mov", "--sharer ann"):
             self.start_round(options)

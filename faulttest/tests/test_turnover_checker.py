@@ -127,6 +127,16 @@ class RemovalTests(CheckerTestCase):
             self.history.agree_on_list(*listed_ids, trigger="restoration")
             self.assert_failed_checks(*expected)
 
+    def test_decision_ends_other_effects_than_those_of_its_device(self) -> None:
+        effects = [{"device_id": f"id{node}", "kind": "share", "subject_id": f"f{node}"} for node in (0, 4)]
+        for first_index, expected in ((0, ["decisions"]), (1, []), (2, ["decisions"])):
+            self.setUp()
+            self.history.add_call(1, "unconfirmed", {"effects": effects})
+            self.history.add_call(1, "confirm --device id0", {"effects": effects[:1]})
+            self.history.agree_on_list(FILE_ID)
+            self.history.add_call(1, "unconfirmed", {"effects": effects[first_index:]})
+            self.assert_failed_checks(*expected)
+
     def test_only_the_receiver_of_a_rescued_copy_seeds_it(self) -> None:
         for node, file_id, expected in ((2, FILE_ID, []), (1, FILE_ID, ["seeders"]), (2, "f2", ["seeders"])):
             self.setUp()

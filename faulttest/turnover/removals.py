@@ -23,6 +23,8 @@ DECISIONS = ["reject", "confirm", "reject", "defer"]
 FILE_SIZE_RANGE = (10_000, 1_000_000)
 # The time from an action to the queries that show which devices have applied it.
 WITNESS_DELAY_S = 1
+# A holder republishes a share 3 s after it has reconciled and seen that the retraction is not valid.
+REPUBLICATION_DELAY_S = 8
 
 
 @dataclass(frozen=True)
@@ -205,6 +207,7 @@ class RemovalRounds:
     def _restore_files(self, rejections: list[Call]) -> None:
         """Waits for the repair while voided files are still hidden, then restores them and fetches what came back."""
         group, admin, recovery = self._group, self._group.admin, self._recovery
+        time.sleep(REPUBLICATION_DELAY_S)
         recovery.measure_convergence("decision")
         voided_ids = admin.run_command("voided", phase=Phase.VERIFY).list_file_ids()
         kept_ids = admin.run_command("list", phase=Phase.VERIFY).list_file_ids() | voided_ids
