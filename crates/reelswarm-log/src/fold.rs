@@ -65,6 +65,7 @@ pub struct Log {
     pub(crate) epochs: EpochGraph,
     /// The number of membership and `Finalize` entries, which identifies the inputs of a key cover.
     pub(crate) membership_version: u64,
+    device_version: u64,
     pub(crate) files: FileTable,
     pub(crate) holdings: HoldingsTable,
     pub(crate) device_infos: BTreeMap<DeviceId, Register<DeviceInfo>>,
@@ -86,6 +87,7 @@ impl Log {
             membership: Membership::default(),
             epochs: EpochGraph::default(),
             membership_version: 0,
+            device_version: 0,
             files: FileTable::default(),
             holdings: HoldingsTable::default(),
             device_infos: BTreeMap::new(),
@@ -136,6 +138,7 @@ impl Log {
         if let InsertOutcome::Applied(change) = &mut outcome {
             change.is_validity_changed |= self.membership.revalidate_entries();
             self.update_devices(change);
+            self.device_version += u64::from(!change.changed_devices.is_empty());
             if change.is_validity_changed {
                 self.shards = ShardCache::default();
                 self.files.invalidate_all_devices();
@@ -313,6 +316,11 @@ impl Log {
         let mut entries: Vec<_> = self.entries.iter().map(|entry| (get_leading_bytes(entry), entry)).collect();
         entries.sort_unstable_by(|left, right| left.0.cmp(&right.0).then_with(|| left.1.id().cmp(&right.1.id())));
         entries.into_iter().map(|(_, entry)| entry)
+    }
+
+    /// Increases with each insertion that has [`LogChange::changed_devices`].
+    pub fn device_version(&self) -> u64 {
+        self.device_version
     }
 
     pub fn entry_count(&self) -> usize {

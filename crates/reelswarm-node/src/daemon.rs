@@ -73,7 +73,7 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     let mut driver = pin!(run_driver(
         control.clone(),
         transport.clone(),
-        transfers.clone(),
+        Arc::new(transfers.clone()),
         events.control,
         events.guests,
         stop_signal,

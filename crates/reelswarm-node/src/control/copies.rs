@@ -8,20 +8,29 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use reelswarm_crypto::FileId;
 use reelswarm_proto::replica::Event;
+use reelswarm_proto::swarm::TrafficClass;
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use super::Control;
 use crate::blocking::run_blocking;
-use crate::error::ErrorKind;
-use crate::transfer::Transfers;
+use crate::error::{ErrorKind, NodeError};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// Copies that are read at once for receipts. More than one, so that a small file does not wait behind a large one.
 const MAX_RUNNING_VERIFICATION_COUNT: usize = 4;
+
+/// What the control plane needs from the data path.
+pub(crate) trait CopyFetcher: Send + Sync {
+    /// Completes or repairs the stored copy, and reports it to the control plane.
+    fn fetch_copy(&self, file_id: FileId, class: TrafficClass) -> BoxFuture<'_, Result<(), NodeError>>;
+
+    fn get_completed_bytes(&self, file_id: FileId) -> Option<u64>;
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum TaskKey {
@@ -32,25 +41,28 @@ enum TaskKey {
 
 pub(super) struct CopyTasks {
     control: Control,
-    transfers: Transfers,
+    fetcher: Arc<dyn CopyFetcher>,
     tasks: JoinSet<(TaskKey, Option<Event>)>,
     current_tasks: HashMap<TaskKey, AbortHandle>,
     verification_permits: Arc<Semaphore>,
 }
 
 impl CopyTasks {
-    pub fn new(control: Control, transfers: Transfers) -> Self {
+    pub fn new(control: Control, fetcher: Arc<dyn CopyFetcher>) -> Self {
         let verification_permits = Arc::new(Semaphore::new(MAX_RUNNING_VERIFICATION_COUNT));
-        Self { control, transfers, tasks: JoinSet::new(), current_tasks: HashMap::new(), verification_permits }
+        Self { control, fetcher, tasks: JoinSet::new(), current_tasks: HashMap::new(), verification_permits }
     }
 
     pub fn start_fetch(&mut self, file_id: FileId) {
-        let (control, transfers) = (self.control.clone(), self.transfers.clone());
+        let (control, fetcher) = (self.control.clone(), self.fetcher.clone());
+        let is_first_replica =
+            control.lock_replica().log().list_pinners(file_id).iter().all(|&id| id == file_id.device());
+        let class = if is_first_replica { TrafficClass::Replica } else { TrafficClass::Repair };
         self.start_task(TaskKey::Fetch(file_id), async move {
             // A successful transfer has reported its copy while it held a lease.
             let error = tokio::select! {
-                result = transfers.fetch_ciphertext(file_id) => result.err()?,
-                never = report_progress(&control, &transfers, file_id) => match never {},
+                result = fetcher.fetch_copy(file_id, class) => result.err()?,
+                never = report_progress(&control, &*fetcher, file_id) => match never {},
             };
             tracing::warn!(%file_id, %error, "cannot fetch a copy");
             Some(Event::FetchFailed { file_id, is_out_of_space: error.kind == ErrorKind::NoSpace })
@@ -109,11 +121,11 @@ impl CopyTasks {
     }
 }
 
-async fn report_progress(control: &Control, transfers: &Transfers, file_id: FileId) -> Infallible {
+async fn report_progress(control: &Control, fetcher: &dyn CopyFetcher, file_id: FileId) -> Infallible {
     loop {
         sleep(PROGRESS_INTERVAL).await;
-        if let Some(progress) = transfers.get_progress(file_id) {
-            control.report_event(Event::CopyProgress { file_id, completed_bytes: progress.completed_bytes });
+        if let Some(completed_bytes) = fetcher.get_completed_bytes(file_id) {
+            control.report_event(Event::CopyProgress { file_id, completed_bytes });
         }
     }
 }

@@ -13,11 +13,10 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::Control;
 use super::admission::{Presenter, serve_guests};
 use super::copies::{CopyTasks, run_deletions};
+use super::{Control, CopyFetcher, GroupView};
 use crate::error::ErrorKind;
-use crate::transfer::Transfers;
 use crate::transport::{GuestRequest, LinkEvent, Transport};
 
 /// Signature batches that are checked in parallel. Four outpace a bulk load at 1 Gbit/s.
@@ -41,7 +40,7 @@ struct Driver {
 pub(crate) async fn run_driver(
     control: Control,
     transport: Transport,
-    transfers: Transfers,
+    fetcher: Arc<dyn CopyFetcher>,
     mut link_events: mpsc::Receiver<LinkEvent>,
     guest_requests: mpsc::Receiver<GuestRequest>,
     stop_signal: impl Future,
@@ -52,7 +51,7 @@ pub(crate) async fn run_driver(
         control: control.clone(),
         transport,
         presenter: Presenter::new(control.clone()),
-        copy_tasks: CopyTasks::new(control.clone(), transfers),
+        copy_tasks: CopyTasks::new(control.clone(), fetcher),
         writes: JoinSet::new(),
         signature_checks: JoinSet::new(),
         signature_threads: Arc::new(Semaphore::new(MAX_SIGNATURE_THREAD_COUNT)),
@@ -87,6 +86,10 @@ impl Driver {
         let mut replica = self.control.lock_replica();
         let actions: Vec<Action> = std::iter::from_fn(|| replica.poll_action()).collect();
         let deadline = replica.get_next_deadline();
+        if self.control.get_group_view().version != replica.log().device_version() {
+            let view = GroupView::new(replica.log(), replica.device_id(), &self.control.0.device_info.site);
+            *self.control.0.group_view.lock() = Arc::new(view);
+        }
         drop(replica);
         actions.into_iter().for_each(|action| self.execute_action(action));
         self.control.0.clock.lock().convert_deadline(deadline)

@@ -21,7 +21,7 @@ use crate::wall_clock::get_unix_seconds;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each probe takes one descriptor.
 const MAX_CONCURRENT_PROBE_COUNT: usize = 64;
-/// About 1 ms of work. Transfers wait while a query holds the replica's lock.
+/// About 1 ms of work. Gossip and receipts wait while a query holds the replica's lock.
 const FILES_PER_LOCK: usize = 256;
 
 const VOIDED_FILES: CandidateKind =
@@ -96,20 +96,6 @@ impl Control {
             Err(_) if replica.log().has_unresolved_epochs(file_id) => Ok(None),
             result => Ok(Some(result?)),
         }
-    }
-
-    /// Returns the current devices that seed or pin the file. The sharing device stands in for them until it is known
-    /// to have announced anything, since its `Share` can arrive before its holdings.
-    pub fn list_holders(&self, file_id: FileId) -> Vec<DeviceId> {
-        let replica = self.lock_replica();
-        let holders = replica.log().list_holders(file_id);
-        let sharer =
-            Some(file_id.device()).filter(|&device_id| holders.is_empty() && replica.log().is_current(device_id));
-        holders.into_iter().map(|(device_id, _)| device_id).chain(sharer).collect()
-    }
-
-    pub fn may_serve(&self, file_id: FileId) -> bool {
-        self.lock_replica().may_serve(file_id)
     }
 
     /// Resolves a full file ID in any state, or the name or ID prefix of one listed or offered file.

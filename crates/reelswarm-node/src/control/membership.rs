@@ -1,32 +1,10 @@
 //! Queries about members and their devices.
 
-use std::collections::BTreeMap;
-
-use reelswarm_crypto::DeviceId;
 use reelswarm_log::{Device, DeviceInfo, Member, Role};
 
 use super::{Control, DeviceSummary, MemberSummary};
 
 impl Control {
-    pub fn get_site(&self, device_id: DeviceId) -> Option<String> {
-        if device_id == self.device_id() {
-            return Some(self.0.device_info.site.clone());
-        }
-        self.lock_replica().log().get_device_info(device_id).map(|info| info.site.clone())
-    }
-
-    /// Returns the current devices that have published their site, sorted.
-    pub fn list_site_devices(&self) -> BTreeMap<String, Vec<DeviceId>> {
-        let replica = self.lock_replica();
-        let mut devices_by_site = BTreeMap::<&str, Vec<DeviceId>>::new();
-        for device_id in replica.log().iter_current_device_ids() {
-            if let Some(info) = replica.log().get_device_info(device_id) {
-                devices_by_site.entry(&info.site).or_default().push(device_id);
-            }
-        }
-        devices_by_site.into_iter().map(|(site, devices)| (site.to_owned(), devices)).collect()
-    }
-
     /// Sorted by name, then by ID.
     pub fn list_members(&self) -> Vec<MemberSummary> {
         let replica = self.lock_replica();

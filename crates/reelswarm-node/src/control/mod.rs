@@ -11,6 +11,7 @@ mod copy_survey;
 mod driver;
 mod events;
 mod files;
+mod group_view;
 mod integrity;
 mod invitations;
 mod key_holders;
@@ -49,9 +50,11 @@ use tokio::sync::{Notify, broadcast, oneshot, watch};
 
 pub(crate) use self::audit_writer::run_audit_writer;
 use self::clock::ReplicaClock;
+pub(crate) use self::copies::CopyFetcher;
 pub(crate) use self::driver::run_driver;
 pub(crate) use self::events::IndexEvent;
 pub use self::files::{FileInfo, FileLookup, ShareDescription};
+pub use self::group_view::{FileAvailability, GroupView};
 pub use self::invitations::DEFAULT_INVITATION_LIFETIME;
 use self::invitations::InvitationTable;
 pub use self::listing::{FileAttributes, FileSelection};
@@ -91,6 +94,8 @@ struct Shared {
     store: Arc<PieceStore>,
     clock: Mutex<ReplicaClock>,
     replica: Mutex<Replica>,
+    /// The driver replaces it before it executes the actions of a change. The lock is held only to copy the pointer.
+    group_view: Mutex<Arc<GroupView>>,
     /// Wakes the driver after an input from another task.
     has_actions: Notify,
     /// Counts the changes that may affect a query.
@@ -115,6 +120,10 @@ struct Shared {
 impl Control {
     pub fn device_id(&self) -> DeviceId {
         self.0.device_id
+    }
+
+    pub fn get_group_view(&self) -> Arc<GroupView> {
+        self.0.group_view.lock().clone()
     }
 
     pub fn is_removed(&self) -> bool {
@@ -228,11 +237,11 @@ impl Control {
 
 impl PeerDirectory for Control {
     fn is_current(&self, peer: DeviceId) -> bool {
-        self.lock_replica().log().is_current(peer)
+        self.get_group_view().is_current(peer)
     }
 
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
-        self.lock_replica().log().get_device_info(peer).map(|info| PeerLocation {
+        self.get_group_view().get_device_info(peer).map(|info| PeerLocation {
             addresses: info.addresses.clone(),
             is_same_site: info.site == self.0.device_info.site,
         })

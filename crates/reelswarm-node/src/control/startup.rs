@@ -77,6 +77,7 @@ impl Control {
             group_id: identity.group_id,
             device_id: signing_key.device_id(),
             device_info: device_info.clone(),
+            group_view: Mutex::new(Arc::new(GroupView::new(replica.log(), signing_key.device_id(), &device_info.site))),
             signing_key,
             database,
             store: Arc::new(store),

@@ -18,7 +18,7 @@ use super::Control;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 /// Each request takes a descriptor.
 const MAX_PENDING_REQUEST_COUNT: usize = 512;
-/// About 1 ms of work. Transfers wait while a query holds the replica's lock.
+/// About 1 ms of work. Gossip and receipts wait while a query holds the replica's lock.
 const ITEMS_PER_LOCK: usize = 256;
 
 pub(super) trait Survey {

@@ -95,7 +95,14 @@ pub async fn start_transfers(control: &Control) -> (Transfers, oneshot::Sender<(
     let store = control.store().clone();
     let context = TransferContext { signing_key, transport: transport.clone(), control: control.clone(), store };
     let (transfers, (stop_sender, stop_signal)) = (Transfers::start(context, events.swarm), oneshot::channel());
-    tokio::spawn(run_driver(control.clone(), transport, transfers.clone(), events.control, events.guests, stop_signal));
+    tokio::spawn(run_driver(
+        control.clone(),
+        transport,
+        Arc::new(transfers.clone()),
+        events.control,
+        events.guests,
+        stop_signal,
+    ));
     (transfers, stop_sender)
 }
 

@@ -1,5 +1,6 @@
 //! What a job needs from the rest of the daemon, and one attempt at a job.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -50,6 +51,9 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64>;
 
     fn is_retracted(&self, file_id: FileId) -> bool;
+
+    /// Sets the highest priority of the running jobs of each file, by which other devices share their uplinks.
+    fn set_priorities(&self, priorities: BTreeMap<FileId, i32>);
 }
 
 pub(super) type FetchResult = Result<FetchOutcome, NodeError>;
@@ -98,6 +102,10 @@ impl Fetcher for SwarmFetcher {
         let is_downloaded = progress.completed_bytes == progress.size_bytes
             && matches!(self.control.get_file(file_id), FileLookup::Shared(_));
         (!is_downloaded).then_some(progress.completed_bytes)
+    }
+
+    fn set_priorities(&self, priorities: BTreeMap<FileId, i32>) {
+        self.transfers.set_job_priorities(priorities);
     }
 
     fn is_retracted(&self, file_id: FileId) -> bool {

@@ -268,6 +268,9 @@ impl<F: Fetcher> Scheduler<F> {
             activity: self.activities.get(&job_id),
         });
         let mut selected_ids = select_jobs(candidates.collect(), now);
+        let mut selected_jobs = Vec::from_iter(selected_ids.iter().map(|job_id| &self.jobs[job_id]));
+        selected_jobs.sort_by_key(|job| job.priority);
+        self.fetcher.set_priorities(selected_jobs.iter().map(|job| (job.file_id, job.priority)).collect());
         // A manifest needs no bandwidth, so one at a time is written beside the fetches.
         let manifest_ids = manifest_jobs.into_iter().map(|job| job.job_id);
         selected_ids.extend(manifest_ids.min_by_key(|job_id| !self.attempts.contains_key(job_id)));

@@ -65,6 +65,8 @@ impl Fetcher for MockFetcher {
         true
     }
 
+    fn set_priorities(&self, _: std::collections::BTreeMap<FileId, i32>) {}
+
     fn is_retracted(&self, _: FileId) -> bool {
         false
     }

@@ -52,10 +52,10 @@ impl Uploader {
     /// Returns the devices that were current when this one last heard of them: storage devices first, then its own site.
     /// The order survives a restart, so an upload returns to the receiver that has its first pieces.
     fn rank_receivers(&self) -> Vec<DeviceId> {
-        let own_site = self.control.get_site(self.control.device_id());
+        let group = self.control.get_group_view();
         let replica = self.control.lock_replica();
         let mut candidates = ContactSelector::new(replica.log(), self.control.device_id()).into_candidates();
-        candidates.sort_by_key(|(_, info)| (!info.is_storage, Some(&info.site) != own_site.as_ref()));
+        candidates.sort_by_key(|(_, info)| (!info.is_storage, info.site != group.own_site()));
         candidates.into_iter().map(|(device_id, _)| device_id).collect()
     }
 

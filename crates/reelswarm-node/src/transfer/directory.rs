@@ -1,26 +1,63 @@
-//! Answers the swarm's questions about the group from the log.
+//! Answers the swarm's questions about the group from snapshots of the log.
 
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_proto::swarm::SwarmDirectory;
 
-use crate::control::Control;
+use crate::control::{Control, FileAvailability};
 
-pub struct LogDirectory(pub Control);
+#[derive(Clone)]
+pub struct LogDirectory {
+    control: Control,
+    /// Only the engine's task locks it, directly or through the swarm.
+    table: Arc<Mutex<HolderTable>>,
+}
+
+#[derive(Default)]
+struct HolderTable {
+    /// Of the open files.
+    holders: HashMap<FileId, Vec<DeviceId>>,
+    reachable_ids: HashSet<DeviceId>,
+}
+
+impl LogDirectory {
+    pub fn new(control: Control) -> Self {
+        Self { control, table: Arc::default() }
+    }
+
+    pub fn update_file(&self, availability: &FileAvailability) {
+        let mut table = self.table.lock();
+        for &(device_id, is_reachable) in &availability.holders {
+            match is_reachable {
+                true => table.reachable_ids.insert(device_id),
+                false => table.reachable_ids.remove(&device_id),
+            };
+        }
+        table.holders.insert(availability.file_id, availability.holders.iter().map(|holder| holder.0).collect());
+    }
+
+    pub fn remove_file(&self, file_id: FileId) {
+        self.table.lock().holders.remove(&file_id);
+    }
+}
 
 impl SwarmDirectory for LogDirectory {
     fn is_same_site(&self, device: DeviceId) -> bool {
-        self.0.get_site(device) == self.0.get_site(self.0.device_id())
+        self.control.get_group_view().is_same_site(device)
     }
 
     fn is_reachable(&self, device: DeviceId) -> bool {
-        self.0.is_reachable(device)
+        self.table.lock().reachable_ids.contains(&device)
     }
 
     fn list_holders(&self, file_id: FileId) -> Vec<DeviceId> {
-        self.0.list_holders(file_id)
+        self.table.lock().holders.get(&file_id).cloned().unwrap_or_default()
     }
 
     fn list_site_devices(&self) -> Vec<Vec<DeviceId>> {
-        self.0.list_site_devices().into_values().collect()
+        self.control.get_group_view().list_site_devices().into_values().collect()
     }
 }

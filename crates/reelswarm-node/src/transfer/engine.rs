@@ -9,7 +9,7 @@ use reelswarm_proto::swarm::{
     MAX_IDLE_TIME, PieceHeader, Role, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL,
 };
 use reelswarm_store::{PooledBuffer, StoredCopy};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -17,10 +17,12 @@ use super::directory::LogDirectory;
 use super::open_file::OpenFile;
 use super::piece_cache::compute_cache_capacity;
 use super::piece_io::{ClaimedPiece, ReceivedPiece, queue_piece};
-use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard};
+use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard, SessionUse};
+use super::stall_monitor::StallMonitor;
 use super::{Phase, Transfers};
+use crate::control::FileAvailability;
 use crate::error::NodeError;
-use crate::transport::SwarmEvent;
+use crate::transport::{SwarmEvent, TransportStatistics};
 
 /// Copies that are open only for serving. Each takes descriptors. Further requests are closed and retried.
 const MAX_SERVED_FILE_COUNT: usize = 48;
@@ -30,9 +32,6 @@ const MIN_IDLE_TIME: Duration = Duration::from_millis(200);
 /// them. One wakeup and one packet of messages then serve many pieces. A window holds far more than that delay.
 const BATCHING_EVENT_COUNT: usize = 300;
 const BATCH_DELAY: Duration = Duration::from_millis(1);
-/// After a longer gap between two ticks the process was suspended, and its links are closed. The retransmission
-/// backoff of its peers would otherwise delay a transfer by up to the duration of the suspension.
-const MAX_TICK_GAP: Duration = Duration::from_secs(3);
 
 /// The channel has no bound of its own: each event ends a piece, a load or a command, and those are bounded.
 pub type EngineSender = mpsc::UnboundedSender<EngineEvent>;
@@ -42,8 +41,15 @@ pub type EngineSender = mpsc::UnboundedSender<EngineEvent>;
 type FetcherCounts = (u32, Vec<(DeviceId, oneshot::Receiver<u32>)>);
 
 pub enum EngineEvent {
-    Acquire { file_id: FileId, copy: Arc<StoredCopy>, phase: Phase, reply: oneshot::Sender<SessionGuard> },
-    Loaded(FileId, Option<Arc<StoredCopy>>),
+    Acquire {
+        availability: FileAvailability,
+        copy: Arc<StoredCopy>,
+        session_use: SessionUse,
+        reply: oneshot::Sender<SessionGuard>,
+    },
+    Availability(Vec<(FileAvailability, Phase)>),
+    SetJobPriorities(BTreeMap<FileId, i32>),
+    Loaded(FileAvailability, Option<Arc<StoredCopy>>),
     CountFetchers(SwarmId, oneshot::Sender<FetcherCounts>),
     Session(Arc<Session>, SessionEvent),
     ListChangedCopies(oneshot::Sender<Vec<Arc<StoredCopy>>>),
@@ -58,14 +64,19 @@ pub struct Engine {
     /// Events since the last tick.
     event_count: usize,
     is_batching: bool,
-    /// `None` while no ticks are due. Unlike the monotonic clock, the system time advances while a machine sleeps.
-    last_tick_time: Option<SystemTime>,
+    stall_monitor: StallMonitor,
+    directory: LogDirectory,
+    /// The control plane's changes since the last query of availability.
+    changes: watch::Receiver<u64>,
+    is_query_running: bool,
+    job_priorities: BTreeMap<FileId, i32>,
 }
 
 impl Engine {
     pub fn new(transfers: Transfers) -> Self {
         let control = transfers.context.control.clone();
-        let swarm = Swarm::new(control.device_id(), LogDirectory(control), rand::make_rng());
+        let directory = LogDirectory::new(control.clone());
+        let swarm = Swarm::new(control.device_id(), directory.clone(), rand::make_rng());
         Self {
             transfers,
             swarm,
@@ -74,7 +85,11 @@ impl Engine {
             now: Duration::ZERO,
             event_count: 0,
             is_batching: false,
-            last_tick_time: None,
+            stall_monitor: StallMonitor::default(),
+            directory,
+            changes: control.subscribe_changes(),
+            is_query_running: false,
+            job_priorities: BTreeMap::new(),
         }
     }
 
@@ -110,7 +125,9 @@ impl Engine {
             while let Some(action) = self.swarm.poll_action() {
                 self.execute_action(action);
             }
-            self.last_tick_time.take_if(|_| self.swarm.is_idle());
+            if self.swarm.is_idle() {
+                self.stall_monitor = StallMonitor::default();
+            }
             if self.is_batching && !has_backlog {
                 tokio::time::sleep(BATCH_DELAY).await;
             }
@@ -162,16 +179,25 @@ impl Engine {
     fn handle_event(&mut self, event: EngineEvent) {
         self.event_count += 1;
         match event {
-            EngineEvent::Acquire { file_id, copy, phase, reply } => {
+            EngineEvent::Acquire { availability, copy, session_use, reply } => {
                 // Each finished command leaves its copy open for serving, so a burst of them would use up the descriptors.
                 self.make_room_to_serve(Duration::ZERO);
+                let session = self.open_file(&availability, copy, Some(session_use));
                 // If the command was cancelled, the guard is dropped here and releases the session.
-                let _ = reply.send(SessionGuard { session: self.open_file(file_id, copy, phase), phase });
+                let _ = reply.send(SessionGuard { session, session_use });
             }
-            EngineEvent::Loaded(file_id, _) if self.files.contains_key(&file_id.into()) => {}
-            EngineEvent::Loaded(file_id, copy) => match copy.filter(|_| self.make_room_to_serve(MIN_IDLE_TIME)) {
-                Some(copy) => drop(self.open_file(file_id, copy, Phase::Serving)),
-                None => self.swarm.remove_file(file_id, self.now),
+            EngineEvent::Availability(files) => {
+                self.is_query_running = false;
+                files.iter().for_each(|(availability, phase)| self.handle_availability(availability, *phase));
+            }
+            EngineEvent::SetJobPriorities(priorities) => {
+                self.job_priorities = priorities;
+                self.update_traffic_classes();
+            }
+            EngineEvent::Loaded(availability, _) if self.files.contains_key(&availability.file_id.into()) => {}
+            EngineEvent::Loaded(availability, copy) => match copy.filter(|_| self.make_room_to_serve(MIN_IDLE_TIME)) {
+                Some(copy) => drop(self.open_file(&availability, copy, None)),
+                None => self.swarm.remove_file(availability.file_id, self.now),
             },
             EngineEvent::Session(session, event) => self.handle_session_event(&session, event),
             EngineEvent::CountFetchers(swarm_id, reply) => {
@@ -223,6 +249,7 @@ impl Engine {
                 self.swarm.handle_piece_sent(swarm_id, peer, index, now);
             }
             SessionEvent::Damaged => {
+                // A copy is rarely damaged, and the report has to precede that of its repair.
                 self.transfers.context.control.report_copy_damaged(session.file_id);
                 if session.copy.is_valid() {
                     self.restart_exchange(swarm_id);
@@ -231,27 +258,40 @@ impl Engine {
                 }
             }
             SessionEvent::Restored => self.restart_exchange(swarm_id),
-            SessionEvent::Released(Phase::Sealing) => {
+            SessionEvent::Released(SessionUse::Seal) => {
+                self.changes.mark_changed();
                 file.is_sealing = false;
                 // A fetch that started during sealing has an exchange with `Role::Source`, which downloads nothing.
                 if file.get_phase() == Phase::Fetching && !session.copy.is_complete() {
                     self.restart_exchange(swarm_id);
                 }
             }
-            SessionEvent::Released(_) => {
-                file.fetch_count -= 1;
+            SessionEvent::Released(SessionUse::Fetch(class)) => {
+                self.changes.mark_changed();
+                let index = file.fetch_classes.iter().position(|other| *other == class);
+                file.fetch_classes.swap_remove(index.expect("`open_file` has added the class of each guard"));
                 if file.get_phase() == Phase::Serving && session.result.borrow().is_none() {
                     self.close_file(swarm_id, NodeError::other("the fetch was cancelled").into_transient());
                 }
+                self.update_traffic_classes();
             }
         }
     }
 
-    fn open_file(&mut self, file_id: FileId, copy: Arc<StoredCopy>, phase: Phase) -> Arc<Session> {
+    fn open_file(
+        &mut self,
+        availability: &FileAvailability,
+        copy: Arc<StoredCopy>,
+        session_use: Option<SessionUse>,
+    ) -> Arc<Session> {
+        let file_id = availability.file_id;
         let (swarm_id, now) = (file_id.into(), self.now);
         if self.files.get(&swarm_id).is_some_and(|file| !Arc::ptr_eq(&file.session.copy, &copy)) {
             self.close_lost_file(file_id);
         }
+        self.directory.update_file(availability);
+        // The log may have changed since `availability` was read.
+        self.changes.mark_changed();
         let is_complete = copy.is_complete();
         let needs_restart =
             self.files.get(&swarm_id).is_none_or(|file| file.get_phase() == Phase::Serving && !is_complete);
@@ -259,12 +299,16 @@ impl Engine {
             .files
             .entry(swarm_id)
             .or_insert_with(|| OpenFile::new(Session::new(file_id, copy, self.transfers.engine.clone()), now));
-        file.is_sealing |= phase == Phase::Sealing;
-        file.fetch_count += usize::from(phase == Phase::Fetching);
+        match session_use {
+            Some(SessionUse::Seal) => file.is_sealing = true,
+            Some(SessionUse::Fetch(class)) => file.fetch_classes.push(class),
+            None => {}
+        }
         let session = file.session.clone();
         if needs_restart {
             self.restart_exchange(swarm_id);
         }
+        self.update_traffic_classes();
         session
     }
 
@@ -278,6 +322,7 @@ impl Engine {
         // The copy may have discarded pieces that are still cached.
         file.session.cache.lock().set_capacity(0);
         self.resize_caches();
+        self.update_traffic_classes();
     }
 
     /// Divides the cache memory among the files whose new pieces may be uploaded.
@@ -328,32 +373,65 @@ impl Engine {
             let served_files = self.files.values().filter(|file| file.get_phase() == Phase::Serving);
             let oldest_file = served_files.map(|file| (file.get_idle_time(self.now), file.session.swarm_id)).max();
             if let Some((_, swarm_id)) = oldest_file.filter(|(idle_time, _)| *idle_time >= min_idle_time) {
-                self.close_file(swarm_id, NodeError::other("the copy was closed").into_transient());
+                self.close_served_file(swarm_id);
             }
         }
         count_served_files(self) < MAX_SERVED_FILE_COUNT
     }
 
-    /// Closes the served copies that are idle, or that may no longer be served.
-    fn close_served_files(&mut self, max_idle_time: Duration) {
-        let control = &self.transfers.context.control;
-        let should_close = |file: &&OpenFile| {
-            file.get_phase() == Phase::Serving
-                && (file.get_idle_time(self.now) > max_idle_time || !control.may_serve(file.session.file_id))
-        };
-        let swarm_ids: Vec<SwarmId> =
-            self.files.values().filter(should_close).map(|file| file.session.swarm_id).collect();
-        swarm_ids
-            .into_iter()
-            .for_each(|swarm_id| self.close_file(swarm_id, NodeError::other("the copy was closed").into_transient()));
+    fn close_idle_files(&mut self) {
+        let is_idle =
+            |file: &&OpenFile| file.get_phase() == Phase::Serving && file.get_idle_time(self.now) > MAX_IDLE_TIME;
+        for swarm_id in Vec::from_iter(self.files.values().filter(is_idle).map(|file| file.session.swarm_id)) {
+            self.close_served_file(swarm_id);
+        }
+    }
+
+    fn close_served_file(&mut self, swarm_id: SwarmId) {
+        self.close_file(swarm_id, NodeError::other("the copy was closed").into_transient());
+    }
+
+    /// Reads the availability of the open files on another thread, if it may have changed.
+    fn start_availability_query(&mut self) {
+        if self.is_query_running || self.files.is_empty() || !self.changes.borrow_and_update().has_changed() {
+            return;
+        }
+        self.is_query_running = true;
+        let files = Vec::from_iter(self.files.values().map(|file| (file.session.file_id, file.get_phase())));
+        let Transfers { context, engine, .. } = self.transfers.clone();
+        spawn_blocking(move || {
+            let query = |(file_id, phase)| (FileAvailability::new(&context.control.lock_replica(), file_id), phase);
+            let _ = engine.send(EngineEvent::Availability(files.into_iter().map(query).collect()));
+        });
+    }
+
+    /// `phase` is that of the file before the query. A copy that was still incomplete then may be served by now.
+    fn handle_availability(&mut self, availability: &FileAvailability, phase: Phase) {
+        let Some(file) = self.files.get(&availability.file_id.into()) else { return };
+        if !availability.may_serve && [phase, file.get_phase()] == [Phase::Serving; 2] {
+            self.close_served_file(file.session.swarm_id);
+        } else {
+            self.directory.update_file(availability);
+        }
+    }
+
+    fn update_traffic_classes(&mut self) {
+        for (&swarm_id, file) in &self.files {
+            if let Some(class) = file.get_traffic_class(self.job_priorities.get(&file.session.file_id).copied()) {
+                self.swarm.set_traffic_class(swarm_id, class, self.now);
+            }
+        }
     }
 
     fn handle_tick(&mut self) {
-        if self.last_tick_time.replace(SystemTime::now()).and_then(|time| time.elapsed().ok()) > Some(MAX_TICK_GAP) {
-            self.transfers.context.transport.disconnect_all();
+        let transport = &self.transfers.context.transport;
+        let TransportStatistics { sent_piece_bytes, received_piece_bytes, .. } = transport.get_statistics();
+        if self.stall_monitor.handle_tick(SystemTime::now(), sent_piece_bytes + received_piece_bytes) {
+            transport.disconnect_all();
         }
         self.is_batching = std::mem::take(&mut self.event_count) > BATCHING_EVENT_COUNT;
-        self.close_served_files(MAX_IDLE_TIME);
+        self.close_idle_files();
+        self.start_availability_query();
         self.swarm.handle_tick(self.now);
         self.resize_caches();
         for file in self.files.values_mut() {
@@ -376,11 +454,12 @@ impl Engine {
             SwarmAction::LoadFile(file_id) => {
                 let Transfers { context, engine, .. } = self.transfers.clone();
                 spawn_blocking(move || {
-                    let copy = context.control.may_serve(file_id).then(|| context.store.open_copy(file_id));
+                    let availability = FileAvailability::new(&context.control.lock_replica(), file_id);
+                    let copy = availability.may_serve.then(|| context.store.open_copy(file_id));
                     if let Some(Err(error)) = &copy {
                         tracing::warn!(%file_id, %error, "cannot open a stored copy");
                     }
-                    let _ = engine.send(EngineEvent::Loaded(file_id, copy.and_then(Result::ok).flatten()));
+                    let _ = engine.send(EngineEvent::Loaded(availability, copy.and_then(Result::ok).flatten()));
                 });
             }
         }

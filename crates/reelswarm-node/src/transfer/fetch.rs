@@ -3,16 +3,18 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reelswarm_crypto::{FileId, FileKey, PieceLayout, SealedDigest};
 use reelswarm_proto::replica::SpacePurpose;
+use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_store::{StagedOutput, StoreError, StoredCopy};
 use tokio::task::{JoinError, spawn_blocking};
 
 use super::plaintext::PlaintextWriter;
-use super::session::{Session, SessionEvent};
-use super::{FetchOutcome, Phase, Transfers, WORKER_COUNT, run_blocking};
-use crate::control::{Control, CopyLease, FileInfo, FileLookup};
+use super::session::{Session, SessionEvent, SessionUse};
+use super::{FetchOutcome, Transfers, WORKER_COUNT, run_blocking};
+use crate::control::{Control, CopyFetcher, CopyLease, FileInfo, FileLookup};
 use crate::error::{ErrorKind, NodeError};
 
 /// A copy that loses pieces this many times during one fetch is on a failing disk.
@@ -75,6 +77,16 @@ impl From<JoinError> for CopyError {
     }
 }
 
+impl CopyFetcher for Transfers {
+    fn fetch_copy(&self, file_id: FileId, class: TrafficClass) -> BoxFuture<'_, Result<(), NodeError>> {
+        Box::pin(self.fetch_ciphertext(file_id, class))
+    }
+
+    fn get_completed_bytes(&self, file_id: FileId) -> Option<u64> {
+        self.get_progress(file_id).map(|progress| progress.completed_bytes)
+    }
+}
+
 impl Transfers {
     /// Waits for the entry and for seeders. Dropping the future removes the staged output and keeps the pieces.
     pub async fn prepare_output(&self, file_id: FileId, output_path: PathBuf) -> Result<PreparedOutput, NodeError> {
@@ -84,7 +96,7 @@ impl Transfers {
                 self.context.control.wait_until(|| self.context.control.unwrap_file_key(file_id).transpose()).await?;
             let output = self.stage_output(file_id, output_path, &info, &file_key).await?;
             let sealed_digest = tokio::select! {
-                result = self.complete_copy(file_id, &info, Some(&output.writer)) => result?,
+                result = self.complete_copy(file_id, &info, TrafficClass::default(), Some(&output.writer)) => result?,
                 error = output.writer.error.wait() => return Err(error.clone()),
             };
             Ok((output, info, file_key, sealed_digest))
@@ -94,18 +106,18 @@ impl Transfers {
     }
 
     /// Completes or repairs the stored copy. On success, it is verified and synced.
-    pub async fn fetch_ciphertext(&self, file_id: FileId) -> Result<(), NodeError> {
+    pub(super) async fn fetch_ciphertext(&self, file_id: FileId, class: TrafficClass) -> Result<(), NodeError> {
         let download = async {
             let info = self.wait_for_file(file_id, Some).await;
             let _lease = self.context.control.reserve_space(file_id, info.size_bytes, SpacePurpose::Store).await?;
-            self.complete_copy(file_id, &info, None).await
+            self.complete_copy(file_id, &info, class, None).await
         };
         self.run_while_available(file_id, Control::get_replicated_file, download).await.map(drop)
     }
 
     /// As [`Self::fetch_ciphertext`], but only for a file that users may fetch.
     pub async fn fetch_live_ciphertext(&self, file_id: FileId) -> Result<(), NodeError> {
-        self.run_until_withdrawn(file_id, self.fetch_ciphertext(file_id)).await
+        self.run_until_withdrawn(file_id, self.fetch_ciphertext(file_id, TrafficClass::default())).await
     }
 
     /// Decrypts the local copy of a file that is no longer in the index.
@@ -192,6 +204,7 @@ impl Transfers {
         &self,
         file_id: FileId,
         info: &FileInfo,
+        class: TrafficClass,
         writer: Option<&Arc<PlaintextWriter>>,
     ) -> Result<SealedDigest, NodeError> {
         let (control, layout) = (&self.context.control, PieceLayout::new(info.size_bytes).map_err(NodeError::other)?);
@@ -201,7 +214,7 @@ impl Transfers {
             let store = self.context.store.clone();
             let open_copy = move || store.create_copy(file_id, layout).map(|copy| (copy.restore_pieces(), copy));
             let (restored_count, copy) = run_blocking(open_copy).await?;
-            let guard = self.acquire_session(file_id, copy, Phase::Fetching).await?;
+            let guard = self.acquire_session(file_id, copy, SessionUse::Fetch(class)).await?;
             if restored_count > 0 {
                 guard.session.report_event(SessionEvent::Restored);
             }

@@ -27,10 +27,11 @@ impl Transfers {
         let (control, (reply, replies)) = (&self.context.control, oneshot::channel());
         let _ = self.engine.send(EngineEvent::CountFetchers(file_id.into(), reply));
         let (own_count, replies) = replies.await.unwrap_or_default();
-        let own_site = control.get_site(control.device_id()).unwrap_or_default();
+        let group = control.get_group_view();
+        let own_site = group.own_site().to_owned();
         let mut sites = BTreeMap::<_, (Vec<DeviceId>, Vec<_>)>::new();
         for reply in replies {
-            sites.entry(control.get_site(reply.0).unwrap_or_default()).or_default().extend([reply]);
+            sites.entry(group.get_site(reply.0).unwrap_or_default().to_owned()).or_default().extend([reply]);
         }
         let is_unreachable =
             |device_id| control.lock_replica().synchronizer().get_presence(device_id) == Presence::Unreachable;

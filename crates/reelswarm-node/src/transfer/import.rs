@@ -2,11 +2,12 @@
 
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout, Signature};
 use reelswarm_proto::replica::SpacePurpose;
+use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_store::PooledBuffer;
 
+use super::Transfers;
 use super::piece_io::{ReceivedPiece, store_pieces};
-use super::session::{PieceVerdict, SessionEvent, SessionGuard};
-use super::{Phase, Transfers};
+use super::session::{PieceVerdict, SessionEvent, SessionGuard, SessionUse};
 use crate::blocking::run_blocking;
 use crate::control::CopyLease;
 use crate::error::NodeError;
@@ -27,7 +28,7 @@ impl Transfers {
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
         let present_indexes = copy.list_present_pieces().into_iter();
         let next_index = present_indexes.zip(0..).take_while(|(index, expected)| index == expected).count() as u32;
-        let guard = self.acquire_session(file_id, copy, Phase::Fetching).await?;
+        let guard = self.acquire_session(file_id, copy, SessionUse::Fetch(TrafficClass::Repair)).await?;
         Ok(CopyImport { transfers: self.clone(), guard, next_index, _lease: lease })
     }
 }
@@ -72,7 +73,7 @@ impl CopyImport {
     /// Checks the complete copy against the manifest root, syncs it and seeds it.
     pub async fn commit_copy(self) -> Result<(), NodeError> {
         let file_id = self.guard.session.file_id;
-        self.transfers.fetch_ciphertext(file_id).await?;
+        self.transfers.fetch_ciphertext(file_id, TrafficClass::Repair).await?;
         self.transfers.context.control.report_copy_complete(file_id, true).await;
         Ok(())
     }

@@ -17,6 +17,7 @@ mod publication;
 mod seal;
 mod seal_pacer;
 mod session;
+mod stall_monitor;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -100,6 +101,11 @@ impl Transfers {
 
     pub fn get_progress(&self, file_id: FileId) -> Option<TransferProgress> {
         self.progress.lock().get(&file_id).cloned()
+    }
+
+    /// Sets the highest priority of the running jobs of each file.
+    pub fn set_job_priorities(&self, priorities: BTreeMap<FileId, i32>) {
+        let _ = self.engine.send(EngineEvent::SetJobPriorities(priorities));
     }
 
     pub fn list_progress(&self) -> Vec<TransferProgress> {

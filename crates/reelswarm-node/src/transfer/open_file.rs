@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use reelswarm_proto::swarm::Swarm;
+use reelswarm_proto::swarm::{Swarm, TrafficClass};
 use tokio::task::spawn_blocking;
 
 use super::directory::LogDirectory;
@@ -20,7 +20,8 @@ const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
 pub struct OpenFile {
     pub session: Arc<Session>,
     pub is_sealing: bool,
-    pub fetch_count: usize,
+    /// The class of each running fetch.
+    pub fetch_classes: Vec<TrafficClass>,
     pub downloaded_bytes: u64,
     pub uploaded_bytes: u64,
     pub last_download_time: Duration,
@@ -35,7 +36,7 @@ impl OpenFile {
         Self {
             session,
             is_sealing: false,
-            fetch_count: 0,
+            fetch_classes: Vec::new(),
             downloaded_bytes: 0,
             uploaded_bytes: 0,
             last_download_time: now,
@@ -46,10 +47,18 @@ impl OpenFile {
     }
 
     pub fn get_phase(&self) -> Phase {
-        match (self.is_sealing, self.fetch_count) {
+        match (self.is_sealing, self.fetch_classes.len()) {
             (true, _) => Phase::Sealing,
             (false, 0) => Phase::Serving,
             (false, _) => Phase::Fetching,
+        }
+    }
+
+    /// Returns `None` without a fetch. `job_priority` replaces the default priority of a user's fetch.
+    pub fn get_traffic_class(&self, job_priority: Option<i32>) -> Option<TrafficClass> {
+        match (self.fetch_classes.iter().max()?, job_priority) {
+            (TrafficClass::Fetch { .. }, Some(priority)) => Some(TrafficClass::Fetch { priority }),
+            (&class, _) => Some(class),
         }
     }
 

@@ -13,8 +13,8 @@ use reelswarm_proto::replica::SpacePurpose;
 use reelswarm_store::{PooledBuffer, Source};
 
 use super::piece_cache::VerifiedPiece;
-use super::session::{Session, SessionEvent};
-use super::{Phase, ShareOptions, Transfers, WORKER_COUNT, run_blocking};
+use super::session::{Session, SessionEvent, SessionUse};
+use super::{ShareOptions, Transfers, WORKER_COUNT, run_blocking};
 use crate::control::ShareDescription;
 use crate::error::{ErrorKind, NodeError};
 
@@ -58,7 +58,7 @@ impl Transfers {
         let (control, store) = (&self.context.control, self.context.store.clone());
         let _lease = control.reserve_space(file_id, layout.size_bytes(), SpacePurpose::Share).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
-        let guard = self.acquire_session(file_id, copy.clone(), Phase::Sealing).await?;
+        let guard = self.acquire_session(file_id, copy.clone(), SessionUse::Seal).await?;
         on_start();
         let sealer = Arc::new(Sealer {
             session: guard.session.clone(),

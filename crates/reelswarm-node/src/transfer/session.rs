@@ -4,16 +4,17 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_proto::swarm::SwarmId;
+use reelswarm_proto::swarm::{SwarmId, TrafficClass};
 use reelswarm_store::StoredCopy;
 use tokio::sync::{oneshot, watch};
 
+use super::Transfers;
 use super::engine::{EngineEvent, EngineSender};
 use super::piece_cache::PieceCache;
 use super::piece_io::StoreQueue;
 use super::plaintext::PlaintextWriter;
 use super::seal_pacer::SealPacer;
-use super::{Phase, Transfers};
+use crate::control::FileAvailability;
 use crate::error::NodeError;
 
 /// The part of a session that the engine shares with blocking threads and commands.
@@ -48,7 +49,14 @@ pub enum SessionEvent {
     /// Lost pieces were found intact.
     Restored,
     Checkpointed(Result<(), NodeError>),
-    Released(Phase),
+    Released(SessionUse),
+}
+
+/// Why a command keeps a session open.
+#[derive(Clone, Copy)]
+pub enum SessionUse {
+    Seal,
+    Fetch(TrafficClass),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -86,15 +94,15 @@ impl Session {
     }
 }
 
-/// Keeps a session in `phase` until it is dropped.
+/// Keeps a session in use until it is dropped.
 pub struct SessionGuard {
     pub session: Arc<Session>,
-    pub phase: Phase,
+    pub session_use: SessionUse,
 }
 
 impl Drop for SessionGuard {
     fn drop(&mut self) {
-        self.session.report_event(SessionEvent::Released(self.phase));
+        self.session.report_event(SessionEvent::Released(self.session_use));
     }
 }
 
@@ -103,10 +111,11 @@ impl Transfers {
         &self,
         file_id: FileId,
         copy: Arc<StoredCopy>,
-        phase: Phase,
+        session_use: SessionUse,
     ) -> Result<SessionGuard, NodeError> {
         let (reply, guard) = oneshot::channel();
-        let _ = self.engine.send(EngineEvent::Acquire { file_id, copy, phase, reply });
+        let availability = FileAvailability::new(&self.context.control.lock_replica(), file_id);
+        let _ = self.engine.send(EngineEvent::Acquire { availability, copy, session_use, reply });
         guard.await.map_err(NodeError::other)
     }
 }

@@ -14,9 +14,9 @@ use super::frame::{FrameKind, read_payload, write_frame};
 use super::socket::configure_socket;
 use super::tls::{TlsIdentity, TlsStream};
 
-/// The highest version that this device implements. Each side sends its own, and the lower one applies. A later version
-/// may only append to [`Hello`] and [`HelloReply`].
-pub const WIRE_VERSION: u16 = 1;
+/// Each side sends its own version and refuses a lower one. A later version may only append to [`Hello`] and
+/// [`HelloReply`].
+pub const WIRE_VERSION: u16 = 2;
 /// Covers three round trips on a saturated link and one lost SYN.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Covers a durable write at the responder and a full response on a slow link.

@@ -8,7 +8,9 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::api::send_request;
-use crate::harness::{Node, Relay, Workspace, get_string, reserve_port, wait_for_equal_indexes, wait_until};
+use crate::harness::{
+    Node, Relay, SlowTransfer, Workspace, get_string, reserve_port, wait_for_equal_indexes, wait_until,
+};
 
 const SEEDED_FILE_COUNT: usize = 2000;
 const CLIENT_COUNT: usize = 16;
@@ -24,6 +26,23 @@ fn read_process_counter(node: &Node, file_name: &str, field_indexes: &[usize]) -
     }
     let text = fs::read_to_string(format!("/proc/{}/{file_name}", node.get_daemon_id().as_raw_nonzero())).unwrap();
     field_indexes.iter().map(|&index| text.split_whitespace().nth(index).unwrap().parse::<u64>().unwrap()).sum()
+}
+
+#[test]
+fn fetch_advances_between_repeated_stalls_of_its_daemon() {
+    let workspace = Workspace::new();
+    let SlowTransfer { sharer: _sharer, fetcher, file_id } = SlowTransfer::new(&workspace);
+    let _fetch = fetcher.start_fetch(&file_id, "output");
+    let get_completed_bytes = || fetcher.wait_for_transfer(&file_id, |_| true)["completed_bytes"].as_u64();
+    let mut samples = Vec::new();
+    for _ in 0..4 {
+        fetcher.signal_daemon(Signal::STOP);
+        sleep(Duration::from_millis(3500));
+        fetcher.signal_daemon(Signal::CONT);
+        sleep(Duration::from_millis(500));
+        samples.push(get_completed_bytes());
+    }
+    assert!(samples[3] > samples[1], "completed_bytes={samples:?}");
 }
 
 #[test]

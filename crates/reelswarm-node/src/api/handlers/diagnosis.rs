@@ -34,7 +34,7 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
     }
     checks.push(check_root_key(&services.data_directory, status.is_removed).await);
     checks.extend(status.is_admin.then(|| check_unconfirmed_entries(control)).flatten());
-    let site_devices = control.list_site_devices();
+    let site_devices = control.get_group_view().list_site_devices();
     checks.extend(check_site_names(site_devices.keys()));
     let probes = stream::iter(site_devices).map(|(site, devices)| probe_site(control, site, devices));
     let (address_check, site_checks, key_check) = tokio::join!(

@@ -12,7 +12,7 @@ pub async fn get_delivery(services: &Services, request: GetDelivery) -> Result<D
     let seeders = services.control.list_seeders(file_id)?;
     let fetcher_counts =
         if request.is_local { BTreeMap::new() } else { services.transfers.count_fetchers(file_id).await };
-    let sites = services.control.list_site_devices().into_iter().map(|(site, devices)| {
+    let sites = services.control.get_group_view().list_site_devices().into_iter().map(|(site, devices)| {
         let complete_count = seeders.iter().filter(|seeder| seeder.site == site).count();
         // Another device reports the number of fetchers, and it may be stale.
         let fetching_count = fetcher_counts.get(&site).map_or(0, |count| *count as usize);

@@ -112,9 +112,9 @@ pub(crate) async fn update_contacts(control: &Control, directory: &DataDirectory
 }
 
 fn select_contacts(control: &Control) -> EntryList {
-    let own_site = control.get_site(control.device_id());
+    let group = control.get_group_view();
     ContactSelector::new(control.lock_replica().log(), control.device_id())
-        .select_nearest(STORED_CONTACT_COUNT, |_, info| Some(&info.site) == own_site.as_ref())
+        .select_nearest(STORED_CONTACT_COUNT, |_, info| info.site == group.own_site())
         .select_nearest(STORED_CONTACT_COUNT, |_, info| info.is_storage)
         .select_nearest(STORED_CONTACT_COUNT, |_, _| true)
         .collect_entries()
