@@ -55,3 +55,9 @@ site. Equal roots are rare in a busy group. Pulling the entry back needs no new 
 
 `Abandon` compacts the `Offer`, and with it the name. Recording every share when it starts would add a sync to the main job. The
 record is written on failure, or at the next start while the `Offer` is still in the log.
+
+## Sharing without the group
+
+The first gate also refused `share` on a device that had not reached the group, because its key could go to a member who was removed
+meanwhile. But a laptop that wakes offline has the same stale view, and an editor on a train has to be able to queue a share. It now waits
+for a running catch-up, and then stays pending as in 0.1.0.

@@ -20,18 +20,18 @@ use crate::error::{ErrorKind, NodeError};
 
 pub struct Client {
     directory: DataDirectory,
-    is_offline: bool,
+    is_offline: Cell<bool>,
     is_isolated: Cell<bool>,
 }
 
 impl Client {
     pub fn new(directory: DataDirectory) -> Self {
-        Self { directory, is_offline: false, is_isolated: Cell::new(false) }
+        Self { directory, is_offline: Cell::new(false), is_isolated: Cell::new(false) }
     }
 
-    /// With `is_offline`, every request uses the daemon's local index, however old it is.
-    pub fn with_offline(self, is_offline: bool) -> Self {
-        Self { is_offline, ..self }
+    /// With `is_offline`, every later request uses the daemon's local index, however old it is.
+    pub fn set_offline(&self, is_offline: bool) {
+        self.is_offline.set(is_offline);
     }
 
     pub fn create_ticket(&self) -> io::Result<PublicationTicket> {
@@ -50,7 +50,7 @@ impl Client {
 
     /// Like [`Self::send_request`], but does not decode a successful reply.
     pub async fn request_json(&self, request: impl ApiRequest) -> Result<Bytes, NodeError> {
-        let request = encode_request(&request, self.is_offline).map_err(NodeError::other)?;
+        let request = encode_request(&request, self.is_offline.get()).map_err(NodeError::other)?;
         let stream = connect_socket(&self.directory).await.map_err(|error| self.describe_connect_error(&error))?;
         let response = exchange_messages(stream, request).await.map_err(|error| {
             let message = format!("the daemon stopped before it replied ({error}); start it with `reelswarm daemon`");

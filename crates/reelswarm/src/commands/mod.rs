@@ -47,7 +47,8 @@ pub fn run_command(command: Command, directory: DataDirectory, format: Format, i
         Command::Completions { shell } => installation::print_completions(shell, format),
         Command::Man => installation::print_man_page(format),
         Command::Client(command) => {
-            let session = Session { client: Client::new(directory).with_offline(is_offline), format };
+            let session = Session { client: Client::new(directory), format };
+            session.client.set_offline(is_offline);
             let result = run_future(run_with_timeout(&session, command));
             if session.client.is_isolated() {
                 print_diagnostic(

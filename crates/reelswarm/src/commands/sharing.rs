@@ -24,6 +24,8 @@ pub async fn share_file(session: &Session, arguments: ShareArguments) -> Command
     let mut status = session.client.send_request(request).await?;
     let short_id = abbreviate_id(status.file_id);
     if !wait.no_wait {
+        // Receipts decide the state of this share, so it is right even before the daemon has reached the group.
+        session.client.set_offline(true);
         let remaining_time = wait.timeout.map(|timeout| Seconds(timeout.0.saturating_sub(start_time.elapsed())));
         let result = wait_until_settled(session, &status.file_id.to_string(), remaining_time).await;
         status = result.map_err(|error| {

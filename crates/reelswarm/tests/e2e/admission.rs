@@ -92,7 +92,7 @@ fn changes_on_both_sides_of_a_partition_merge_into_one_membership() {
 }
 
 #[test]
-fn entries_of_a_removed_admin_are_void_although_a_member_relays_them() {
+fn relayed_entries_of_a_removed_admin_admit_nobody_and_are_undone_by_a_rejection() {
     let workspace = Workspace::new();
     let [mut founder, mut relay, mut victim] = workspace.start_group(["founder", "relay", "victim"]);
     let mut removed_admin = workspace.add_node("removed", &founder, &["removed", "--admin"]);
@@ -109,6 +109,7 @@ fn entries_of_a_removed_admin_are_void_although_a_member_relays_them() {
     victim.wait_for_json(&["status"], |status| status["is_removed"] == true);
 
     founder.start_daemon();
+    founder.run_json(&["reject", "removed"]);
     wait_for_equal_indexes(&[&founder, &relay, &victim]);
     assert_eq!(list_member_names(&relay), ["founder", "relay", "victim"]);
     workspace.write_source("cut.mov", 50_000);

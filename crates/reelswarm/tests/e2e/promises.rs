@@ -14,7 +14,7 @@ fn p1_lists_are_identical_after_members_share_while_separated() {
     let first_id = alice.publish_file(&["a.mov"]);
     alice.stop_daemon();
     bob.start_daemon();
-    let second_id = bob.start_share(&["b.mov", "--offline"]);
+    let second_id = bob.start_share(&["b.mov"]);
     bob.wait_for_json(&["status"], |status| status["state"] == "isolated" && status["file_count"] == 1);
     let isolated_output = bob.run_command(&["list", "--offline"]);
     assert!(isolated_output.stderr.contains("isolated"), "{isolated_output:?}");

@@ -82,7 +82,6 @@ fn restarted_device_without_peers_acts_only_on_request_for_the_local_view() {
         &["shares"],
         &["status", &file_id],
         &["seeders", &file_id],
-        &["share", "cut.mov"],
         &["fetch", &file_id, "--output", "outputs/cut.mov"],
         &["fetch", &file_id, "--output", "outputs/queued.mov", "--no-wait"],
     ];

@@ -100,7 +100,7 @@ fn restored_disk_that_shares_while_isolated_loses_no_saved_share() {
     [&mut alice, &mut bob, &mut carol].into_iter().for_each(Node::stop_daemon);
 
     alice.restore_device();
-    let new_id = alice.start_share(&["cut.mov", "--name", "new.mov", "--offline"]);
+    let new_id = alice.start_share(&["cut.mov", "--name", "new.mov"]);
     alice.wait_for_json(&["list", "new.mov", "--offline"], |reply| reply["match_count"] == 1);
     assert_eq!(alice.run_json(&["status", &new_id, "--offline"])["state"], "pending");
     [&mut bob, &mut carol].into_iter().for_each(Node::start_daemon);
