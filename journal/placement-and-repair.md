@@ -115,3 +115,15 @@ second member each answer a [recorded failure](receipts-and-pins.md), so both st
 Both were in 0.1.0, and the simulated year found them. A drain without a reachable successor started again every 25 s, and made the other
 holder reread one copy 63 times in 25 minutes. A release now queries no holder until it has a successor or a surplus, and its pause grows. And a
 search probed every 4 s for as long as it failed: 28,000 requests in a 4-hour partition of 10 machines. Its interval now grows to 2 minutes.
+
+## A replica that is slower than the crowd
+
+In an uneven crowd, `saved` took 2.9 times its bound although other devices had the whole file at 1.3. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Pin on a seeder that the log lists | A large group announces a fetched copy after up to 80 s |
+| Ask several fetchers to store from the start | They finish together in an even crowd, and each surplus pin costs rereads of the whole file |
+| **A probed device that is fetching answers again when it finishes, and is then asked to pin** | Chosen. The replica gets another second, and is always awaited beyond 90%. If it loses, it continues for 30 s, so a pin that moves to it reuses its pieces |
+
+A candidate's load now counts its user's transfers too, so the replica of another file goes to an idle device of equal location.

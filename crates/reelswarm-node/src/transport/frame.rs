@@ -18,7 +18,7 @@ const MAX_SWARM_MESSAGE_BYTES: usize = 1 << 20;
 /// Holds an offer of file IDs.
 const MAX_UPLOAD_MESSAGE_BYTES: usize = 8 << 10;
 
-pub const FRAME_HEADER_BYTES: usize = 4;
+pub use reelswarm_proto::link::FRAME_HEADER_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameKind {

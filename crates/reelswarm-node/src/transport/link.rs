@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
+use reelswarm_proto::link::{LAN_LANE_COUNT, WAN_LANE_COUNT};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -24,10 +25,6 @@ use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent, spawn_on_event_loop};
 /// A peer that lets more than this accumulate is not reading, and its link is closed.
 const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_QUEUE_LENGTH: usize = 8192;
-/// Spreads disk reads and encryption over enough cores for 10 Gbit/s.
-pub const LAN_LANE_COUNT: usize = 3;
-/// One TCP flow collapses under delay plus loss.
-pub const WAN_LANE_COUNT: usize = 12;
 const MAX_CONNECTION_COUNT: usize = 2 * (1 + WAN_LANE_COUNT);
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(4);

@@ -2,10 +2,8 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+use reelswarm_proto::link::MAX_PRIMARY_PIECE_BYTES;
 use tokio::sync::Notify;
-
-/// Larger pieces travel on lanes, so that no message waits behind them.
-pub const MAX_PRIMARY_PIECE_BYTES: usize = 33 << 10;
 
 #[derive(Default)]
 pub struct LinkState {

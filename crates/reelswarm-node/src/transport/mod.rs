@@ -44,11 +44,8 @@ use self::frame::FrameKind;
 pub use self::frame::{FRAME_HEADER_BYTES, MAX_CONTROL_MESSAGE_BYTES};
 pub use self::handshake::request_as_guest;
 use self::link::LinkHandle;
-pub use self::link::{LAN_LANE_COUNT, WAN_LANE_COUNT};
-pub use self::link_state::MAX_PRIMARY_PIECE_BYTES;
 use self::rate_limit::RateLimiters;
 pub use self::rate_limit::RateLimits;
-pub use self::socket::MAX_UNSENT_BYTES;
 pub use self::upload::UploadStream;
 
 /// Capacity of each event channel. When one is full, connections stop reading from their sockets.

@@ -2,14 +2,9 @@
 
 use std::io;
 
+use reelswarm_proto::link::{MAX_UNSENT_BYTES, MAX_UNSENT_LANE_BYTES};
 use reelswarm_store::limit_unsent_bytes;
 use tokio::net::TcpStream;
-
-/// The kernel accepts writes only while fewer bytes than this are unsent, so a completed write
-/// means that the piece is nearly on the wire, and a later message is not queued behind megabytes.
-pub const MAX_UNSENT_BYTES: u32 = 16 << 10;
-/// Lanes carry no messages, so their threshold only has to keep a 10 Gbit/s link busy between wakeups.
-const MAX_UNSENT_LANE_BYTES: u32 = 256 << 10;
 
 pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     limit_unsent_bytes(socket, MAX_UNSENT_BYTES)?;

@@ -66,7 +66,10 @@ impl Contact {
 
     /// Whether the device has answered that it has no pin and would take one.
     pub fn is_available(&self) -> bool {
-        matches!(self.status, Some(HolderStatus::Available { .. } | HolderStatus::Fetching { .. }))
+        matches!(
+            self.status,
+            Some(HolderStatus::Available { .. } | HolderStatus::Fetching { .. } | HolderStatus::Cached)
+        )
     }
 
     pub fn to_candidate(&self, device_id: DeviceId, now: Duration) -> Option<Candidate> {
@@ -75,6 +78,7 @@ impl Contact {
             HolderStatus::Available { free_bytes, has_copy, fetch_count } => {
                 Some(Candidate { free_bytes, has_copy, fetch_count, ..candidate })
             }
+            HolderStatus::Cached => Some(Candidate { has_copy: true, free_bytes: u64::MAX, ..candidate }),
             HolderStatus::Fetching { .. } => Some(Candidate { is_replicating: true, ..candidate }),
             _ => None,
         }

@@ -134,9 +134,8 @@ impl Durability {
         operation: Operation,
         now: Duration,
     ) {
-        let was_accepted =
-            self.requests.list_requests(file_id).iter().any(|(id, request)| *id == peer && request.is_accepted);
-        if was_accepted && !operation.requests_pin() {
+        let previous = self.requests.requests.get(&file_id).and_then(|requests| requests.get(&peer));
+        if previous.is_some_and(|request| request.is_accepted) && !operation.requests_pin() {
             // A requester that has restarted probes its replica before it repeats the request.
             self.copies.defer_cancellation(file_id, now + REQUEST_LIFETIME);
         }
@@ -244,7 +243,12 @@ impl Durability {
                     Output::Send(peer, reply)
                 });
             }
-            let is_in_progress = matches!(status, HolderStatus::Fetching { .. } | HolderStatus::Verifying);
+            let is_in_progress = matches!(
+                status,
+                HolderStatus::Fetching { .. }
+                    | HolderStatus::Verifying
+                    | HolderStatus::Available { has_copy: true, .. }
+            );
             if state == FileState::Retracted || (claim.is_some() && !is_in_progress) {
                 self.requests.remove_request(file_id, peer);
             } else {
@@ -275,10 +279,13 @@ impl Durability {
         } else if let Some(refusal) = self.find_refusal(file_id, request, context) {
             HolderStatus::Refused(refusal)
         } else if !self.requests.has_accepted_request(file_id) && !copy.is_some_and(|copy| copy.is_pinned()) {
+            if is_complete {
+                return HolderStatus::Cached;
+            }
             HolderStatus::Available {
                 free_bytes: self.copies.get_available_bytes(),
                 has_copy: copy.is_some_and(|copy| copy.is_stored_or_arriving()),
-                fetch_count: self.copies.fetch_count() as u32,
+                fetch_count: self.copies.count_transfers() as u32,
             }
         } else if is_complete {
             HolderStatus::Verifying

@@ -107,6 +107,8 @@ pub enum HolderStatus {
     Verifying,
     Pinned,
     Refused(Refusal),
+    /// The sender has the complete copy, and would accept a `Store`.
+    Cached,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,9 +6,11 @@ use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileState, Log};
 
 use super::collection::{Collection, Tally};
+use super::contact::Contact;
+use super::holder::REQUEST_LIFETIME;
 use super::records::{RecordKey, ShareRecord};
 use super::search::Demand;
-use super::{Claim, Context, Durability, Refusal};
+use super::{Claim, Context, Durability, HolderStatus, Operation, Refusal};
 
 /// Members besides the sharer that must have the entry on disk.
 pub(super) const REQUIRED_ENTRY_MEMBERS: usize = 2;
@@ -16,6 +18,10 @@ pub(super) const REQUIRED_ENTRY_MEMBERS: usize = 2;
 pub const MIN_SAVING_MEMBER_COUNT: usize = REQUIRED_ENTRY_MEMBERS + 1;
 /// How long a receipt stands in for its holder's `Holdings` entry in a share's status: the convergence time of the log.
 pub(super) const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A replica has this long to finish after another device has, and is always awaited beyond this percentage. A further
+/// pin would have to be released again, after rereads.
+const CACHED_COPY_DELAY: Duration = Duration::from_secs(1);
+const NEARLY_COMPLETE_PERCENT: u64 = 90;
 
 /// Receipts are sent directly, so they can save a share before gossip delivers the pins that they confirm.
 pub(super) struct UnannouncedPins {
@@ -137,7 +143,15 @@ impl Durability {
             let (mut device_ids, expiry_time) = (confirmed.pinning_devices, context.now + ANNOUNCEMENT_TIMEOUT);
             device_ids.retain(|&device_id| device_id != self.device_id);
             self.unannounced_pins.insert(file_id, UnannouncedPins { device_ids, expiry_time });
+            // Unlike `Cancel`, a query lets a slower replica continue for a while, in case a pin moves to it.
+            for device_id in Vec::from_iter(collection.iter_active_replicas(context.now)) {
+                collection.contacts.insert(device_id, Contact::new(context.now));
+                collection.send_requests(&mut self.outputs, context.now);
+            }
             return true;
+        }
+        if !is_offered {
+            pin_cached_copies(collection, shortfall.copy_count, &tally.pinning_devices, context);
         }
         let mut holders = tally.pinning_devices;
         holders.extend(is_own_pin_expected.then_some(self.device_id));
@@ -170,6 +184,36 @@ impl Durability {
         let mut file_ids = log.list_device_files(self.device_id);
         file_ids.retain(|&file_id| self.is_unsaved_share(file_id, log.get_file_state(file_id)));
         file_ids
+    }
+}
+
+/// Lets devices that fetch the file for their users, and finish before the replicas, supply the `missing_count` pins.
+fn pin_cached_copies(collection: &mut Collection, missing_count: usize, pinners: &[DeviceId], context: Context) {
+    let (size_bytes, now) = (collection.size_bytes, context.now);
+    let mut holders = pinners.to_vec();
+    holders.extend(
+        collection
+            .iter_active_replicas(now)
+            .filter(|id| collection.contacts[id].completed_bytes * 100 >= size_bytes * NEARLY_COMPLETE_PERCENT),
+    );
+    for (&device_id, contact) in collection.contacts.iter_mut().filter(|(_, contact)| contact.selection_count == 0) {
+        match contact.status {
+            // The open request is answered again when that fetch ends.
+            Some(HolderStatus::Available { has_copy: true, .. }) => {
+                contact.needs_request |= now >= contact.last_request_time + REQUEST_LIFETIME / 2;
+            }
+            Some(HolderStatus::Cached)
+                if holders.len() < pinners.len() + missing_count
+                    && now >= contact.last_reply_time + CACHED_COPY_DELAY
+                    && context.planner.rank_location(device_id, &holders).adds_machine
+                    && context.log.get_member_id(device_id) != context.log.get_member_id(context.device_id) =>
+            {
+                contact.start_replica(Operation::Store, now);
+                contact.completed_bytes = size_bytes;
+                holders.push(device_id);
+            }
+            _ => {}
+        }
     }
 }
 

@@ -31,6 +31,24 @@ fn replica_goes_to_a_storage_device_of_another_site() {
 }
 
 #[test]
+fn fetcher_that_finishes_before_the_replica_saves_the_share_and_the_replica_keeps_its_pieces() {
+    let (mut cluster, replica, fetcher) = (Cluster::new("aba", 1), 1, 2);
+    cluster.nodes[replica].fetch_bytes_per_second = FILE_BYTES / 25;
+    let file_id = cluster.begin_share(0, FILE_BYTES, 2);
+    cluster.wait_until(|cluster| cluster.nodes[replica].started_fetch_count == 1);
+    let _lease = cluster.reserve_space(fetcher, file_id, FILE_BYTES, SpacePurpose::Fetch).unwrap();
+    cluster.finish_share(0, file_id);
+    cluster.advance_clock(Duration::from_secs(2));
+    let copy =
+        StoredCopy { size_bytes: FILE_BYTES, completed_bytes: FILE_BYTES, is_committed: true, is_corrupt: false };
+    cluster.nodes[fetcher].disk.copies.insert(file_id, copy);
+    cluster.send_event(fetcher, Event::CopyCompleted { file_id, should_seed: true });
+    assert!(cluster.wait_until_saved(0, file_id) < Duration::from_secs(3));
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id).contains(&replica));
+    assert_eq!(cluster.count_started_fetches(), 1);
+}
+
+#[test]
 fn requested_copies_are_spread_over_sites() {
     let mut cluster = Cluster::new("aabbcc", 2);
     let file_id = cluster.begin_share(0, FILE_BYTES, 3);

@@ -145,6 +145,12 @@ impl CopyTable {
         self.fetch_count
     }
 
+    /// Counts the copies that are being fetched or sealed, for the user or for another device.
+    pub(super) fn count_transfers(&self) -> usize {
+        let is_active = |copy: &&CopyState| copy.lease_count > 0 || copy.fetched_bytes.is_some();
+        self.copies.values().filter(|copy| !copy.is_complete).filter(is_active).count()
+    }
+
     pub(super) fn get_fetched_bytes(&self, file_id: FileId) -> u64 {
         self.get_copy(file_id).and_then(|copy| copy.fetched_bytes).unwrap_or(0)
     }
