@@ -16,7 +16,7 @@ use super::invitations::InvitationTable;
 use super::maintenance::ScrubProgress;
 use super::storage::convert_usage;
 use super::unsaved_shares::FailedShareTable;
-use super::{Control, Shared};
+use super::{Control, GroupView, Shared};
 use crate::audit::AuditLog;
 use crate::config::Config;
 use crate::contacts::load_contacts;

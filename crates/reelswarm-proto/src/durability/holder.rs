@@ -19,7 +19,7 @@ const MAX_REQUESTED_FILES: usize = 4096;
 /// Running fetches at which this device refuses further replicas as `Busy`.
 const MAX_REPLICA_FETCHES: usize = 32;
 /// How long a request stays open without being repeated.
-const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
+pub(super) const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
 /// The same for an accepted request to pin. Progress of the fetch also renews it.
 const ACCEPTED_REQUEST_LIFETIME: Duration = Duration::from_mins(10);
 
