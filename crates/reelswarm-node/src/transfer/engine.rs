@@ -350,6 +350,7 @@ impl Engine {
         let Some(mut file) = self.files.remove(&swarm_id) else { return };
         file.session.result.send_replace(Some(Err(error)));
         self.swarm.remove_file(file.session.file_id, self.now);
+        self.directory.remove_file(file.session.file_id);
         self.transfers.progress.lock().remove(&file.session.file_id);
         if file.unsynced_bytes > 0 {
             file.start_checkpoint();

@@ -75,7 +75,7 @@ fn restarted_device_without_peers_acts_only_on_request_for_the_local_view() {
     workspace.write_source("exports/notes.txt", 100);
 
     bob.start_daemon();
-    let gated_commands: [&[&str]; 9] = [
+    let gated_commands: [&[&str]; 8] = [
         &["list"],
         &["members"],
         &["at-risk"],
