@@ -83,6 +83,9 @@ attestations would not be materially safer, and gave these counterexamples to my
 Both of us missed a stratum. One admin's `Reject` decides whether another admin's `Remove` is void, and my first fold applied the
 admins' entries in arrival order. Four tests that shuffle a history failed at once.
 
+The fault test found another defect. A `Reject` first named only the removal, so after the removal of a whole member, rejecting one of
+its devices also hid the shares of the others. It now names the device too.
+
 ## What a thief or a colluding member gains
 
 With a relay, and until `reject`: a removed admin can suspend every regular device, and any removed device can list files under its member's

@@ -35,8 +35,8 @@ impl Removal {
 #[derive(Clone, Default)]
 pub(crate) struct DecisionTable {
     removals: HashMap<RemovalTarget, Vec<Removal>>,
-    /// By cited removal, the valid `Reject` with the lowest ID.
-    rejections: HashMap<EntryId, VerifiedEntry>,
+    /// By cited removal and device, the valid `Reject` with the lowest ID.
+    rejections: HashMap<(EntryId, DeviceId), VerifiedEntry>,
     /// By cited removal and sharing device.
     confirmed_ranges: HashMap<(EntryId, DeviceId), ShareRanges>,
 }
@@ -46,9 +46,9 @@ impl DecisionTable {
         self.removals.entry(removal.payload.target).or_default().push(removal);
     }
 
-    pub fn add_rejection(&mut self, removal_id: EntryId, entry: &VerifiedEntry) {
-        if self.rejections.get(&removal_id).is_none_or(|other| entry.id() < other.id()) {
-            self.rejections.insert(removal_id, entry.clone());
+    pub fn add_rejection(&mut self, removal_id: EntryId, device_id: DeviceId, entry: &VerifiedEntry) {
+        if self.rejections.get(&(removal_id, device_id)).is_none_or(|other| entry.id() < other.id()) {
+            self.rejections.insert((removal_id, device_id), entry.clone());
         }
     }
 
@@ -66,8 +66,8 @@ impl DecisionTable {
         self.removals.values().flatten()
     }
 
-    pub fn get_rejection(&self, removal: &Removal) -> Option<&VerifiedEntry> {
-        self.rejections.get(&removal.entry.id()).filter(|_| removal.is_valid)
+    pub fn get_rejection(&self, removal: &Removal, device_id: DeviceId) -> Option<&VerifiedEntry> {
+        self.rejections.get(&(removal.entry.id(), device_id)).filter(|_| removal.is_valid)
     }
 
     pub fn get_confirmed_ranges(&self, removal: &Removal, device_id: DeviceId) -> Option<&ShareRanges> {

@@ -207,7 +207,9 @@ impl Membership {
             Some(Payload::ConfirmRetractions { removal_id, retract }) if is_valid => {
                 self.decisions.confirm_retractions(removal_id, &retract)
             }
-            Some(Payload::Reject { removal_id }) if is_valid => self.decisions.add_rejection(removal_id, entry),
+            Some(Payload::Reject { removal_id, device_id }) if is_valid => {
+                self.decisions.add_rejection(removal_id, device_id, entry)
+            }
             _ => return false,
         }
         true
@@ -234,8 +236,10 @@ impl Membership {
     fn compute_entry_validity(&self, entry: &VerifiedEntry, admission: &Admission) -> Validity {
         let mut validity = admission.validity;
         for removal in admission.get_targets().into_iter().flat_map(|target| self.decisions.get_removals(target)) {
-            let is_strict =
-                || !removal.has_survivor(Remove::UNCONFIRMED_MARKER) || self.decisions.get_rejection(removal).is_some();
+            let is_strict = || {
+                !removal.has_survivor(Remove::UNCONFIRMED_MARKER)
+                    || self.decisions.get_rejection(removal, admission.device_id).is_some()
+            };
             match (removal.is_valid, removal.has_survivor(entry.id())) {
                 (true, true) => return Validity::Valid,
                 (true, false) if is_strict() => validity = Validity::Void,
@@ -346,7 +350,7 @@ impl Membership {
             iter_removals().filter_map(|removal| self.decisions.get_confirmed_ranges(removal, number.device));
         if self.is_current(number.device) || ranges.any(|ranges| ranges.contains_range(number.into())) {
             Validity::Valid
-        } else if iter_removals().any(|removal| self.decisions.get_rejection(removal).is_some()) {
+        } else if iter_removals().any(|removal| self.decisions.get_rejection(removal, number.device).is_some()) {
             Validity::Void
         } else {
             Validity::Unconfirmed
@@ -404,7 +408,7 @@ impl Membership {
     pub fn iter_rejected_admins(&self) -> impl Iterator<Item = DeviceId> {
         let indexes = self.root_id.and_then(|root_id| self.admissions_by_author.get(&root_id)).into_iter().flatten();
         indexes.map(|index| self.admissions[*index].device_id).filter(|&device_id| {
-            self.iter_removals(device_id).any(|removal| self.decisions.get_rejection(removal).is_some())
+            self.iter_removals(device_id).any(|removal| self.decisions.get_rejection(removal, device_id).is_some())
         })
     }
 

@@ -58,10 +58,11 @@ pub enum Payload {
         removal_id: EntryId,
         retract: Retract,
     },
-    /// Voids the unconfirmed entries of the devices that the removal covers. Citing it by hash keeps an admin from
+    /// Voids the unconfirmed entries of one device that the removal covers. Citing it by hash keeps an admin from
     /// deciding about its own later entries in advance.
     Reject {
         removal_id: EntryId,
+        device_id: DeviceId,
     },
     /// The encoding of a `Share` or `Grant` that a retraction by the sharing device has compacted.
     Preserve(Vec<u8>),

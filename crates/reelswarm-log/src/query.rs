@@ -153,9 +153,9 @@ impl Log {
         let (membership, mut entries) = (&self.membership, Vec::new());
         let ancestors = membership.list_ancestry(device_id).into_iter().map(|admission| admission.device_id);
         for subject_id in membership.iter_rejected_admins().chain(ancestors) {
-            let decisions = membership
-                .iter_removals(subject_id)
-                .flat_map(|removal| membership.decisions().get_rejection(removal).into_iter().chain([&removal.entry]));
+            let decisions = membership.iter_removals(subject_id).flat_map(|removal| {
+                membership.decisions().get_rejection(removal, subject_id).into_iter().chain([&removal.entry])
+            });
             for decision in decisions {
                 // Only the root admits and removes the author of a decision, so one level suffices.
                 entries.extend(self.list_admission_chain(decision.author()));

@@ -74,13 +74,11 @@ impl<'a> Author<'a> {
     /// removed first, so that they never become current.
     pub fn reject_entries(&self, target: RemovalTarget, kept_targets: &[RemovalTarget]) -> AuthorResult {
         let signing_key = self.select_admin_key(false).or_else(|error| self.select_admin_key(true).or(Err(error)))?;
-        let devices = self.list_removed_devices(target)?;
-        let removal_ids = devices.into_iter().filter_map(|device_id| {
-            self.log.membership.iter_valid_removals(device_id).map(|removal| removal.entry.id()).min()
-        });
         let mut entries = self.remove_suspended_targets(kept_targets.iter().copied().collect())?;
-        for removal_id in BTreeSet::from_iter(removal_ids) {
-            entries.push(sign_entry(signing_key, self.log.group_id(), &Payload::Reject { removal_id })?);
+        for device_id in self.list_removed_devices(target)? {
+            let removal_ids = self.log.membership.iter_valid_removals(device_id).map(|removal| removal.entry.id());
+            let removal_id = removal_ids.min().expect("each listed device has a valid removal");
+            entries.push(sign_entry(signing_key, self.log.group_id(), &Payload::Reject { removal_id, device_id })?);
         }
         Ok(entries)
     }

@@ -143,7 +143,10 @@ pub fn run_dishonest_step(group: &mut Group, index: usize) {
                 _ => Payload::Retract(retract),
             }
         }
-        6 => Payload::Reject { removal_id: removal_id.unwrap_or(Remove::UNCONFIRMED_MARKER) },
+        6 => Payload::Reject {
+            removal_id: removal_id.unwrap_or(Remove::UNCONFIRMED_MARKER),
+            device_id: group.nodes[other].device_id,
+        },
         7 => match group.list_preservable_entries(file_id).choose(&mut group.rng) {
             Some(entry) => Payload::Preserve(entry.as_bytes().to_vec()),
             None => return,

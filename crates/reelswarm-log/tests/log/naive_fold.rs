@@ -105,7 +105,7 @@ impl NaiveFold {
     fn list_citations(&self, device_id: DeviceId) -> Vec<&Payload> {
         let removals = self.list_removals(device_id, Validity::Valid);
         let citations = self.entries.iter().filter(|&&(entry_id, author, ref payload)| {
-            let (Payload::Reject { removal_id } | Payload::ConfirmRetractions { removal_id, .. }) = payload else {
+            let (Payload::Reject { removal_id, .. } | Payload::ConfirmRetractions { removal_id, .. }) = payload else {
                 return false;
             };
             removals.iter().any(|(other_id, _)| other_id == removal_id)
@@ -115,7 +115,9 @@ impl NaiveFold {
     }
 
     fn is_rejected(&self, device_id: DeviceId) -> bool {
-        self.list_citations(device_id).iter().any(|payload| matches!(payload, Payload::Reject { .. }))
+        self.list_citations(device_id)
+            .iter()
+            .any(|payload| matches!(payload, Payload::Reject { device_id: id, .. } if *id == device_id))
     }
 
     /// Whether only unconfirmed removals can keep `device_id` from being current.

@@ -151,6 +151,9 @@ fn missed_retraction_by_a_sibling_keeps_the_file_hidden() {
     group.remove_member(ADMIN, 1).unwrap();
     let log = group.fold_history();
     assert_eq!((log.get_file_state(file_id), log.is_validly_retracted(file_id)), (FileState::Withdrawn, false));
+    let other_device = RemovalTarget::Device(group.nodes[1].device_id);
+    group.publish(ADMIN, |author, _| author.reject_entries(other_device, &[])).unwrap();
+    assert_eq!(group.fold_history().get_file_state(file_id), FileState::Withdrawn);
     confirm_member(&mut group, 1);
     reject_member(&mut group, 1);
     assert!(group.fold_history().is_validly_retracted(file_id));

@@ -53,11 +53,8 @@ pub(super) fn describe_change(log: &Log, change: &LogChange, recorded_at: u64) -
             Some(Payload::Remove(removal)) if may_remove(log, entry.author()) => {
                 add_record(AuditAction::Remove, None, describe_target(log, removal.target));
             }
-            Some(Payload::Reject { removal_id }) if may_remove(log, entry.author()) => {
-                let detail = match log.get_entry(removal_id).and_then(VerifiedEntry::decode_payload) {
-                    Some(Payload::Remove(removal)) => describe_target(log, removal.target),
-                    _ => format!("the target of removal {removal_id}"),
-                };
+            Some(Payload::Reject { device_id, .. }) if may_remove(log, entry.author()) => {
+                let detail = describe_target(log, RemovalTarget::Device(device_id));
                 add_record(AuditAction::Reject, None, detail);
             }
             _ => {}
