@@ -154,6 +154,9 @@ impl Bbr {
             self.round_index += 1;
         }
         let rate = (acknowledgement.delivered_bytes - delivered_bytes) as f64 / (now_s - delivery_s);
+        // A round trip probe limits the rate too.
+        let is_application_limited =
+            is_application_limited || delivery_s < self.probe_end_s + acknowledgement.round_trip_s;
         if !is_application_limited || rate >= self.bandwidth {
             for index in (self.sampled_round_index + 1..=self.round_index).take(BANDWIDTH_FILTER_ROUNDS) {
                 self.round_bandwidths[index % BANDWIDTH_FILTER_ROUNDS] = 0.0;

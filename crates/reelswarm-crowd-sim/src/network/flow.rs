@@ -100,9 +100,11 @@ impl FlowSender {
     pub fn handle_loss(&mut self, batch: &Batch, now_s: f64) -> f64 {
         self.congestion.handle_loss(self.round_trip_s, now_s);
         let delay_s = match batch.retransmission_count {
+            count @ 1.. if self.delivery_state.delivery_s < batch.send_s - self.round_trip_s => {
+                self.get_retransmission_timeout_s() * f64::from(count - 1).exp2()
+            }
             // A fast retransmission.
-            0 => self.round_trip_s,
-            count => self.get_retransmission_timeout_s() * f64::from(1 << (count - 1)),
+            _ => self.round_trip_s,
         };
         now_s.max(batch.send_s + delay_s)
     }
