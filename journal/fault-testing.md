@@ -201,3 +201,28 @@ compilers it took 76 and 116 s, and passed without any change for speed.
 
 Beside a live peer, 2,000 shares that could not be saved used 31% of a core, because each was evaluated twice a second.
 With a 4 s tick while no request is in progress they use 16% (debug build, one run each, status polling included).
+
+## Removals, absences and small volumes
+
+Directed tests broke 0.1.0 where the random rounds had passed. Those rounds rarely raced a removal with its target's entries,
+compared lists only with the previous heal, so a pause within a round could not fail, and gave each machine 3 GB.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the new cases run | A second scenario, `turnover`, with the same clients and checker | Small volumes in the random rounds would need exemptions in the checks of crowds and jobs, and would change each seed's schedule |
+| Whether the group accepted a removed device's entry | The remaining devices' own `list` and `members` | `is_propagated` is the product's claim, and may refer to a device that is removed too |
+| What a returning device must know | Two changes that every running device has listed | `saved` alone: the device may reconcile with a peer that lacks the entry |
+| Whether cache held the missing space | The copies that a following `gc` deletes, on a machine with one client | The store does not show which copy is pinned |
+
+Three exemptions ended with the caveats behind them: the old list of an isolated device, its fetch of a retracted file, and a saved share
+that is hidden until `restore`. One is new: a device that logged a removed device's upload may seed that file. Each daemon now has its own
+`machine`, and the random scenario removes a device with `--keep-admitted`, which is what `--device` meant before.
+
+The first runs, on `ab2c1c6`, shared 32 cores for about 7 minutes: `turnover` with seeds 1 to 6, and `random` with 36 daemons. Only
+seed 3 passed. None lost a file, and the lowest free space was 2.0%.
+
+| Runs | Violation | Cause | Change |
+|---|---|---|---|
+| Seeds 2, 4, 5, 6 | Saved shares were hidden and retractions undone, unreported | After the removal of a member, `reject --device` also rejected that device's sibling | Fixed in the product by `281c7e9`. `decisions` now checks this directly |
+| Seeds 1, 4, 6 | A file was not listed 2 s after `reject`; pins outlived `confirm` | The tool assumed that equal digests show every unconfirmed entry. A device's retraction of its own file appears only when a holder republishes the share, 3 s or more later | The tool still decides at once, but waits 8 s before it reads the lists, and confirms late arrivals at the end |
+| `random` | 249 wrong outputs of subscriptions | A subscribed directory now has the mtime of its share, as documented | That one time is compared with the `share` call, by `output_times` |
