@@ -4,12 +4,16 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, RwLock};
 
-use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
 use reelswarm_proto::swarm::{SwarmDirectory, SwarmId};
 
 use crate::plan::{Plan, Share, to_seconds_per_byte};
+
+/// A sharer's first batch of probes goes to this many devices in other sites, and this many in any site.
+const REMOTE_CANDIDATE_COUNT: usize = 4;
+const RANDOM_CANDIDATE_COUNT: usize = 3;
 
 pub fn to_device_id(node: usize) -> DeviceId {
     let mut bytes = [0; 32];
@@ -26,6 +30,8 @@ pub struct File {
     pub swarm_id: SwarmId,
     pub layout: PieceLayout,
     pub sharer: usize,
+    /// The nodes that the sharer asks whether they can be its replica.
+    pub candidates: Vec<usize>,
     pub replica: Option<usize>,
     holders: RwLock<Vec<DeviceId>>,
 }
@@ -51,9 +57,11 @@ impl Group {
             let (sharer, layout) = (share.sharer, PieceLayout::new(share.size_bytes)?);
             let share_number = ShareNumber { device: to_device_id(sharer), run_id: 0, counter: 0 };
             let file_id = FileKey::generate(rng).compute_file_id(share_number);
-            let (replica, holders) = (group.select_replica(plan, share, rng), RwLock::new(vec![share_number.device]));
+            let candidates = group.sample_candidates(plan, sharer, rng);
+            let replica = group.select_replica(plan, share, &candidates);
+            let holders = RwLock::new(vec![share_number.device]);
             group.file_indexes.insert(file_id.into(), group.files.len());
-            group.files.push(File { file_id, swarm_id: file_id.into(), layout, sharer, replica, holders });
+            group.files.push(File { file_id, swarm_id: file_id.into(), layout, sharer, candidates, replica, holders });
         }
         Ok(group)
     }
@@ -62,13 +70,20 @@ impl Group {
         self.file_indexes[&swarm_id]
     }
 
-    /// Approximates the daemon's placement from the plan. The daemon replaces a replica that stops answering, so nodes
-    /// that sleep or are killed are left out.
-    fn select_replica(&self, plan: &Plan, share: &Share, rng: &mut StdRng) -> Option<usize> {
-        let faulty_nodes = BTreeSet::from_iter(plan.iterate_faulty_nodes());
+    /// The daemon replaces a replica that stops answering, so nodes that sleep or are killed are left out.
+    fn sample_candidates(&self, plan: &Plan, sharer: usize, rng: &mut StdRng) -> Vec<usize> {
+        let excluded_nodes = BTreeSet::from_iter(plan.iterate_faulty_nodes().chain([sharer]));
+        let mut nodes = Vec::from_iter((0..self.node_sites.len()).filter(|node| !excluded_nodes.contains(node)));
+        let mut candidates = Vec::from_iter(nodes.sample(rng, RANDOM_CANDIDATE_COUNT).copied());
+        nodes.retain(|node| self.node_sites[*node] != self.node_sites[sharer]);
+        candidates.extend(nodes.sample(rng, REMOTE_CANDIDATE_COUNT));
+        candidates
+    }
+
+    /// Approximates the daemon's placement, with each node's load estimated from the plan.
+    fn select_replica(&self, plan: &Plan, share: &Share, candidates: &[usize]) -> Option<usize> {
         let links = Vec::from_iter(plan.sites.iter().flat_map(|site| &site.node_links));
-        let candidates = (0..links.len()).filter(|node| *node != share.sharer && !faulty_nodes.contains(node));
-        candidates.max_by_key(|&node| {
+        candidates.iter().copied().max_by_key(|&node| {
             let is_running = |other: &Share, start_s: f64| {
                 let duration_s = other.size_bytes as f64 * to_seconds_per_byte(links[node].down_mbit_s);
                 (start_s..=start_s + duration_s).contains(&share.start_s)
@@ -78,7 +93,7 @@ impl Group {
             let replicated_shares = plan.shares.iter().zip(&self.files).filter(|(_, file)| file.replica == Some(node));
             let fetch_count = replicated_shares.filter(|(other, _)| is_running(other, other.start_s)).count();
             let adds_site = self.node_sites[node] != self.node_sites[share.sharer];
-            (adds_site, is_fetching(share), Reverse(fetch_count), rng.random::<u32>())
+            (adds_site, is_fetching(share), Reverse(fetch_count))
         })
     }
 }
