@@ -23,6 +23,8 @@ const SIGNATURE_BYTES: usize = 64;
 const SEAL_WORKER_COUNT: u32 = 4;
 /// The job queue runs this many fetches at a time. Replica fetches are not jobs.
 const MAX_ACTIVE_JOB_COUNT: usize = 4;
+/// A probed device that completes the file before the replica pins it after this time.
+const CACHED_COPY_DELAY_S: f64 = 1.0;
 
 pub enum DaemonEvent {
     Tick,
@@ -151,8 +153,11 @@ impl Daemon {
                     copy.first_send_times_s.iter().try_fold(0.0, |last_s, time_s| Some(f64::max(last_s, (*time_s)?)));
             } else if !is_killed {
                 share.fetches.insert(self.node, copy.report.clone());
-                if share.replica == Some(self.node) {
-                    share.saved_s = copy.report.completion_s;
+                if let Some(completion_s) = copy.report.completion_s
+                    && group.files[file_index].candidates.contains(&self.node)
+                {
+                    let pin_s = completion_s + if share.replica == Some(self.node) { 0.0 } else { CACHED_COPY_DELAY_S };
+                    share.saved_s = Some(share.saved_s.map_or(pin_s, |saved_s| saved_s.min(pin_s)));
                 }
             }
         }

@@ -92,8 +92,11 @@ impl Group {
                 |other: &Share| other.arrivals_s.get(&node).is_some_and(|time_s| is_running(other, *time_s));
             let replicated_shares = plan.shares.iter().zip(&self.files).filter(|(_, file)| file.replica == Some(node));
             let fetch_count = replicated_shares.filter(|(other, _)| is_running(other, other.start_s)).count();
+            let is_sharing = |other: &Share| other.sharer == node && is_running(other, other.start_s);
+            let transfer_count =
+                fetch_count + plan.shares.iter().filter(|other| is_fetching(other) || is_sharing(other)).count();
             let adds_site = self.node_sites[node] != self.node_sites[share.sharer];
-            (adds_site, is_fetching(share), Reverse(fetch_count))
+            (adds_site, is_fetching(share), Reverse(transfer_count))
         })
     }
 }
