@@ -1,7 +1,6 @@
 //! Soft state about the fetchers of one file in this site. It introduces neighbours, assigns an
 //! importer to each stripe, and exchanges importer tables with the coordinators of the other sites.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use reelswarm_crypto::DeviceId;
 
 use super::Context;
 use super::discovery::{IMPORTER_ANNOUNCE_INTERVAL, get_announce_interval};
-use super::message::{Assignment, ImporterTable, SLOW_UPLINK_SPEED, SwarmId, SwarmMessage};
+use super::message::{Assignment, ImporterTable, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage};
 use super::piece_set::{STRIPE_COUNT, Stripes};
 use super::rendezvous::Rendezvous;
 
@@ -21,16 +20,22 @@ const MAX_INTRODUCTION_COUNT: usize = 16;
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_millis(2000);
 const TABLE_INTERVAL: Duration = Duration::from_secs(5);
 const TABLE_LIFETIME: Duration = Duration::from_secs(12);
-/// An importer is replaced if the fastest fetcher has more than this many times its speed.
-const MAX_SPEED_RATIO: u32 = 3;
+/// A stripe moves only if that divides its importer's stripes per weight by more than this.
+const MIN_REASSIGNMENT_GAIN: f64 = 1.2;
 
 struct Fetcher {
-    speed: u32,
+    import_weight: u8,
     expiry_time: Duration,
     /// The stripes and remote importers that it was last sent, and when.
     sent_stripes: Stripes,
     sent_importers: BTreeSet<DeviceId>,
     sent_time: Duration,
+}
+
+struct RemoteTable {
+    importers: Box<[DeviceId; STRIPE_COUNT]>,
+    fetcher_count: u32,
+    expiry_time: Duration,
 }
 
 pub struct Coordinator {
@@ -41,8 +46,8 @@ pub struct Coordinator {
     importers: [Option<DeviceId>; STRIPE_COUNT],
     /// One for each other site. Created with the first table that is sent.
     remote_sites: Option<Vec<Rendezvous>>,
-    /// By remote coordinator, with the expiry time.
-    remote_tables: BTreeMap<DeviceId, (Box<[DeviceId; STRIPE_COUNT]>, Duration)>,
+    /// By remote coordinator.
+    remote_tables: BTreeMap<DeviceId, RemoteTable>,
     next_table_time: Duration,
 }
 
@@ -67,18 +72,24 @@ impl Coordinator {
         self.fetchers.len() as u32
     }
 
-    pub fn handle_announce(&mut self, device: DeviceId, speed: u32, neighbour_count: u8, context: &mut Context<'_>) {
+    pub fn handle_announce(
+        &mut self,
+        device: DeviceId,
+        import_weight: u8,
+        neighbour_count: u8,
+        context: &mut Context<'_>,
+    ) {
         if self.fetchers.len() >= MAX_FETCHER_COUNT && !self.fetchers.contains_key(&device) {
             return;
         }
         let fetcher = self.fetchers.entry(device).or_insert(Fetcher {
-            speed,
+            import_weight,
             expiry_time: Duration::MAX,
             sent_stripes: Stripes::NONE,
             sent_importers: BTreeSet::new(),
             sent_time: context.now,
         });
-        (fetcher.speed, fetcher.expiry_time) = (speed, Duration::MAX);
+        (fetcher.import_weight, fetcher.expiry_time) = (import_weight, Duration::MAX);
         // Repeating the importers lets the fetcher reopen the exchanges that a partition closed.
         if context.now > fetcher.sent_time + TABLE_INTERVAL {
             fetcher.sent_importers.clear();
@@ -91,15 +102,27 @@ impl Coordinator {
         self.send_changes(context);
     }
 
-    pub fn handle_table(&mut self, device: DeviceId, is_reply: bool, table: ImporterTable, context: &mut Context<'_>) {
+    pub fn handle_table(
+        &mut self,
+        device: DeviceId,
+        is_reply: bool,
+        table: ImporterTable,
+        fetcher_count: u32,
+        context: &mut Context<'_>,
+    ) {
         if is_reply {
             self.remote_sites.iter_mut().flatten().any(|rendezvous| rendezvous.handle_answer(device));
         } else {
-            let table = self.build_table();
-            context.send(device, SwarmMessage::Importers { swarm_id: self.swarm_id, is_reply: true, table });
+            let (table, fetcher_count) = (self.build_table(), self.fetcher_count());
+            context.send(
+                device,
+                SwarmMessage::Importers { swarm_id: self.swarm_id, is_reply: true, table, fetcher_count },
+            );
         }
         match table {
-            Some(table) => self.remote_tables.insert(device, (table, context.now + TABLE_LIFETIME)),
+            Some(importers) => self
+                .remote_tables
+                .insert(device, RemoteTable { importers, fetcher_count, expiry_time: context.now + TABLE_LIFETIME }),
             None => self.remote_tables.remove(&device),
         };
         self.send_changes(context);
@@ -116,29 +139,27 @@ impl Coordinator {
 
     pub fn handle_tick(&mut self, context: &mut Context<'_>) {
         self.fetchers.retain(|_, fetcher| context.now < fetcher.expiry_time);
-        self.remote_tables.retain(|_, (_, expiry_time)| context.now < *expiry_time);
+        self.remote_tables.retain(|_, table| context.now < table.expiry_time);
         self.assign_stripes();
         self.send_changes(context);
     }
 
-    /// Spreads the stripes evenly over the fetchers that are not slow, moving as few as possible.
+    /// Spreads the stripes over the fetchers in proportion to their weights, moving as few as possible.
     fn assign_stripes(&mut self) {
-        let min_speed = self.fetchers.values().map(|fetcher| fetcher.speed).max().unwrap_or(0) / MAX_SPEED_RATIO;
-        let has_fast_uplink = self.fetchers.values().any(|fetcher| fetcher.speed != SLOW_UPLINK_SPEED);
-        let min_speed = if has_fast_uplink { min_speed.max(SLOW_UPLINK_SPEED + 1) } else { 0 };
-        let is_eligible = |fetcher: &Fetcher| fetcher.speed == 0 || fetcher.speed >= min_speed;
         for stripe in 0..STRIPE_COUNT {
-            let count_stripes = |device: DeviceId| self.get_stripes(device).0.count_ones();
-            let current = self.importers[stripe].filter(|device| self.fetchers.get(device).is_some_and(is_eligible));
-            let current_count = current.map_or(u32::MAX, count_stripes);
-            if current_count == 1 {
+            let compute_load = |device: DeviceId, added_count: u32| {
+                let weight = f64::from(self.fetchers.get(&device)?.import_weight.clamp(1, MAX_IMPORT_WEIGHT));
+                let stripe_count = self.get_stripes(device).0.count_ones() + added_count;
+                Some((f64::from(stripe_count) * f64::from(MAX_IMPORT_WEIGHT) / weight, device))
+            };
+            let current = self.importers[stripe].and_then(|device| compute_load(device, 0));
+            if current.is_some_and(|(load, _)| load <= MIN_REASSIGNMENT_GAIN) {
                 continue;
             }
-            let eligible_fetchers = self.fetchers.iter().filter(|(_, fetcher)| is_eligible(fetcher));
-            let best = eligible_fetchers
-                .map(|(device, fetcher)| (count_stripes(*device), Reverse(fetcher.speed), *device))
-                .min();
-            let importer = best.filter(|(count, ..)| count + 1 < current_count).map(|(.., device)| device).or(current);
+            let others = self.fetchers.keys().filter_map(|device| compute_load(*device, 1));
+            let candidates =
+                current.into_iter().chain(others.map(|(load, device)| (load * MIN_REASSIGNMENT_GAIN, device)));
+            let importer = candidates.min_by(|first, second| first.0.total_cmp(&second.0)).map(|(_, device)| device);
             if std::mem::replace(&mut self.importers[stripe], importer) != importer {
                 self.next_table_time = Duration::ZERO;
             }
@@ -160,7 +181,7 @@ impl Coordinator {
         devices.into_iter().for_each(|device| self.send_assignment(device, None, context));
 
         let table @ Some(_) = self.build_table() else { return };
-        let is_due = context.now >= self.next_table_time;
+        let (is_due, fetcher_count) = (context.now >= self.next_table_time, self.fetcher_count());
         if is_due {
             self.next_table_time = context.now + TABLE_INTERVAL;
         }
@@ -172,7 +193,10 @@ impl Coordinator {
         for rendezvous in remote_sites {
             for device in rendezvous.poll_recipients(is_due, context.now) {
                 let table = table.clone();
-                context.send(*device, SwarmMessage::Importers { swarm_id: self.swarm_id, is_reply: false, table });
+                context.send(
+                    *device,
+                    SwarmMessage::Importers { swarm_id: self.swarm_id, is_reply: false, table, fetcher_count },
+                );
             }
         }
     }
@@ -183,7 +207,7 @@ impl Coordinator {
         let Some(fetcher) = self.fetchers.get_mut(&device) else { return };
         let own_stripes = || (0..STRIPE_COUNT).filter(|stripe| stripes.contains_piece(*stripe as u32));
         let importers: BTreeSet<DeviceId> =
-            self.remote_tables.values().flat_map(|(table, _)| own_stripes().map(|stripe| table[stripe])).collect();
+            self.remote_tables.values().flat_map(|table| own_stripes().map(|stripe| table.importers[stripe])).collect();
         let mut peers: Vec<DeviceId> = importers.difference(&fetcher.sent_importers).copied().collect();
         if neighbours.is_none() && peers.is_empty() && stripes == fetcher.sent_stripes {
             return;
@@ -195,6 +219,9 @@ impl Coordinator {
         }
         (fetcher.sent_stripes, fetcher.sent_importers) = (stripes, importers);
         peers.extend(neighbours.into_iter().flatten());
-        context.send(device, SwarmMessage::Assignment(self.swarm_id, Assignment { stripes, peers, fetcher_count }));
+        let crowd_size =
+            self.remote_tables.values().map(|table| table.fetcher_count).fold(fetcher_count, u32::saturating_add);
+        let assignment = Assignment { stripes, peers, fetcher_count, crowd_size };
+        context.send(device, SwarmMessage::Assignment(self.swarm_id, assignment));
     }
 }

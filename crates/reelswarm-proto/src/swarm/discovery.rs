@@ -11,7 +11,8 @@ use reelswarm_crypto::DeviceId;
 
 use super::Context;
 use super::exchange::Exchange;
-use super::message::{Assignment, SLOW_UPLINK_SPEED, SwarmId, SwarmMessage};
+use super::message::{Assignment, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage};
+use super::meter::RateMeter;
 use super::peer::Peer;
 use super::piece_set::Stripes;
 use super::rendezvous::Rendezvous;
@@ -24,8 +25,15 @@ const MAX_ASSIGNED_PEER_COUNT: usize = 96;
 pub const IMPORTER_ANNOUNCE_INTERVAL: Duration = Duration::from_secs(1);
 /// The other fetchers of a site announce this many times a second in all.
 const SITE_ANNOUNCES_PER_SECOND: u32 = 8;
-/// Speeds are reported after this time, so that a coordinator never judges a fetcher by its first pieces.
-const SPEED_MEASUREMENT_TIME: Duration = Duration::from_secs(3);
+/// A fetcher keeps up with its site above this fraction of the leading neighbour's rate.
+const MIN_RELATIVE_RATE: f64 = 0.7;
+/// Added to both rates, in pieces per second, so that a fetcher is not judged by a few pieces.
+const RATE_TOLERANCE: f64 = 10.0;
+/// A device asks for this many neighbours for each copy of the file that it uploads, up to the maximum.
+const NEIGHBOURS_PER_COPY: f64 = 8.0;
+const MAX_NEIGHBOUR_COUNT: f64 = 64.0;
+/// The weight of one tick in `relative_rate`.
+const RELATIVE_RATE_GAIN: f64 = 0.04;
 /// How long a fetcher waits for its first assignment. A file with few holders waits longer, since
 /// a crowd that dialed them would take their uplinks from the first pieces.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_millis(90);
@@ -46,16 +54,17 @@ pub fn get_announce_interval(fetcher_count: u32) -> Duration {
 
 pub struct Discovery {
     pub rendezvous: Rendezvous,
-    start_time: Duration,
     /// Whether the file had few holders at the start, as a new one does.
     is_scarce: bool,
     assigned_stripes: Option<Stripes>,
     assignment_deadline: Duration,
     fetcher_count: u32,
     last_announce_time: Option<Duration>,
-    /// In kB/s.
-    peak_speed: u32,
-    announced_speed: u32,
+    announced_weight: u8,
+    /// This device's download rate over that of its leading neighbour.
+    relative_rate: f64,
+    /// The number of pieces of this device and of the neighbour that has most, each with its rate of change.
+    progress: [(u32, RateMeter); 2],
     /// This fetcher's position, from 0 to 1, in the order in which a stalled site starts to import.
     stall_rank: f64,
     last_stall_time: Duration,
@@ -70,17 +79,24 @@ pub struct Discovery {
 impl Discovery {
     pub fn new(exchange: &Exchange, context: &mut Context<'_>) -> Self {
         let is_scarce = context.directory.list_holders(exchange.file_id).len() <= MAX_SCARCE_HOLDER_COUNT;
+        // A file that would arrive within the timeout is not worth waiting for a coordinator.
+        let waiting_bytes =
+            context.downlink.rate().get_peak_rate(context.now) * SCARCE_FILE_ASSIGNMENT_TIMEOUT.as_secs_f64();
+        let assignment_timeout = match is_scarce {
+            _ if (exchange.layout.size_bytes() as f64) < waiting_bytes => Duration::ZERO,
+            true => SCARCE_FILE_ASSIGNMENT_TIMEOUT,
+            false => ASSIGNMENT_TIMEOUT,
+        };
         Self {
             rendezvous: create_rendezvous(exchange, context),
-            start_time: context.now,
             is_scarce,
             assigned_stripes: None,
-            assignment_deadline: context.now
-                + if is_scarce { SCARCE_FILE_ASSIGNMENT_TIMEOUT } else { ASSIGNMENT_TIMEOUT },
+            assignment_deadline: context.now + assignment_timeout,
             fetcher_count: 1,
             last_announce_time: None,
-            peak_speed: 0,
-            announced_speed: 0,
+            announced_weight: MAX_IMPORT_WEIGHT,
+            relative_rate: 1.0,
+            progress: Default::default(),
             stall_rank: context.rng.random(),
             last_stall_time: context.now,
             stall_duration: 2 * STALL_TIMEOUT,
@@ -102,7 +118,8 @@ impl Discovery {
         }
         self.assigned_stripes = Some(assignment.stripes);
         self.fetcher_count = assignment.fetcher_count.min(super::coordinator::MAX_FETCHER_COUNT as u32);
-        exchange.download.import_stripes = assignment.stripes;
+        exchange.import_stripes = assignment.stripes;
+        exchange.demand.crowd_exponent = exchange.demand.crowd_exponent.max(assignment.crowd_size.max(1).ilog2() as u8);
         for peer in assignment.peers.into_iter().take(MAX_ASSIGNED_PEER_COUNT) {
             exchange.open_peer(peer, false, context);
         }
@@ -113,27 +130,29 @@ impl Discovery {
         let now = context.now;
         let neighbour_count = exchange.peers.iter().filter(|peer| peer.is_mesh()).count();
         let stall_timeout = STALL_TIMEOUT + get_announce_interval(self.fetcher_count).mul_f64(self.stall_rank);
-        if now > exchange.download.last_progress_time.max(self.last_stall_time) + stall_timeout {
+        if now > exchange.last_progress_time.max(self.last_stall_time) + stall_timeout {
             self.last_stall_time = now;
-            exchange.download.is_mesh_stalled = true;
-            exchange.request_offers(|_| true);
+            exchange.is_mesh_stalled = true;
+            exchange.peers.iter_mut().for_each(Peer::request_offers);
         }
         // A fetcher that imports everything gets ahead of its neighbours, and would never see them recover.
-        if exchange.download.is_mesh_stalled && now > self.last_stall_time + self.stall_duration {
-            exchange.download.is_mesh_stalled = false;
+        if exchange.is_mesh_stalled && now > self.last_stall_time + self.stall_duration {
+            exchange.is_mesh_stalled = false;
             self.stall_duration = self.stall_duration.saturating_mul(2);
         }
-        exchange.download.import_stripes = match self.assigned_stripes {
+        exchange.import_stripes = match self.assigned_stripes {
             None if now < self.assignment_deadline => Stripes::NONE,
             Some(stripes)
-                if exchange.peers.iter().any(|peer| peer.is_mesh() && !peer.has_slow_uplink)
-                    && !exchange.download.is_mesh_stalled =>
+                if exchange.peers.iter().any(|peer| peer.is_mesh() && !peer.interest.has_slow_uplink)
+                    && !is_partial(exchange)
+                    && !exchange.picker.has_overdue_piece(now)
+                    && !exchange.is_mesh_stalled =>
             {
                 stripes
             }
             _ => Stripes::ALL,
         };
-        if exchange.download.import_stripes != Stripes::NONE && now >= self.next_holder_dial_time {
+        if exchange.import_stripes != Stripes::NONE && now >= self.next_holder_dial_time {
             self.dial_holders(exchange, context);
         }
         self.announce(exchange, neighbour_count, context);
@@ -154,39 +173,49 @@ impl Discovery {
 
     fn announce(&mut self, exchange: &mut Exchange, neighbour_count: usize, context: &mut Context<'_>) {
         let now = context.now;
-        // The geometric mean is low if either direction is slow, and an importer needs both.
-        let download_rate = exchange.download.window.get_rate(now);
-        let upload_rate = exchange.upload.window.get_rate(now).max(download_rate / 100.0);
-        let speed = (download_rate * upload_rate).sqrt() * exchange.layout.piece_bytes() as f64 / 1000.0;
-        self.peak_speed = self.peak_speed.max(speed as u32);
-        let speed = if exchange.upload.uplink.is_slow {
-            SLOW_UPLINK_SPEED
-        } else if now < self.start_time + SPEED_MEASUREMENT_TIME {
-            0
-        } else {
-            self.peak_speed.max(SLOW_UPLINK_SPEED + 1)
-        };
-
+        let import_weight = self.measure_import_weight(exchange, context);
+        // A device that uploads several times what it downloads needs as many times the neighbours.
+        let upload_ratio = context.uplink.rate().get_rate(now) / context.downlink.rate().get_peak_rate(now).max(1.0);
+        let target_count =
+            MIN_NEIGHBOUR_COUNT.max((NEIGHBOURS_PER_COPY * upload_ratio).min(MAX_NEIGHBOUR_COUNT) as usize);
         let missing_neighbour_count = match self.last_announce_time {
             None => INITIAL_NEIGHBOUR_COUNT,
-            Some(_) => {
-                MIN_NEIGHBOUR_COUNT.min(self.fetcher_count.saturating_sub(1) as usize).saturating_sub(neighbour_count)
-            }
+            Some(_) => target_count.min(self.fetcher_count.saturating_sub(1) as usize).saturating_sub(neighbour_count),
         };
         let is_urgent = self.assigned_stripes != Some(Stripes::NONE)
             || missing_neighbour_count > 0
-            || speed / 2 > self.announced_speed;
+            || import_weight.abs_diff(self.announced_weight) > MAX_IMPORT_WEIGHT / 2;
         let interval = if is_urgent { IMPORTER_ANNOUNCE_INTERVAL } else { get_announce_interval(self.fetcher_count) };
         let is_due = self.last_announce_time.is_none_or(|time| now >= time + interval);
         if is_due {
-            (self.last_announce_time, self.announced_speed) = (Some(now), speed);
+            (self.last_announce_time, self.announced_weight) = (Some(now), import_weight);
             // The site of a device that has just joined may have become known.
             self.rendezvous.update_candidates(create_rendezvous(exchange, context));
             exchange.peers.iter_mut().for_each(|peer| peer.is_same_site = context.directory.is_same_site(peer.id));
         }
         for coordinator in self.rendezvous.poll_recipients(is_due, now) {
             let neighbour_count = missing_neighbour_count as u8;
-            context.send(*coordinator, SwarmMessage::Announce { swarm_id: exchange.swarm_id, speed, neighbour_count });
+            context.send(
+                *coordinator,
+                SwarmMessage::Announce { swarm_id: exchange.swarm_id, import_weight, neighbour_count },
+            );
+        }
+    }
+
+    /// Returns how well this device keeps up with its site. A slow link, a slow disk and other transfers all lower it.
+    fn measure_import_weight(&mut self, exchange: &Exchange, context: &Context<'_>) -> u8 {
+        let (now, own_count) = (context.now, exchange.stored_pieces.len());
+        let neighbours = exchange.peers.iter().filter(|peer| peer.is_mesh());
+        let leading_count = neighbours.map(|peer| peer.pieces.len()).fold(own_count, u32::max);
+        for ((previous_count, rate), count) in self.progress.iter_mut().zip([own_count, leading_count]) {
+            rate.add_amount(count.saturating_sub(std::mem::replace(previous_count, count)).into(), now);
+        }
+        let [own_rate, leading_rate] = self.progress.map(|(_, rate)| rate.get_rate(now) + RATE_TOLERANCE);
+        self.relative_rate += RELATIVE_RATE_GAIN * ((own_rate / leading_rate).min(1.2) - self.relative_rate);
+        match self.relative_rate {
+            _ if exchange.has_slow_uplink || is_partial(exchange) => 0,
+            ratio if ratio < MIN_RELATIVE_RATE => (f64::from(MAX_IMPORT_WEIGHT) * ratio * ratio).max(5.0) as u8,
+            _ => MAX_IMPORT_WEIGHT,
         }
     }
 
@@ -197,7 +226,7 @@ impl Discovery {
             let is_holder = peer.is_holder(exchange.layout.piece_count());
             peer.is_open && is_holder && peer.late_claims.is_empty()
         };
-        let is_stalled = context.now > exchange.download.last_progress_time + STALL_TIMEOUT;
+        let is_stalled = context.now > exchange.last_progress_time + STALL_TIMEOUT;
         let holders = || exchange.peers.iter().filter(|_| !is_stalled).filter(is_working_holder);
         let (holder_count, has_local_holder) = (holders().count(), holders().any(|peer| peer.is_same_site));
         if holder_count >= TARGET_HOLDER_COUNT {
@@ -237,6 +266,11 @@ impl Discovery {
             self.next_holder_dial_time = context.now + HOLDER_RETRY_INTERVAL;
         }
     }
+}
+
+/// Returns whether the driver has requested only some of the pieces that it lacks. Its site cannot rely on it as an importer.
+fn is_partial(exchange: &Exchange) -> bool {
+    exchange.stored_pieces.len() + exchange.picker.missing_count() < exchange.layout.piece_count()
 }
 
 fn create_rendezvous(exchange: &Exchange, context: &Context<'_>) -> Rendezvous {

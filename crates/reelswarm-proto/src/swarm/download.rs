@@ -1,194 +1,132 @@
-//! The receiving half of an exchange: which piece to claim for each offer.
+//! The receiving half of an exchange: how each offer is answered, and when a claim is made again elsewhere.
 
-use std::time::Duration;
+use std::collections::VecDeque;
 
-use reelswarm_crypto::{DeviceId, PieceLayout};
+use reelswarm_crypto::DeviceId;
 
 use super::Context;
-use super::exchange::Exchange;
+use super::exchange::{Exchange, MAX_OFFER_COUNT};
 use super::message::{Answer, PieceHeader};
-use super::peer::{Peer, PieceInFlight, remove_piece};
-use super::piece_set::{PieceSet, Stripes};
-use super::window::{Load, MAX_WINDOW_PIECES, SmoothedDuration, Window};
+use super::peer::{Claim, Peer};
+use super::piece_picker::Candidates;
+use super::piece_set::Stripes;
+use super::window::Route;
 
-/// A claim is late after this many times the usual latency, and after at least `MIN_CLAIM_TIMEOUT`.
-const CLAIM_TIMEOUT_FACTOR: u32 = 4;
-const MIN_CLAIM_TIMEOUT: Duration = Duration::from_millis(250);
-const INITIAL_CLAIM_LATENCY: Duration = Duration::from_millis(400);
-
-const MIN_BUFFERED_COUNT: usize = 2;
 const MAX_CLAIM_IMBALANCE: usize = 2;
-
-pub struct Download {
-    pub window: Window,
-    /// The queueing delay that all peers' messages share.
-    pub downlink_delay: SmoothedDuration,
-    /// This file's share of the memory for pieces that are claimed or wait for the disk.
-    pub max_buffered_count: usize,
-    /// The stripes that this device accepts from outside its mesh.
-    pub import_stripes: Stripes,
-    /// Imports pieces even if a mesh neighbour claims to have them.
-    pub is_mesh_stalled: bool,
-    pub last_progress_time: Duration,
-    /// Pieces that are stored, being stored, or claimed and not late.
-    pub covered_pieces: PieceSet,
-    /// Pieces that have arrived and that the driver is verifying and writing.
-    storing_pieces: PieceSet,
-    /// Pieces that came from outside the mesh.
-    pub imported_pieces: PieceSet,
-    /// Pieces that their sender suggested, so that no other fetcher has them, and those of them from a source in this site.
-    pub first_copies: PieceSet,
-    pub local_first_copies: PieceSet,
-    /// From other peers, and from mesh neighbours.
-    claim_latencies: [SmoothedDuration; 2],
-}
-
-impl Download {
-    pub fn new(layout: PieceLayout, now: Duration) -> Self {
-        Self {
-            window: Window::new(layout.piece_bytes()),
-            downlink_delay: SmoothedDuration::default(),
-            max_buffered_count: MIN_BUFFERED_COUNT,
-            import_stripes: Stripes::NONE,
-            is_mesh_stalled: false,
-            last_progress_time: now,
-            covered_pieces: PieceSet::new(layout.piece_count()),
-            storing_pieces: PieceSet::new(layout.piece_count()),
-            imported_pieces: PieceSet::new(layout.piece_count()),
-            first_copies: PieceSet::new(layout.piece_count()),
-            local_first_copies: PieceSet::new(layout.piece_count()),
-            claim_latencies: [SmoothedDuration(INITIAL_CLAIM_LATENCY); 2],
-        }
-    }
-
-    pub fn share_memory(&mut self, download_count: usize) {
-        self.max_buffered_count = (self.window.max_size / download_count.max(1)).max(MIN_BUFFERED_COUNT);
-    }
-
-    pub fn record_stored_piece(&mut self, index: u32, now: Duration) {
-        self.covered_pieces.insert(index);
-        self.storing_pieces.remove(index);
-        self.last_progress_time = now;
-    }
-}
+/// Once every piece is claimed, the downlink has room for duplicates, and claims time out after this part of the time.
+const FINAL_TIMEOUT_FRACTION: f64 = 0.4;
 
 impl Exchange {
     /// Returns whether the piece is needed. If so, the driver verifies it and reports the result.
-    pub fn handle_piece(&mut self, peer_id: DeviceId, header: &PieceHeader, now: Duration) -> bool {
-        let (index, mut is_claimed) = (header.index, false);
-        if let Some(peer_index) = self.find_peer(peer_id).filter(|peer_index| self.peers[*peer_index].is_open) {
-            self.record_peer_pieces(peer_index, &header.new_pieces, now);
-            let peer = &mut self.peers[peer_index];
-            self.download.downlink_delay.add_floor_sample(peer.inbound_delay.add_sample(header.send_time, now));
-            let claim = remove_piece(&mut peer.claims, index);
-            is_claimed = claim.is_some();
-            if let Some(claim) = claim.or_else(|| remove_piece(&mut peer.late_claims, index)) {
-                self.download.window.record_latency(peer.is_same_site, now - claim.time);
-                // One very late piece must not disable hedging.
-                let latency = (now - claim.time).min(self.download.get_claim_timeout(peer.is_mesh()));
-                self.download.claim_latencies[usize::from(peer.is_mesh())].add_sample(latency);
-                peer.claim_latency.add_sample(now - claim.time);
-                self.download.window.claim_delay = self.upload.uplink.delay.0;
-                peer.late_latency = (!is_claimed).then(|| now - claim.time);
-                self.download.window.record_piece(peer.is_mesh(), peer.is_same_site, now);
-                self.download.is_mesh_stalled &= !peer.is_mesh();
-                if !peer.is_mesh() {
-                    self.download.imported_pieces.insert(index);
-                }
+    pub fn handle_piece(&mut self, peer_id: DeviceId, header: &PieceHeader, context: &mut Context<'_>) -> bool {
+        let peer_index = self.find_peer(peer_id).filter(|peer_index| self.peers[*peer_index].is_open);
+        let is_claimed = peer_index.is_some_and(|peer_index| self.apply_piece_header(peer_index, header, context));
+        self.is_fetching()
+            && !self.is_banned(peer_id)
+            && (is_claimed || self.picker.storing_count() < self.max_buffered_count)
+            && self.picker.record_arrival(header.index)
+    }
 
-                if header.is_offer && peer.received_offers.len() < MAX_WINDOW_PIECES {
-                    peer.received_offers.push_back(None);
-                }
-            }
+    /// Returns whether the piece was claimed and is not late.
+    fn apply_piece_header(&mut self, peer_index: usize, header: &PieceHeader, context: &mut Context<'_>) -> bool {
+        let now = context.now;
+        self.record_peer_pieces(peer_index, &header.new_pieces, now);
+        let peer = &mut self.peers[peer_index];
+        let timely_claim = remove_claim(&mut peer.claims, header.index);
+        let is_timely = timely_claim.is_some();
+        let Some(claim) = timely_claim.or_else(|| remove_claim(&mut peer.late_claims, header.index)) else {
+            return false;
+        };
+        if header.is_offer && peer.received_offers.len() < MAX_OFFER_COUNT {
+            peer.received_offers.push_back(None);
         }
-        let is_needed = self.is_fetching()
-            && !self.ban_end_times.contains_key(&peer_id)
-            && index < self.layout.piece_count()
-            && !self.stored_pieces.contains(index)
-            && (is_claimed || (self.download.storing_pieces.len() as usize) < self.download.max_buffered_count)
-            && self.download.storing_pieces.insert(index);
-        if is_needed {
-            self.download.covered_pieces.insert(index);
-        }
-        is_needed
+        self.is_mesh_stalled &= !peer.is_mesh();
+
+        let (link, route) = (context.links.get_link(peer.id), peer.get_route(self.is_source));
+        let (delay, latency_seconds) = (link.record_arrival(header.send_time, now), (now - claim.time).as_secs_f64());
+        peer.piece_delay = Some(delay);
+        link.record_round_trip(latency_seconds, peer.is_same_site);
+        context.downlink.record_piece(self.swarm_id, route, now);
+        context.downlink.record_delay(self.swarm_id, route, delay.as_secs_f64());
+        context.downlink.record_latency(self.swarm_id, route, latency_seconds, link.round_trip_seconds(), now);
+        is_timely
     }
 
     pub fn handle_invalid_piece(&mut self, peer_id: DeviceId, index: u32, context: &mut Context<'_>) {
-        self.download.storing_pieces.remove(index);
+        self.picker.record_invalid_piece(index);
         self.ban_peer(peer_id, context);
-        self.release_claims([index].into_iter());
+        self.release_claim(index);
     }
 
-    pub fn update_accepted_stripes(&mut self) {
-        let is_fetching = self.is_fetching();
-        for peer in &mut self.peers {
-            let stripes = match (is_fetching, peer.is_mesh()) {
-                (false, _) => Stripes::NONE,
-                (true, true) => Stripes::ALL,
-                (true, false) => self.download.import_stripes,
-            };
-            if std::mem::replace(&mut peer.accepted_stripes, stripes) != stripes {
-                peer.pending_update.interest = Some(stripes);
+    /// Leaves an offer unanswered while the disk is behind, its sender has late claims, or the import window is full.
+    /// Imports come first, since the whole site waits for them.
+    pub fn answer_offers(&mut self, context: &mut Context<'_>) {
+        let mut claim_counts = self.count_by_route(|peer| peer.claims.len().saturating_sub(peer.is_source.into()));
+        if self.peers.iter().any(|peer| !peer.received_offers.is_empty()) {
+            let is_paused = context.downlink.is_paused(self.swarm_id, context.now);
+            let [import_size, mesh_size] = [Route::Import, Route::Mesh]
+                .map(|route| context.downlink.compute_window_size(self.swarm_id, route, context.now));
+            // Claims wait behind this device's uploads, so a smaller window would download less than it uploads.
+            let mesh_size = mesh_size.max(self.compute_upload_window_size(Route::Mesh, context));
+            while claim_counts.iter().sum::<usize>() + self.picker.storing_count() < self.max_buffered_count
+                && let Some(peer_index) =
+                    self.select_sender(is_paused || claim_counts[Route::Import as usize] < import_size)
+            {
+                let peer = &self.peers[peer_index];
+                let route = peer.get_route(self.is_source);
+                let is_busy =
+                    is_paused || (claim_counts[Route::Mesh as usize] >= mesh_size && self.has_fair_share(peer));
+                let answer = self.answer_offer(peer_index, is_busy, context);
+                claim_counts[route as usize] += usize::from(matches!(answer, Answer::Claim(_)));
+                self.peers[peer_index].pending_update.answers.push(answer);
             }
         }
+        context.downlink.set_load(self.swarm_id, claim_counts);
     }
 
-    /// Leaves an offer unanswered while the disk is behind or its sender has late claims. With a full
-    /// window, only a mesh neighbour is declined, since only it has other receivers for its uplink.
-    pub fn answer_offers(&mut self, context: &mut Context<'_>) {
-        let mut peer_indexes: Vec<usize> =
-            (0..self.peers.len()).filter(|index| !self.peers[*index].received_offers.is_empty()).collect();
-        if peer_indexes.is_empty() {
-            return;
-        }
-        peer_indexes.sort_by_key(|index| self.peers[*index].claim_latency.0);
-        let mut load = Load::default();
-        // The first claim from each source is outside the window.
-        self.peers
-            .iter()
-            .for_each(|peer| load.add(peer.is_mesh(), peer.claims.len().saturating_sub(peer.is_source.into())));
-        let window_size = self.download.window.get_size(1.0, context.now);
-        // Claims wait behind this device's uploads, so a smaller window than theirs would download less than it uploads.
-        let mesh_window_size =
-            window_size.get_count(true).max(self.upload.window.get_size(1.0, context.now).get_count(true));
-        let max_claim_count =
-            self.download.max_buffered_count.saturating_sub(self.download.storing_pieces.len() as usize);
-        let missing_count = self.layout.piece_count() - self.stored_pieces.len();
-        // A slow peer may be the only one that has a piece, so it is excluded only while others deliver.
-        let is_active = self.peers.iter().any(|peer| !peer.claims.is_empty());
-        let remaining_seconds = if is_active {
-            f64::from(missing_count) / self.download.window.get_rate(context.now)
-        } else {
-            f64::INFINITY
+    /// Returns the peer whose offer is answered next. The first claim from each source is outside the window, so that
+    /// one seeder cannot take the window from the others.
+    fn select_sender(&self, can_import: bool) -> Option<usize> {
+        let can_answer = |peer: &Peer| {
+            !peer.received_offers.is_empty()
+                && peer.late_claims.is_empty()
+                && (can_import || peer.is_mesh() || (peer.is_source && peer.claims.is_empty()))
         };
-        for peer_index in peer_indexes {
-            while load.total() < max_claim_count
-                && self.peers[peer_index].can_take_claim(remaining_seconds)
-                && (self.peers[peer_index].is_mesh()
-                    || self.peers[peer_index].is_idle_source()
-                    || load.get_count(false) < window_size.get_count(false))
-                && let Some(suggested_index) = self.peers[peer_index].received_offers.pop_front()
-            {
-                let selected_index = self.select_piece(&self.peers[peer_index], suggested_index, context);
-                let is_busy = load.get_count(true) >= mesh_window_size && self.has_fair_share(&self.peers[peer_index]);
-                let peer = &mut self.peers[peer_index];
-                let answer = match selected_index {
-                    None => Answer::NothingNeeded,
-                    Some(_) if is_busy => Answer::Busy,
-                    Some(index) => {
-                        load.add(peer.is_mesh(), 1);
-                        if suggested_index == Some(index) {
-                            self.download.first_copies.insert(index);
-                            if peer.is_same_site {
-                                self.download.local_first_copies.insert(index);
-                            }
-                        }
-                        self.download.covered_pieces.insert(index);
-                        peer.claims.push_back(PieceInFlight { index, time: context.now });
-                        Answer::Claim(index)
-                    }
-                };
-                peer.pending_update.answers.push(answer);
+        let senders = self.peers.iter().enumerate().filter(|(_, peer)| can_answer(peer));
+        senders
+            .min_by_key(|(_, peer)| (peer.is_mesh(), peer.claims.len(), peer.last_message_time))
+            .map(|(peer_index, _)| peer_index)
+    }
+
+    fn answer_offer(&mut self, peer_index: usize, is_busy: bool, context: &mut Context<'_>) -> Answer {
+        let suggested_index = self.peers[peer_index].received_offers.pop_front().flatten();
+        let (sender, now) = (&self.peers[peer_index], context.now);
+        // A piece that has entered the site is not imported again.
+        let is_closer = |peer: &&Peer| !sender.is_same_site && !self.is_mesh_stalled && peer.is_reliable_neighbour(now);
+        // Rarity counts only among the peers that could get the piece from this device next.
+        let is_competitor = |peer: &&Peer| {
+            peer.is_mesh() == sender.is_mesh()
+                && peer.interest.stripes != Stripes::NONE
+                && !peer.interest.has_slow_uplink
+        };
+        let candidates = Candidates {
+            sender_pieces: &sender.pieces,
+            stripes: sender.sent_interest.stripes,
+            suggested_index,
+            excluded_sets: self.peers.iter().filter(is_closer).map(|peer| &peer.pieces).collect(),
+            rarity_sets: self.peers.iter().filter(is_competitor).map(|peer| &peer.pieces).collect(),
+        };
+        match self.picker.select_piece(&candidates, context.rng) {
+            None => Answer::NothingNeeded,
+            Some(_) if is_busy => Answer::Busy,
+            Some(index) => {
+                if suggested_index == Some(index) {
+                    self.router.record_first_copy(index);
+                }
+
+                self.picker.record_claim(index);
+                self.peers[peer_index].claims.push_back(Claim { index, time: now });
+                Answer::Claim(index)
             }
         }
     }
@@ -196,50 +134,35 @@ impl Exchange {
     /// Returns whether `peer` is a mesh neighbour with about as many claims as any other. One with far fewer
     /// is not declined, or the first neighbours would keep the whole window and leave its uplink idle.
     fn has_fair_share(&self, peer: &Peer) -> bool {
-        peer.is_mesh()
-            && self
-                .peers
-                .iter()
-                .all(|other| !other.is_mesh() || other.claims.len() <= peer.claims.len() + MAX_CLAIM_IMBALANCE)
+        let max_claim_count = peer.claims.len() + MAX_CLAIM_IMBALANCE;
+        peer.is_mesh() && self.peers.iter().all(|other| !other.is_mesh() || other.claims.len() <= max_claim_count)
     }
 
-    pub fn expire_claims(&mut self, now: Duration) {
+    pub fn expire_claims(&mut self, context: &mut Context<'_>) {
+        let fraction = if self.picker.is_fully_claimed() { FINAL_TIMEOUT_FRACTION } else { 1.0 };
         let mut late_indexes = Vec::new();
-        for peer in &mut self.peers {
-            let timeout = self.download.get_claim_timeout(peer.is_mesh());
-            while let Some(claim) = peer.claims.pop_front_if(|claim| now > claim.time + timeout) {
+        for peer in self.peers.iter_mut().filter(|peer| !peer.claims.is_empty()) {
+            let window = context.downlink.get_window(peer.get_route(self.is_source));
+            let timeout =
+                window.compute_timeout(context.links.get_link(peer.id).round_trip_seconds()).mul_f64(fraction);
+            while let Some(claim) = peer.claims.pop_front_if(|claim| context.now > claim.time + timeout) {
                 late_indexes.push(claim.index);
                 peer.late_claims.push_back(claim);
             }
         }
-        self.release_claims(late_indexes.into_iter());
+        late_indexes.into_iter().for_each(|index| self.release_claim(index));
     }
 
-    /// Makes the pieces claimable again, and asks the peers that have them for new offers.
-    pub fn release_claims(&mut self, indexes: impl Iterator<Item = u32>) {
-        for index in indexes {
-            if self.stored_pieces.contains(index) || self.download.storing_pieces.contains(index) {
-                continue;
-            }
-            self.download.covered_pieces.remove(index);
-            for peer in &mut self.peers {
-                if peer.pieces.contains(index) && peer.accepted_stripes.contains_piece(index) {
-                    peer.pending_update.interest = Some(peer.accepted_stripes);
-                }
-            }
-        }
-    }
-
-    /// Revokes every earlier decline to the selected peers.
-    pub fn request_offers(&mut self, is_selected: impl Fn(&Peer) -> bool) {
-        for peer in self.peers.iter_mut().filter(|peer| peer.is_open && is_selected(peer)) {
-            peer.pending_update.interest = Some(peer.accepted_stripes);
+    /// Makes the piece claimable again, and asks the peers that have it for new offers.
+    pub fn release_claim(&mut self, index: u32) {
+        if self.picker.release_claim(index) {
+            let can_send =
+                |peer: &&mut Peer| peer.pieces.contains(index) && peer.sent_interest.stripes.contains_piece(index);
+            self.peers.iter_mut().filter(can_send).for_each(Peer::request_offers);
         }
     }
 }
 
-impl Download {
-    fn get_claim_timeout(&self, is_mesh: bool) -> Duration {
-        (self.claim_latencies[usize::from(is_mesh)].0 * CLAIM_TIMEOUT_FACTOR).max(MIN_CLAIM_TIMEOUT)
-    }
+fn remove_claim(claims: &mut VecDeque<Claim>, index: u32) -> Option<Claim> {
+    claims.remove(claims.iter().position(|claim| claim.index == index)?)
 }

@@ -8,16 +8,28 @@ use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 
-use super::download::Download;
-use super::export::Export;
-use super::message::{SwarmId, SwarmMessage, Update};
+use super::Context;
+use super::message::{Interest, SwarmId, SwarmMessage, Update};
+use super::meter::MovingAverage;
 use super::peer::Peer;
-use super::piece_set::{PieceRuns, PieceSet};
-use super::relay::Relay;
-use super::upload::Upload;
-use super::window::MAX_WINDOW_PIECES;
-use super::{Context, TrafficClass};
+use super::piece_picker::PiecePicker;
+use super::piece_set::{PieceRuns, PieceSet, Stripes};
+use super::stripe_router::StripeRouter;
+use super::traffic_class::Demand;
+use super::window::Route;
 
+/// The limit on the unanswered offers of one peer.
+pub const MAX_OFFER_COUNT: usize = 1024;
+/// Limits the claimed and unwritten pieces of all downloads. It fills 5 Gbit/s at a round-trip time of 100 ms.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+const MIN_BUFFERED_COUNT: usize = 2;
+/// An unanswered suggestion goes to another peer after this time. On a congested link, less causes duplicates.
+const SUGGESTION_SECONDS: f64 = 8.0;
+/// An uplink is slow below this fraction of the download rate.
+const SLOW_UPLINK_RATIO: f64 = 0.45;
+/// The thresholds of `slow_fraction`. An uplink becomes slow within a second, and recovers within three.
+const SLOW_START_FRACTION: f64 = 0.6;
+const SLOW_END_FRACTION: f64 = 0.02;
 /// Above the 8 importers of each of 12 sites. At the limit, a new peer replaces the least active one.
 const MAX_PEER_COUNT: usize = 128;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,16 +52,28 @@ pub struct Exchange {
     pub layout: PieceLayout,
     /// Whether this device seals or seeds the file, as opposed to fetching it.
     pub is_source: bool,
-    pub traffic_class: TrafficClass,
     pub stored_pieces: PieceSet,
     /// `stored_pieces` in the order in which they were stored.
     pub stored_order: Vec<u32>,
+    pub last_progress_time: Duration,
     pub peers: Vec<Peer>,
-    pub upload: Upload,
-    pub relay: Relay,
-    pub export: Export,
-    pub download: Download,
-    pub ban_end_times: BTreeMap<DeviceId, Duration>,
+    pub picker: PiecePicker,
+    pub router: StripeRouter,
+    /// Of this device's own download.
+    pub demand: Demand,
+    /// The stripes that this device accepts from outside its mesh.
+    pub import_stripes: Stripes,
+    /// Imports pieces even if a mesh neighbour claims to have them.
+    pub is_mesh_stalled: bool,
+    /// The uploads of such a fetcher add little to its site, and their queue delays the claims that drive its download.
+    pub has_slow_uplink: bool,
+    /// This file's share of `MAX_BUFFERED_BYTES`, in pieces.
+    pub max_buffered_count: usize,
+    /// The fraction of recent ticks at which the uplink was saturated at a low rate.
+    slow_fraction: MovingAverage,
+    /// How many more pieces the leading peer has.
+    lag_count: u32,
+    ban_end_times: BTreeMap<DeviceId, Duration>,
 }
 
 impl Exchange {
@@ -59,20 +83,36 @@ impl Exchange {
             swarm_id: file_id.into(),
             layout,
             is_source,
-            traffic_class: TrafficClass::default(),
             stored_pieces: PieceSet::new(layout.piece_count()),
             stored_order: Vec::new(),
+
+            last_progress_time: now,
             peers: Vec::new(),
-            upload: Upload::new(layout),
-            relay: Relay::new(layout),
-            export: Export::new(layout),
-            download: Download::new(layout, now),
+            picker: PiecePicker::new(layout.piece_count()),
+            router: StripeRouter::new(layout.piece_count(), is_source),
+            demand: Demand::default(),
+            import_stripes: Stripes::NONE,
+            is_mesh_stalled: false,
+            has_slow_uplink: false,
+            max_buffered_count: MIN_BUFFERED_COUNT,
+            slow_fraction: MovingAverage::default(),
+            lag_count: 0,
             ban_end_times: BTreeMap::new(),
         }
     }
 
     pub fn is_fetching(&self) -> bool {
-        !self.is_source && self.stored_pieces.len() < self.layout.piece_count()
+        !self.is_source && self.picker.missing_count() > 0
+    }
+
+    pub fn is_banned(&self, peer_id: DeviceId) -> bool {
+        self.ban_end_times.contains_key(&peer_id)
+    }
+
+    pub fn count_by_route(&self, count_pieces: impl Fn(&Peer) -> usize) -> [usize; 2] {
+        let mut counts = [0; 2];
+        self.peers.iter().for_each(|peer| counts[peer.get_route(self.is_source) as usize] += count_pieces(peer));
+        counts
     }
 
     pub fn find_peer(&self, peer_id: DeviceId) -> Option<usize> {
@@ -80,10 +120,20 @@ impl Exchange {
     }
 
     pub fn add_stored_piece(&mut self, index: u32, now: Duration) {
-        if self.stored_pieces.insert(index) {
-            self.stored_order.push(index);
-            self.download.record_stored_piece(index, now);
-            self.add_offerable_piece(index, now);
+        if !self.stored_pieces.insert(index) {
+            return;
+        }
+        self.stored_order.push(index);
+        self.last_progress_time = now;
+        self.picker.record_stored_piece(index);
+        self.router.record_stored_piece(index, now);
+        let is_first_copy = self.router.is_first_copy(index);
+        for peer in self.peers.iter_mut().filter(|peer| is_first_copy || peer.is_mesh() || peer.needs_relay) {
+            peer.add_useful_piece(index);
+            // Nobody else can have offered such a piece to the peer.
+            if is_first_copy && peer.useful_pieces.contains(index) {
+                peer.next_offer_time = Duration::ZERO;
+            }
         }
     }
 
@@ -108,7 +158,7 @@ impl Exchange {
         // When both sides open at once, each request serves as the reply to the other.
         let opening_index = self.find_peer(peer_id).filter(|index| !self.peers[*index].is_open);
         if opening_index.is_none() {
-            self.remove_peer(peer_id);
+            self.remove_peer(peer_id, context);
             if is_reply || self.ban_end_times.contains_key(&peer_id) {
                 return context.send(peer_id, SwarmMessage::Close(self.swarm_id));
             }
@@ -139,31 +189,36 @@ impl Exchange {
     ) -> Result<(), ProtocolViolation> {
         self.record_peer_pieces(peer_index, &update.new_pieces, context.now);
         let peer = &mut self.peers[peer_index];
-        if peer.received_offers.len() + update.offers.len() > MAX_WINDOW_PIECES {
+        if peer.received_offers.len() + update.offers.len() > MAX_OFFER_COUNT {
             return Err(ProtocolViolation);
         }
-        self.download.downlink_delay.add_floor_sample(peer.inbound_delay.add_sample(update.send_time, context.now));
-        if !update.answers.is_empty() {
-            self.upload
-                .uplink
-                .delay
-                .add_sample(Duration::from_millis(update.queueing_ms.into()).min(MAX_REPORTED_DELAY));
+        peer.relay_cost = update.relay_cost;
+        let link = context.links.get_link(peer.id);
+        let message_delay = *peer.message_delay.insert(link.record_arrival(update.send_time, context.now));
+        context.downlink.record_message_delay(message_delay.min(MAX_REPORTED_DELAY).as_secs_f64());
+        let convert_delay =
+            |delay_ms: u16| Duration::from_millis(delay_ms.into()).min(MAX_REPORTED_DELAY).as_secs_f64();
+        if let Some(delay_seconds) = update.message_queueing_ms.map(convert_delay) {
+            context.uplink.record_message_delay(delay_seconds);
+        }
+        if let Some(delay_seconds) = update.queueing_ms.map(convert_delay) {
+            link.record_outbound_delay(delay_seconds);
+            context.uplink.record_delay(self.swarm_id, peer.get_route(self.is_source), delay_seconds);
         }
         // An offer can overtake the piece header that announces the piece it suggests.
         for index in update.offers.iter().flatten().filter(|index| **index < self.layout.piece_count()) {
             peer.pieces.insert(*index);
         }
         peer.received_offers.extend(update.offers);
-        // Imports that were declined because this neighbour has the pieces are needed now.
-        if !std::mem::replace(&mut peer.has_slow_uplink, update.has_slow_uplink)
-            && update.has_slow_uplink
-            && peer.is_mesh()
-        {
-            self.request_offers(|peer| !peer.is_mesh());
-        }
         update.answers.into_iter().try_for_each(|answer| self.handle_answer(peer_index, answer, context))?;
         if let Some(interest) = update.interest {
-            self.set_peer_interest(peer_index, interest);
+            let previous_interest = std::mem::replace(&mut self.peers[peer_index].interest, interest);
+            self.recompute_useful_pieces(peer_index);
+            // Imports that were declined because this neighbour has the pieces are needed now.
+            if interest.has_slow_uplink && !previous_interest.has_slow_uplink && self.peers[peer_index].is_mesh() {
+                self.peers.iter_mut().filter(|peer| !peer.is_mesh()).for_each(Peer::request_offers);
+            }
+            self.update_demands(context);
         }
         Ok(())
     }
@@ -171,47 +226,95 @@ impl Exchange {
     pub fn record_peer_pieces(&mut self, peer_index: usize, new_pieces: &PieceRuns, now: Duration) {
         let peer = &mut self.peers[peer_index];
         peer.last_message_time = now;
-        // The first announcement lists what the peer had before.
-        let is_progress = peer.is_mesh() && peer.pieces.len() > 0;
         for index in new_pieces.decode(self.layout.piece_count()) {
-            self.upload.uplink.neighbour_piece_count += u64::from(peer.pieces.insert(index) && is_progress);
+            peer.pieces.insert(index);
             peer.useful_pieces.remove(index);
-            if self.is_source || !peer.is_same_site {
-                self.relay.unsent_pieces.remove(index);
-            }
-            if !peer.is_same_site {
-                self.export.unexported_pieces.remove(index);
-            }
+            self.router.record_peer_piece(index, peer.is_same_site);
         }
     }
 
     /// Answers offers, makes offers and sends the resulting updates. Runs at the end of every event.
     pub fn advance(&mut self, context: &mut Context<'_>) {
-        self.update_accepted_stripes();
+        self.update_interests();
         self.answer_offers(context);
         self.make_offers(context);
         for peer_index in 0..self.peers.len() {
             let peer = &self.peers[peer_index];
             if peer.is_open && peer.pending_update != Update::default() {
-                context.send(peer.id, SwarmMessage::Update(self.swarm_id, self.take_update(peer_index, context.now)));
+                self.send_update(peer_index, context);
             }
         }
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context<'_>) {
+    /// `download_count` is the number of files that this device is fetching.
+    pub fn handle_tick(&mut self, download_count: usize, context: &mut Context<'_>) {
         let now = context.now;
+        self.max_buffered_count =
+            (MAX_BUFFERED_BYTES / self.layout.piece_bytes() / download_count.max(1)).max(MIN_BUFFERED_COUNT);
         self.ban_end_times.retain(|_, end_time| now < *end_time);
-        self.expire_claims(now);
+        self.detect_slow_uplink(context);
+        self.expire_claims(context);
+        self.update_demands(context);
+        self.update_routes(context);
+        self.close_idle_peers(context);
+    }
 
-        self.monitor_uplink(now);
-        self.release_withheld_pieces(now);
-        self.update_export(context);
-        self.probe_peers(now);
+    /// All uploads of a file have its highest demand, since every receiver passes its pieces on to the others.
+    pub fn update_demands(&self, context: &mut Context<'_>) {
+        let receivers = self.peers.iter().filter(|peer| peer.interest.stripes != Stripes::NONE);
+        context.uplink.set_demand(self.swarm_id, receivers.map(|peer| peer.interest.demand).max().unwrap_or_default());
+        context.downlink.set_demand(self.swarm_id, self.demand);
+    }
+
+    fn detect_slow_uplink(&mut self, context: &Context<'_>) {
+        let (now, uplink) = (context.now, &context.uplink);
+        let is_slow = uplink.rate().get_rate(now) < SLOW_UPLINK_RATIO * context.downlink.rate().get_peak_rate(now)
+            && uplink.is_saturated(self.swarm_id, self.compute_upload_window_size(Route::Mesh, context), now);
+        self.slow_fraction.add_sample(is_slow.into());
+        let threshold = if self.has_slow_uplink { SLOW_END_FRACTION } else { SLOW_START_FRACTION };
+        self.has_slow_uplink = self.slow_fraction.seconds() > threshold;
+    }
+
+    fn update_routes(&mut self, context: &mut Context<'_>) {
+        let window_size = self.compute_upload_window_size(Route::Import, context);
+        self.router.set_window_size(window_size);
+        while let Some(index) = self.router.pop_released_piece(context.now) {
+            self.peers.iter_mut().filter(|peer| !peer.is_mesh()).for_each(|peer| peer.add_useful_piece(index));
+        }
+        let fetchers = self.peers.iter().filter(|peer| peer.interest.stripes != Stripes::NONE);
+        let lag_count =
+            fetchers.map(|peer| peer.pieces.len().saturating_sub(self.stored_pieces.len())).max().unwrap_or(0);
+        self.lag_count = match (self.is_fetching(), self.has_slow_uplink) {
+            (false, _) => 0,
+            (true, true) => self.layout.piece_count(),
+            (true, false) => lag_count,
+        };
+        for peer_index in 0..self.peers.len() {
+            let peer = &mut self.peers[peer_index];
+            for offer in peer
+                .sent_offers
+                .iter_mut()
+                .take_while(|offer| context.now > offer.time + Duration::from_secs_f64(SUGGESTION_SECONDS))
+            {
+                self.router.restore_suggestion(offer.suggested_index.take(), &peer.pieces);
+            }
+            // A source rarely offers to an importer with a high cost, so no answer would correct it.
+            if peer.is_open
+                && peer.is_source
+                && peer.sent_relay_cost / 2 > self.router.compute_relay_cost(self.lag_count, peer) + window_size as u32
+            {
+                self.send_update(peer_index, context);
+            }
+        }
+    }
+
+    fn close_idle_peers(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
         let piece_count = self.layout.piece_count();
         let is_holder = !self.is_fetching();
         for peer in &mut self.peers {
             let is_peer_holder = peer.is_holder(piece_count);
-            let (own_stripes, peer_stripes) = (peer.accepted_stripes.0, peer.interest.0);
+            let (own_stripes, peer_stripes) = (peer.sent_interest.stripes.0, peer.interest.stripes.0);
             let needed_stripes =
                 if is_holder || is_peer_holder { own_stripes | peer_stripes } else { own_stripes & peer_stripes };
             if needed_stripes != 0 || !peer.is_open {
@@ -234,15 +337,16 @@ impl Exchange {
 
     pub fn close_peer(&mut self, peer_id: DeviceId, context: &mut Context<'_>) {
         // A peer that never answered is not told, since that would dial it again.
-        if self.remove_peer(peer_id).is_some_and(|peer| peer.is_open) {
+        if self.remove_peer(peer_id, context).is_some_and(|peer| peer.is_open) {
             context.send(peer_id, SwarmMessage::Close(self.swarm_id));
         }
     }
 
-    pub fn remove_peer(&mut self, peer_id: DeviceId) -> Option<Peer> {
+    pub fn remove_peer(&mut self, peer_id: DeviceId, context: &mut Context<'_>) -> Option<Peer> {
         let peer = self.peers.swap_remove(self.find_peer(peer_id)?);
-        peer.sent_offers.iter().for_each(|offer| self.relay.restore_suggestion(offer.suggested_index, &peer.pieces));
-        self.release_claims(peer.claims.iter().map(|claim| claim.index));
+        context.links.get_link(peer_id).return_credit(peer.count_upload_slots() as f64 * peer.piece_bytes);
+        peer.sent_offers.iter().for_each(|offer| self.router.restore_suggestion(offer.suggested_index, &peer.pieces));
+        peer.claims.iter().for_each(|claim| self.release_claim(claim.index));
         Some(peer)
     }
 
@@ -253,24 +357,46 @@ impl Exchange {
             self.close_peer(peer.id, context);
         }
         let is_same_site = context.directory.is_same_site(peer_id);
-        self.peers.push(Peer::new(peer_id, is_same_site, self.layout.piece_count(), context.now));
+        self.peers.push(Peer::new(peer_id, is_same_site, self.layout, context.now));
         self.peers.len() - 1
     }
 
     fn send_open(&mut self, peer_index: usize, is_reply: bool, context: &mut Context<'_>) {
-        self.update_accepted_stripes();
+        self.update_interests();
         let update = self.take_update(peer_index, context.now);
         let message = SwarmMessage::Open { file_id: self.file_id, is_reply, is_source: self.is_source, update };
         context.send(self.peers[peer_index].id, message);
     }
 
+    fn update_interests(&mut self) {
+        let is_fetching = self.is_fetching();
+        for peer in &mut self.peers {
+            let stripes = match (is_fetching, peer.is_mesh()) {
+                (false, _) => Stripes::NONE,
+                (true, true) => Stripes::ALL,
+                (true, false) => self.import_stripes,
+            };
+            let interest = Interest { stripes, demand: self.demand, has_slow_uplink: self.has_slow_uplink };
+            if std::mem::replace(&mut peer.sent_interest, interest) != interest {
+                peer.pending_update.interest = Some(interest);
+            }
+        }
+    }
+
+    fn send_update(&mut self, peer_index: usize, context: &mut Context<'_>) {
+        let update = self.take_update(peer_index, context.now);
+        context.send(self.peers[peer_index].id, SwarmMessage::Update(self.swarm_id, update));
+    }
+
     fn take_update(&mut self, peer_index: usize, now: Duration) -> Update {
-        let (peer, downlink_delay) = (&mut self.peers[peer_index], self.download.downlink_delay.0);
+        let peer = &mut self.peers[peer_index];
+        peer.sent_relay_cost = self.router.compute_relay_cost(self.lag_count, peer);
         Update {
             new_pieces: peer.take_announcement(&self.stored_order),
-            has_slow_uplink: self.upload.uplink.is_slow,
+            relay_cost: peer.sent_relay_cost,
             send_time: now.into(),
-            queueing_ms: peer.inbound_delay.queueing_ms.saturating_sub(downlink_delay.as_millis() as u16),
+            queueing_ms: peer.piece_delay.take().map(|delay| delay.as_millis() as u16),
+            message_queueing_ms: peer.message_delay.take().map(|delay| delay.as_millis() as u16),
             ..std::mem::take(&mut peer.pending_update)
         }
     }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::delay::Timestamp;
 use super::piece_set::{PieceRuns, STRIPE_COUNT, Stripes};
+use super::traffic_class::Demand;
 
 /// A hash of a file ID. It replaces the ID in the messages that accompany every piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,8 +18,8 @@ impl From<FileId> for SwarmId {
     }
 }
 
-/// The `speed` that a fetcher with a slow uplink announces. Every measured speed is higher.
-pub const SLOW_UPLINK_SPEED: u32 = 1;
+/// The `import_weight` of a fetcher that keeps up with its site.
+pub const MAX_IMPORT_WEIGHT: u8 = 100;
 
 /// Opening an exchange may open a stored copy, and encodes all its pieces.
 const OPEN_COST: usize = 200;
@@ -40,10 +41,10 @@ pub enum SwarmMessage {
     },
     Update(SwarmId, Update),
     Close(SwarmId),
-    /// From a fetcher to the coordinator of its site. `speed` is in kB/s, and 0 until it is measured.
+    /// From a fetcher to the coordinator of its site. It gets stripes in proportion to `import_weight`.
     Announce {
         swarm_id: SwarmId,
-        speed: u32,
+        import_weight: u8,
         neighbour_count: u8,
     },
     Assignment(SwarmId, Assignment),
@@ -53,12 +54,11 @@ pub enum SwarmMessage {
         swarm_id: SwarmId,
         is_reply: bool,
         table: ImporterTable,
+        fetcher_count: u32,
     },
     /// From any device to a coordinator, and the reply.
     CountFetchers(SwarmId),
     FetcherCount(SwarmId, u32),
-    /// From a source to the fetchers in its site, while it has pieces that no other site has.
-    Exporting(SwarmId),
 }
 
 impl SwarmMessage {
@@ -69,7 +69,7 @@ impl SwarmMessage {
             Self::Update(_, update) => update.compute_cost(),
             Self::Assignment(_, assignment) => COORDINATION_COST + OPEN_COST * assignment.peers.len(),
             Self::Announce { .. } | Self::Importers { .. } => COORDINATION_COST,
-            Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) | Self::Exporting(_) => 0,
+            Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) => 0,
         }
     }
 }
@@ -78,17 +78,28 @@ impl SwarmMessage {
 pub struct Update {
     /// The pieces that the sender has stored since its last message to this peer.
     pub new_pieces: PieceRuns,
-    /// The stripes that the sender accepts from this peer. Also revokes its earlier declines.
-    pub interest: Option<Stripes>,
+    /// Also revokes the sender's earlier declines.
+    pub interest: Option<Interest>,
     /// One element for each new offer, with the piece that a source suggests.
     pub offers: Vec<Option<u32>>,
     /// One element for each of the oldest unanswered offers.
     pub answers: Vec<Answer>,
-    /// Whether the sender uploads much more slowly than it downloads.
-    pub has_slow_uplink: bool,
+    /// How far behind the sender is, in pieces. A source prefers importers with a low cost. It is 0 inside a mesh.
+    pub relay_cost: u32,
     pub send_time: Timestamp,
-    /// How long the receiver's latest message or piece waited in queues on its way to the sender.
-    pub queueing_ms: u16,
+    /// How long the receiver's latest piece waited in queues on its way to the sender, unless that was reported before.
+    pub queueing_ms: Option<u16>,
+    /// The same for its latest message, which unlike a piece waits only in the queues of the links.
+    pub message_queueing_ms: Option<u16>,
+}
+
+/// What a device accepts from one peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Interest {
+    pub stripes: Stripes,
+    pub demand: Demand,
+    /// Whether the device uploads much more slowly than it downloads.
+    pub has_slow_uplink: bool,
 }
 
 impl Update {
@@ -102,7 +113,7 @@ pub enum Answer {
     Claim(u32),
     /// Every piece announced so far is stored, or claimed from another peer.
     NothingNeeded,
-    /// The download window is full.
+    /// The download window is full, or another file takes precedence.
     Busy,
 }
 
@@ -129,5 +140,7 @@ pub struct Assignment {
     pub stripes: Stripes,
     /// Importers of these stripes in other sites, and neighbours in its own, to exchange pieces with.
     pub peers: Vec<DeviceId>,
+    /// In this site, and in all sites.
     pub fetcher_count: u32,
+    pub crowd_size: u32,
 }

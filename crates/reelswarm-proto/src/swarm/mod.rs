@@ -10,15 +10,16 @@ mod delay;
 mod discovery;
 mod download;
 mod exchange;
-mod export;
+mod link_scheduler;
 mod message;
+mod meter;
 mod peer;
+mod peer_link;
+mod piece_picker;
 mod piece_set;
-mod relay;
 mod rendezvous;
-mod selection;
+mod stripe_router;
 mod traffic_class;
-mod uplink;
 mod upload;
 mod window;
 
@@ -31,13 +32,19 @@ use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 use self::coordinator::Coordinator;
 use self::discovery::Discovery;
 use self::exchange::Exchange;
+use self::link_scheduler::LinkScheduler;
 pub use self::message::{Answer, PieceHeader, SwarmId, SwarmMessage, Update};
+use self::peer::Peer;
+use self::peer_link::PeerLinks;
+pub use self::piece_picker::PieceRequest;
 use self::rendezvous::Rendezvous;
 pub use self::traffic_class::TrafficClass;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The driver closes a served copy after this long without a piece. A later request opens it as a source.
 pub const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
+/// A direction counts as idle while the other has more than this many times its rate.
+const MAX_DUPLEX_RATIO: f64 = 30.0;
 /// Far above the files in transit at peak. It bounds the memory that announcements can occupy.
 const MAX_COORDINATED_FILE_COUNT: usize = 1024;
 /// Requests that wait for the driver to open a stored copy. Further ones are closed, and are retried.
@@ -86,6 +93,9 @@ struct Context<'a> {
     now: Duration,
     directory: &'a dyn SwarmDirectory,
     rng: &'a mut StdRng,
+    links: &'a mut PeerLinks,
+    uplink: &'a mut LinkScheduler,
+    downlink: &'a mut LinkScheduler,
     actions: &'a mut VecDeque<SwarmAction>,
 }
 
@@ -95,19 +105,32 @@ impl Context<'_> {
     }
 }
 
+/// The state that all files share.
 struct Environment<D> {
     own_id: DeviceId,
     /// The time of the latest event.
     now: Duration,
     directory: D,
     rng: StdRng,
+    links: PeerLinks,
+    uplink: LinkScheduler,
+    downlink: LinkScheduler,
     actions: VecDeque<SwarmAction>,
 }
 
 impl<D: SwarmDirectory> Environment<D> {
     fn create_context(&mut self, now: Duration) -> Context<'_> {
         self.now = now;
-        Context { own_id: self.own_id, now, directory: &self.directory, rng: &mut self.rng, actions: &mut self.actions }
+        Context {
+            own_id: self.own_id,
+            now,
+            directory: &self.directory,
+            rng: &mut self.rng,
+            links: &mut self.links,
+            uplink: &mut self.uplink,
+            downlink: &mut self.downlink,
+            actions: &mut self.actions,
+        }
     }
 }
 
@@ -135,7 +158,16 @@ pub struct Swarm<D> {
 impl<D: SwarmDirectory> Swarm<D> {
     pub fn new(own_id: DeviceId, directory: D, rng: StdRng) -> Self {
         Self {
-            environment: Environment { own_id, now: Duration::ZERO, directory, rng, actions: VecDeque::new() },
+            environment: Environment {
+                own_id,
+                now: Duration::ZERO,
+                directory,
+                rng,
+                links: PeerLinks::default(),
+                uplink: LinkScheduler::new(),
+                downlink: LinkScheduler::new(),
+                actions: VecDeque::new(),
+            },
             files: BTreeMap::new(),
             coordinators: BTreeMap::new(),
             pending_opens: Vec::new(),
@@ -189,6 +221,8 @@ impl<D: SwarmDirectory> Swarm<D> {
         self.remove_file(file_id, now);
         let context = &mut self.environment.create_context(now);
         let mut exchange = Exchange::new(file_id, layout, role == Role::Source, now);
+        context.uplink.add_file(exchange.swarm_id, layout);
+        context.downlink.add_file(exchange.swarm_id, layout);
         stored_pieces.iter().for_each(|index| exchange.add_stored_piece(*index, now));
         let mut discovery = exchange.is_fetching().then(|| Discovery::new(&exchange, context));
         discovery.iter_mut().for_each(|discovery| discovery.advance(&mut exchange, context));
@@ -199,13 +233,28 @@ impl<D: SwarmDirectory> Swarm<D> {
     /// Sets the class of this device's download of the file. [`Self::add_file`] resets it to the default.
     /// An upload has the class that its receiver announces.
     pub fn set_traffic_class(&mut self, swarm_id: SwarmId, class: TrafficClass, now: Duration) {
-        self.update_exchange(swarm_id, now, |exchange, _| exchange.traffic_class = class);
+        self.update_exchange(swarm_id, now, |exchange, context| {
+            exchange.demand.class = class;
+            exchange.update_demands(context);
+        });
+    }
+
+    /// Replaces the pieces that a fetcher needs. [`Self::add_file`] requests all of them, without a deadline.
+    pub fn set_requested_pieces(&mut self, swarm_id: SwarmId, requests: &[PieceRequest], now: Duration) {
+        let context = &mut self.environment.create_context(now);
+        let Some(ActiveFile { exchange, discovery }) = self.files.get_mut(&swarm_id) else { return };
+        exchange.picker.set_requests(requests, &exchange.stored_pieces);
+        if exchange.is_fetching() {
+            exchange.peers.iter_mut().for_each(Peer::request_offers);
+            discovery.get_or_insert_with(|| Discovery::new(exchange, context)).advance(exchange, context);
+        }
+        exchange.advance(context);
     }
 
     /// Returns the class of this device's download of the file, or `None` if it is not downloading it.
     pub fn get_traffic_class(&self, swarm_id: SwarmId) -> Option<TrafficClass> {
         let exchange = &self.files.get(&swarm_id)?.exchange;
-        exchange.is_fetching().then_some(exchange.traffic_class)
+        exchange.is_fetching().then_some(exchange.demand.class)
     }
 
     pub fn remove_file(&mut self, file_id: FileId, now: Duration) {
@@ -217,6 +266,8 @@ impl<D: SwarmDirectory> Swarm<D> {
         while let Some(peer) = exchange.peers.last() {
             exchange.close_peer(peer.id, context);
         }
+        context.uplink.remove_file(swarm_id);
+        context.downlink.remove_file(swarm_id);
         if let Some(discovery) = discovery {
             discovery.leave_coordinator(swarm_id, context);
         }
@@ -255,7 +306,7 @@ impl<D: SwarmDirectory> Swarm<D> {
                 self.update_exchange(swarm_id, now, |exchange, context| exchange.handle_update(peer, update, context));
             }
             SwarmMessage::Close(swarm_id) => {
-                self.update_exchange(swarm_id, now, |exchange, _| exchange.remove_peer(peer));
+                self.update_exchange(swarm_id, now, |exchange, context| exchange.remove_peer(peer, context));
             }
             SwarmMessage::Assignment(swarm_id, assignment) => match self.files.get_mut(&swarm_id) {
                 Some(ActiveFile { exchange, discovery: Some(discovery) }) if exchange.is_fetching() => {
@@ -264,14 +315,14 @@ impl<D: SwarmDirectory> Swarm<D> {
                 }
                 _ => context.send(peer, SwarmMessage::Leave(swarm_id)),
             },
-            SwarmMessage::Announce { swarm_id, speed, neighbour_count } => {
+            SwarmMessage::Announce { swarm_id, import_weight, neighbour_count } => {
                 if let Some(coordinator) = get_or_create_coordinator(&mut self.coordinators, swarm_id, peer) {
-                    coordinator.handle_announce(peer, speed, neighbour_count, context);
+                    coordinator.handle_announce(peer, import_weight, neighbour_count, context);
                 }
             }
-            SwarmMessage::Importers { swarm_id, is_reply, table } => {
+            SwarmMessage::Importers { swarm_id, is_reply, table, fetcher_count } => {
                 if let Some(coordinator) = get_or_create_coordinator(&mut self.coordinators, swarm_id, peer) {
-                    coordinator.handle_table(peer, is_reply, table, context);
+                    coordinator.handle_table(peer, is_reply, table, fetcher_count, context);
                 }
             }
             SwarmMessage::CountFetchers(swarm_id) => {
@@ -279,9 +330,6 @@ impl<D: SwarmDirectory> Swarm<D> {
                 self.environment.create_context(now).send(peer, message);
             }
             SwarmMessage::FetcherCount(..) => {}
-            SwarmMessage::Exporting(swarm_id) => {
-                self.update_exchange(swarm_id, now, |exchange, _| exchange.handle_export_notice(peer, now));
-            }
             SwarmMessage::Leave(swarm_id) => {
                 self.coordinators.entry(swarm_id).and_modify(|coordinator| coordinator.remove_fetcher(peer));
             }
@@ -291,7 +339,8 @@ impl<D: SwarmDirectory> Swarm<D> {
     /// Returns whether the piece is needed. If so, the driver must verify it, and then call
     /// [`Self::handle_stored_pieces`] or [`Self::handle_invalid_piece`].
     pub fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, now: Duration) -> bool {
-        self.update_exchange(header.swarm_id, now, |exchange, _| exchange.handle_piece(peer, header, now)) == Some(true)
+        self.update_exchange(header.swarm_id, now, |exchange, context| exchange.handle_piece(peer, header, context))
+            == Some(true)
     }
 
     /// Reports pieces that were verified or sealed, and written.
@@ -305,8 +354,8 @@ impl<D: SwarmDirectory> Swarm<D> {
         self.update_exchange(swarm_id, now, |exchange, context| exchange.handle_invalid_piece(peer, index, context));
     }
 
-    pub fn handle_piece_sent(&mut self, swarm_id: SwarmId, peer: DeviceId, index: u32, now: Duration) {
-        self.update_exchange(swarm_id, now, |exchange, _| exchange.handle_piece_sent(peer, index, now));
+    pub fn handle_piece_sent(&mut self, swarm_id: SwarmId, peer: DeviceId, _index: u32, now: Duration) {
+        self.update_exchange(swarm_id, now, |exchange, context| exchange.handle_piece_sent(peer, context));
     }
 
     pub fn handle_disconnect(&mut self, peer: DeviceId, now: Duration) {
@@ -315,10 +364,11 @@ impl<D: SwarmDirectory> Swarm<D> {
         self.coordinators.values_mut().for_each(|coordinator| coordinator.handle_disconnect(peer, now));
         for ActiveFile { exchange, discovery } in self.files.values_mut() {
             discovery.iter_mut().for_each(|discovery| discovery.rendezvous.handle_disconnect(peer, now));
-            if exchange.remove_peer(peer).is_some() {
+            if exchange.remove_peer(peer, context).is_some() {
                 exchange.advance(context);
             }
         }
+        context.links.remove_link(peer);
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
@@ -327,10 +377,13 @@ impl<D: SwarmDirectory> Swarm<D> {
             coordinator.handle_tick(context);
             !coordinator.is_empty()
         });
+        let (upload_rate, download_rate) = (context.uplink.rate().get_rate(now), context.downlink.rate().get_rate(now));
+        let is_duplex = upload_rate.min(download_rate) > upload_rate.max(download_rate) / MAX_DUPLEX_RATIO;
+        context.uplink.set_duplex(is_duplex);
+        context.downlink.set_duplex(is_duplex);
         let download_count = self.files.values().filter(|file| file.exchange.is_fetching()).count();
         for ActiveFile { exchange, discovery } in self.files.values_mut() {
-            exchange.download.share_memory(download_count);
-            exchange.handle_tick(context);
+            exchange.handle_tick(download_count, context);
             if let Some(discovery) = discovery.take_if(|_| !exchange.is_fetching()) {
                 discovery.handle_completion(exchange.swarm_id, context);
             }

@@ -1,14 +1,13 @@
-//! What one exchange knows about one peer.
+//! The protocol state of one file with one peer. [`super::peer_link`] has what all files share.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use reelswarm_crypto::DeviceId;
+use reelswarm_crypto::{DeviceId, PieceLayout};
 
-use super::delay::DelayMeter;
-use super::message::Update;
-use super::piece_set::{PieceRuns, PieceSet, Stripes};
-use super::window::SmoothedDuration;
+use super::message::{Interest, Update};
+use super::piece_set::{PieceRuns, PieceSet};
+use super::window::Route;
 
 /// An offer that the peer has not answered.
 pub struct SentOffer {
@@ -16,23 +15,20 @@ pub struct SentOffer {
     /// How many of the stored pieces the peer knows of when it answers.
     pub announced_count: usize,
     pub suggested_index: Option<u32>,
-    pub deadline: Duration,
 }
 
-/// A piece on its way to or from the peer.
-pub struct PieceInFlight {
+pub struct Claim {
     pub index: u32,
     pub time: Duration,
 }
 
 pub struct Peer {
     pub id: DeviceId,
+    pub piece_bytes: f64,
     pub is_same_site: bool,
     /// Whether its `Open` has arrived.
     pub is_open: bool,
     pub is_source: bool,
-    pub has_slow_uplink: bool,
-    pub inbound_delay: DelayMeter,
     pub pieces: PieceSet,
     pub last_message_time: Duration,
     /// The latest time at which either side had a use for the exchange.
@@ -40,58 +36,63 @@ pub struct Peer {
     /// Accumulates until the end of the current event.
     pub pending_update: Update,
     /// The length of the prefix of `Exchange::stored_order` that it has been told.
-    pub announced_count: usize,
+    announced_count: usize,
 
-    /// The stripes that it accepts from this device.
-    pub interest: Stripes,
+    /// What it accepts from this device.
+    pub interest: Interest,
+    pub relay_cost: u32,
     /// Stored pieces that it may still claim.
     pub useful_pieces: PieceSet,
     pub sent_offers: VecDeque<SentOffer>,
-    /// Claimed pieces that are not written yet and are not counted in `sent_offers`.
-    pub uploads: VecDeque<PieceInFlight>,
-    pub answer_latency: SmoothedDuration,
+    /// The send times of the pieces that carry no offer and are not written yet.
+    pub upload_times: VecDeque<Duration>,
+    /// Older offers and uploads do not count toward the window, so frozen peers cannot hold it.
+    pub upload_timeout: Duration,
     pub next_offer_time: Duration,
     /// Whether its latest answers show that it does not get all pieces from the site that has them first.
     pub needs_relay: bool,
 
-    /// The stripes that this device accepts from it.
-    pub accepted_stripes: Stripes,
+    /// What this device last told it.
+    pub sent_interest: Interest,
+    pub sent_relay_cost: u32,
     pub received_offers: VecDeque<Option<u32>>,
-    pub claim_latency: SmoothedDuration,
-    /// How long its latest piece took, if that piece was late.
-    pub late_latency: Option<Duration>,
-    pub claims: VecDeque<PieceInFlight>,
+    pub claims: VecDeque<Claim>,
     /// Claims that timed out. Their pieces may be claimed from other peers, and this peer gets no new claim.
-    pub late_claims: VecDeque<PieceInFlight>,
+    pub late_claims: VecDeque<Claim>,
+    /// The queueing delays of its latest piece and message, until an update reports them.
+    pub piece_delay: Option<Duration>,
+    pub message_delay: Option<Duration>,
 }
 
 impl Peer {
-    pub fn new(id: DeviceId, is_same_site: bool, piece_count: u32, now: Duration) -> Self {
+    pub fn new(id: DeviceId, is_same_site: bool, layout: PieceLayout, now: Duration) -> Self {
         Self {
             id,
+            piece_bytes: layout.piece_bytes() as f64,
             is_same_site,
             is_open: false,
             is_source: false,
-            inbound_delay: DelayMeter::default(),
-            has_slow_uplink: false,
-            pieces: PieceSet::new(piece_count),
+            pieces: PieceSet::new(layout.piece_count()),
             last_message_time: now,
             last_needed_time: now,
             pending_update: Update::default(),
             announced_count: 0,
-            interest: Stripes::NONE,
-            useful_pieces: PieceSet::new(piece_count),
+            interest: Interest::default(),
+            relay_cost: 0,
+            useful_pieces: PieceSet::new(layout.piece_count()),
             sent_offers: VecDeque::new(),
-            uploads: VecDeque::new(),
-            answer_latency: SmoothedDuration::default(),
+            upload_times: VecDeque::new(),
+            upload_timeout: Duration::ZERO,
             next_offer_time: Duration::ZERO,
+
             needs_relay: false,
-            accepted_stripes: Stripes::NONE,
+            sent_interest: Interest::default(),
+            sent_relay_cost: 0,
             received_offers: VecDeque::new(),
-            claim_latency: SmoothedDuration::default(),
-            late_latency: None,
             claims: VecDeque::new(),
             late_claims: VecDeque::new(),
+            piece_delay: None,
+            message_delay: None,
         }
     }
 
@@ -104,27 +105,46 @@ impl Peer {
         self.is_same_site && !self.is_source
     }
 
-    /// After a late piece, a peer gets one claim at a time, and none that would delay the end of the download.
-    pub fn can_take_claim(&self, remaining_seconds: f64) -> bool {
-        self.late_claims.is_empty()
-            && self
-                .late_latency
-                .is_none_or(|latency| self.claims.is_empty() && latency.as_secs_f64() < remaining_seconds)
+    /// `is_source` is the role of this device.
+    pub fn get_route(&self, is_source: bool) -> Route {
+        if self.is_mesh() && !is_source { Route::Mesh } else { Route::Import }
     }
 
-    /// Such a peer gets a claim even if the window is full, so that one seeder cannot take the window from the others.
-    pub fn is_idle_source(&self) -> bool {
-        self.is_source && self.claims.is_empty()
+    /// Returns whether a piece that this peer has counts as being in the site.
+    pub fn is_reliable_neighbour(&self, now: Duration) -> bool {
+        self.is_mesh()
+            && !self.interest.has_slow_uplink
+            && self.late_claims.is_empty()
+            && self.count_timely_slots(now) == self.count_upload_slots()
+    }
+
+    pub fn count_upload_slots(&self) -> usize {
+        self.sent_offers.len() + self.upload_times.len()
+    }
+
+    pub fn count_timely_slots(&self, now: Duration) -> usize {
+        let min_time = now.saturating_sub(self.upload_timeout);
+        self.count_upload_slots()
+            - self.sent_offers.iter().take_while(|offer| offer.time < min_time).count()
+            - self.upload_times.iter().take_while(|time| **time < min_time).count()
+    }
+
+    /// Returns how many more offers the peer could answer with a claim, as far as this device knows.
+    pub fn count_unoffered_pieces(&self) -> usize {
+        (self.useful_pieces.len() as usize).saturating_sub(self.sent_offers.len())
     }
 
     pub fn add_useful_piece(&mut self, index: u32) {
-        if self.interest.contains_piece(index) && !self.pieces.contains(index) {
+        if self.interest.stripes.contains_piece(index) && !self.pieces.contains(index) {
             self.useful_pieces.insert(index);
         }
     }
 
-    pub fn reset_timeouts(&mut self, now: Duration) {
-        (self.last_needed_time, self.last_message_time) = (now, now);
+    /// Repeats this device's interest, which revokes its earlier declines.
+    pub fn request_offers(&mut self) {
+        if self.is_open {
+            self.pending_update.interest = Some(self.sent_interest);
+        }
     }
 
     /// Returns the pieces of `stored_order` that the peer has not been told, and marks them as told.
@@ -132,8 +152,4 @@ impl Peer {
         let start = std::mem::replace(&mut self.announced_count, stored_order.len());
         PieceRuns::encode(&stored_order[start..])
     }
-}
-
-pub fn remove_piece(pieces: &mut VecDeque<PieceInFlight>, index: u32) -> Option<PieceInFlight> {
-    pieces.remove(pieces.iter().position(|piece| piece.index == index)?)
 }

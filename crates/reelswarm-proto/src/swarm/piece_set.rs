@@ -83,14 +83,18 @@ impl PieceSet {
         was_present
     }
 
-    pub fn intersects(&self, other: &Self) -> bool {
-        self.words().iter().zip(other.words()).any(|(word, other_word)| word & other_word != 0)
+    pub fn find_first(&self, stripes: Stripes) -> Option<u32> {
+        iterate_indexes(self.iterate_words(stripes)).next()
     }
 
-    pub fn find_last(&self) -> Option<u32> {
-        let word_index =
-            self.words[..if self.len > 0 { self.mixed_words.end } else { 0 }].iter().rposition(|word| *word != 0)?;
-        Some(word_index as u32 * 64 + self.words[word_index].ilog2())
+    pub fn find_last(&self, stripes: Stripes) -> Option<u32> {
+        let (word_index, word) = self.iterate_words(stripes).enumerate().rfind(|(_, word)| *word != 0)?;
+        Some(word_index as u32 * 64 + word.ilog2())
+    }
+
+    fn iterate_words(&self, stripes: Stripes) -> impl DoubleEndedIterator<Item = u64> + ExactSizeIterator + '_ {
+        let word_count = if self.len > 0 && stripes != Stripes::NONE { self.mixed_words.end } else { 0 };
+        self.words[..word_count].iter().map(move |word| word & stripes.word_mask())
     }
 
     pub fn clear(&mut self) {

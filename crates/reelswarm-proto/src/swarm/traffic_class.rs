@@ -20,3 +20,11 @@ impl Default for TrafficClass {
         Self::Fetch { priority: 0 }
     }
 }
+
+/// How urgently a file is needed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Demand {
+    pub class: TrafficClass,
+    /// The base 2 logarithm of the number of fetchers in all sites, rounded down.
+    pub crowd_exponent: u8,
+}

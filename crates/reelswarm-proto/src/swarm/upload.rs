@@ -1,130 +1,39 @@
 //! The sending half of an exchange: which peer gets the next offer.
 //!
-//! The window counts unanswered offers and unwritten pieces. A piece is itself the next offer for
-//! as long as its receiver lacks other pieces, so a piece usually costs one message: its claim.
+//! An unanswered offer or an unwritten piece takes one slot of the uplink's window. A piece is itself the next offer
+//! for as long as its receiver lacks other pieces, so a piece usually costs one message: its claim.
 
 use std::time::Duration;
 
 use rand::RngExt;
-use reelswarm_crypto::{DeviceId, PieceLayout};
+use reelswarm_crypto::DeviceId;
 
-use super::exchange::{Exchange, ProtocolViolation};
+use super::exchange::{Exchange, MAX_OFFER_COUNT, ProtocolViolation};
 use super::message::{Answer, PieceHeader};
-use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
-use super::piece_set::{PieceSet, Stripes};
-use super::uplink::UplinkMonitor;
-use super::window::{Load, Window};
+use super::peer::{Peer, SentOffer};
+use super::piece_set::PieceSet;
+use super::window::Route;
 use super::{Context, SwarmAction};
 
-/// A peer with an older offer or upload does not count toward the window and gets no new offer,
-/// so frozen peers cannot hold the window.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A peer in another site gets no further offer while one is older, so that its backlog stays short.
-const MAX_REMOTE_OFFER_AGE: Duration = Duration::from_millis(500);
-/// After a decline, a peer gets no offer for this fraction of its latency.
+/// After a decline, a peer gets no offer for this fraction of its latency, and for at least the minimum.
 const DECLINE_BACKOFF: f64 = 0.7;
-/// A source's queue delays nobody, and any idle time of its uplink delays everybody.
-const SOURCE_WINDOW_GAIN: f64 = 1.2;
-/// The chance that one of a peer's several slots moves to the best-ranked peer after a piece.
-const ROTATION_PROBABILITY: f64 = 0.02;
-/// The chance for any slot, while a neighbour without one lacks `LAG_FACTOR` times as many pieces.
-const LAG_ROTATION_PROBABILITY: f64 = 0.1;
-const LAG_FACTOR: usize = 5;
-/// These two favour the peers that can pass a piece on.
-const SLOW_UPLINK_ROTATION_PROBABILITY: f64 = 0.3;
-const SLOW_UPLINK_SLOT_COST: usize = 3;
-
-pub struct Upload {
-    pub window: Window,
-    pub uplink: UplinkMonitor,
-    last_answer_time: Duration,
-}
-
-impl Upload {
-    pub fn new(layout: PieceLayout) -> Self {
-        Self {
-            window: Window::new(layout.piece_bytes()),
-            uplink: UplinkMonitor::default(),
-            last_answer_time: Duration::ZERO,
-        }
-    }
-
-    fn compute_deadline(&self, now: Duration) -> Duration {
-        now + UPLOAD_TIMEOUT + 2 * self.uplink.delay.0
-    }
-}
-
-impl Peer {
-    pub fn has_late_upload(&self, now: Duration) -> bool {
-        self.sent_offers.front().is_some_and(|offer| now > offer.deadline)
-            || self.uploads.front().is_some_and(|upload| now > upload.time + UPLOAD_TIMEOUT)
-    }
-
-    pub fn count_upload_slots(&self) -> usize {
-        self.sent_offers.len() + self.uploads.len()
-    }
-
-    /// Returns how many more offers the peer could answer with a claim, as far as this device knows.
-    fn count_unoffered_pieces(&self) -> usize {
-        (self.useful_pieces.len() as usize).saturating_sub(self.sent_offers.len())
-    }
-
-    fn record_offer(&mut self, suggested_index: Option<u32>, stored_order: &[u32], deadline: Duration, now: Duration) {
-        self.sent_offers.push_back(SentOffer {
-            time: now,
-            announced_count: stored_order.len(),
-            suggested_index,
-            deadline,
-        });
-    }
-
-    fn delay_offers(&mut self, now: Duration) {
-        self.next_offer_time = now + self.answer_latency.0.mul_f64(DECLINE_BACKOFF);
-    }
-
-    fn can_take_offer(&self, now: Duration) -> bool {
-        let is_congested =
-            !self.is_same_site && self.sent_offers.front().is_some_and(|offer| now > offer.time + MAX_REMOTE_OFFER_AGE);
-        self.count_unoffered_pieces() > 0 && now >= self.next_offer_time && !is_congested && !self.has_late_upload(now)
-    }
-}
+const MIN_BACKOFF_SECONDS: f64 = 0.005;
+/// After a piece, its slot moves with this probability if another peer has `ROTATION_FACTOR` times the need.
+/// A slot that moves is usually declined a few times, which idles the links.
+const ROTATION_PROBABILITY: f64 = 0.1;
+const ROTATION_FACTOR: f64 = 5.0;
+/// Favours the peers that can pass a piece on.
+const SLOW_UPLINK_NEED: f64 = 0.3;
+/// More uploads on a slow uplink would delay the claims that drive the download.
+const SLOW_WINDOW_PIECES: f64 = 3.0;
+/// Slots of other sites take at most this part of the mesh window.
+const EXPORT_SHARE: f64 = 0.2;
 
 impl Exchange {
-    /// When frozen peers have stopped all uploads, offers to every other peer at once, outside the window.
-    /// Trying them one window at a time would cost a timeout for each further window of frozen peers.
-    pub fn probe_peers(&mut self, now: Duration) {
-        if now > self.upload.last_answer_time + UPLOAD_TIMEOUT
-            && self.peers.iter().any(|peer| peer.has_late_upload(now))
-        {
-            for peer in self.peers.iter_mut().filter(|peer| peer.count_upload_slots() == 0 && peer.can_take_offer(now))
-            {
-                peer.record_offer(None, &self.stored_order, Duration::ZERO, now);
-                peer.pending_update.offers.push(None);
-            }
-        }
-    }
-
-    pub fn monitor_uplink(&mut self, now: Duration) {
-        let was_slow = self.upload.uplink.is_slow;
-        if self.is_fetching() {
-            self.upload.uplink.update(
-                self.upload.window.get_rate(now),
-                self.download.window.peak_rate,
-                self.peers.iter().filter(|peer| peer.is_mesh()).count(),
-                now,
-            );
-        }
-        // The resulting updates carry the new state.
-        let has_changed = self.upload.uplink.is_slow != was_slow;
-        self.request_offers(|_| has_changed);
-    }
-
-    pub fn set_peer_interest(&mut self, peer_index: usize, interest: Stripes) {
+    pub fn recompute_useful_pieces(&mut self, peer_index: usize) {
         let peer = &mut self.peers[peer_index];
-        peer.interest = interest;
         peer.next_offer_time = Duration::ZERO;
-        peer.useful_pieces = PieceSet::from_words(self.stored_pieces.subtract(&peer.pieces, interest));
+        peer.useful_pieces = PieceSet::from_words(self.stored_pieces.subtract(&peer.pieces, peer.interest.stripes));
     }
 
     pub fn handle_answer(
@@ -133,134 +42,161 @@ impl Exchange {
         answer: Answer,
         context: &mut Context<'_>,
     ) -> Result<(), ProtocolViolation> {
-        let peer = &mut self.peers[peer_index];
+        let (peer, now) = (&mut self.peers[peer_index], context.now);
         let offer = peer.sent_offers.pop_front().ok_or(ProtocolViolation)?;
-        self.upload.last_answer_time = context.now;
-        peer.answer_latency.add_sample(context.now - offer.time);
-
-        self.upload.window.record_latency(peer.is_same_site, context.now - offer.time);
-        self.relay.restore_suggestion(offer.suggested_index, &peer.pieces);
+        let (link, route) = (context.links.get_link(peer.id), peer.get_route(self.is_source));
+        link.return_credit(peer.piece_bytes);
+        let latency_seconds = link.record_answer((now - offer.time).as_secs_f64(), peer.is_same_site);
+        context.uplink.record_latency(self.swarm_id, route, latency_seconds, link.round_trip_seconds(), now);
+        self.router.restore_suggestion(offer.suggested_index, &peer.pieces);
         match answer {
             Answer::Claim(index) if !self.stored_pieces.contains(index) => return Err(ProtocolViolation),
-            Answer::Claim(index) => self.send_piece(peer_index, index, context),
+            Answer::Claim(index) => {
+                self.send_piece(peer_index, index, context);
+                return Ok(());
+            }
             Answer::NothingNeeded => {
-                peer.delay_offers(context.now);
                 peer.needs_relay = false;
                 peer.useful_pieces.clear();
                 self.stored_order[offer.announced_count..].iter().for_each(|index| peer.add_useful_piece(*index));
             }
-            Answer::Busy => peer.delay_offers(context.now),
+            Answer::Busy => {}
         }
+        peer.next_offer_time =
+            now + Duration::from_secs_f64((DECLINE_BACKOFF * link.answer_latency_seconds()).max(MIN_BACKOFF_SECONDS));
         Ok(())
     }
 
-    pub fn handle_piece_sent(&mut self, peer_id: DeviceId, index: u32, now: Duration) {
-        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == peer_id) {
-            remove_piece(&mut peer.uploads, index);
-            self.upload.window.record_piece(!self.is_source && peer.is_mesh(), peer.is_same_site, now);
+    pub fn handle_piece_sent(&mut self, peer_id: DeviceId, context: &mut Context<'_>) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == peer_id)
+            && peer.upload_times.pop_front().is_some()
+        {
+            context.links.get_link(peer_id).return_credit(peer.piece_bytes);
         }
     }
 
     pub fn make_offers(&mut self, context: &mut Context<'_>) {
+        let mut free_counts = self.count_free_slots(context);
+        while free_counts != [0; 2]
+            && let Some((peer_index, suggested_index)) = self.select_receiver(free_counts, context)
+        {
+            free_counts[self.peers[peer_index].get_route(self.is_source) as usize] -= 1;
+            self.record_offer(peer_index, suggested_index, context);
+            self.peers[peer_index].pending_update.offers.push(suggested_index);
+        }
+        context.uplink.set_load(self.swarm_id, self.count_by_route(|peer| peer.count_timely_slots(context.now)));
+    }
+
+    /// Returns the index of a peer, and the piece to suggest to it.
+    fn select_receiver(&mut self, free_counts: [usize; 2], context: &mut Context<'_>) -> Option<(usize, Option<u32>)> {
+        let peer_indexes = Vec::from_iter((0..self.peers.len()).filter(|index| {
+            let peer = &self.peers[*index];
+            context.now >= peer.next_offer_time && self.can_take_offer(peer, free_counts, context)
+        }));
+        if let Some((peer_index, index)) = self.router.suggest_unsent_piece(&self.peers, &peer_indexes, context) {
+            return Some((peer_index, Some(index)));
+        }
+        // Every peer gets one slot before any gets two. Positive numbers are ordered like their bits.
+        let rank_peer = |peer: &Peer| (peer.count_upload_slots() == 0, compute_need(peer).to_bits());
+        let peer_index = *peer_indexes.iter().max_by_key(|index| rank_peer(&self.peers[**index]))?;
+        if !self.peers[peer_index].is_same_site
+            && let Some((peer_index, index)) =
+                self.router.suggest_unexported_piece(&mut self.peers, &peer_indexes, context)
+        {
+            return Some((peer_index, Some(index)));
+        }
+        Some((peer_index, None))
+    }
+
+    /// The first slot needs no credit, so that one file cannot keep another from a peer.
+    fn can_take_offer(&self, peer: &Peer, free_counts: [usize; 2], context: &mut Context<'_>) -> bool {
+        let route = peer.get_route(self.is_source);
+        free_counts[route as usize] > 0
+            && peer.count_unoffered_pieces() > 0
+            && peer.sent_offers.len() < MAX_OFFER_COUNT
+            && (peer.count_upload_slots() == 0 || {
+                let latency_seconds = context.uplink.get_window(route).get_usual_latency_seconds();
+                context.links.get_link(peer.id).has_credit(peer.piece_bytes, latency_seconds, context.now)
+            })
+    }
+
+    pub fn compute_upload_window_size(&self, route: Route, context: &Context<'_>) -> usize {
+        let max_size =
+            if self.has_slow_uplink && self.is_fetching() { SLOW_WINDOW_PIECES as usize } else { usize::MAX };
+        context.uplink.compute_window_size(self.swarm_id, route, context.now).min(max_size)
+    }
+
+    /// Returns the free slots by route.
+    fn count_free_slots(&self, context: &Context<'_>) -> [usize; 2] {
         let now = context.now;
-        let (mut load, window_size) = self.measure_upload_window(now);
-        while load.has_room(true, window_size) || load.has_room(false, window_size) {
-            let is_eligible =
-                |peer: &Peer| load.has_room(self.is_mesh_upload(peer), window_size) && peer.can_take_offer(now);
-            let eligible_indexes: Vec<usize> =
-                (0..self.peers.len()).filter(|index| is_eligible(&self.peers[*index])).collect();
-            let (peer_index, suggested_index) = match self.select_suggestion(&eligible_indexes, context) {
-                Some((peer_index, index)) => (peer_index, Some(index)),
-                None => match eligible_indexes
-                    .iter()
-                    .filter(|index| self.peers[**index].is_same_site || !self.export.is_uplink_reserved(now))
-                    .max_by_key(|index| rank_for_offer(&self.peers[**index]))
-                {
-                    Some(peer_index) => (*peer_index, None),
-                    None => return,
-                },
-            };
-            load.add(self.is_mesh_upload(&self.peers[peer_index]), 1);
-            let peer = &mut self.peers[peer_index];
-            peer.record_offer(suggested_index, &self.stored_order, self.upload.compute_deadline(now), now);
-            peer.pending_update.offers.push(suggested_index);
+        if context.uplink.is_paused(self.swarm_id, now) {
+            return [0; 2];
         }
+        let [export_count, mesh_count] = self.count_by_route(|peer| peer.count_timely_slots(now));
+        let [export_size, mesh_size] =
+            [Route::Import, Route::Mesh].map(|route| self.compute_upload_window_size(route, context));
+        [
+            export_size.saturating_sub(export_count),
+            mesh_size.saturating_sub(mesh_count + export_count.min((EXPORT_SHARE * mesh_size as f64) as usize)),
+        ]
     }
 
-    pub fn is_mesh_upload(&self, peer: &Peer) -> bool {
-        !self.is_source && peer.is_mesh()
+    fn record_offer(&mut self, peer_index: usize, suggested_index: Option<u32>, context: &mut Context<'_>) {
+        self.take_slot(peer_index, context);
+        let offer = SentOffer { time: context.now, announced_count: self.stored_order.len(), suggested_index };
+        self.peers[peer_index].sent_offers.push_back(offer);
     }
 
-    fn measure_upload_window(&self, now: Duration) -> (Load, Load) {
-        let mut load = Load::default();
-        for peer in self.peers.iter().filter(|peer| !peer.has_late_upload(now)) {
-            load.add(self.is_mesh_upload(peer), peer.count_upload_slots());
-        }
-
-        let gain = if self.is_source { SOURCE_WINDOW_GAIN } else { 1.0 };
-        (
-            load,
-            if self.is_fetching() && self.upload.uplink.is_throttled(now) {
-                Load::ONE_EACH
-            } else {
-                self.upload.window.get_size(gain, now)
-            },
-        )
+    fn take_slot(&mut self, peer_index: usize, context: &mut Context<'_>) {
+        let peer = &mut self.peers[peer_index];
+        let link = context.links.get_link(peer.id);
+        link.take_credit(peer.piece_bytes);
+        peer.upload_timeout =
+            context.uplink.get_window(peer.get_route(self.is_source)).compute_timeout(link.round_trip_seconds());
     }
 
-    /// A slot that moves is usually declined a few times, which idles the links, so it moves only for a reason.
-    fn compute_rotation_probability(&self, peer: &Peer) -> f64 {
-        let min_lag = LAG_FACTOR * peer.count_unoffered_pieces().saturating_sub(1);
-        let is_lagging = |other: &Peer| {
-            other.is_mesh() && other.count_upload_slots() == 0 && other.count_unoffered_pieces() >= min_lag
+    /// Returns whether the slot of the piece that `peer` has claimed should be offered to the peer with the highest need.
+    fn should_move_slot(&self, peer: &Peer, context: &mut Context<'_>) -> bool {
+        let route = peer.get_route(self.is_source);
+        let has_higher_need = |other: &Peer| {
+            other.get_route(self.is_source) == route && compute_need(other) > ROTATION_FACTOR * compute_need(peer)
         };
-        if peer.has_slow_uplink {
-            SLOW_UPLINK_ROTATION_PROBABILITY
-        } else if self.peers.iter().any(is_lagging) {
-            LAG_ROTATION_PROBABILITY
-        } else if peer.count_upload_slots() > 0 {
-            ROTATION_PROBABILITY
-        } else {
-            0.0
-        }
+        // The offer in a piece's header cannot suggest a piece.
+        (route == Route::Import && self.router.is_suggesting())
+            || (context.rng.random_bool(ROTATION_PROBABILITY) && self.peers.iter().any(has_higher_need))
     }
 
     fn send_piece(&mut self, peer_index: usize, index: u32, context: &mut Context<'_>) {
         let now = context.now;
         // A decline can overtake the announcement in a piece's header, and then covers too much.
         if !self.peers[peer_index].useful_pieces.contains(index) {
-            self.set_peer_interest(peer_index, self.peers[peer_index].interest);
-        }
-        let (load, window_size) = self.measure_upload_window(now);
-        let is_mesh = self.is_mesh_upload(&self.peers[peer_index]);
-        let rotation_probability = self.compute_rotation_probability(&self.peers[peer_index]);
-        if !is_mesh {
-            self.relay.unsent_pieces.remove(index);
+            self.recompute_useful_pieces(peer_index);
         }
         let peer = &mut self.peers[peer_index];
         peer.useful_pieces.remove(index);
-        peer.needs_relay |= !self.download.first_copies.contains(index);
-        // The offer in a piece's header cannot suggest a piece.
-        let is_suggesting = self.is_source || self.relay.unsent_pieces.len() > 0 || self.export.is_uplink_reserved(now);
-        let is_offer = (is_mesh || !is_suggesting)
-            && load.has_room(is_mesh, window_size)
-            && peer.count_unoffered_pieces() > 0
-            && !context.rng.random_bool(rotation_probability);
+        peer.needs_relay |= !self.router.is_first_copy(index);
+        self.router.record_peer_piece(index, peer.is_same_site);
+        context.links.get_link(peer.id).record_delivery(peer.piece_bytes, now);
+        context.uplink.record_piece(self.swarm_id, peer.get_route(self.is_source), now);
+
+        let peer = &self.peers[peer_index];
+        let is_offer =
+            !self.should_move_slot(peer, context) && self.can_take_offer(peer, self.count_free_slots(context), context);
         if is_offer {
-            peer.record_offer(None, &self.stored_order, self.upload.compute_deadline(now), now);
+            self.record_offer(peer_index, None, context);
         } else {
-            peer.uploads.push_back(PieceInFlight { index, time: now });
+            self.take_slot(peer_index, context);
+            self.peers[peer_index].upload_times.push_back(now);
         }
+        let peer = &mut self.peers[peer_index];
         let new_pieces = peer.take_announcement(&self.stored_order);
         let header = PieceHeader { swarm_id: self.swarm_id, index, is_offer, send_time: now.into(), new_pieces };
         context.actions.push_back(SwarmAction::SendPiece { peer: peer.id, file_id: self.file_id, header });
     }
 }
 
-/// Prefers the peer with the fewest slots, and among those the one that lacks the most pieces.
-fn rank_for_offer(peer: &Peer) -> impl Ord + use<> {
-    (
-        std::cmp::Reverse(peer.count_upload_slots() * if peer.has_slow_uplink { SLOW_UPLINK_SLOT_COST } else { 1 }),
-        peer.count_unoffered_pieces(),
-    )
+/// A peer that falls behind gets more slots, so a shortage is spread over the site instead of accumulating at one device.
+fn compute_need(peer: &Peer) -> f64 {
+    let factor = if peer.interest.has_slow_uplink { SLOW_UPLINK_NEED } else { 1.0 };
+    factor * peer.count_unoffered_pieces() as f64 / (1.0 + peer.count_upload_slots() as f64).powi(2)
 }

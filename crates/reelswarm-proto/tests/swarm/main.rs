@@ -4,3 +4,4 @@ mod faulty_peers;
 mod fuzz;
 mod limits;
 mod network;
+mod requested_pieces;

@@ -6,7 +6,9 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
-use reelswarm_proto::swarm::{PieceHeader, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage, TICK_INTERVAL};
+use reelswarm_proto::swarm::{
+    PieceHeader, PieceRequest, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage, TICK_INTERVAL,
+};
 
 pub const UPLOAD_BYTES_PER_SECOND: u64 = 1_000_000;
 pub const ONE_WAY_DELAY: Duration = Duration::from_millis(1);
@@ -64,6 +66,7 @@ pub struct Node {
     pub upload_times: Vec<Duration>,
     /// The times at which a received piece failed verification.
     pub rejection_times: Vec<Duration>,
+    pub stored_indexes: Vec<u32>,
 }
 
 pub struct Network {
@@ -97,6 +100,7 @@ impl Network {
                 sends_invalid_pieces: false,
                 upload_times: Vec::new(),
                 rejection_times: Vec::new(),
+                stored_indexes: Vec::new(),
             }
         };
         Self {
@@ -113,6 +117,11 @@ impl Network {
 
     pub fn start_fetch(&mut self, fetcher: usize) {
         self.nodes[fetcher].swarm.add_file(self.file_id, self.layout, &[], Role::Fetcher, self.now);
+        self.drain_actions(fetcher);
+    }
+
+    pub fn request_pieces(&mut self, fetcher: usize, requests: &[PieceRequest]) {
+        self.nodes[fetcher].swarm.set_requested_pieces(self.file_id.into(), requests, self.now);
         self.drain_actions(fetcher);
     }
 
@@ -151,6 +160,7 @@ impl Network {
                     // The daemon indexes the layout with the header of every needed piece.
                     assert!(header.swarm_id == self.file_id.into() && header.index < self.layout.piece_count());
                     if is_valid {
+                        node.stored_indexes.push(header.index);
                         node.swarm.handle_stored_pieces(header.swarm_id, [header.index], now);
                     } else {
                         node.rejection_times.push(now);

@@ -1,0 +1,269 @@
+//! Shares the device's uplink, or its downlink, among files.
+//!
+//! Files divide each [`Window`] by weight. That alone is too coarse, since one piece in flight can take a tenth of a
+//! link. So a file that is above its weighted rate also pauses while it shares a long queue with a heavier file.
+//! Without such a queue nothing pauses, so capacity that the heavier file cannot use is not wasted.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reelswarm_crypto::PieceLayout;
+
+use super::message::SwarmId;
+use super::meter::{MovingAverage, RateMeter};
+use super::traffic_class::{Demand, TrafficClass};
+use super::window::{Route, Window, compute_base_bytes};
+
+/// A file has at least this many times the weight of one in a lower class.
+const CLASS_WEIGHT_RATIO: f64 = 8.0;
+/// No file has more than this many times the weight of another, so none starves.
+const MAX_WEIGHT_RATIO: f64 = 64.0;
+/// A fetch is small beside a file of this many times its size.
+const SMALL_FILE_RATIO: u64 = 16;
+/// A queue is long when it holds this part of a file's minimum window.
+const CONGESTED_FRACTION: f64 = 0.1;
+/// A longer queue in one direction delays the acknowledgements of the other until its TCP windows run out.
+const MAX_QUEUE_DELAY_SECONDS: f64 = 0.03;
+/// On a slow link, the queue may instead hold this many base windows.
+const MAX_QUEUED_BASE_WINDOWS: f64 = 1.5;
+/// A link with this many queued pieces is saturated.
+const SATURATED_QUEUE_PIECES: f64 = 1.0;
+
+/// The traffic of one file.
+struct Flow {
+    demand: Demand,
+    layout: PieceLayout,
+    /// The bytes in flight, by route.
+    loads: [f64; 2],
+    rate: RateMeter,
+    delay: MovingAverage,
+}
+
+impl Flow {
+    fn piece_bytes(&self) -> f64 {
+        self.layout.piece_bytes() as f64
+    }
+
+    /// Returns the weight of this flow over that of `other`.
+    fn compute_weight_ratio(&self, other: &Self) -> f64 {
+        if self.layout.size_bytes() > other.layout.size_bytes() {
+            return other.compute_weight_ratio(self).recip();
+        }
+        let crowd_ratio = 2f64.powi(i32::from(self.demand.crowd_exponent) - i32::from(other.demand.crowd_exponent));
+        let is_small_fetch = self.layout.size_bytes() * SMALL_FILE_RATIO < other.layout.size_bytes()
+            && [self, other].iter().all(|flow| matches!(flow.demand.class, TrafficClass::Fetch { .. }));
+        let ratio = match (self.demand.class.cmp(&other.demand.class), is_small_fetch) {
+            (Ordering::Less | Ordering::Equal, true) => 1.0,
+            (Ordering::Less, false) => crowd_ratio.min(1.0) / CLASS_WEIGHT_RATIO,
+            (Ordering::Equal, false) => crowd_ratio,
+            (Ordering::Greater, _) => crowd_ratio.max(1.0) * CLASS_WEIGHT_RATIO,
+        };
+        ratio.clamp(MAX_WEIGHT_RATIO.recip(), MAX_WEIGHT_RATIO)
+    }
+}
+
+/// Methods that take a `swarm_id` panic unless [`Self::add_file`] has added it.
+pub struct LinkScheduler {
+    /// By route.
+    windows: [Window; 2],
+    flows: BTreeMap<SwarmId, Flow>,
+    /// The queueing delay that the messages of all peers share, which is that of this device's link.
+    queue_delay: MovingAverage,
+    is_duplex: bool,
+    rate: RateMeter,
+}
+
+impl LinkScheduler {
+    pub fn new() -> Self {
+        Self {
+            windows: [Route::Import, Route::Mesh].map(Window::new),
+            flows: BTreeMap::new(),
+            queue_delay: MovingAverage::default(),
+            is_duplex: false,
+            rate: RateMeter::default(),
+        }
+    }
+
+    pub fn add_file(&mut self, swarm_id: SwarmId, layout: PieceLayout) {
+        let (demand, loads, rate, delay) = Default::default();
+        self.flows.insert(swarm_id, Flow { demand, layout, loads, rate, delay });
+    }
+
+    pub fn remove_file(&mut self, swarm_id: SwarmId) {
+        self.flows.remove(&swarm_id);
+        if self.flows.is_empty() {
+            *self = Self::new();
+        }
+    }
+
+    /// While pieces flow in both directions, the queue of this one is kept short.
+    pub fn set_duplex(&mut self, is_duplex: bool) {
+        self.is_duplex = is_duplex;
+    }
+
+    pub fn set_demand(&mut self, swarm_id: SwarmId, demand: Demand) {
+        self.get_flow(swarm_id).demand = demand;
+    }
+
+    /// `piece_counts` has the pieces in flight by route.
+    pub fn set_load(&mut self, swarm_id: SwarmId, piece_counts: [usize; 2]) {
+        let flow = self.get_flow(swarm_id);
+        flow.loads = piece_counts.map(|count| count as f64 * flow.piece_bytes());
+    }
+
+    pub fn get_window(&self, route: Route) -> &Window {
+        &self.windows[route as usize]
+    }
+
+    /// In bytes per second.
+    pub fn rate(&self) -> &RateMeter {
+        &self.rate
+    }
+
+    /// Returns whether the file fills its mesh window, and its pieces wait in a queue that all neighbours share.
+    pub fn is_saturated(&self, swarm_id: SwarmId, window_size: usize, now: Duration) -> bool {
+        let flow = &self.flows[&swarm_id];
+        let queued_bytes = self.rate.get_rate(now) * self.queue_delay.seconds();
+        flow.loads.iter().sum::<f64>() >= window_size as f64 * flow.piece_bytes()
+            && queued_bytes >= SATURATED_QUEUE_PIECES * flow.piece_bytes()
+    }
+
+    pub fn record_piece(&mut self, swarm_id: SwarmId, route: Route, now: Duration) {
+        let piece_bytes = self.get_flow(swarm_id).piece_bytes();
+        self.get_flow(swarm_id).rate.add_amount(piece_bytes, now);
+        self.rate.add_amount(piece_bytes, now);
+        self.windows[route as usize].record_piece(piece_bytes, now);
+    }
+
+    /// Records how long a piece waited in queues on its way.
+    pub fn record_delay(&mut self, swarm_id: SwarmId, route: Route, delay_seconds: f64) {
+        self.get_flow(swarm_id).delay.add_sample(delay_seconds);
+        self.windows[route as usize].record_delay(delay_seconds);
+    }
+
+    pub fn record_message_delay(&mut self, delay_seconds: f64) {
+        self.queue_delay.add_floor_sample(delay_seconds);
+    }
+
+    /// See [`Window::record_latency`].
+    pub fn record_latency(
+        &mut self,
+        swarm_id: SwarmId,
+        route: Route,
+        latency_seconds: f64,
+        round_trip_seconds: f64,
+        now: Duration,
+    ) {
+        let piece_bytes = self.get_flow(swarm_id).piece_bytes();
+        self.windows[route as usize].record_latency(piece_bytes, latency_seconds, round_trip_seconds, now);
+    }
+
+    /// Returns how many pieces the file may have in flight: its share by weight, or whatever the other files leave.
+    pub fn compute_window_size(&self, swarm_id: SwarmId, route: Route, now: Duration) -> usize {
+        let flow = &self.flows[&swarm_id];
+        let max_delay_seconds = MAX_QUEUE_DELAY_SECONDS
+            .max(MAX_QUEUED_BASE_WINDOWS * compute_base_bytes(flow.piece_bytes()) / self.rate.get_peak_rate(now));
+        let headroom =
+            if self.is_duplex { (1.0 - self.queue_delay.seconds() / max_delay_seconds).max(0.0) } else { 1.0 };
+        let window_bytes = self.get_window(route).compute_size_bytes(flow.piece_bytes(), headroom, now);
+        let (mut free_bytes, mut total_weight) = (window_bytes, 1.0);
+        for (_, other) in self.flows.iter().filter(|(id, other)| **id != swarm_id && other.loads[route as usize] > 0.0)
+        {
+            free_bytes -= other.loads[route as usize];
+            total_weight += other.compute_weight_ratio(flow);
+        }
+        ((free_bytes.max(window_bytes / total_weight) / flow.piece_bytes()) as usize).max(1)
+    }
+
+    /// Returns whether the file has to pause because it delays heavier files.
+    pub fn is_paused(&self, swarm_id: SwarmId, now: Duration) -> bool {
+        let flow = &self.flows[&swarm_id];
+        self.flows.values().any(|other| {
+            let weight_ratio = flow.compute_weight_ratio(other);
+            weight_ratio < 1.0 && other.loads != [0.0; 2] && {
+                let other_rate = other.rate.get_rate(now);
+                let [import_bytes, mesh_bytes] =
+                    self.windows.each_ref().map(|window| window.compute_min_bytes(other.piece_bytes(), now));
+                let window_bytes = if other.loads[Route::Mesh as usize] > 0.0 { mesh_bytes } else { import_bytes };
+                flow.rate.get_rate(now) > weight_ratio * other_rate
+                    && other_rate * flow.delay.seconds().min(other.delay.seconds()) > CONGESTED_FRACTION * window_bytes
+            }
+        })
+    }
+
+    fn get_flow(&mut self, swarm_id: SwarmId) -> &mut Flow {
+        self.flows.get_mut(&swarm_id).expect("every exchange has a flow")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CUT: SwarmId = SwarmId([0; 10]);
+    const OTHER: SwarmId = SwarmId([1; 10]);
+    const CUT_BYTES: u64 = 8 << 30;
+    const NOW: Duration = Duration::from_secs(5);
+
+    /// Both files have had 240 pieces a second, with the given queueing delays. The cut has priority 10 and 32 fetchers.
+    fn create_scheduler(other_class: TrafficClass, other_bytes: u64, delays_seconds: [f64; 2]) -> LinkScheduler {
+        let mut scheduler = LinkScheduler::new();
+        scheduler.add_file(CUT, PieceLayout::new(CUT_BYTES).unwrap());
+        scheduler.add_file(OTHER, PieceLayout::new(other_bytes).unwrap());
+        scheduler.set_demand(CUT, Demand { class: TrafficClass::Fetch { priority: 10 }, crowd_exponent: 5 });
+        scheduler.set_demand(OTHER, Demand { class: other_class, crowd_exponent: 0 });
+        for now in (1..=1200).map(|step| NOW * step / 1200) {
+            for (swarm_id, delay_seconds) in [CUT, OTHER].into_iter().zip(delays_seconds) {
+                scheduler.set_load(swarm_id, [0, 1000]);
+                scheduler.record_piece(swarm_id, Route::Mesh, now);
+                scheduler.record_delay(swarm_id, Route::Mesh, delay_seconds);
+            }
+        }
+        scheduler
+    }
+
+    #[test]
+    fn lighter_file_pauses_in_a_shared_queue() {
+        for (other_class, expected) in [
+            (TrafficClass::Repair, [false, true]),
+            (TrafficClass::Fetch { priority: 0 }, [false, true]),
+            (TrafficClass::Fetch { priority: 10 }, [false, true]),
+            (TrafficClass::Fetch { priority: 11 }, [true, false]),
+            (TrafficClass::Playback, [true, false]),
+        ] {
+            let scheduler = create_scheduler(other_class, CUT_BYTES / 2, [0.05; 2]);
+            assert_eq!([CUT, OTHER].map(|id| scheduler.is_paused(id, NOW)), expected, "{other_class:?}");
+        }
+    }
+
+    #[test]
+    fn files_with_separate_bottlenecks_do_not_pause() {
+        for delays_seconds in [[0.001, 0.2], [0.2, 0.001]] {
+            assert!(!create_scheduler(TrafficClass::Repair, CUT_BYTES, delays_seconds).is_paused(OTHER, NOW));
+        }
+    }
+
+    #[test]
+    fn paused_file_resumes_at_its_weighted_rate() {
+        let mut scheduler = create_scheduler(TrafficClass::Repair, CUT_BYTES, [0.05; 2]);
+        let mut other_count = 0;
+        for now in (1..=30_000).map(|step| NOW + Duration::from_millis(2) * step) {
+            let is_paused = scheduler.is_paused(OTHER, now);
+            scheduler.record_piece(if is_paused { CUT } else { OTHER }, Route::Mesh, now);
+            other_count += usize::from(!is_paused);
+        }
+        assert!((400..550).contains(&other_count), "other_count={other_count}");
+    }
+
+    #[test]
+    fn small_fetch_of_lower_priority_gets_half_of_the_window() {
+        let sizes = [CUT_BYTES / 30, CUT_BYTES / 2].map(|other_bytes| {
+            let mut scheduler = create_scheduler(TrafficClass::default(), other_bytes, [0.05; 2]);
+            let shared_size = scheduler.compute_window_size(CUT, Route::Mesh, NOW);
+            scheduler.set_load(OTHER, [0; 2]);
+            (shared_size, scheduler.compute_window_size(CUT, Route::Mesh, NOW))
+        });
+        assert!(sizes[0].0 == sizes[0].1 / 2 && sizes[1].0 + 1 >= sizes[1].1, "sizes={sizes:?}");
+    }
+}

@@ -1,0 +1,183 @@
+//! Routes each new piece to every site, while it leaves its source, and its source's site, about once.
+//!
+//! The source suggests each piece to one importer of its stripe, which relays this first copy to the importers of the
+//! other sites. A site with symmetric links can export only about one copy without falling behind, so first copies go
+//! to the importers that report the lowest [`StripeRouter::compute_relay_cost`]. An importer that cannot keep up
+//! suggests each piece to one other site, which then relays it. Any other importer that has a piece offers it after a
+//! delay, which routes around a slow path or a dead relay.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+
+use super::Context;
+use super::peer::Peer;
+use super::piece_set::{PieceSet, Stripes};
+
+/// A second-hand piece is offered to other sites after this delay, by which time they have announced it if they have it.
+const RELAY_DELAY_SECONDS: f64 = 2.0;
+/// An importer is backlogged when the first copies that no other site has exceed this part of its window.
+const MAX_BACKLOG_FRACTION: f64 = 0.3;
+/// A first copy that waits at its importer counts as this many pieces of lag.
+const BACKLOG_COST: f64 = 16.0;
+/// A peer's chance of a suggestion falls with the square of its relay cost and of its queueing delay beyond these values.
+const NEGLIGIBLE_COST_PIECES: f64 = 50.0;
+const NEGLIGIBLE_COST_SECONDS: f64 = 0.5;
+const NEGLIGIBLE_DELAY_SECONDS: f64 = 1.0;
+
+pub struct StripeRouter {
+    is_source: bool,
+    max_backlog_count: u32,
+    /// On a source, the pieces that no peer has or has been offered.
+    unsent_pieces: PieceSet,
+    /// The first copies that no peer in another site has or has been offered.
+    unexported_pieces: PieceSet,
+    /// Pieces that their sender suggested, and that this device therefore has to relay.
+    first_copies: PieceSet,
+    /// Second-hand pieces that are not offered to other sites yet, with the time at which they were stored.
+    withheld_pieces: VecDeque<(u32, Duration)>,
+}
+
+impl StripeRouter {
+    pub fn new(piece_count: u32, is_source: bool) -> Self {
+        let [unsent_pieces, unexported_pieces, first_copies] = [piece_count; 3].map(PieceSet::new);
+        Self {
+            is_source,
+            max_backlog_count: u32::MAX,
+            unsent_pieces,
+            unexported_pieces,
+            first_copies,
+            withheld_pieces: VecDeque::new(),
+        }
+    }
+
+    /// `window_size` is the number of pieces that this device may have in flight to other sites.
+    pub fn set_window_size(&mut self, window_size: usize) {
+        self.max_backlog_count = (MAX_BACKLOG_FRACTION * window_size as f64) as u32;
+    }
+
+    pub fn record_first_copy(&mut self, index: u32) {
+        self.first_copies.insert(index);
+    }
+
+    pub fn is_first_copy(&self, index: u32) -> bool {
+        self.is_source || self.first_copies.contains(index)
+    }
+
+    pub fn record_stored_piece(&mut self, index: u32, now: Duration) {
+        if self.is_source {
+            self.unsent_pieces.insert(index);
+        }
+        if self.is_first_copy(index) {
+            self.unexported_pieces.insert(index);
+        } else {
+            self.withheld_pieces.push_back((index, now));
+        }
+    }
+
+    /// Records that a peer has the piece or is about to get it.
+    pub fn record_peer_piece(&mut self, index: u32, is_same_site: bool) {
+        self.unsent_pieces.remove(index);
+        if !is_same_site {
+            self.unexported_pieces.remove(index);
+        }
+    }
+
+    /// Lets a piece be suggested again, unless the peer to which it was suggested has it.
+    pub fn restore_suggestion(&mut self, suggested_index: Option<u32>, peer_pieces: &PieceSet) {
+        if let Some(index) = suggested_index.filter(|index| !peer_pieces.contains(*index)) {
+            self.unexported_pieces.insert(index);
+            if self.is_source {
+                self.unsent_pieces.insert(index);
+            }
+        }
+    }
+
+    pub fn pop_released_piece(&mut self, now: Duration) -> Option<u32> {
+        self.withheld_pieces
+            .pop_front_if(|(_, time)| (now - *time).as_secs_f64() >= RELAY_DELAY_SECONDS)
+            .map(|(index, _)| index)
+    }
+
+    /// Returns, in pieces, how far behind this device is as a receiver and as a relay. A backlog does not matter
+    /// to a peer in this site, whose exports would wait for the same link.
+    pub fn compute_relay_cost(&self, lag_count: u32, peer: &Peer) -> u32 {
+        let backlog_count = self.unexported_pieces.len().saturating_sub(self.max_backlog_count);
+        match (peer.is_same_site, peer.is_source) {
+            (true, false) => 0,
+            (true, true) => lag_count,
+            (false, _) => lag_count + (BACKLOG_COST * f64::from(backlog_count)) as u32,
+        }
+    }
+
+    /// Returns whether the offers to importers should name their pieces.
+    pub fn is_suggesting(&self) -> bool {
+        self.is_source || self.unexported_pieces.len() > self.max_backlog_count
+    }
+
+    /// Picks the first piece that has never been sent, and one of `peer_indexes` that imports its stripe.
+    pub fn suggest_unsent_piece(
+        &mut self,
+        peers: &[Peer],
+        peer_indexes: &[usize],
+        context: &mut Context<'_>,
+    ) -> Option<(usize, u32)> {
+        let stripes = merge_interests(peers, peer_indexes);
+        loop {
+            let index = self.unsent_pieces.find_first(stripes)?;
+            self.unsent_pieces.remove(index);
+            if let Some(peer_index) = select_importer(index, peers, peer_indexes, context) {
+                self.record_peer_piece(index, peers[peer_index].is_same_site);
+                return Some((peer_index, index));
+            }
+        }
+    }
+
+    /// Picks a piece that has never left this site, and one of `peer_indexes` that relays it to the remaining sites.
+    pub fn suggest_unexported_piece(
+        &mut self,
+        peers: &mut [Peer],
+        peer_indexes: &[usize],
+        context: &mut Context<'_>,
+    ) -> Option<(usize, u32)> {
+        let peer_indexes = Vec::from_iter(peer_indexes.iter().copied().filter(|index| !peers[*index].is_same_site));
+        let stripes = merge_interests(peers, &peer_indexes);
+        while self.is_suggesting() {
+            // The source and the importers of its site have the same pieces, so they start at opposite ends.
+            let pieces = &mut self.unexported_pieces;
+            let index = if self.is_source { pieces.find_last(stripes) } else { pieces.find_first(stripes) }?;
+            pieces.remove(index);
+            let Some(peer_index) = select_importer(index, peers, &peer_indexes, context) else { continue };
+            if !self.is_source {
+                let relay = peers[peer_index].id;
+                let others = peers.iter_mut().filter(|peer| peer.id != relay && !peer.is_same_site);
+                others.for_each(|peer| _ = peer.useful_pieces.remove(index));
+                self.withheld_pieces.push_back((index, context.now));
+            }
+            return Some((peer_index, index));
+        }
+        None
+    }
+}
+
+fn merge_interests(peers: &[Peer], peer_indexes: &[usize]) -> Stripes {
+    Stripes(peer_indexes.iter().fold(0, |stripes, index| stripes | peers[*index].interest.stripes.0))
+}
+
+/// Returns one of `peer_indexes` that lacks the piece. A slow, busy or overloaded importer is rarely chosen.
+fn select_importer(index: u32, peers: &[Peer], peer_indexes: &[usize], context: &mut Context<'_>) -> Option<usize> {
+    let candidates = peer_indexes.iter().filter(|peer_index| peers[**peer_index].useful_pieces.contains(index));
+    let upload_rate = context.uplink.rate().get_rate(context.now);
+    let min_cost = f64::from(candidates.clone().map(|peer_index| peers[*peer_index].relay_cost).min()?);
+    let weights = Vec::from_iter(candidates.map(|peer_index| {
+        let peer = &peers[*peer_index];
+        let link = context.links.get_link(peer.id);
+        let delay_seconds = (link.answer_latency_seconds() - link.round_trip_seconds()).max(0.0);
+        let negligible_cost = NEGLIGIBLE_COST_PIECES.max(NEGLIGIBLE_COST_SECONDS * upload_rate / peer.piece_bytes);
+        let cost = (1.0 + (f64::from(peer.relay_cost) - min_cost) / negligible_cost)
+            * (1.0 + delay_seconds / NEGLIGIBLE_DELAY_SECONDS);
+        (*peer_index, cost.powi(-2))
+    }));
+    weights.choose_weighted(context.rng, |(_, weight)| *weight).ok().map(|(peer_index, _)| *peer_index)
+}
