@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import ssl
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -92,11 +93,14 @@ def hash_chunks(roots: list[Path], get_content: Callable[[Chunk], bytes]) -> dic
 def read_chunk(chunk: Chunk) -> bytes:
     with open(chunk.path, "rb") as file:
         file.seek(chunk.offset)
-        return file.read(chunk.size_bytes)
+        content = file.read(chunk.size_bytes)
+        # The next chunk reuses these pages. A virtual machine's first use of a page is slow.
+        os.posix_fadvise(file.fileno(), chunk.offset, chunk.size_bytes, os.POSIX_FADV_DONTNEED)
+    return content
 
 
 def write_random_chunk(chunk: Chunk) -> bytes:
-    content = os.urandom(chunk.size_bytes)
+    content = ssl.RAND_bytes(chunk.size_bytes)
     with open(chunk.path, "r+b") as file:
         file.seek(chunk.offset)
         file.write(content)

@@ -42,13 +42,14 @@ class MachineTrial(ABC):
         # Seconds after the start of the trial, by file name.
         self.completions_s = dict.fromkeys(self.fetches, math.inf)
         self.saved_s: dict[str, float] = {}
+        self._digests: dict[str, str] = {}
         self._samples: list[Result] = []
         # By local port, peer address and peer port. A closed connection keeps its last sampled count.
         self._received_bytes: dict[tuple[str, str, str], int] = {}
 
     @abstractmethod
     def prepare_node(self) -> None:
-        """Does the untimed set-up."""
+        """Starts this machine's process. Its sources exist."""
 
     @abstractmethod
     def share_file(self, timeline: Timeline, name: str) -> None:
@@ -61,19 +62,17 @@ class MachineTrial(ABC):
     def read_transfers(self) -> list[Result]:
         return []
 
-    def run_trial(self, timeout_s: float) -> Result:
-        """Returns this machine's measurements, and the digest of each source and output."""
-        with self.cleanup:
-            self.cleanup.callback(self.swarm.stop_processes)
-            return self._measure_node(timeout_s)
-
-    def _measure_node(self, timeout_s: float) -> Result:
-        digests = {}
+    def prepare_trial(self) -> None:
+        """Does the untimed set-up. The caller has to close `cleanup`."""
+        self.cleanup.callback(self.swarm.stop_processes)
         for name, share in self.own_shares.items():
             source = generate_source(self.directory / name, share.size_bytes)
             evict_from_page_cache(source)
-            digests[name] = source.compute_digest()
+            self._digests[name] = source.compute_digest()
         self.prepare_node()
+
+    def measure_trial(self, timeout_s: float) -> Result:
+        """Returns this machine's measurements, and the digest of each source and output."""
         self.rendezvous.wait_for_start("start")
         meter = UsageMeter(self.swarm)
         with Timeline() as timeline, Timeline() as sampler:
@@ -86,11 +85,11 @@ class MachineTrial(ABC):
             sampler.wait_for_actions(0)
         for name, completion_s in self.completions_s.items():
             if math.isfinite(completion_s) or (self.swarm.publishes_atomically and (self.directory / name).exists()):
-                digests[name] = load_source(self.directory / name).compute_digest()
+                self._digests[name] = load_source(self.directory / name).compute_digest()
         return usage | {
             "completions_s": self.completions_s,
             "saved_s": self.saved_s,
-            "digests": digests,
+            "digests": self._digests,
             "incomplete_count": incomplete_count,
             "crashed_count": len(self.swarm.list_crashed_hosts()),
             "log_tail": self.swarm.get_log_path(self.host).read_text(errors="replace")[-LOG_TAIL_CHARACTERS:],

@@ -11,7 +11,7 @@ import traceback
 from pathlib import Path
 
 from bench.bounds import compute_transfer_s
-from bench.calibration import measure_links
+from bench.calibration import measure_links, raise_links_to_observed
 from bench.cluster import Cluster
 from bench.machine_scenarios import add_plan_options, read_plan
 from bench.machine_trial import CUT_NAME, MachineTrial, ReelswarmTrial, name_shares
@@ -101,11 +101,15 @@ def measure_machines(arguments: argparse.Namespace, rendezvous: Rendezvous) -> R
     host = hosts[machine_indices.index(arguments.index)]
     result: Result = {}
     try:
-        links = measure_links(rendezvous, hosts, host, arguments.calibration_s)
-        if arguments.system != "tcp":
+        if arguments.system == "tcp":
+            links = measure_links(rendezvous, hosts, host, arguments.calibration_s)
+        else:
             with tempfile.TemporaryDirectory(prefix="bench", dir=arguments.work_dir) as directory:
                 trial = create_trial(arguments, rendezvous, plan, hosts, host, Path(directory).resolve())
-                result = trial.run_trial(arguments.timeout_s)
+                with trial.cleanup:
+                    trial.prepare_trial()
+                    links = measure_links(rendezvous, hosts, host, arguments.calibration_s)
+                    result = trial.measure_trial(arguments.timeout_s)
     except Exception as error:
         traceback.print_exc()
         result = {"error": f"machine {arguments.index}: {type(error).__name__}: {error}"}
@@ -119,6 +123,8 @@ def measure_machines(arguments: argparse.Namespace, rendezvous: Rendezvous) -> R
     results = [unordered[index] for index in machine_indices]
     if any("error" in result for result in results):
         return {"error": rendezvous.wait_for_values("error", 1, ignores_errors=True)[0]}
+    if arguments.system != "tcp":
+        links = raise_links_to_observed(hosts, links, [result["samples"] for result in results])
     if arguments.details:
         details = {"plan": plan, "measured_links": list(links.values()), "hosts": results}
         arguments.details.write_text(json.dumps(details, default=dataclasses.asdict))

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from bench.calibration import FLOW_COUNT, compute_links, list_receivers
+from bench.calibration import compute_links, plan_transfers, raise_links_to_observed
 from bench.machine_scenarios import SITE_SIZES, plan_machines
 from bench.machine_trial import CUT_NAME, name_shares
 from bench.multi_machine import summarize_trial
@@ -32,16 +32,27 @@ def build_results() -> list[Result]:
     ]
 
 
-def test_each_calibrated_host_receives_as_many_flows_as_it_sends() -> None:
+def test_each_calibrated_host_sends_and_receives_in_different_phases() -> None:
     hosts = Network(plan_machines("slow-machines", SITE_SIZES["full"], SIZE_BYTES, 1, 1).sites).hosts
-    flows = [(sender, receiver) for sender in hosts for receiver in list_receivers(hosts, sender)]
-    assert all(sender != receiver and sender.link == receiver.link for sender, receiver in flows)
-    assert Counter(receiver for _, receiver in flows) == {sender: FLOW_COUNT for sender, _ in flows}
+    transfers = plan_transfers(hosts)
+    assert len(transfers) >= 50
+    assert all(sender.link == receiver.link for sender, receiver, _ in transfers)
+    assert Counter(receiver for _, receiver, _ in transfers) == {sender: 1 for sender, _, _ in transfers}
+    assert len({(host, phase_index) for *ends, phase_index in transfers for host in ends}) == 2 * len(transfers)
 
 
 def test_measured_link_is_the_sum_of_its_flows_up_to_the_nominal_rate() -> None:
     links = compute_links(Network(PLAN.sites).hosts, [(0, 1, 400), (0, 1, 500), (1, 0, 1100)])
     assert links == NOMINAL_LINKS | {0: Link(900, 1000), 1: Link(1000, 900)}
+
+
+def test_rate_that_the_trial_reached_replaces_a_lower_measurement() -> None:
+    samples: list[list[Result]] = [
+        [{"time_s": time_s, "received_bytes": {"0": time_s * bytes_per_s}} for time_s in range(9)]
+        for bytes_per_s in (0, 100e6, 50e6, 0)
+    ]
+    links = raise_links_to_observed(Network(PLAN.sites).hosts, dict.fromkeys(range(4), Link(500, 500)), samples)
+    assert list(links.values()) == [Link(1000, 500), Link(500, 800), Link(500, 500), Link(500, 500)]
 
 
 def test_slow_machine_raises_only_its_own_bound_and_not_the_nominal_one() -> None:
