@@ -25,13 +25,17 @@ const MAX_ASSIGNED_PEER_COUNT: usize = 96;
 pub const IMPORTER_ANNOUNCE_INTERVAL: Duration = Duration::from_secs(1);
 /// The other fetchers of a site announce this many times a second in all.
 const SITE_ANNOUNCES_PER_SECOND: u32 = 8;
-/// A fetcher keeps up with its site above this fraction of the leading neighbour's rate.
-const MIN_RELATIVE_RATE: f64 = 0.7;
+/// A fetcher keeps up with its site above this fraction of the leading peer's rate.
+const MIN_RELATIVE_RATE: f64 = 0.75;
 /// Added to both rates, in pieces per second, so that a fetcher is not judged by a few pieces.
 const RATE_TOLERANCE: f64 = 10.0;
-/// A device asks for this many neighbours for each copy of the file that it uploads, up to the maximum.
-const NEIGHBOURS_PER_COPY: f64 = 8.0;
-const MAX_NEIGHBOUR_COUNT: f64 = 64.0;
+/// A downlink with this many queued pieces limits the download.
+const BOTTLENECK_QUEUE_PIECES: f64 = 2.0;
+/// A device that uploads this many copies without saturating its uplink could serve more neighbours.
+const SPARE_UPLINK_RATIO: f64 = 1.4;
+/// It asks for this many neighbours for each copy of the file that it uploads, up to the maximum.
+const NEIGHBOURS_PER_COPY: f64 = 20.0;
+const MAX_NEIGHBOUR_COUNT: f64 = 96.0;
 /// The weight of one tick in `relative_rate`.
 const RELATIVE_RATE_GAIN: f64 = 0.04;
 /// How long a fetcher waits for its first assignment. A file with few holders waits longer, since
@@ -61,9 +65,9 @@ pub struct Discovery {
     fetcher_count: u32,
     last_announce_time: Option<Duration>,
     announced_weight: u8,
-    /// This device's download rate over that of its leading neighbour.
+    /// This device's download rate over that of its leading peer.
     relative_rate: f64,
-    /// The number of pieces of this device and of the neighbour that has most, each with its rate of change.
+    /// The number of pieces of this device and of the peer that has most, each with its rate of change.
     progress: [(u32, RateMeter); 2],
     /// This fetcher's position, from 0 to 1, in the order in which a stalled site starts to import.
     stall_rank: f64,
@@ -175,9 +179,15 @@ impl Discovery {
         let now = context.now;
         let import_weight = self.measure_import_weight(exchange, context);
         // A device that uploads several times what it downloads needs as many times the neighbours.
-        let upload_ratio = context.uplink.rate().get_rate(now) / context.downlink.rate().get_peak_rate(now).max(1.0);
-        let target_count =
-            MIN_NEIGHBOUR_COUNT.max((NEIGHBOURS_PER_COPY * upload_ratio).min(MAX_NEIGHBOUR_COUNT) as usize);
+        let tolerance = RATE_TOLERANCE * exchange.layout.piece_bytes() as f64;
+        let upload_ratio = context.uplink.rate().get_rate(now) / (context.downlink.rate().get_rate(now) + tolerance);
+        let has_spare_uplink =
+            upload_ratio > SPARE_UPLINK_RATIO && !context.uplink.is_saturated(exchange.swarm_id, 0, now);
+        let target_count = if has_spare_uplink {
+            (NEIGHBOURS_PER_COPY * upload_ratio).min(MAX_NEIGHBOUR_COUNT) as usize
+        } else {
+            MIN_NEIGHBOUR_COUNT
+        };
         let missing_neighbour_count = match self.last_announce_time {
             None => INITIAL_NEIGHBOUR_COUNT,
             Some(_) => target_count.min(self.fetcher_count.saturating_sub(1) as usize).saturating_sub(neighbour_count),
@@ -205,16 +215,21 @@ impl Discovery {
     /// Returns how well this device keeps up with its site. A slow link, a slow disk and other transfers all lower it.
     fn measure_import_weight(&mut self, exchange: &Exchange, context: &Context<'_>) -> u8 {
         let (now, own_count) = (context.now, exchange.stored_pieces.len());
-        let neighbours = exchange.peers.iter().filter(|peer| peer.is_mesh());
-        let leading_count = neighbours.map(|peer| peer.pieces.len()).fold(own_count, u32::max);
+        let fetchers = exchange.peers.iter().filter(|peer| !peer.is_source);
+        let leading_count = fetchers.map(|peer| peer.pieces.len()).fold(own_count, u32::max);
         for ((previous_count, rate), count) in self.progress.iter_mut().zip([own_count, leading_count]) {
             rate.add_amount(count.saturating_sub(std::mem::replace(previous_count, count)).into(), now);
         }
         let [own_rate, leading_rate] = self.progress.map(|(_, rate)| rate.get_rate(now) + RATE_TOLERANCE);
-        self.relative_rate += RELATIVE_RATE_GAIN * ((own_rate / leading_rate).min(1.2) - self.relative_rate);
+        // A device that is merely starved by a slow neighbour has to import more, not less.
+        let is_bottleneck = context.downlink.compute_queued_bytes(now)
+            > BOTTLENECK_QUEUE_PIECES * exchange.layout.piece_bytes() as f64
+            || exchange.picker.storing_count() > exchange.max_buffered_count / 2;
+        let sample = if is_bottleneck { (own_rate / leading_rate).min(1.2) } else { 1.0 };
+        self.relative_rate += RELATIVE_RATE_GAIN * (sample - self.relative_rate);
         match self.relative_rate {
             _ if exchange.has_slow_uplink || is_partial(exchange) => 0,
-            ratio if ratio < MIN_RELATIVE_RATE => (f64::from(MAX_IMPORT_WEIGHT) * ratio * ratio).max(5.0) as u8,
+            ratio if ratio < MIN_RELATIVE_RATE => (f64::from(MAX_IMPORT_WEIGHT) * ratio.powi(4)).max(5.0) as u8,
             _ => MAX_IMPORT_WEIGHT,
         }
     }

@@ -27,8 +27,10 @@ const CONGESTED_FRACTION: f64 = 0.1;
 const MAX_QUEUE_DELAY_SECONDS: f64 = 0.03;
 /// On a slow link, the queue may instead hold this many base windows.
 const MAX_QUEUED_BASE_WINDOWS: f64 = 1.5;
+/// The factor by which the peak of the queueing delay falls at each tick.
+const PEAK_DELAY_DECAY: f64 = 0.98;
 /// A link with this many queued pieces is saturated.
-const SATURATED_QUEUE_PIECES: f64 = 1.0;
+const SATURATED_QUEUE_PIECES: f64 = 0.7;
 
 /// The traffic of one file.
 struct Flow {
@@ -70,6 +72,7 @@ pub struct LinkScheduler {
     flows: BTreeMap<SwarmId, Flow>,
     /// The queueing delay that the messages of all peers share, which is that of this device's link.
     queue_delay: MovingAverage,
+    peak_delay_seconds: f64,
     is_duplex: bool,
     rate: RateMeter,
 }
@@ -80,6 +83,7 @@ impl LinkScheduler {
             windows: [Route::Import, Route::Mesh].map(Window::new),
             flows: BTreeMap::new(),
             queue_delay: MovingAverage::default(),
+            peak_delay_seconds: 0.0,
             is_duplex: false,
             rate: RateMeter::default(),
         }
@@ -97,9 +101,10 @@ impl LinkScheduler {
         }
     }
 
-    /// While pieces flow in both directions, the queue of this one is kept short.
-    pub fn set_duplex(&mut self, is_duplex: bool) {
+    /// `is_duplex` is whether pieces flow in both directions. If so, the queue of this one is kept short.
+    pub fn handle_tick(&mut self, is_duplex: bool) {
         self.is_duplex = is_duplex;
+        self.peak_delay_seconds = (PEAK_DELAY_DECAY * self.peak_delay_seconds).max(self.queue_delay.seconds());
     }
 
     pub fn set_demand(&mut self, swarm_id: SwarmId, demand: Demand) {
@@ -121,12 +126,16 @@ impl LinkScheduler {
         &self.rate
     }
 
-    /// Returns whether the file fills its mesh window, and its pieces wait in a queue that all neighbours share.
+    /// Returns the length of the queue at this device's link.
+    pub fn compute_queued_bytes(&self, now: Duration) -> f64 {
+        self.rate.get_rate(now) * self.queue_delay.seconds()
+    }
+
+    /// Returns whether the file has at least `window_size` pieces in flight, and the link is their bottleneck.
     pub fn is_saturated(&self, swarm_id: SwarmId, window_size: usize, now: Duration) -> bool {
         let flow = &self.flows[&swarm_id];
-        let queued_bytes = self.rate.get_rate(now) * self.queue_delay.seconds();
         flow.loads.iter().sum::<f64>() >= window_size as f64 * flow.piece_bytes()
-            && queued_bytes >= SATURATED_QUEUE_PIECES * flow.piece_bytes()
+            && self.compute_queued_bytes(now) >= SATURATED_QUEUE_PIECES * flow.piece_bytes()
     }
 
     pub fn record_piece(&mut self, swarm_id: SwarmId, route: Route, now: Duration) {
@@ -164,9 +173,9 @@ impl LinkScheduler {
         let flow = &self.flows[&swarm_id];
         let max_delay_seconds = MAX_QUEUE_DELAY_SECONDS
             .max(MAX_QUEUED_BASE_WINDOWS * compute_base_bytes(flow.piece_bytes()) / self.rate.get_peak_rate(now));
-        let headroom =
-            if self.is_duplex { (1.0 - self.queue_delay.seconds() / max_delay_seconds).max(0.0) } else { 1.0 };
-        let window_bytes = self.get_window(route).compute_size_bytes(flow.piece_bytes(), headroom, now);
+        let headrooms = [self.queue_delay.seconds(), self.peak_delay_seconds]
+            .map(|delay_seconds| if self.is_duplex { (1.0 - delay_seconds / max_delay_seconds).max(0.0) } else { 1.0 });
+        let window_bytes = self.get_window(route).compute_size_bytes(flow.piece_bytes(), headrooms, now);
         let (mut free_bytes, mut total_weight) = (window_bytes, 1.0);
         for (_, other) in self.flows.iter().filter(|(id, other)| **id != swarm_id && other.loads[route as usize] > 0.0)
         {

@@ -379,8 +379,8 @@ impl<D: SwarmDirectory> Swarm<D> {
         });
         let (upload_rate, download_rate) = (context.uplink.rate().get_rate(now), context.downlink.rate().get_rate(now));
         let is_duplex = upload_rate.min(download_rate) > upload_rate.max(download_rate) / MAX_DUPLEX_RATIO;
-        context.uplink.set_duplex(is_duplex);
-        context.downlink.set_duplex(is_duplex);
+        context.uplink.handle_tick(is_duplex);
+        context.downlink.handle_tick(is_duplex);
         let download_count = self.files.values().filter(|file| file.exchange.is_fetching()).count();
         for ActiveFile { exchange, discovery } in self.files.values_mut() {
             exchange.handle_tick(download_count, context);

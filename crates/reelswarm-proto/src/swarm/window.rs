@@ -14,7 +14,7 @@ const BASE_WINDOW_BYTES: f64 = 147_456.0;
 const BASE_WINDOW_PIECES: f64 = 6.0;
 /// A fast link's window holds at least this much of its traffic. More would overflow the switch's buffers,
 /// and the losses would starve the flows from other sites.
-const QUEUE_SECONDS: f64 = 0.05;
+const QUEUE_SECONDS: f64 = 0.04;
 /// A slow link's window holds at most this much of its traffic, beyond `INITIAL_WINDOW_PIECES`.
 const MAX_QUEUE_SECONDS: f64 = 0.75;
 const INITIAL_WINDOW_PIECES: f64 = 3.0;
@@ -98,12 +98,13 @@ impl Window {
             .min(INITIAL_WINDOW_PIECES * piece_bytes + peak_rate * MAX_QUEUE_SECONDS)
     }
 
-    /// `headroom` falls from 1 to 0 as the queue of this device's link grows.
-    pub fn compute_size_bytes(&self, piece_bytes: f64, headroom: f64, now: Duration) -> f64 {
+    /// `headrooms` fall from 1 to 0 with the queue of this device's link: its current length, and its recent peak. The
+    /// term for growth uses the peak, or each empty queue would release several round trips of pieces at once.
+    pub fn compute_size_bytes(&self, piece_bytes: f64, headrooms: [f64; 2], now: Duration) -> f64 {
         let min_bytes = self.compute_min_bytes(piece_bytes, now);
         let queue_bytes = match self.route {
-            Route::Mesh => MESH_QUEUE_FRACTION * min_bytes,
-            Route::Import => headroom * (min_bytes + ROUND_TRIP_GAIN * self.propagation.get_rate(now)),
+            Route::Mesh => (MESH_QUEUE_FRACTION * min_bytes).max(self.rate.get_peak_rate(now) * QUEUE_SECONDS),
+            Route::Import => headrooms[0] * min_bytes + headrooms[1] * ROUND_TRIP_GAIN * self.propagation.get_rate(now),
         };
         min_bytes.max(self.transit.get_rate(now) + queue_bytes)
     }

@@ -42,19 +42,24 @@ fn new_fetcher_is_served_when_frozen_fetchers_hold_every_upload_slot() {
     // Each node has its own site, so every fetcher requests pieces from the seeder.
     let node_sites: Vec<usize> = (0..18).collect();
     let new_fetcher = node_sites.len() - 1;
-    for seed in 0..SEED_COUNT {
+    for (seed, arrival_ms) in (0..SEED_COUNT).flat_map(|seed| [(seed, 20), (seed, 500)]) {
         let mut network = Network::new(seed, &node_sites, 1, 4 * UPLOAD_BYTES_PER_SECOND);
         (1..new_fetcher).for_each(|fetcher| network.start_fetch(fetcher));
         network.advance_clock(Duration::from_secs(1));
         network.nodes[1..new_fetcher].iter_mut().for_each(|node| node.is_frozen = true);
-        network.advance_clock(Duration::from_millis(500));
+        network.advance_clock(Duration::from_millis(arrival_ms));
 
+        let upload_count = network.nodes[0].upload_times.len();
         network.start_fetch(new_fetcher);
-        network.advance_clock(Duration::from_millis(500));
-        assert_eq!(network.count_stored_pieces(new_fetcher), 0, "seed={seed}: the setup left an upload slot free");
-        // The transfer takes 4 s. The slots expire 2 s after the freeze.
-        let duration = network.run_until(|network| network.is_complete(new_fetcher));
-        assert!(duration < Duration::from_secs(6), "seed={seed} duration={duration:?}");
+        let start_delay = network.run_until(|network| network.nodes[0].upload_times.len() > upload_count);
+        // With a free slot, the first upload starts after two round trips. By the later arrival, slots may have expired.
+        assert!(
+            arrival_ms == 500 || start_delay > 20 * ONE_WAY_DELAY,
+            "seed={seed}: the setup left an upload slot free"
+        );
+        // The transfer takes 4 s.
+        let duration = start_delay + network.run_until(|network| network.is_complete(new_fetcher));
+        assert!(duration < Duration::from_millis(6500), "seed={seed} arrival_ms={arrival_ms} duration={duration:?}");
     }
 }
 
