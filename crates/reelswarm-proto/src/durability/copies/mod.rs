@@ -432,7 +432,9 @@ impl CopyTable {
     pub(super) fn apply_file_state(&mut self, file_id: FileId, state: FileState, context: Context) {
         self.timers.cancel_timer(file_id);
         let Some(copy) = self.copies.get_mut(&file_id) else { return };
-        copy.may_expire = state == FileState::Retracted && context.log.is_validly_retracted(file_id);
+        // Without its entries, this device cannot preserve the file, and no admin would ever be asked about it.
+        let has_entries = copy.record.retention.as_ref().is_some_and(|retention| !retention.entries.is_empty());
+        copy.may_expire = state == FileState::Retracted && (!has_entries || context.log.is_validly_retracted(file_id));
         // The only device of its log has reconciled with nobody, so a file that it does not know may still be live.
         let is_log_recent = context.has_reconciled && (context.log.current_device_count() > 1 || state.is_listed());
         if (is_log_recent || state == FileState::Retracted) && std::mem::take(&mut copy.is_unrecorded) {
