@@ -10,7 +10,7 @@ use reelswarm_crypto::{Digest, FileId};
 use reelswarm_store::{Source, compute_media_fingerprint, sync_parent_directory, write_mhl_manifest};
 use tokio_util::sync::CancellationToken;
 
-use super::{Job, get_output_directory};
+use super::{Job, JobState, get_output_directory};
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
 use crate::control::{Control, FileLookup, Freshness};
@@ -159,16 +159,18 @@ pub(super) async fn run_attempt(
     Some(result.map(|outcome| CompletedStep::Output { outcome, fingerprint }))
 }
 
-/// Gives the published output of `job` its `modified_at_milliseconds`.
-pub(super) async fn set_output_time(job: &Job) -> Result<(), NodeError> {
-    let Some(milliseconds) = job.modified_at_milliseconds else { return Ok(()) };
+/// Gives the output of `job` its `modified_at_milliseconds`, if the job is completed.
+pub(super) async fn set_output_time(job: &Job) {
+    let (JobState::Completed, Some(milliseconds)) = (job.state, job.modified_at_milliseconds) else { return };
     let (path, time) = (job.path.clone(), SystemTime::UNIX_EPOCH + Duration::from_millis(milliseconds));
-    run_blocking(move || {
+    let result = run_blocking(move || {
         File::open(&*path)
-            .and_then(|file| file.set_modified(time))
+            .and_then(|file| file.set_modified(time).and_then(|()| file.sync_all()))
             .map_err(describe_io_error("set the mtime of", &path))
-    })
-    .await
+    });
+    if let Err(error) = result.await {
+        tracing::warn!(job_id = %job.job_id, reason = ?error.message, "the output keeps the time of its fetch");
+    }
 }
 
 /// The user has had access to the output since its verification, for days if the daemon was stopped.

@@ -213,15 +213,17 @@ impl<F: Fetcher> Scheduler<F> {
             }
         }
 
+        // The digest of a directory covers its mtime, and is verified again after a crash that precedes the record.
+        let is_directory = tokio::fs::metadata(&*job.path).await.is_ok_and(|metadata| metadata.is_dir());
+        if !is_directory {
+            set_output_time(job).await;
+        }
         if let Err(error) = self.storage.write_job(job).await {
             tracing::warn!(%job_id, %error, "cannot record the result of a job");
             self.unrecorded_jobs.insert(job_id);
         }
-        // This follows the record, because the digest of a directory covers its mtime and is verified after a crash.
-        if job.state == JobState::Completed
-            && let Err(error) = set_output_time(job).await
-        {
-            tracing::warn!(%job_id, reason = ?error.message, "the output keeps the time of its fetch");
+        if is_directory {
+            set_output_time(job).await;
         }
     }
 
