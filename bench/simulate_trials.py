@@ -1,4 +1,4 @@
-"""Simulates the plans of `multi_machine` trials with their measured link rates. Prints both results of each trial."""
+"""Simulates the plans of `multi_machine` trials. Prints both results of each trial."""
 
 import argparse
 import dataclasses
@@ -39,9 +39,8 @@ def parse_plan(fields: Result) -> CrowdPlan:
 def compare_trial(arguments: argparse.Namespace, path: Path) -> Result:
     """Returns the real and the simulated [p50, max] against the nominal bounds, overall and by site and role."""
     details = json.loads(path.read_text())
-    plan, measured_plan = parse_plan(details["plan"]), parse_plan(details["plan"])
-    measured_plan.replace_links({index: Link(**link) for index, link in enumerate(details["measured_links"])})
-    scenario = SimulatedScenario(measured_plan, arguments.size_bytes, 0, CUT_PRIORITY, MACHINE_ENVIRONMENT)
+    plan = parse_plan(details["plan"])
+    scenario = SimulatedScenario(plan, arguments.size_bytes, 0, CUT_PRIORITY, MACHINE_ENVIRONMENT)
     hosts, survivors = Network(plan.sites).hosts, [index for index in plan.fetchers if index not in dict(plan.kills)]
     plan.groups = {"all": [index for index in survivors if index not in plan.unranked]} | plan.groups
     for index in plan.groups["all"]:

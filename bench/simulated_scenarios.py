@@ -14,12 +14,14 @@ from bench.probes import PROBE_SIZE_DIVISOR
 from bench.scenarios import SCALES, SCENARIOS, CrowdPlan, PlannedShare, Scale
 
 # The fields of the simulator's `Environment` in which separate virtual machines differ from the testbed on one host.
-MACHINE_ENVIRONMENT = {
+MACHINE_ENVIRONMENT: dict[str, float] = {
     "segment_bytes": 59_948,
     "uses_bbr": True,
     "lan_round_trip_ms": 2,
-    "buffer_ms": 100,
-    "commit_delay_ms": 500,
+    "buffer_ms": 50,
+    "drops_at_uplink": True,
+    "drops_messages": True,
+    "commit_delay_ms": 300,
 }
 CUT_PRIORITY = 10
 # Shares arrive for 90% of this time, and the crowd starts at 40% of it.

@@ -66,6 +66,8 @@ pub struct Environment {
     pub buffer_ms: f64,
     /// Whether a node's uplink is limited outside its kernel, which otherwise waits for room in its own queue.
     pub drops_at_uplink: bool,
+    /// Whether a full queue also drops short messages, as one that is bounded by delay instead of bytes does.
+    pub drops_messages: bool,
     /// The fraction of the time in which a node's links pause, and the mean of the exponentially distributed pauses.
     pub pause_fraction: f64,
     pub pause_ms: f64,
@@ -91,6 +93,7 @@ impl Default for Environment {
             burst_ms: 4.0,
             buffer_ms: 20.0,
             drops_at_uplink: false,
+            drops_messages: false,
             pause_fraction: 0.0,
             pause_ms: 20.0,
             max_start_delay_ms: 300.0,

@@ -1,5 +1,7 @@
 //! Congestion control, with one acknowledgement for each batch: BBR version 1 as in Linux, or a loss-based window.
 
+/// The receiver's window starts at this size and grows by the received bytes. A segment has at most half of it.
+pub const INITIAL_RECEIVE_WINDOW_BYTES: usize = 60 << 10;
 const INITIAL_WINDOW_SEGMENTS: f64 = 10.0;
 const MIN_WINDOW_SEGMENTS: f64 = 4.0;
 /// CUBIC's factor.
@@ -17,8 +19,8 @@ const ROUND_TRIP_PROBE_S: f64 = 0.2;
 /// The kernel sends about this much of the pacing rate at once, within two segments and `MAX_BURST_BYTES`.
 const BURST_S: f64 = 0.001;
 const MAX_BURST_BYTES: f64 = 65_536.0;
-/// BBR adds three bursts to its window, and about one more for aggregated acknowledgements.
-const WINDOW_BURST_COUNT: f64 = 4.0;
+/// BBR adds three bursts to its window, and about three more for aggregated acknowledgements.
+const WINDOW_BURST_COUNT: f64 = 6.0;
 
 /// The sender's state when it sent a batch, from which the acknowledgement computes a delivery rate.
 #[derive(Clone, Copy, Default)]
@@ -66,7 +68,7 @@ struct Bbr {
 
 impl CongestionControl {
     pub fn new(uses_bbr: bool, segment_bytes: usize, round_trip_s: f64, now_s: f64) -> Self {
-        let window_bytes = INITIAL_WINDOW_SEGMENTS * segment_bytes as f64;
+        let window_bytes = INITIAL_WINDOW_SEGMENTS * segment_bytes.min(INITIAL_RECEIVE_WINDOW_BYTES / 2) as f64;
         let algorithm = if uses_bbr {
             Algorithm::Bbr(Bbr {
                 pacing_rate: STARTUP_GAIN * window_bytes / round_trip_s,

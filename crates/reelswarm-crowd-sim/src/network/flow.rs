@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::congestion::{Acknowledgement, CongestionControl, DeliveryState};
+use super::congestion::{Acknowledgement, CongestionControl, DeliveryState, INITIAL_RECEIVE_WINDOW_BYTES};
 use super::packet::{Batch, Frame};
 
 const MIN_RETRANSMISSION_TIMEOUT_S: f64 = 0.2;
@@ -62,7 +62,8 @@ impl FlowSender {
                     self.congestion.handle_idle_timeout();
                 }
             }
-            let window_bytes = self.congestion.get_window_bytes(now_s);
+            let receive_window_bytes = INITIAL_RECEIVE_WINDOW_BYTES + self.delivery_state.delivered_bytes;
+            let window_bytes = self.congestion.get_window_bytes(now_s).min(receive_window_bytes);
             let free_bytes = window_bytes.saturating_sub(self.unacknowledged_bytes);
             batch_bytes = batch_bytes.min(max_bytes).min(self.congestion.compute_max_batch_bytes(self.round_trip_s));
             // Like Linux, it waits for room for a larger batch.

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use super::link::Link;
 use super::packet::{Hop, Packet, PacketKind};
 use crate::group::Group;
-use crate::plan::{LinkRates, Plan};
+use crate::plan::{Environment, LinkRates, Plan};
 use crate::report::Report;
 use crate::schedule::Schedule;
 use crate::to_duration;
@@ -34,8 +34,7 @@ pub struct Router {
     group: Arc<Group>,
     site_index: usize,
     first_node: usize,
-    segment_bytes: usize,
-    drops_at_uplink: bool,
+    environment: Environment,
     /// Each is an uplink and a downlink.
     node_links: Vec<[Link; 2]>,
     site_links: [Link; 2],
@@ -58,8 +57,7 @@ impl Router {
             group: group.clone(),
             site_index,
             first_node,
-            segment_bytes: plan.environment.segment_bytes,
-            drops_at_uplink: plan.environment.drops_at_uplink,
+            environment: plan.environment,
             node_links: plan.sites[site_index].node_links.iter().map(create_links).collect(),
             site_links: create_links(&plan.sites[site_index].wan),
             paths: paths.collect(),
@@ -84,7 +82,7 @@ impl Router {
             seconds_per_byte =
                 seconds_per_byte.max(self.site_links[0].seconds_per_byte).max(path.link.seconds_per_byte);
         }
-        ((MAX_BATCH_S / seconds_per_byte) as usize).max(MIN_BATCH_LIMIT_BYTES).max(self.segment_bytes)
+        ((MAX_BATCH_S / seconds_per_byte) as usize).max(MIN_BATCH_LIMIT_BYTES).max(self.environment.segment_bytes)
     }
 
     pub fn pause_links(&mut self, node: usize, duration_s: f64, now_s: f64) {
@@ -131,7 +129,7 @@ impl Router {
         let batch = packet.batch.as_ref().filter(|_| packet.kind == PacketKind::Data);
         let is_bulk = batch.is_some_and(|batch| batch.delivery_state.is_some());
         let payload_bytes = batch.map_or(0, |batch| batch.range.len());
-        let segment_count = if is_bulk { payload_bytes.div_ceil(self.segment_bytes) } else { 1 };
+        let segment_count = if is_bulk { payload_bytes.div_ceil(self.environment.segment_bytes) } else { 1 };
         let destination_site = self.group.node_sites[packet.destination.node];
         loop {
             let (link, next_hop) = match packet.hop {
@@ -148,7 +146,8 @@ impl Router {
             if is_bulk && link.seconds_per_byte > 0.0 && packet.head_s > now_s + 1e-6 {
                 return self.accept_packet(packet);
             }
-            if is_bulk && (packet.hop != Hop::Uplink || self.drops_at_uplink) && link.is_full(now_s) {
+            let may_drop = is_bulk || (self.environment.drops_messages && payload_bytes > 0);
+            if may_drop && (packet.hop != Hop::Uplink || self.environment.drops_at_uplink) && link.is_full(now_s) {
                 link.report.drop_count += 1;
                 return self.drop_packet(packet, now_s);
             }
