@@ -57,7 +57,7 @@ pub struct Share {
 pub struct Environment {
     /// The TCP payload of one packet.
     pub segment_bytes: usize,
-    /// Whether all connections use BBR. Lanes between sites always do.
+    /// Whether primary connections use BBR. Lanes do between sites, and not inside one.
     pub uses_bbr: bool,
     /// Includes the wakeups of both daemons.
     pub lan_round_trip_ms: f64,

@@ -164,7 +164,7 @@ impl Endpoint {
             }
             let is_local = context.router.is_local(self.peer_address.node);
             for _ in 0..if is_local { LAN_LANE_COUNT } else { WAN_LANE_COUNT } {
-                self.add_connection(context.environment.uses_bbr || !is_local, context);
+                self.add_connection(!is_local, context);
             }
         }
         true
