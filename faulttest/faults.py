@@ -74,7 +74,7 @@ def cut_group_power(group: Group, node: Node, fault: Fault) -> None:
 def fill_disk(group: Group, node: Node, fault: Fault) -> None:
     # 18 MB is just above the daemon's free-space reserve, so a transfer is accepted and then runs out of space.
     remaining_bytes = random.Random(fault.seed).choice([0, 0, 200_000, 18_000_000])
-    start = time.monotonic()
+    start, event_start, file_ids = time.monotonic(), group.history.get_time(), sorted(stores.measure_copies(node))
     while (elapsed_s := time.monotonic() - start) < fault.duration_s:
         node.volume.consume_free_space(remaining_bytes if elapsed_s < fault.duration_s / 2 else 0)
         time.sleep(0.1)
@@ -82,6 +82,7 @@ def fill_disk(group: Group, node: Node, fault: Fault) -> None:
         _cut_power(group, [node], 0)
     else:
         node.volume.release_free_space()
+    group.history.record_event("filled_volume", node.index, event_start, file_ids=file_ids)
 
 
 def corrupt_store(group: Group, node: Node, fault: Fault) -> None:
