@@ -15,7 +15,7 @@ from faulttest.group import Group
 from faulttest.history import Phase
 from faulttest.node import Node, copy_directory
 from faulttest.schedule import DESTRUCTIVE_FAULTS, OPERATIONS, Fault
-from faulttest.settings import LOWERED_QUOTA_BYTES
+from faulttest.settings import FLOOR_FRACTION, LOWERED_QUOTA_BYTES
 
 # A missing fsync affects recent writes, so a power loss is followed by an audit of this many of the newest files.
 POWER_LOSS_AUDIT_FILE_COUNT = 20
@@ -72,8 +72,9 @@ def cut_group_power(group: Group, node: Node, fault: Fault) -> None:
 
 
 def fill_disk(group: Group, node: Node, fault: Fault) -> None:
-    # 18 MB is just above the daemon's free-space reserve, so a transfer is accepted and then runs out of space.
-    remaining_bytes = random.Random(fault.seed).choice([0, 0, 200_000, 18_000_000])
+    # This is just above what the daemon leaves free, so a transfer is accepted and then runs out of space.
+    marginal_bytes = round(FLOOR_FRACTION * node.volume.measure_space()[1]) + 1_200_000
+    remaining_bytes = random.Random(fault.seed).choice([0, 0, 200_000, marginal_bytes])
     start, event_start, file_ids = time.monotonic(), group.history.get_time(), sorted(stores.measure_copies(node))
     while (elapsed_s := time.monotonic() - start) < fault.duration_s:
         node.volume.consume_free_space(remaining_bytes if elapsed_s < fault.duration_s / 2 else 0)

@@ -13,6 +13,8 @@ LARGE_QUOTA_BYTES = 128_000_000
 LOWERED_QUOTA_BYTES = 1_000_000
 # An image is sparse and mounted with `discard`, so it occupies only what the file system currently stores.
 LARGE_IMAGE_BYTES = 3 << 30
+# A fetch or share leaves this part of a volume below 13 GB to the entry database and the copies' metadata.
+FLOOR_FRACTION = 0.02
 
 
 @dataclass(frozen=True)

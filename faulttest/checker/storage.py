@@ -6,9 +6,8 @@ from typing import Any
 
 from faulttest.checker.model import Model, Violation
 from faulttest.history import ExitCode, Phase
+from faulttest.settings import FLOOR_FRACTION
 
-# A fetch or share leaves this part of a small volume to the entry database and the copies' metadata.
-FLOOR_FRACTION = 0.02
 MIN_FREE_FRACTION = FLOOR_FRACTION / 4
 # One handover or upload of the largest file may end, and so create cache, between a request and the following `gc`.
 CACHE_TOLERANCE_BYTES = 12_000_000
