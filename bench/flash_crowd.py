@@ -6,6 +6,7 @@ import re
 import statistics
 import sys
 from concurrent.futures import Future
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -76,7 +77,8 @@ class Crowd:
 
     def measure_crowd(self) -> Result:
         arguments = self.arguments
-        source = self._prepare_nodes()
+        with self.testbed.network.raise_rate_limits() if arguments.scenario == "heterogeneous" else nullcontext():
+            source = self._prepare_nodes()
         probes = self._create_probes() if arguments.probes else None
         interval_s = arguments.trace_interval_s if arguments.trace or arguments.trace_file else None
         with record_trace(self.testbed.network, interval_s) as samples, Workload(self.testbed) as workload:
