@@ -31,11 +31,6 @@ const MIN_RELATIVE_RATE: f64 = 0.75;
 const RATE_TOLERANCE: f64 = 10.0;
 /// A downlink with this many queued pieces limits the download.
 const BOTTLENECK_QUEUE_PIECES: f64 = 2.0;
-/// A device that uploads this many copies without saturating its uplink could serve more neighbours.
-const SPARE_UPLINK_RATIO: f64 = 1.4;
-/// It asks for this many neighbours for each copy of the file that it uploads, up to the maximum.
-const NEIGHBOURS_PER_COPY: f64 = 20.0;
-const MAX_NEIGHBOUR_COUNT: f64 = 96.0;
 /// The weight of one tick in `relative_rate`.
 const RELATIVE_RATE_GAIN: f64 = 0.04;
 /// How long a fetcher waits for its first assignment. A file with few holders waits longer, since
@@ -178,19 +173,11 @@ impl Discovery {
     fn announce(&mut self, exchange: &mut Exchange, neighbour_count: usize, context: &mut Context<'_>) {
         let now = context.now;
         let import_weight = self.measure_import_weight(exchange, context);
-        // A device that uploads several times what it downloads needs as many times the neighbours.
-        let tolerance = RATE_TOLERANCE * exchange.layout.piece_bytes() as f64;
-        let upload_ratio = context.uplink.rate().get_rate(now) / (context.downlink.rate().get_rate(now) + tolerance);
-        let has_spare_uplink =
-            upload_ratio > SPARE_UPLINK_RATIO && !context.uplink.is_saturated(exchange.swarm_id, 0, now);
-        let target_count = if has_spare_uplink {
-            (NEIGHBOURS_PER_COPY * upload_ratio).min(MAX_NEIGHBOUR_COUNT) as usize
-        } else {
-            MIN_NEIGHBOUR_COUNT
-        };
         let missing_neighbour_count = match self.last_announce_time {
             None => INITIAL_NEIGHBOUR_COUNT,
-            Some(_) => target_count.min(self.fetcher_count.saturating_sub(1) as usize).saturating_sub(neighbour_count),
+            Some(_) => {
+                MIN_NEIGHBOUR_COUNT.min(self.fetcher_count.saturating_sub(1) as usize).saturating_sub(neighbour_count)
+            }
         };
         let is_urgent = self.assigned_stripes != Some(Stripes::NONE)
             || missing_neighbour_count > 0

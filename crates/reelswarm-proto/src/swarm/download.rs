@@ -45,7 +45,7 @@ impl Exchange {
         let (link, route) = (context.links.get_link(peer.id), peer.get_route(self.is_source));
         let (delay, latency_seconds) = (link.record_arrival(header.send_time, now), (now - claim.time).as_secs_f64());
         peer.piece_delay = Some(delay);
-        link.record_round_trip(latency_seconds, peer.is_same_site);
+        link.record_round_trip(latency_seconds);
         context.downlink.record_piece(self.swarm_id, route, now);
         context.downlink.record_delay(self.swarm_id, route, delay.as_secs_f64());
         context.downlink.record_latency(self.swarm_id, route, latency_seconds, link.round_trip_seconds(), now);

@@ -7,12 +7,11 @@ use reelswarm_crypto::DeviceId;
 
 use super::delay::{DelayMeter, Timestamp};
 use super::meter::{MovingAverage, RateMeter};
+use super::window::Window;
 
 /// Any longer latency includes queueing.
 const MAX_ROUND_TRIP_SECONDS: f64 = 0.3;
-/// A peer may have this many pieces in flight, and `CREDIT_GAIN` times what its rate needs at the usual latency
-/// plus `CREDIT_ROUND_TRIPS` round trips.
-const MIN_CREDIT_PIECES: f64 = 2.0;
+/// A peer's credit is this many times what its rate needs at the usual latency plus `CREDIT_ROUND_TRIPS` round trips.
 const CREDIT_GAIN: f64 = 1.3;
 const CREDIT_ROUND_TRIPS: f64 = 2.0;
 
@@ -32,7 +31,7 @@ impl PeerLinks {
 
 #[derive(Default)]
 pub struct PeerLink {
-    /// The lowest latency of an answer or a claim. `None` inside a site, where it is negligible.
+    /// The lowest latency of an answer or a claim.
     round_trip_seconds: Option<f64>,
     /// Of this device's offers.
     answer_latency: MovingAverage,
@@ -63,14 +62,13 @@ impl PeerLink {
         self.outbound_delay_seconds = delay_seconds;
     }
 
-    pub fn record_round_trip(&mut self, latency_seconds: f64, is_same_site: bool) {
-        let round_trip_seconds = self.round_trip_seconds.unwrap_or(MAX_ROUND_TRIP_SECONDS).min(latency_seconds);
-        self.round_trip_seconds = (!is_same_site).then_some(round_trip_seconds);
+    pub fn record_round_trip(&mut self, latency_seconds: f64) {
+        self.round_trip_seconds = Some(self.round_trip_seconds.unwrap_or(MAX_ROUND_TRIP_SECONDS).min(latency_seconds));
     }
 
     /// Returns the part of `latency_seconds` that the network explains. For the rest, the peer held the offer.
-    pub fn record_answer(&mut self, latency_seconds: f64, is_same_site: bool) -> f64 {
-        self.record_round_trip(latency_seconds, is_same_site);
+    pub fn record_answer(&mut self, latency_seconds: f64) -> f64 {
+        self.record_round_trip(latency_seconds);
         self.answer_latency.add_sample(latency_seconds);
         let inbound_delay_seconds = f64::from(self.inbound_delay.queueing_ms) / 1e3;
         latency_seconds.min(self.round_trip_seconds() + self.outbound_delay_seconds + inbound_delay_seconds)
@@ -81,10 +79,11 @@ impl PeerLink {
     }
 
     /// The credit follows the peer's own rate, so a slow or frozen peer takes only a small part of any window.
-    pub fn has_credit(&self, piece_bytes: f64, usual_latency_seconds: f64, now: Duration) -> bool {
-        let credit_seconds = CREDIT_GAIN * (usual_latency_seconds + CREDIT_ROUND_TRIPS * self.round_trip_seconds());
-        self.offered_bytes + piece_bytes
-            <= MIN_CREDIT_PIECES * piece_bytes + self.delivery_rate.get_rate(now) * credit_seconds
+    pub fn has_credit(&self, piece_bytes: f64, window: &Window, now: Duration) -> bool {
+        let latency_seconds = window.get_usual_latency_seconds() + CREDIT_ROUND_TRIPS * self.round_trip_seconds();
+        let credit_bytes = window.compute_initial_bytes(piece_bytes)
+            + CREDIT_GAIN * self.delivery_rate.get_rate(now) * latency_seconds;
+        self.offered_bytes + piece_bytes <= credit_bytes
     }
 
     pub fn take_credit(&mut self, byte_count: f64) {
@@ -99,13 +98,15 @@ impl PeerLink {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::swarm::window::Route;
 
     fn count_credited_pieces(pieces_per_second: u32, round_trip_seconds: f64) -> usize {
         let (mut link, now) = (PeerLink::default(), Duration::from_secs(10));
-        link.record_round_trip(round_trip_seconds, false);
+        link.record_round_trip(round_trip_seconds);
         (1..=10 * pieces_per_second)
             .for_each(|index| link.record_delivery(1.0, Duration::from_secs(1) * index / pieces_per_second));
-        std::iter::from_fn(|| link.has_credit(1.0, 0.05, now).then(|| link.take_credit(1.0))).count()
+        std::iter::from_fn(|| link.has_credit(1.0, &Window::new(Route::Import), now).then(|| link.take_credit(1.0)))
+            .count()
     }
 
     #[test]

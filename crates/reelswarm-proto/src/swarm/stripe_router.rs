@@ -24,7 +24,7 @@ const BACKLOG_COST: f64 = 16.0;
 /// A peer's chance of a suggestion falls with the square of its relay cost and of its queueing delay beyond these values.
 const NEGLIGIBLE_COST_PIECES: f64 = 50.0;
 const NEGLIGIBLE_COST_SECONDS: f64 = 1.0;
-const NEGLIGIBLE_DELAY_SECONDS: f64 = 1.0;
+const NEGLIGIBLE_DELAY_SECONDS: f64 = 0.1;
 
 pub struct StripeRouter {
     is_source: bool,

@@ -25,7 +25,7 @@ const ROTATION_FACTOR: f64 = 5.0;
 /// Favours the peers that can pass a piece on.
 const SLOW_UPLINK_NEED: f64 = 0.3;
 /// More uploads on a slow uplink would delay the claims that drive the download.
-const SLOW_WINDOW_PIECES: f64 = 3.0;
+const SLOW_WINDOW_PIECES: f64 = 2.0;
 /// Slots of other sites take at most this part of the mesh window.
 const EXPORT_SHARE: f64 = 0.2;
 
@@ -46,7 +46,7 @@ impl Exchange {
         let offer = peer.sent_offers.pop_front().ok_or(ProtocolViolation)?;
         let (link, route) = (context.links.get_link(peer.id), peer.get_route(self.is_source));
         link.return_credit(peer.piece_bytes);
-        let latency_seconds = link.record_answer((now - offer.time).as_secs_f64(), peer.is_same_site);
+        let latency_seconds = link.record_answer((now - offer.time).as_secs_f64());
         context.uplink.record_latency(self.swarm_id, route, latency_seconds, link.round_trip_seconds(), now);
         self.router.restore_suggestion(offer.suggested_index, &peer.pieces);
         match answer {
@@ -96,8 +96,10 @@ impl Exchange {
         if let Some((peer_index, index)) = self.router.suggest_unsent_piece(&self.peers, &peer_indexes, context) {
             return Some((peer_index, Some(index)));
         }
-        // Every peer gets one slot before any gets two. Positive numbers are ordered like their bits.
-        let rank_peer = |peer: &Peer| (peer.count_upload_slots() == 0, compute_need(peer).to_bits());
+        // Every peer gets one slot before any gets two, those of this site first.
+        // Positive numbers are ordered like their bits.
+        let rank_peer =
+            |peer: &Peer| ((peer.count_upload_slots() == 0).then_some(peer.is_same_site), compute_need(peer).to_bits());
         let peer_index = *peer_indexes.iter().max_by_key(|index| rank_peer(&self.peers[**index]))?;
         if !self.peers[peer_index].is_same_site
             && let Some((peer_index, index)) =
@@ -114,10 +116,12 @@ impl Exchange {
         free_counts[route as usize] > 0
             && peer.count_unoffered_pieces() > 0
             && peer.sent_offers.len() < MAX_OFFER_COUNT
-            && (peer.count_upload_slots() == 0 || {
-                let latency_seconds = context.uplink.get_window(route).get_usual_latency_seconds();
-                context.links.get_link(peer.id).has_credit(peer.piece_bytes, latency_seconds, context.now)
-            })
+            && (peer.count_upload_slots() == 0
+                || context.links.get_link(peer.id).has_credit(
+                    peer.piece_bytes,
+                    context.uplink.get_window(route),
+                    context.now,
+                ))
     }
 
     pub fn compute_upload_window_size(&self, route: Route, context: &Context<'_>) -> usize {

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use super::meter::{MovingAverage, RateMeter};
+use crate::link::MAX_PRIMARY_PIECE_BYTES;
 
 /// Keeps both an uplink and a downlink busy although their pieces have random partners.
 /// More than this overflows the buffers of a slow link, and the retransmissions cost more than they gain.
@@ -14,10 +15,12 @@ const BASE_WINDOW_BYTES: f64 = 147_456.0;
 const BASE_WINDOW_PIECES: f64 = 6.0;
 /// A fast link's window holds at least this much of its traffic. More would overflow the switch's buffers,
 /// and the losses would starve the flows from other sites.
-const QUEUE_SECONDS: f64 = 0.04;
+const QUEUE_SECONDS: f64 = 0.03;
 /// A slow link's window holds at most this much of its traffic, beyond `INITIAL_WINDOW_PIECES`.
-const MAX_QUEUE_SECONDS: f64 = 0.75;
-const INITIAL_WINDOW_PIECES: f64 = 3.0;
+const MAX_QUEUE_SECONDS: f64 = 0.5;
+const INITIAL_WINDOW_PIECES: f64 = 1.25;
+/// The first piece on each lane takes several round trips, so several lanes start at once.
+const INITIAL_LANE_PIECES: f64 = 4.0;
 /// In a mesh, this part of the minimum window is queued at the link itself, and the rest at its neighbours' links.
 const MESH_QUEUE_FRACTION: f64 = 0.4;
 /// Between sites, the window holds this many further bandwidth-delay products, so that it grows quickly.
@@ -89,13 +92,20 @@ impl Window {
         self.latency.seconds().max(QUEUE_SECONDS)
     }
 
+    /// Returns the size before any measurement, which is also the smallest credit of a peer.
+    pub fn compute_initial_bytes(&self, piece_bytes: f64) -> f64 {
+        let uses_lanes = piece_bytes > MAX_PRIMARY_PIECE_BYTES as f64;
+        piece_bytes
+            * if uses_lanes && self.route == Route::Import { INITIAL_LANE_PIECES } else { INITIAL_WINDOW_PIECES }
+    }
+
     /// Returns the size without any bytes in transit. It follows the peak rate, because a window that follows the
     /// noise of the current rate keeps losing its slots.
     pub fn compute_min_bytes(&self, piece_bytes: f64, now: Duration) -> f64 {
         let peak_rate = self.rate.get_peak_rate(now);
         compute_base_bytes(piece_bytes)
             .max(peak_rate * QUEUE_SECONDS)
-            .min(INITIAL_WINDOW_PIECES * piece_bytes + peak_rate * MAX_QUEUE_SECONDS)
+            .min(self.compute_initial_bytes(piece_bytes) + peak_rate * MAX_QUEUE_SECONDS)
     }
 
     /// `headrooms` fall from 1 to 0 with the queue of this device's link: its current length, and its recent peak. The
@@ -103,7 +113,9 @@ impl Window {
     pub fn compute_size_bytes(&self, piece_bytes: f64, headrooms: [f64; 2], now: Duration) -> f64 {
         let min_bytes = self.compute_min_bytes(piece_bytes, now);
         let queue_bytes = match self.route {
-            Route::Mesh => (MESH_QUEUE_FRACTION * min_bytes).max(self.rate.get_peak_rate(now) * QUEUE_SECONDS),
+            Route::Mesh => {
+                (MESH_QUEUE_FRACTION * min_bytes).max(headrooms[0] * self.rate.get_peak_rate(now) * QUEUE_SECONDS)
+            }
             Route::Import => headrooms[0] * min_bytes + headrooms[1] * ROUND_TRIP_GAIN * self.propagation.get_rate(now),
         };
         min_bytes.max(self.transit.get_rate(now) + queue_bytes)
