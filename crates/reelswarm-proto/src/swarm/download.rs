@@ -47,7 +47,7 @@ impl Exchange {
         peer.piece_delay = Some(delay);
         link.record_round_trip(latency_seconds);
         context.downlink.record_piece(self.swarm_id, route, now);
-        context.downlink.record_delay(self.swarm_id, route, delay.as_secs_f64());
+        context.downlink.record_piece_delay(self.swarm_id, delay.as_secs_f64());
         context.downlink.record_latency(self.swarm_id, route, latency_seconds, link.round_trip_seconds(), now);
         is_timely
     }

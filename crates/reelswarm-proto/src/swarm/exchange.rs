@@ -195,15 +195,15 @@ impl Exchange {
         peer.relay_cost = update.relay_cost;
         let link = context.links.get_link(peer.id);
         let message_delay = *peer.message_delay.insert(link.record_arrival(update.send_time, context.now));
-        context.downlink.record_message_delay(message_delay.min(MAX_REPORTED_DELAY).as_secs_f64());
+        context.downlink.record_message_delay(peer.is_same_site, message_delay.min(MAX_REPORTED_DELAY).as_secs_f64());
         let convert_delay =
             |delay_ms: u16| Duration::from_millis(delay_ms.into()).min(MAX_REPORTED_DELAY).as_secs_f64();
         if let Some(delay_seconds) = update.message_queueing_ms.map(convert_delay) {
-            context.uplink.record_message_delay(delay_seconds);
+            context.uplink.record_message_delay(peer.is_same_site, delay_seconds);
         }
         if let Some(delay_seconds) = update.queueing_ms.map(convert_delay) {
             link.record_outbound_delay(delay_seconds);
-            context.uplink.record_delay(self.swarm_id, peer.get_route(self.is_source), delay_seconds);
+            context.uplink.record_piece_delay(self.swarm_id, delay_seconds);
         }
         // An offer can overtake the piece header that announces the piece it suggests.
         for index in update.offers.iter().flatten().filter(|index| **index < self.layout.piece_count()) {
@@ -278,6 +278,9 @@ impl Exchange {
     fn update_routes(&mut self, context: &mut Context<'_>) {
         let window_size = self.compute_upload_window_size(Route::Import, context);
         self.router.set_window_size(window_size);
+        if context.uplink.is_site_link_congested(self.layout.piece_bytes() as f64, context.now) {
+            self.router.reserve_site_link(&self.peers, context.now);
+        }
         while let Some(index) = self.router.pop_released_piece(context.now) {
             self.peers.iter_mut().filter(|peer| !peer.is_mesh()).for_each(|peer| peer.add_useful_piece(index));
         }

@@ -19,16 +19,18 @@ use super::window::{Route, Window, compute_base_bytes};
 const CLASS_WEIGHT_RATIO: f64 = 8.0;
 /// No file has more than this many times the weight of another, so none starves.
 const MAX_WEIGHT_RATIO: f64 = 64.0;
-/// A fetch is small beside a file of this many times its size.
+/// A fetch or a first replica is small beside a file of this many times its size.
 const SMALL_FILE_RATIO: u64 = 16;
 /// A queue is long when it holds this part of a file's minimum window.
 const CONGESTED_FRACTION: f64 = 0.1;
 /// A longer queue in one direction delays the acknowledgements of the other until its TCP windows run out.
-const MAX_QUEUE_DELAY_SECONDS: f64 = 0.03;
+const MAX_QUEUE_DELAY_SECONDS: f64 = 0.02;
 /// On a slow link, the queue may instead hold this many base windows.
 const MAX_QUEUED_BASE_WINDOWS: f64 = 1.5;
 /// The factor by which the peak of the queueing delay falls at each tick.
 const PEAK_DELAY_DECAY: f64 = 0.98;
+/// A site's link is congested above this part of the longest delay that a device's link may have.
+const SITE_DELAY_FRACTION: f64 = 0.3;
 /// A link with this many queued pieces is saturated.
 const SATURATED_QUEUE_PIECES: f64 = 0.7;
 
@@ -53,13 +55,15 @@ impl Flow {
             return other.compute_weight_ratio(self).recip();
         }
         let crowd_ratio = 2f64.powi(i32::from(self.demand.crowd_exponent) - i32::from(other.demand.crowd_exponent));
-        let is_small_fetch = self.layout.size_bytes() * SMALL_FILE_RATIO < other.layout.size_bytes()
-            && [self, other].iter().all(|flow| matches!(flow.demand.class, TrafficClass::Fetch { .. }));
-        let ratio = match (self.demand.class.cmp(&other.demand.class), is_small_fetch) {
-            (Ordering::Less | Ordering::Equal, true) => 1.0,
+        let is_small = self.layout.size_bytes() * SMALL_FILE_RATIO < other.layout.size_bytes()
+            && self.demand.class != TrafficClass::Repair
+            && other.demand.class != TrafficClass::Playback;
+        let ratio = match (self.demand.class.cmp(&other.demand.class), is_small) {
+            (Ordering::Less, true) => 1.0,
             (Ordering::Less, false) => crowd_ratio.min(1.0) / CLASS_WEIGHT_RATIO,
             (Ordering::Equal, false) => crowd_ratio,
-            (Ordering::Greater, _) => crowd_ratio.max(1.0) * CLASS_WEIGHT_RATIO,
+            // The large file loses the same number of bytes, however quickly the small one takes them.
+            (Ordering::Equal, true) | (Ordering::Greater, _) => crowd_ratio.max(1.0) * CLASS_WEIGHT_RATIO,
         };
         ratio.clamp(MAX_WEIGHT_RATIO.recip(), MAX_WEIGHT_RATIO)
     }
@@ -73,6 +77,8 @@ pub struct LinkScheduler {
     /// The queueing delay that the messages of all peers share, which is that of this device's link.
     queue_delay: MovingAverage,
     peak_delay_seconds: f64,
+    /// The further delay that the messages of all other sites share, which is that of this site's link.
+    site_delay: MovingAverage,
     is_duplex: bool,
     rate: RateMeter,
 }
@@ -84,6 +90,7 @@ impl LinkScheduler {
             flows: BTreeMap::new(),
             queue_delay: MovingAverage::default(),
             peak_delay_seconds: 0.0,
+            site_delay: MovingAverage::default(),
             is_duplex: false,
             rate: RateMeter::default(),
         }
@@ -138,6 +145,15 @@ impl LinkScheduler {
             && self.compute_queued_bytes(now) >= SATURATED_QUEUE_PIECES * flow.piece_bytes()
     }
 
+    pub fn is_site_link_congested(&self, piece_bytes: f64, now: Duration) -> bool {
+        self.site_delay.seconds() > SITE_DELAY_FRACTION * self.compute_max_delay_seconds(piece_bytes, now)
+    }
+
+    fn compute_max_delay_seconds(&self, piece_bytes: f64, now: Duration) -> f64 {
+        MAX_QUEUE_DELAY_SECONDS
+            .max(MAX_QUEUED_BASE_WINDOWS * compute_base_bytes(piece_bytes) / self.rate.get_peak_rate(now))
+    }
+
     pub fn record_piece(&mut self, swarm_id: SwarmId, route: Route, now: Duration) {
         let piece_bytes = self.get_flow(swarm_id).piece_bytes();
         self.get_flow(swarm_id).rate.add_amount(piece_bytes, now);
@@ -146,13 +162,19 @@ impl LinkScheduler {
     }
 
     /// Records how long a piece waited in queues on its way.
-    pub fn record_delay(&mut self, swarm_id: SwarmId, route: Route, delay_seconds: f64) {
+    pub fn record_piece_delay(&mut self, swarm_id: SwarmId, delay_seconds: f64) {
         self.get_flow(swarm_id).delay.add_sample(delay_seconds);
-        self.windows[route as usize].record_delay(delay_seconds);
     }
 
-    pub fn record_message_delay(&mut self, delay_seconds: f64) {
+    /// The same for a message. Unlike a piece, it does not wait for a TCP window, so it measures the links alone.
+    pub fn record_message_delay(&mut self, is_same_site: bool, delay_seconds: f64) {
+        if !is_same_site {
+            self.site_delay.add_floor_sample(delay_seconds - self.queue_delay.seconds());
+        }
         self.queue_delay.add_floor_sample(delay_seconds);
+        let [import_window, mesh_window] = &mut self.windows;
+        mesh_window.set_queue_delay(self.queue_delay.seconds());
+        import_window.set_queue_delay(self.queue_delay.seconds() + self.site_delay.seconds().max(0.0));
     }
 
     /// See [`Window::record_latency`].
@@ -171,8 +193,7 @@ impl LinkScheduler {
     /// Returns how many pieces the file may have in flight: its share by weight, or whatever the other files leave.
     pub fn compute_window_size(&self, swarm_id: SwarmId, route: Route, now: Duration) -> usize {
         let flow = &self.flows[&swarm_id];
-        let max_delay_seconds = MAX_QUEUE_DELAY_SECONDS
-            .max(MAX_QUEUED_BASE_WINDOWS * compute_base_bytes(flow.piece_bytes()) / self.rate.get_peak_rate(now));
+        let max_delay_seconds = self.compute_max_delay_seconds(flow.piece_bytes(), now);
         let headrooms = [self.queue_delay.seconds(), self.peak_delay_seconds]
             .map(|delay_seconds| if self.is_duplex { (1.0 - delay_seconds / max_delay_seconds).max(0.0) } else { 1.0 });
         let window_bytes = self.get_window(route).compute_size_bytes(flow.piece_bytes(), headrooms, now);
@@ -226,7 +247,7 @@ mod tests {
             for (swarm_id, delay_seconds) in [CUT, OTHER].into_iter().zip(delays_seconds) {
                 scheduler.set_load(swarm_id, [0, 1000]);
                 scheduler.record_piece(swarm_id, Route::Mesh, now);
-                scheduler.record_delay(swarm_id, Route::Mesh, delay_seconds);
+                scheduler.record_piece_delay(swarm_id, delay_seconds);
             }
         }
         scheduler

@@ -111,7 +111,7 @@ mod tests {
 
     #[test]
     fn credit_is_small_for_a_slow_peer_and_covers_the_path_of_a_fast_one() {
-        assert!(count_credited_pieces(1, 0.001) <= 4);
+        assert!(count_credited_pieces(1, 0.001) <= 7);
         assert!(count_credited_pieces(500, 0.2) >= 200);
     }
 }

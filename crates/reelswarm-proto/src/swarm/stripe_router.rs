@@ -21,6 +21,8 @@ const RELAY_DELAY_SECONDS: f64 = 2.0;
 const MAX_BACKLOG_FRACTION: f64 = 0.3;
 /// A first copy that waits at its importer counts as this many pieces of lag.
 const BACKLOG_COST: f64 = 16.0;
+/// A reservation lapses after this time, so that the fetchers take over from a source that has gone dark.
+const RESERVATION_SECONDS: f64 = 2.0;
 /// A peer's chance of a suggestion falls with the square of its relay cost and of its queueing delay beyond these values.
 const NEGLIGIBLE_COST_PIECES: f64 = 50.0;
 const NEGLIGIBLE_COST_SECONDS: f64 = 1.0;
@@ -29,6 +31,10 @@ const NEGLIGIBLE_DELAY_SECONDS: f64 = 0.1;
 pub struct StripeRouter {
     is_source: bool,
     max_backlog_count: u32,
+    /// Until then, other sites get only suggestions. Given a plain offer, several of them would pick the same piece.
+    reservation_end_time: Duration,
+    /// When a first copy was last stored, or suggested to another site.
+    last_export_time: Duration,
     /// On a source, the pieces that no peer has or has been offered.
     unsent_pieces: PieceSet,
     /// The first copies that no peer in another site has or has been offered.
@@ -45,6 +51,8 @@ impl StripeRouter {
         Self {
             is_source,
             max_backlog_count: u32::MAX,
+            reservation_end_time: Duration::ZERO,
+            last_export_time: Duration::ZERO,
             unsent_pieces,
             unexported_pieces,
             first_copies,
@@ -70,6 +78,7 @@ impl StripeRouter {
             self.unsent_pieces.insert(index);
         }
         if self.is_first_copy(index) {
+            self.last_export_time = now;
             self.unexported_pieces.insert(index);
         } else {
             self.withheld_pieces.push_back((index, now));
@@ -112,8 +121,20 @@ impl StripeRouter {
     }
 
     /// Returns whether the offers to importers should name their pieces.
-    pub fn is_suggesting(&self) -> bool {
-        self.is_source || self.unexported_pieces.len() > self.max_backlog_count
+    pub fn is_suggesting(&self, now: Duration) -> bool {
+        self.is_source || self.unexported_pieces.len() > self.max_backlog_count || self.is_site_link_reserved(now)
+    }
+
+    /// Reserves this site's congested uplink for first copies, if every piece has to cross it and some still have not.
+    pub fn reserve_site_link(&mut self, peers: &[Peer], now: Duration) {
+        let has_local_source = self.is_source || peers.iter().any(|peer| peer.is_source && peer.is_same_site);
+        if has_local_source && now < self.last_export_time + Duration::from_secs_f64(RESERVATION_SECONDS) {
+            self.reservation_end_time = now + Duration::from_secs_f64(RESERVATION_SECONDS);
+        }
+    }
+
+    pub fn is_site_link_reserved(&self, now: Duration) -> bool {
+        now < self.reservation_end_time
     }
 
     /// Picks the first piece that has never been sent, and one of `peer_indexes` that imports its stripe.
@@ -143,12 +164,13 @@ impl StripeRouter {
     ) -> Option<(usize, u32)> {
         let peer_indexes = Vec::from_iter(peer_indexes.iter().copied().filter(|index| !peers[*index].is_same_site));
         let stripes = merge_interests(peers, &peer_indexes);
-        while self.is_suggesting() {
+        while self.is_suggesting(context.now) {
             // The source and the importers of its site have the same pieces, so they start at opposite ends.
             let pieces = &mut self.unexported_pieces;
             let index = if self.is_source { pieces.find_last(stripes) } else { pieces.find_first(stripes) }?;
             pieces.remove(index);
             let Some(peer_index) = select_importer(index, peers, &peer_indexes, context) else { continue };
+            self.last_export_time = context.now;
             if !self.is_source {
                 let relay = peers[peer_index].id;
                 let others = peers.iter_mut().filter(|peer| peer.id != relay && !peer.is_same_site);

@@ -107,7 +107,9 @@ impl Exchange {
         {
             return Some((peer_index, Some(index)));
         }
-        Some((peer_index, None))
+        let is_reserved = self.router.is_site_link_reserved(context.now);
+        let peer_indexes = peer_indexes.into_iter().filter(|index| self.peers[*index].is_same_site || !is_reserved);
+        Some((peer_indexes.max_by_key(|index| rank_peer(&self.peers[*index]))?, None))
     }
 
     /// The first slot needs no credit, so that one file cannot keep another from a peer.
@@ -166,7 +168,7 @@ impl Exchange {
             other.get_route(self.is_source) == route && compute_need(other) > ROTATION_FACTOR * compute_need(peer)
         };
         // The offer in a piece's header cannot suggest a piece.
-        (route == Route::Import && self.router.is_suggesting())
+        (route == Route::Import && self.router.is_suggesting(context.now))
             || (context.rng.random_bool(ROTATION_PROBABILITY) && self.peers.iter().any(has_higher_need))
     }
 

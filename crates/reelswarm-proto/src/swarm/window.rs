@@ -16,11 +16,13 @@ const BASE_WINDOW_PIECES: f64 = 6.0;
 /// A fast link's window holds at least this much of its traffic. More would overflow the switch's buffers,
 /// and the losses would starve the flows from other sites.
 const QUEUE_SECONDS: f64 = 0.03;
-/// A slow link's window holds at most this much of its traffic, beyond `INITIAL_WINDOW_PIECES`.
-const MAX_QUEUE_SECONDS: f64 = 0.5;
+/// A slow link's window shrinks to its initial size as its queue approaches this delay. It also bounds the time in transit.
+const MAX_QUEUE_SECONDS: f64 = 0.55;
+/// A mesh that is limited by CPU time has no queue at its links, and would otherwise fill the memory with claims.
+const MAX_MESH_TRANSIT_WINDOWS: f64 = 3.0;
 const INITIAL_WINDOW_PIECES: f64 = 1.25;
 /// The first piece on each lane takes several round trips, so several lanes start at once.
-const INITIAL_LANE_PIECES: f64 = 4.0;
+const INITIAL_LANE_PIECES: f64 = 6.0;
 /// In a mesh, this part of the minimum window is queued at the link itself, and the rest at its neighbours' links.
 const MESH_QUEUE_FRACTION: f64 = 0.4;
 /// Between sites, the window holds this many further bandwidth-delay products, so that it grows quickly.
@@ -47,8 +49,8 @@ pub struct Window {
     /// The same for the propagation delay alone: the bandwidth-delay product.
     propagation: RateMeter,
     latency: MovingAverage,
-    /// The queueing delay that the pieces of all peers share, which is that of this device's link or of its site's.
-    shared_delay: MovingAverage,
+    /// Of this device's link, and for imports of its site's too.
+    queue_delay_seconds: f64,
 }
 
 impl Window {
@@ -59,7 +61,7 @@ impl Window {
             transit: RateMeter::default(),
             propagation: RateMeter::default(),
             latency: MovingAverage::new(INITIAL_LATENCY_SECONDS),
-            shared_delay: MovingAverage::default(),
+            queue_delay_seconds: 0.0,
         }
     }
 
@@ -67,8 +69,8 @@ impl Window {
         self.rate.add_amount(piece_bytes, now);
     }
 
-    pub fn record_delay(&mut self, delay_seconds: f64) {
-        self.shared_delay.add_floor_sample(delay_seconds);
+    pub fn set_queue_delay(&mut self, delay_seconds: f64) {
+        self.queue_delay_seconds = delay_seconds;
     }
 
     /// Records that a piece occupied the window for `latency_seconds`, of which `round_trip_seconds` are propagation.
@@ -76,7 +78,14 @@ impl Window {
         // One very late piece must not disable the timeout.
         let latency_seconds = latency_seconds.min(self.compute_timeout(round_trip_seconds).as_secs_f64());
         self.latency.add_sample(latency_seconds);
-        let transit_seconds = (latency_seconds - self.shared_delay.seconds()).clamp(0.0, MAX_QUEUE_SECONDS);
+        let max_transit_seconds = match self.route {
+            Route::Mesh => {
+                MAX_MESH_TRANSIT_WINDOWS * self.compute_min_bytes(piece_bytes, now) / self.rate.get_peak_rate(now)
+            }
+            Route::Import => f64::INFINITY,
+        };
+        let transit_seconds =
+            (latency_seconds - self.queue_delay_seconds).clamp(0.0, max_transit_seconds.min(MAX_QUEUE_SECONDS));
         self.propagation.add_amount(piece_bytes * round_trip_seconds, now);
         self.transit.add_amount(piece_bytes * transit_seconds, now);
     }
@@ -103,9 +112,10 @@ impl Window {
     /// noise of the current rate keeps losing its slots.
     pub fn compute_min_bytes(&self, piece_bytes: f64, now: Duration) -> f64 {
         let peak_rate = self.rate.get_peak_rate(now);
-        compute_base_bytes(piece_bytes)
-            .max(peak_rate * QUEUE_SECONDS)
-            .min(self.compute_initial_bytes(piece_bytes) + peak_rate * MAX_QUEUE_SECONDS)
+        compute_base_bytes(piece_bytes).max(peak_rate * QUEUE_SECONDS).min(
+            self.compute_initial_bytes(piece_bytes)
+                + peak_rate * (2.0 * (MAX_QUEUE_SECONDS - self.queue_delay_seconds)).max(QUEUE_SECONDS),
+        )
     }
 
     /// `headrooms` fall from 1 to 0 with the queue of this device's link: its current length, and its recent peak. The
