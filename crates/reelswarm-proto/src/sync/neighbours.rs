@@ -25,6 +25,8 @@ const PREFERRED_SUBSCRIBER_COUNT: usize = 5;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
 const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A sample needs a dial, and so four round trips, which take over a second each on a congested link between sites.
+const REMOTE_SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The search interval doubles from this value after each round.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(16);
@@ -41,6 +43,7 @@ pub(super) const DRAWN_PEER_COUNT: usize = 8;
 
 struct Probe {
     send_time: Duration,
+    timeout: Duration,
     /// Whether the peer was drawn at random, so that no message of it caused the probe.
     is_drawn: bool,
 }
@@ -150,7 +153,8 @@ impl Neighbours {
         let other_count = self.subscriptions.iter().filter(|subscription| subscription.peer != peer).count();
         let has_other_links = other_count >= MIN_SITE_SUBSCRIPTION_COUNT;
         self.unanswered_probes.entry(peer).or_insert_with(|| {
-            let probe = Probe { send_time: now, is_drawn: false };
+            let timeout = if should_subscribe { PROBE_TIMEOUT } else { REMOTE_SAMPLE_TIMEOUT };
+            let probe = Probe { send_time: now, timeout, is_drawn: false };
             let timestamp_ms = probe.get_timestamp_ms();
             outbox.send_message(peer, SyncMessage::Probe { summary, should_subscribe, has_other_links, timestamp_ms });
             probe
@@ -230,9 +234,10 @@ impl Neighbours {
         outbox: &mut Outbox,
         now: Duration,
     ) {
-        let timeout = peers.adapt_timeout(PROBE_TIMEOUT);
-        let expired_probes: Vec<_> =
-            self.unanswered_probes.extract_if(.., |_, probe| now >= probe.send_time + timeout).collect();
+        let expired_probes: Vec<_> = self
+            .unanswered_probes
+            .extract_if(.., |_, probe| now >= probe.send_time + peers.adapt_timeout(probe.timeout))
+            .collect();
         for (peer, _) in expired_probes {
             self.remove_peer(peer, now);
             peers.record_presence(peer, Presence::Unreachable, now);

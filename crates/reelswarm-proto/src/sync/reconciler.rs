@@ -11,7 +11,7 @@ use reelswarm_crypto::{DeviceId, Digest};
 
 use super::message::SetSummary;
 use super::peers::{Peers, SiteId};
-use super::session::Session;
+use super::session::{Necessity, Session};
 
 /// Concurrent sessions. A further one starts only while all are stalled or long, and replaces the least productive.
 const MAX_SESSION_COUNT: usize = 3;
@@ -22,6 +22,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Nor does a session of this age, so that a peer cannot block the others by delivering entries slowly.
 const MAX_EXCLUSIVE_DURATION: Duration = Duration::from_secs(10);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+/// Applies to a backlog from another site, whose link is most congested right after a heal.
+const BACKLOG_REPLY_TIMEOUT: Duration = Duration::from_secs(12);
 /// A session that has inserted nothing for this long is abandoned, even if its peer keeps replying.
 const INSERT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A peer whose root this device had within this time has nothing new.
@@ -32,18 +34,6 @@ const BACKOFF_PER_SITE_PEER: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
 /// Entries from a site which show that a device of this site is pulling from it.
 const SUPPRESSING_ENTRY_COUNT: usize = 4;
-
-/// What may still prevent the session of a candidate.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Necessity {
-    Required,
-    /// The session starts, but a large difference may postpone it once.
-    Postponable,
-    /// The candidate is dropped when `remaining_count` further entries from its site arrive before it is due.
-    Suppressible {
-        remaining_count: usize,
-    },
-}
 
 struct Candidate {
     summary: SetSummary,
@@ -146,8 +136,9 @@ impl Reconciler {
 
     /// Abandons the sessions that timed out, and starts at most one.
     pub fn schedule_sessions(&mut self, peers: &mut Peers, now: Duration) {
-        let reply_timeout = peers.adapt_timeout(REPLY_TIMEOUT);
         self.sessions.retain(|_, session| {
+            let is_backlog = matches!(session.necessity, Necessity::Suppressible { .. });
+            let reply_timeout = peers.adapt_timeout(if is_backlog { BACKLOG_REPLY_TIMEOUT } else { REPLY_TIMEOUT });
             let is_silent = session.is_awaiting_reply() && now >= session.last_reply_time + reply_timeout;
             !is_silent && now < session.last_insert_time + INSERT_TIMEOUT
         });
@@ -170,8 +161,7 @@ impl Reconciler {
             self.sessions.remove(&evicted_peer);
         }
         self.candidates.remove(&peer);
-        let is_postponable = necessity == Necessity::Postponable;
-        self.sessions.insert(peer, Session::new(summary, is_postponable, &mut peers.rng, now));
+        self.sessions.insert(peer, Session::new(summary, necessity, &mut peers.rng, now));
         self.last_start_time = now;
     }
 }

@@ -1,7 +1,8 @@
 //! Carries each entry that this device authors to one device of every other site, which gossips it there.
 //!
 //! No other gossip crosses between large sites, so an entry enters each site once unless an acknowledgement is late.
-//! A dial costs ten times the bytes of a `Holdings` entry, so in a storm those use only the links that are open.
+//! A dial costs ten times the bytes of a `Holdings` entry, so those use only open links in a storm, or while
+//! their site does not answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,8 +21,8 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 const SEARCH_TIMEOUT: Duration = Duration::from_millis(350);
 /// After this many rounds without a delivery, the queue of a site is suspended.
 const MAX_SEARCH_ROUNDS: u32 = 4;
-/// Devices whose dials are raced in one round.
-const SEARCH_WIDTH: usize = 2;
+/// Devices whose dials are raced in one round. A background entry gets at most one.
+const MEMBERSHIP_SEARCH_WIDTH: usize = 2;
 const URGENT_SEARCH_WIDTH: usize = 5;
 /// The sequence number of a `Relay` without entries.
 const SEARCH_SEQUENCE: u32 = 0;
@@ -55,12 +56,12 @@ impl Relay {
     }
 
     pub fn enqueue_entry(&mut self, entry: EntrySummary, is_storm: bool, peers: &Peers) {
-        let search_width = match entry.class {
-            EntryClass::Urgent => URGENT_SEARCH_WIDTH,
-            EntryClass::Background if is_storm => 0,
-            _ => SEARCH_WIDTH,
-        };
         for site in peers.list_remote_sites() {
+            let search_width = match entry.class {
+                EntryClass::Urgent => URGENT_SEARCH_WIDTH,
+                EntryClass::Membership => MEMBERSHIP_SEARCH_WIDTH,
+                EntryClass::Background => usize::from(!is_storm && !self.suspended_ids.contains_key(&site)),
+            };
             let queue = self.queues.entry(site).or_default();
             if queue.entry_ids.len() < MAX_QUEUED_ENTRIES {
                 queue.entry_ids.push(entry.entry_id);
@@ -72,8 +73,8 @@ impl Relay {
 
     /// Retries the suspended queues of the sites that pass `filter`. After a partition, reconciliation would take
     /// seconds to carry their entries to every site.
-    pub fn resume_queues(&mut self, is_storm: bool, filter: impl Fn(SiteId) -> bool) {
-        let search_width = if is_storm { 0 } else { URGENT_SEARCH_WIDTH };
+    pub fn resume_queues(&mut self, may_dial: bool, filter: impl Fn(SiteId) -> bool) {
+        let search_width = if may_dial { URGENT_SEARCH_WIDTH } else { 0 };
         for (site, entry_ids) in self.suspended_ids.extract_if(.., |site, _| filter(*site)) {
             let resumed_queue = SiteQueue { search_width, is_resumed: true, ..SiteQueue::default() };
             self.queues.entry(site).or_insert(resumed_queue).entry_ids.extend(entry_ids);
@@ -110,11 +111,9 @@ impl Relay {
                 outbox.send_message(peer, SyncMessage::Relay { sequence: self.last_sequence, entries });
                 return true;
             }
-            if queue.search_width == 0 {
-                return false;
-            }
-            if queue.search_round == MAX_SEARCH_ROUNDS {
-                if !queue.is_resumed {
+            if queue.search_width == 0 || queue.search_round == MAX_SEARCH_ROUNDS {
+                let is_unreachable = queue.search_width > 0 || self.suspended_ids.contains_key(&site);
+                if is_unreachable && !queue.is_resumed {
                     let entry_ids = self.suspended_ids.entry(site).or_default();
                     entry_ids.append(&mut queue.entry_ids);
                     entry_ids.drain(..entry_ids.len().saturating_sub(MAX_ENTRIES_PER_MESSAGE));

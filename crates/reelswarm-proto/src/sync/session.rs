@@ -38,6 +38,18 @@ const MAX_QUEUED_RANGES: usize = 131_072;
 /// The peer's reply does not match the request, or describes an impossible index.
 pub(super) struct ProtocolViolation;
 
+/// What may still prevent a session.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Necessity {
+    Required,
+    /// The session starts, but a large difference may postpone it once.
+    Postponable,
+    /// The candidate is dropped when `remaining_count` further entries from its site arrive before it is due.
+    Suppressible {
+        remaining_count: usize,
+    },
+}
+
 enum Request {
     Ranges(Vec<RangeQuery>),
     Entries(Vec<EntryId>),
@@ -45,8 +57,7 @@ enum Request {
 
 pub(super) struct Session {
     pub peer_summary: SetSummary,
-    /// Whether the session may still end early because its difference is large.
-    pub is_postponable: bool,
+    pub necessity: Necessity,
     /// Whether the intake refused an entry of this peer, which another peer may still deliver.
     pub has_refusals: bool,
     pub start_time: Duration,
@@ -71,10 +82,10 @@ pub(super) struct Session {
 const ROOT_QUERY: RangeQuery = RangeQuery { prefix: Prefix::ROOT, max_listed_ids: SPARSE_LIST_LIMIT };
 
 impl Session {
-    pub fn new(peer_summary: SetSummary, is_postponable: bool, rng: &mut StdRng, now: Duration) -> Self {
+    pub fn new(peer_summary: SetSummary, necessity: Necessity, rng: &mut StdRng, now: Duration) -> Self {
         Self {
             peer_summary,
-            is_postponable,
+            necessity,
             has_refusals: false,
             start_time: now,
             last_reply_time: now,

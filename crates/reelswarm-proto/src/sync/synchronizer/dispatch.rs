@@ -7,8 +7,7 @@ use reelswarm_crypto::DeviceId;
 use super::Synchronizer;
 use crate::sync::gossip::push_entries;
 use crate::sync::message::{SetSummary, read_payload};
-use crate::sync::reconciler::Necessity;
-use crate::sync::session::{ProtocolViolation, Session};
+use crate::sync::session::{Necessity, ProtocolViolation, Session};
 use crate::sync::{EntryReader, Presence, PushedEntry, SyncMessage};
 
 /// Lets the gossip in flight arrive before a root mismatch starts a session.
@@ -165,7 +164,8 @@ impl Synchronizer {
         if !self.is_up_to_date() || !(is_remote_sample || self.is_gossip_active()) {
             return;
         }
-        let is_large = |_: &_, session: &mut Session| session.is_postponable && session.is_difference_large();
+        let is_large =
+            |_: &_, session: &mut Session| session.necessity == Necessity::Postponable && session.is_difference_large();
         let Some((_, session)) = self.reconciler.sessions.extract_if(peer..=peer, is_large).next() else { return };
         let summary = session.peer_summary;
         if is_remote_sample {

@@ -154,7 +154,8 @@ impl Synchronizer {
                 let Some(batch) = self.verification.get_batch(batch_id) else { return };
                 sources.push(batch.peer);
                 let author_site = self.peers.get_site(entry.author);
-                self.relay.resume_queues(self.gossip.is_storm(), |site| author_site == Some(site));
+                // Every author on this side of a healed partition gets this entry, so none of them dials.
+                self.relay.resume_queues(false, |site| author_site == Some(site));
                 self.reconciler.record_arrival(author_site, &self.peers);
                 if batch.is_from_session {
                     should_push = false;

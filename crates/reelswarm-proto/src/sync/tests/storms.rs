@@ -9,14 +9,14 @@ use super::start_cluster;
 use crate::sync::EntryClass::{Background, Urgent};
 use crate::sync::{ShortId, SyncAction, SyncMessage};
 
-const NODE_COUNT: usize = 80;
+const DEVICE_COUNT: usize = 80;
 const BACKLOG_COUNT: usize = 400;
 
 /// Returns two sites that are separated, and the entries that only the first has.
 fn start_partitioned_cluster() -> (Cluster, Vec<EntryId>) {
-    let mut cluster = start_cluster(NODE_COUNT, 2);
+    let mut cluster = start_cluster(DEVICE_COUNT, 2);
     cluster.is_blocked = |first, second| first % 2 != second % 2;
-    let first_site: Vec<_> = (0..NODE_COUNT).step_by(2).collect();
+    let first_site: Vec<_> = (0..DEVICE_COUNT).step_by(2).collect();
     cluster.preload_entries(&first_site, Background, BACKLOG_COUNT as u32);
     cluster.advance_seconds(10);
     cluster.traffic = Traffic::default();
@@ -40,7 +40,7 @@ fn backlog_enters_a_site_about_once_and_spreads_by_gossip() {
     let traffic = cluster.traffic;
     println!("{delay:?}, {traffic:?}");
     assert!(traffic.cross_site_copy_count <= 3 * BACKLOG_COUNT);
-    assert!(traffic.listed_id_count <= NODE_COUNT / 8 * BACKLOG_COUNT, "expected sessions on few nodes");
+    assert!(traffic.listed_id_count <= DEVICE_COUNT / 8 * BACKLOG_COUNT, "expected sessions on few nodes");
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn continuing_storm_does_not_suppress_the_backlog() {
 #[test]
 fn storm_causes_no_dials_for_background_entries_or_suspended_relays() {
     let (mut cluster, _) = start_partitioned_cluster();
-    (0..NODE_COUNT).for_each(|author| _ = cluster.publish_entry(author, Urgent));
+    (0..DEVICE_COUNT).for_each(|author| _ = cluster.publish_entry(author, Urgent));
     cluster.advance_seconds(50);
     // A burst starts the storm in both sites.
     (0..300).for_each(|number| _ = cluster.publish_entry(number % 2, Background));
@@ -63,6 +63,18 @@ fn storm_causes_no_dials_for_background_entries_or_suspended_relays() {
     cluster.traffic = Traffic::default();
     cluster.is_blocked = |_, _| false;
     run_storm(&mut cluster, 0..100);
+    cluster.run_until(10, Cluster::is_converged);
+    assert_eq!(cluster.traffic.relay_dial_count, 0);
+}
+
+#[test]
+fn authors_dial_neither_a_site_that_does_not_answer_nor_one_that_returns() {
+    let (mut cluster, _) = start_partitioned_cluster();
+    (0..20).for_each(|author| _ = cluster.publish_entry(author, Urgent));
+    cluster.advance_seconds(50);
+    cluster.traffic = Traffic::default();
+    (0..20).for_each(|author| _ = cluster.publish_entry(author, Background));
+    cluster.is_blocked = |_, _| false;
     cluster.run_until(10, Cluster::is_converged);
     assert_eq!(cluster.traffic.relay_dial_count, 0);
 }
