@@ -261,8 +261,11 @@ impl Discovery {
             }
         }
         if holder_count == 0 && !self.undialed_holders.is_empty() {
+            // A dial to a distant site takes a second, in which an unpaced race would reach hundreds of holders.
+            let is_racing = self.holder_dial_count < MAX_HOLDER_DIAL_COUNT;
             self.holder_dial_count = (4 * self.holder_dial_count).min(MAX_HOLDER_DIAL_COUNT);
-            self.next_holder_dial_time = context.now + HOLDER_RACE_INTERVAL;
+            self.next_holder_dial_time =
+                context.now + if is_racing { HOLDER_RACE_INTERVAL } else { HOLDER_RETRY_INTERVAL };
         } else {
             self.undialed_holders.clear();
             self.next_holder_dial_time = context.now + HOLDER_RETRY_INTERVAL;

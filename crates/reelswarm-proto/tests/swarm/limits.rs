@@ -1,4 +1,6 @@
-//! The limits on state that peers create.
+//! The limits on state that peers create, and on dials.
+
+use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -22,4 +24,14 @@ fn one_peer_cannot_take_every_coordinator_slot() {
     };
     assert_eq!(count_answers(1, 2000), 128);
     assert_eq!(count_answers(2, 1), 1);
+}
+
+#[test]
+fn fetcher_dials_few_of_many_holders_in_the_time_of_one_distant_dial() {
+    let mut network = Network::new(1, &[&[0; 200][..], &[1]].concat(), 200, 1);
+    network.nodes[..200].iter_mut().for_each(|node| node.is_frozen = true);
+    network.start_fetch(200);
+    network.advance_clock(Duration::from_secs(1));
+    let is_open = |packet: &&Packet| matches!(packet, Packet::Message(SwarmMessage::Open { .. }));
+    assert_eq!(network.sent_packets.iter().filter(is_open).count(), 4 + 16 + 32);
 }
