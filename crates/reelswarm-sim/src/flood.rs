@@ -148,6 +148,6 @@ impl PeerDirectory for Flooder {
     }
 
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
-        Some(PeerLocation { addresses: self.log.get_device_info(peer)?.addresses.clone(), is_same_site: true })
+        Some(PeerLocation { addresses: self.log.get_device_info(peer)?.addresses.clone(), remote_site: None })
     }
 }

@@ -243,7 +243,7 @@ impl PeerDirectory for Control {
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
         self.get_group_view().get_device_info(peer).map(|info| PeerLocation {
             addresses: info.addresses.clone(),
-            is_same_site: info.site == self.0.device_info.site,
+            remote_site: (info.site != self.0.device_info.site).then(|| info.site.clone()),
         })
     }
 }

@@ -8,9 +8,10 @@ use reelswarm_crypto::{DeviceId, SigningKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::frame::{FrameKind, read_payload, write_frame};
+use super::handshake_pacer::HandshakePacer;
 use super::socket::configure_socket;
 use super::tls::{TlsIdentity, TlsStream};
 
@@ -57,14 +58,26 @@ pub async fn read_handshake<T: DeserializeOwned>(stream: &mut TlsStream) -> io::
 }
 
 /// Dials all `addresses` concurrently and sends `hello` on the first one that proves to be `peer`.
-pub async fn connect(tls: &TlsIdentity, addresses: &[String], peer: DeviceId, hello: Hello) -> io::Result<TlsStream> {
+pub async fn connect(
+    tls: &TlsIdentity,
+    addresses: &[String],
+    peer: DeviceId,
+    hello: Hello,
+    pacer: Option<&HandshakePacer>,
+) -> io::Result<TlsStream> {
     if addresses.is_empty() {
         return Err(io::Error::other(format!("device {peer} has no known address")));
     }
     let attempts = addresses.iter().map(|address| {
         Box::pin(async move {
+            let dial_time = Instant::now();
             let socket = TcpStream::connect(address).await?;
             configure_socket(&socket)?;
+            let now = Instant::now();
+            let start_time = pacer.map_or(Ok(now), |pacer| pacer.schedule_handshake(now - dial_time, now))?;
+            if start_time > now {
+                sleep_until(start_time).await;
+            }
             tls.connect(socket, peer).await
         })
     });
@@ -78,8 +91,9 @@ pub async fn dial_peer(
     addresses: &[String],
     peer: DeviceId,
     hello: Hello,
+    pacer: Option<&HandshakePacer>,
 ) -> io::Result<(TlsStream, HelloReply)> {
-    let mut stream = connect(tls, addresses, peer, hello).await?;
+    let mut stream = connect(tls, addresses, peer, hello, pacer).await?;
     let reply = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream)).await??;
     Ok((stream, reply))
 }
@@ -91,7 +105,7 @@ pub async fn request_as_guest(
     peer: DeviceId,
     request: &[u8],
 ) -> io::Result<Vec<u8>> {
-    let mut stream = connect(&TlsIdentity::new(signing_key), addresses, peer, Hello::Guest).await?;
+    let mut stream = connect(&TlsIdentity::new(signing_key), addresses, peer, Hello::Guest, None).await?;
     timeout(GUEST_TIMEOUT, async {
         write_frame(&mut stream, FrameKind::GuestRequest, request).await?;
         read_payload(&mut stream, FrameKind::GuestResponse).await

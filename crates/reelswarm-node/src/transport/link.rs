@@ -20,7 +20,7 @@ use super::handshake::{Hello, HelloReply, LinkNonce, dial_peer, write_handshake}
 use super::link_state::LinkState;
 use super::socket::configure_lane;
 use super::tls::TlsStream;
-use super::{LinkEvent, OutgoingPiece, Shared, SwarmEvent, spawn_on_event_loop};
+use super::{LinkEvent, OutgoingPiece, PeerLocation, Shared, SwarmEvent, spawn_on_event_loop};
 
 /// A peer that lets more than this accumulate is not reading, and its link is closed.
 const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
@@ -196,7 +196,8 @@ impl Link {
 
     /// Returns whether the peer is in this site. A new device's site may become known after its link opens.
     fn update_site(&self) -> bool {
-        let is_same_site = self.shared.directory.locate_peer(self.peer).is_some_and(|location| location.is_same_site);
+        let is_same_site =
+            self.shared.directory.locate_peer(self.peer).is_some_and(|location| location.remote_site.is_none());
         self.handle.state.is_same_site.store(is_same_site, Ordering::Relaxed);
         is_same_site
     }
@@ -209,8 +210,14 @@ impl Link {
         let (shared, peer) = (self.shared.clone(), self.peer);
         let hello = if is_lane { Hello::Lane(self.nonce) } else { Hello::Primary(self.nonce) };
         self.dials.spawn(async move {
-            let addresses = shared.directory.locate_peer(peer).unwrap_or_default().addresses;
-            match dial_peer(&shared.tls, &addresses, peer, hello).await.map_err(CloseReason::Failed)? {
+            let PeerLocation { addresses, remote_site } = shared.directory.locate_peer(peer).unwrap_or_default();
+            // Lanes are not raced, and one that fails is not dialed again.
+            let paced_site = remote_site.filter(|_| !is_lane);
+            let pacer = paced_site.map(|site| shared.handshake_pacers.lock().entry(site).or_default().clone());
+            match dial_peer(&shared.tls, &addresses, peer, hello, pacer.as_deref())
+                .await
+                .map_err(CloseReason::Failed)?
+            {
                 (stream, HelloReply::Accepted(peer_nonce)) => {
                     Ok(Box::new(Connection { stream, peer_nonce, is_lane, is_inbound: false }))
                 }

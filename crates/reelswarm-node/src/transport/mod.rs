@@ -12,6 +12,7 @@ mod connection;
 mod event_loop;
 mod frame;
 mod handshake;
+mod handshake_pacer;
 mod lane;
 mod link;
 mod link_state;
@@ -43,6 +44,7 @@ pub(crate) use self::event_loop::spawn_on_event_loop;
 use self::frame::FrameKind;
 pub use self::frame::{FRAME_HEADER_BYTES, MAX_CONTROL_MESSAGE_BYTES};
 pub use self::handshake::request_as_guest;
+use self::handshake_pacer::HandshakePacer;
 use self::link::LinkHandle;
 use self::rate_limit::RateLimiters;
 pub use self::rate_limit::RateLimits;
@@ -62,7 +64,8 @@ pub trait PeerDirectory: Send + Sync + 'static {
 pub struct PeerLocation {
     /// `HOST:PORT` strings, which are dialed concurrently.
     pub addresses: Vec<String>,
-    pub is_same_site: bool,
+    /// `None` for a peer in the site of this device.
+    pub remote_site: Option<String>,
 }
 
 #[derive(Debug)]
@@ -132,6 +135,8 @@ struct Shared {
     tls: tls::TlsIdentity,
     directory: Arc<dyn PeerDirectory>,
     links: Mutex<HashMap<DeviceId, LinkHandle>>,
+    /// By the name of each other site that was dialed.
+    handshake_pacers: Mutex<HashMap<String, Arc<HandshakePacer>>>,
     /// Lanes are optional, so they may take only a quarter of the process's descriptors.
     lane_permits: Arc<Semaphore>,
     rate_limiters: RateLimiters,
@@ -165,6 +170,7 @@ impl Transport {
             tls: tls::TlsIdentity::new(signing_key),
             directory,
             links: Mutex::default(),
+            handshake_pacers: Mutex::default(),
             lane_permits: Arc::new(Semaphore::new(descriptor_limit.min(1 << 16) as usize / 4)),
             rate_limiters: RateLimiters::new(rate_limits),
             sent_bytes: ByteCounters::default(),

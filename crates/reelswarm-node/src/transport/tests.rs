@@ -21,7 +21,7 @@ impl PeerDirectory for StaticDirectory {
     }
 
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
-        Some(PeerLocation { addresses: vec![self.0.lock().get(&peer)?.clone()], is_same_site: true })
+        Some(PeerLocation { addresses: vec![self.0.lock().get(&peer)?.clone()], remote_site: None })
     }
 }
 
@@ -148,8 +148,8 @@ async fn restarted_peer_replaces_its_stale_link() {
 async fn lane_hides_piece_data_and_closes_after_an_altered_frame() {
     let (mut first, second) = start_pair().await;
     let (identity, addresses) = (tls::TlsIdentity::new(&second.key), [first.address.clone()]);
-    let _primary = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8])).await.unwrap();
-    let (stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Lane([0; 8])).await.unwrap();
+    let _primary = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8]), None).await.unwrap();
+    let (stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Lane([0; 8]), None).await.unwrap();
     let lane::Lane { mut socket, mut write_cipher, read_cipher } = lane::Lane::from_tls(stream).await.unwrap();
     let frames = [(FrameKind::PieceHeader, vec![7]), (FrameKind::PiecePayload, vec![7; 1 << 18])];
 
@@ -201,7 +201,7 @@ async fn check_peer_disconnection(should_send_frame: bool) {
     let (mut first, second) = start_pair().await;
     let identity = tls::TlsIdentity::new(&second.key);
     let addresses = [first.address.clone()];
-    let (mut stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8])).await.unwrap();
+    let (mut stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8]), None).await.unwrap();
     // A message that is sent after the overflow opens a new link, whose dial must fail.
     first.directory.0.lock().insert(second.id, String::new());
     assert!(matches!(first.events.control.recv().await, Some(LinkEvent::Connected(_))));

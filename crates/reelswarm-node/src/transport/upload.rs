@@ -27,13 +27,13 @@ impl Transport {
     /// Dials `peer`, which receives the stream through [`super::TransportEvents::uploads`].
     pub async fn open_upload(&self, peer: DeviceId) -> io::Result<UploadStream> {
         let addresses = self.0.directory.locate_peer(peer).unwrap_or_default().addresses;
-        Ok(UploadStream::new(&self.0, connect(&self.0.tls, &addresses, peer, Hello::Upload).await?, peer))
+        Ok(UploadStream::new(&self.0, connect(&self.0.tls, &addresses, peer, Hello::Upload, None).await?, peer))
     }
 }
 
 impl UploadStream {
     pub(super) fn new(shared: &Arc<Shared>, stream: TlsStream, peer: DeviceId) -> Self {
-        let is_same_site = shared.directory.locate_peer(peer).is_some_and(|location| location.is_same_site);
+        let is_same_site = shared.directory.locate_peer(peer).is_some_and(|location| location.remote_site.is_none());
         Self { shared: shared.clone(), stream: Box::new(stream), peer, is_same_site }
     }
 
