@@ -33,5 +33,5 @@ fn fetcher_dials_few_of_many_holders_in_the_time_of_one_distant_dial() {
     network.start_fetch(200);
     network.advance_clock(Duration::from_secs(1));
     let is_open = |packet: &&Packet| matches!(packet, Packet::Message(SwarmMessage::Open { .. }));
-    assert_eq!(network.sent_packets.iter().filter(is_open).count(), 4 + 16 + 32);
+    assert_eq!(network.lost_packets.iter().filter(is_open).count(), 4 + 16 + 32);
 }

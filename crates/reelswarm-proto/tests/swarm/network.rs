@@ -73,6 +73,8 @@ pub struct Network {
     pub nodes: Vec<Node>,
     /// Every packet that a node has sent.
     pub sent_packets: Vec<Packet>,
+    /// The packets for a frozen or unknown node, which `sent_packets` omits.
+    pub lost_packets: Vec<Packet>,
     now: Duration,
     file_id: FileId,
     layout: PieceLayout,
@@ -106,6 +108,7 @@ impl Network {
         Self {
             nodes: node_sites.iter().enumerate().map(create_node).collect(),
             sent_packets: Vec::new(),
+            lost_packets: Vec::new(),
             now: Duration::ZERO,
             file_id,
             layout: PieceLayout::new(size_bytes).unwrap(),
@@ -224,7 +227,9 @@ impl Network {
     /// A write to a frozen or unknown `peer` never completes.
     fn send_packet(&mut self, sender: usize, peer: DeviceId, packet: Packet) {
         let receiver = (0..self.nodes.len()).find(|index| to_device_id(*index) == peer);
-        let Some(receiver) = receiver.filter(|index| !self.nodes[*index].is_frozen) else { return };
+        let Some(receiver) = receiver.filter(|index| !self.nodes[*index].is_frozen) else {
+            return self.lost_packets.push(packet);
+        };
         let mut departure_time = self.now;
         if let Packet::Piece { header: PieceHeader { index, .. }, .. } = packet {
             let node = &mut self.nodes[sender];
