@@ -39,6 +39,7 @@ struct Candidate {
     summary: SetSummary,
     start_time: Duration,
     necessity: Necessity,
+    postponed_session: Option<Box<Session>>,
 }
 
 #[derive(Default)]
@@ -79,7 +80,7 @@ impl Reconciler {
                 (candidate.start_time, candidate.necessity) = (candidate.start_time.min(start_time), necessity);
             }
         } else if self.candidates.len() < MAX_CANDIDATE_COUNT {
-            self.candidates.insert(peer, Candidate { summary, start_time, necessity });
+            self.candidates.insert(peer, Candidate { summary, start_time, necessity, postponed_session: None });
         }
     }
 
@@ -94,6 +95,11 @@ impl Reconciler {
         let max_delay = MAX_BACKOFF.min(BACKOFF_PER_SITE_PEER * peers.count_own_site_peers() as u32);
         let necessity = Necessity::Suppressible { remaining_count: SUPPRESSING_ENTRY_COUNT };
         self.add_candidate(peer, summary, now + max_delay.mul_f64(peers.rng.random()), necessity);
+    }
+
+    /// Lets the candidate `peer` continue `session`, which saves three round trips.
+    pub fn store_postponed_session(&mut self, peer: DeviceId, session: Session) {
+        self.candidates.entry(peer).and_modify(|candidate| candidate.postponed_session = Some(Box::new(session)));
     }
 
     /// Records that a new entry by a device of `site` has arrived.
@@ -160,8 +166,11 @@ impl Reconciler {
             };
             self.sessions.remove(&evicted_peer);
         }
-        self.candidates.remove(&peer);
-        self.sessions.insert(peer, Session::new(summary, necessity, &mut peers.rng, now));
+        let session = match self.candidates.remove(&peer).and_then(|candidate| candidate.postponed_session) {
+            Some(session) => session.resume(necessity, now),
+            None => Session::new(summary, necessity, &mut peers.rng, now),
+        };
+        self.sessions.insert(peer, session);
         self.last_start_time = now;
     }
 }

@@ -105,6 +105,11 @@ impl Session {
         }
     }
 
+    /// Continues a postponed session at the ranges that it had reached.
+    pub fn resume(self, necessity: Necessity, now: Duration) -> Self {
+        Self { necessity, start_time: now, last_insert_time: now, ..self }
+    }
+
     pub fn is_awaiting_reply(&self) -> bool {
         !self.requests.is_empty()
     }

@@ -164,12 +164,14 @@ impl Synchronizer {
         if !self.is_up_to_date() || !(is_remote_sample || self.is_gossip_active()) {
             return;
         }
-        let is_large =
-            |_: &_, session: &mut Session| session.necessity == Necessity::Postponable && session.is_difference_large();
+        let is_large = |_: &_, session: &mut Session| {
+            session.necessity == Necessity::Postponable && !session.is_awaiting_reply() && session.is_difference_large()
+        };
         let Some((_, session)) = self.reconciler.sessions.extract_if(peer..=peer, is_large).next() else { return };
         let summary = session.peer_summary;
         if is_remote_sample {
             self.reconciler.add_suppressible_candidate(peer, summary, &mut self.peers, self.now);
+            self.reconciler.store_postponed_session(peer, session);
         } else {
             self.reconciler.add_candidate(peer, summary, self.now + BUSY_SESSION_INTERVAL, Necessity::Required);
         }
