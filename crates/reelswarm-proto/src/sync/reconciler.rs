@@ -113,6 +113,10 @@ impl Reconciler {
         });
     }
 
+    pub fn clear_candidates(&mut self) {
+        self.candidates.clear();
+    }
+
     pub fn remove_peer(&mut self, peer: DeviceId) {
         self.sessions.remove(&peer);
         self.candidates.remove(&peer);

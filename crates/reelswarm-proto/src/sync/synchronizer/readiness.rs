@@ -142,6 +142,8 @@ impl Synchronizer {
         self.isolation_deadline = self.now + self.peers.adapt_timeout(ISOLATION_TIMEOUT);
         if self.state == SyncState::Isolated {
             self.set_state(SyncState::Syncing);
+            // A session that was postponed before the isolation would not find the entries written since.
+            self.reconciler.clear_candidates();
             self.neighbours.reset_search_backoff();
         }
     }
