@@ -29,13 +29,12 @@ from bench.link_trace import record_trace
 from bench.network import UNLIMITED_LINK, Host, format_rate_limit, run_batch
 from bench.report import Result, summarize_values
 from bench.scenarios import Scale, add_scale_options, read_scale
-from bench.testbed import Testbed, create_parser, run_benchmark
+from bench.testbed import Testbed, create_parser, parse_count, run_benchmark
 from bench.usage import UsageMeter
 
 FILE_BYTES = 1000
 # With the marker, the cut and a few replicas, they fit in one `Holdings` entry of 32 files.
 SEEDED_FILE_COUNT = 8
-SHARE_FRACTION = 0.05
 SEED_TIMEOUT_S = 20
 # The observer sends at most this many queries in each interval to nodes that have not converged.
 POLL_BATCH_SIZE = 24
@@ -52,6 +51,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--crowd-lead-s", type=float, default=20, help="from the start of the crowd to the heal")
     parser.add_argument("--isolated-sites", type=int, nargs="+", default=[0, -1], help="0 is the largest")
     parser.add_argument("--idle-s", type=float, default=15, help="of the measurement before any write")
+    parser.add_argument("--share-fraction", type=float, default=0.05, help="of the commands")
+    parser.add_argument("--site-sizes", type=parse_count, nargs="+", help="default: falling twentyfold")
     parser.set_defaults(timeout_s=120)
     return parser.parse_args()
 
@@ -96,7 +97,7 @@ class Trial:
         self._failed_commands: list[str] = []
         # For each site, when a node last lacked the holdings of one of its writers.
         self._missing_times = [0.0] * scale.site_count
-        self._share_count = round(SHARE_FRACTION * arguments.writes_per_s * arguments.partition_s)
+        self._share_count = round(arguments.share_fraction * arguments.writes_per_s * arguments.partition_s)
         self._wait_until_identical()
         time.sleep(arguments.idle_s / 3)
         self._idle_cost = self._measure_cost(arguments.idle_s)
@@ -272,6 +273,12 @@ def main() -> int:
     scale = read_scale(arguments)
     rng = Random(arguments.seed)
     group = generate_group(scale.node_count, scale.site_count, scale.node_mbit_s, scale.wan_mbit_s, rng)
+    if sizes := arguments.site_sizes:
+        if (len(sizes), sum(sizes)) != (scale.site_count, scale.node_count):
+            raise SystemExit(f"--site-sizes needs {scale.site_count} values that add up to {scale.node_count}")
+        links = (link for site in list(group.sites) for link in site.node_links)
+        for index, size in enumerate(sizes):
+            group.sites[index] = dataclasses.replace(group.sites[index], node_links=[next(links) for _ in range(size)])
     sites = [
         dataclasses.replace(site, wan=UNLIMITED_LINK, node_links=[UNLIMITED_LINK] * len(site.node_links))
         for site in group.sites
