@@ -1,13 +1,11 @@
 //! The receiving half of an exchange: how each offer is answered, and when a claim is made again elsewhere.
 
-use std::collections::VecDeque;
-
 use reelswarm_crypto::DeviceId;
 
 use super::Context;
 use super::exchange::{Exchange, MAX_OFFER_COUNT};
 use super::message::{Answer, PieceHeader};
-use super::peer::{Claim, Peer};
+use super::peer::{Peer, PieceInFlight, remove_piece};
 use super::piece_picker::Candidates;
 use super::piece_set::Stripes;
 use super::window::Route;
@@ -32,9 +30,9 @@ impl Exchange {
         let now = context.now;
         self.record_peer_pieces(peer_index, &header.new_pieces, now);
         let peer = &mut self.peers[peer_index];
-        let timely_claim = remove_claim(&mut peer.claims, header.index);
+        let timely_claim = remove_piece(&mut peer.claims, header.index);
         let is_timely = timely_claim.is_some();
-        let Some(claim) = timely_claim.or_else(|| remove_claim(&mut peer.late_claims, header.index)) else {
+        let Some(claim) = timely_claim.or_else(|| remove_piece(&mut peer.late_claims, header.index)) else {
             return false;
         };
         if header.is_offer && peer.received_offers.len() < MAX_OFFER_COUNT {
@@ -125,7 +123,7 @@ impl Exchange {
                 }
 
                 self.picker.record_claim(index);
-                self.peers[peer_index].claims.push_back(Claim { index, time: now });
+                self.peers[peer_index].claims.push_back(PieceInFlight { index, time: now });
                 Answer::Claim(index)
             }
         }
@@ -161,8 +159,4 @@ impl Exchange {
             self.peers.iter_mut().filter(can_send).for_each(Peer::request_offers);
         }
     }
-}
-
-fn remove_claim(claims: &mut VecDeque<Claim>, index: u32) -> Option<Claim> {
-    claims.remove(claims.iter().position(|claim| claim.index == index)?)
 }

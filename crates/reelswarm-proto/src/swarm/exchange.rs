@@ -252,6 +252,10 @@ impl Exchange {
         self.max_buffered_count =
             (MAX_BUFFERED_BYTES / self.layout.piece_bytes() / download_count.max(1)).max(MIN_BUFFERED_COUNT);
         self.ban_end_times.retain(|_, end_time| now < *end_time);
+        // A download that yields to another file is not stalled.
+        if context.downlink.is_paused(self.swarm_id, now) {
+            self.last_progress_time = now;
+        }
         self.detect_slow_uplink(context);
         self.expire_claims(context);
         self.update_demands(context);
@@ -272,7 +276,7 @@ impl Exchange {
             && uplink.is_saturated(self.swarm_id, self.compute_upload_window_size(Route::Mesh, context), now);
         self.slow_fraction.add_sample(is_slow.into());
         let threshold = if self.has_slow_uplink { SLOW_END_FRACTION } else { SLOW_START_FRACTION };
-        self.has_slow_uplink = self.slow_fraction.seconds() > threshold;
+        self.has_slow_uplink = self.slow_fraction.value() > threshold;
     }
 
     fn update_routes(&mut self, context: &mut Context<'_>) {

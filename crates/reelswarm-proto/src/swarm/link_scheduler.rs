@@ -31,6 +31,7 @@ const MAX_QUEUED_BASE_WINDOWS: f64 = 1.5;
 const PEAK_DELAY_DECAY: f64 = 0.98;
 /// A site's link is congested above this part of the longest delay that a device's link may have.
 const SITE_DELAY_FRACTION: f64 = 0.3;
+const MAX_JITTER_SECONDS: f64 = 0.02;
 /// A link with this many queued pieces is saturated.
 const SATURATED_QUEUE_PIECES: f64 = 0.7;
 
@@ -111,7 +112,7 @@ impl LinkScheduler {
     /// `is_duplex` is whether pieces flow in both directions. If so, the queue of this one is kept short.
     pub fn handle_tick(&mut self, is_duplex: bool) {
         self.is_duplex = is_duplex;
-        self.peak_delay_seconds = (PEAK_DELAY_DECAY * self.peak_delay_seconds).max(self.queue_delay.seconds());
+        self.peak_delay_seconds = (PEAK_DELAY_DECAY * self.peak_delay_seconds).max(self.queue_delay.value());
     }
 
     pub fn set_demand(&mut self, swarm_id: SwarmId, demand: Demand) {
@@ -133,9 +134,10 @@ impl LinkScheduler {
         &self.rate
     }
 
-    /// Returns the length of the queue at this device's link.
+    /// Returns the length of the queue at this device's link, or 0 if the jitter of a busy host could explain its delay.
     pub fn compute_queued_bytes(&self, now: Duration) -> f64 {
-        self.rate.get_rate(now) * self.queue_delay.seconds()
+        let delay_seconds = self.queue_delay.value();
+        if delay_seconds > MAX_JITTER_SECONDS { self.rate.get_rate(now) * delay_seconds } else { 0.0 }
     }
 
     /// Returns whether the file has at least `window_size` pieces in flight, and the link is their bottleneck.
@@ -146,7 +148,7 @@ impl LinkScheduler {
     }
 
     pub fn is_site_link_congested(&self, piece_bytes: f64, now: Duration) -> bool {
-        self.site_delay.seconds() > SITE_DELAY_FRACTION * self.compute_max_delay_seconds(piece_bytes, now)
+        self.site_delay.value() > SITE_DELAY_FRACTION * self.compute_max_delay_seconds(piece_bytes, now)
     }
 
     fn compute_max_delay_seconds(&self, piece_bytes: f64, now: Duration) -> f64 {
@@ -169,12 +171,12 @@ impl LinkScheduler {
     /// The same for a message. Unlike a piece, it does not wait for a TCP window, so it measures the links alone.
     pub fn record_message_delay(&mut self, is_same_site: bool, delay_seconds: f64) {
         if !is_same_site {
-            self.site_delay.add_floor_sample(delay_seconds - self.queue_delay.seconds());
+            self.site_delay.add_floor_sample(delay_seconds - self.queue_delay.value());
         }
         self.queue_delay.add_floor_sample(delay_seconds);
         let [import_window, mesh_window] = &mut self.windows;
-        mesh_window.set_queue_delay(self.queue_delay.seconds());
-        import_window.set_queue_delay(self.queue_delay.seconds() + self.site_delay.seconds().max(0.0));
+        mesh_window.set_queue_delay(self.queue_delay.value());
+        import_window.set_queue_delay(self.queue_delay.value() + self.site_delay.value().max(0.0));
     }
 
     /// See [`Window::record_latency`].
@@ -194,7 +196,7 @@ impl LinkScheduler {
     pub fn compute_window_size(&self, swarm_id: SwarmId, route: Route, now: Duration) -> usize {
         let flow = &self.flows[&swarm_id];
         let max_delay_seconds = self.compute_max_delay_seconds(flow.piece_bytes(), now);
-        let headrooms = [self.queue_delay.seconds(), self.peak_delay_seconds]
+        let headrooms = [self.queue_delay.value(), self.peak_delay_seconds]
             .map(|delay_seconds| if self.is_duplex { (1.0 - delay_seconds / max_delay_seconds).max(0.0) } else { 1.0 });
         let window_bytes = self.get_window(route).compute_size_bytes(flow.piece_bytes(), headrooms, now);
         let (mut free_bytes, mut total_weight) = (window_bytes, 1.0);
@@ -217,7 +219,7 @@ impl LinkScheduler {
                     self.windows.each_ref().map(|window| window.compute_min_bytes(other.piece_bytes(), now));
                 let window_bytes = if other.loads[Route::Mesh as usize] > 0.0 { mesh_bytes } else { import_bytes };
                 flow.rate.get_rate(now) > weight_ratio * other_rate
-                    && other_rate * flow.delay.seconds().min(other.delay.seconds()) > CONGESTED_FRACTION * window_bytes
+                    && other_rate * flow.delay.value().min(other.delay.value()) > CONGESTED_FRACTION * window_bytes
             }
         })
     }

@@ -35,25 +35,25 @@ impl RateMeter {
     }
 }
 
-/// An exponentially weighted moving average of seconds.
+/// An exponentially weighted moving average.
 #[derive(Clone, Copy, Default)]
 pub struct MovingAverage(f64);
 
 impl MovingAverage {
-    pub fn new(seconds: f64) -> Self {
-        Self(seconds)
+    pub fn new(value: f64) -> Self {
+        Self(value)
     }
 
-    pub fn seconds(self) -> f64 {
+    pub fn value(self) -> f64 {
         self.0
     }
 
-    pub fn add_sample(&mut self, seconds: f64) {
-        self.0 += SAMPLE_GAIN * (seconds - self.0);
+    pub fn add_sample(&mut self, sample: f64) {
+        self.0 += SAMPLE_GAIN * (sample - self.0);
     }
 
     /// Follows low samples quickly and high ones slowly, so it tracks the delay that the samples of all peers share.
-    pub fn add_floor_sample(&mut self, seconds: f64) {
-        if seconds < self.0 { self.0 = self.0.midpoint(seconds) } else { self.add_sample(seconds) }
+    pub fn add_floor_sample(&mut self, sample: f64) {
+        if sample < self.0 { self.0 = self.0.midpoint(sample) } else { self.add_sample(sample) }
     }
 }

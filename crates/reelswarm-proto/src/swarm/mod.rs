@@ -354,8 +354,8 @@ impl<D: SwarmDirectory> Swarm<D> {
         self.update_exchange(swarm_id, now, |exchange, context| exchange.handle_invalid_piece(peer, index, context));
     }
 
-    pub fn handle_piece_sent(&mut self, swarm_id: SwarmId, peer: DeviceId, _index: u32, now: Duration) {
-        self.update_exchange(swarm_id, now, |exchange, context| exchange.handle_piece_sent(peer, context));
+    pub fn handle_piece_sent(&mut self, swarm_id: SwarmId, peer: DeviceId, index: u32, now: Duration) {
+        self.update_exchange(swarm_id, now, |exchange, context| exchange.handle_piece_sent(peer, index, context));
     }
 
     pub fn handle_disconnect(&mut self, peer: DeviceId, now: Duration) {

@@ -17,7 +17,8 @@ pub struct SentOffer {
     pub suggested_index: Option<u32>,
 }
 
-pub struct Claim {
+/// A piece on its way to or from the peer.
+pub struct PieceInFlight {
     pub index: u32,
     pub time: Duration,
 }
@@ -44,8 +45,8 @@ pub struct Peer {
     /// Stored pieces that it may still claim.
     pub useful_pieces: PieceSet,
     pub sent_offers: VecDeque<SentOffer>,
-    /// The send times of the pieces that carry no offer and are not written yet.
-    pub upload_times: VecDeque<Duration>,
+    /// Pieces that carry no offer and are not written yet.
+    pub uploads: VecDeque<PieceInFlight>,
     /// Older offers and uploads do not count toward the window, so frozen peers cannot hold it.
     pub upload_timeout: Duration,
     pub next_offer_time: Duration,
@@ -56,9 +57,9 @@ pub struct Peer {
     pub sent_interest: Interest,
     pub sent_relay_cost: u32,
     pub received_offers: VecDeque<Option<u32>>,
-    pub claims: VecDeque<Claim>,
+    pub claims: VecDeque<PieceInFlight>,
     /// Claims that timed out. Their pieces may be claimed from other peers, and this peer gets no new claim.
-    pub late_claims: VecDeque<Claim>,
+    pub late_claims: VecDeque<PieceInFlight>,
     /// The queueing delays of its latest piece and message, until an update reports them.
     pub piece_delay: Option<Duration>,
     pub message_delay: Option<Duration>,
@@ -81,7 +82,7 @@ impl Peer {
             relay_cost: 0,
             useful_pieces: PieceSet::new(layout.piece_count()),
             sent_offers: VecDeque::new(),
-            upload_times: VecDeque::new(),
+            uploads: VecDeque::new(),
             upload_timeout: Duration::ZERO,
             next_offer_time: Duration::ZERO,
 
@@ -119,14 +120,14 @@ impl Peer {
     }
 
     pub fn count_upload_slots(&self) -> usize {
-        self.sent_offers.len() + self.upload_times.len()
+        self.sent_offers.len() + self.uploads.len()
     }
 
     pub fn count_timely_slots(&self, now: Duration) -> usize {
         let min_time = now.saturating_sub(self.upload_timeout);
         self.count_upload_slots()
             - self.sent_offers.iter().take_while(|offer| offer.time < min_time).count()
-            - self.upload_times.iter().take_while(|time| **time < min_time).count()
+            - self.uploads.iter().take_while(|upload| upload.time < min_time).count()
     }
 
     /// Returns how many more offers the peer could answer with a claim, as far as this device knows.
@@ -152,4 +153,8 @@ impl Peer {
         let start = std::mem::replace(&mut self.announced_count, stored_order.len());
         PieceRuns::encode(&stored_order[start..])
     }
+}
+
+pub fn remove_piece(pieces: &mut VecDeque<PieceInFlight>, index: u32) -> Option<PieceInFlight> {
+    pieces.remove(pieces.iter().position(|piece| piece.index == index)?)
 }

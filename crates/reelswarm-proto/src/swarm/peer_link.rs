@@ -50,7 +50,7 @@ impl PeerLink {
     }
 
     pub fn answer_latency_seconds(&self) -> f64 {
-        self.answer_latency.seconds()
+        self.answer_latency.value()
     }
 
     /// Returns how long the message or piece that the peer sent at `send_time` waited in queues.

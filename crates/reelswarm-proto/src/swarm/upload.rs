@@ -10,7 +10,7 @@ use reelswarm_crypto::DeviceId;
 
 use super::exchange::{Exchange, MAX_OFFER_COUNT, ProtocolViolation};
 use super::message::{Answer, PieceHeader};
-use super::peer::{Peer, SentOffer};
+use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
 use super::piece_set::PieceSet;
 use super::window::Route;
 use super::{Context, SwarmAction};
@@ -26,6 +26,7 @@ const ROTATION_FACTOR: f64 = 5.0;
 const SLOW_UPLINK_NEED: f64 = 0.3;
 /// More uploads on a slow uplink would delay the claims that drive the download.
 const SLOW_WINDOW_PIECES: f64 = 2.0;
+const SLOW_WINDOW_SECONDS: f64 = 0.08;
 /// Slots of other sites take at most this part of the mesh window.
 const EXPORT_SHARE: f64 = 0.2;
 
@@ -67,9 +68,9 @@ impl Exchange {
         Ok(())
     }
 
-    pub fn handle_piece_sent(&mut self, peer_id: DeviceId, context: &mut Context<'_>) {
+    pub fn handle_piece_sent(&mut self, peer_id: DeviceId, index: u32, context: &mut Context<'_>) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == peer_id)
-            && peer.upload_times.pop_front().is_some()
+            && remove_piece(&mut peer.uploads, index).is_some()
         {
             context.links.get_link(peer_id).return_credit(peer.piece_bytes);
         }
@@ -127,8 +128,13 @@ impl Exchange {
     }
 
     pub fn compute_upload_window_size(&self, route: Route, context: &Context<'_>) -> usize {
-        let max_size =
-            if self.has_slow_uplink && self.is_fetching() { SLOW_WINDOW_PIECES as usize } else { usize::MAX };
+        let max_size = if self.has_slow_uplink && self.is_fetching() {
+            SLOW_WINDOW_PIECES.max(
+                SLOW_WINDOW_SECONDS * context.uplink.rate().get_rate(context.now) / self.layout.piece_bytes() as f64,
+            ) as usize
+        } else {
+            usize::MAX
+        };
         context.uplink.compute_window_size(self.swarm_id, route, context.now).min(max_size)
     }
 
@@ -192,7 +198,7 @@ impl Exchange {
             self.record_offer(peer_index, None, context);
         } else {
             self.take_slot(peer_index, context);
-            self.peers[peer_index].upload_times.push_back(now);
+            self.peers[peer_index].uploads.push_back(PieceInFlight { index, time: now });
         }
         let peer = &mut self.peers[peer_index];
         let new_pieces = peer.take_announcement(&self.stored_order);

@@ -91,14 +91,12 @@ impl Window {
     }
 
     pub fn compute_timeout(&self, round_trip_seconds: f64) -> Duration {
-        Duration::from_secs_f64(
-            (TIMEOUT_FACTOR * (self.latency.seconds() + round_trip_seconds)).max(MIN_TIMEOUT_SECONDS),
-        )
+        Duration::from_secs_f64((TIMEOUT_FACTOR * (self.latency.value() + round_trip_seconds)).max(MIN_TIMEOUT_SECONDS))
     }
 
     /// Returns how long a piece may occupy the window without indicating a slow peer.
     pub fn get_usual_latency_seconds(&self) -> f64 {
-        self.latency.seconds().max(QUEUE_SECONDS)
+        self.latency.value().max(QUEUE_SECONDS)
     }
 
     /// Returns the size before any measurement, which is also the smallest credit of a peer.
