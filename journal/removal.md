@@ -43,7 +43,7 @@ unconfirmed, as is each entry of a device whose admission is unconfirmed.
 | `Retract` | The file is withdrawn: hidden, but its pins stay and are repaired |
 | `Admit`, `ConfirmRetractions`, `Reject` | None |
 
-`confirm` names entries in a further `Remove`. `Reject` makes every unconfirmed entry of a removed device void, later ones too.
+`confirm` names entries in a further `Remove`. `Reject` makes every unconfirmed entry of a removed device void, later ones too except removals.
 Only the root key admits and removes admins, so the rule has no cycle: the root key's removals decide which entries of admins
 are valid, and those decide the rest.
 
@@ -85,6 +85,11 @@ admins' entries in arrival order. Four tests that shuffle a history failed at on
 
 The fault test found another defect. A `Reject` first named only the removal, so after the removal of a whole member, rejecting one of
 its devices also hid the shares of the others. It now names the device too.
+
+A second reading, of the code, found two more. `remove A` followed at once by `reject A` voided an honest removal that was still behind
+a partition, and so let its target read later files. A `Reject` now lists the removals that it voids. The price is that a stolen admin with a
+relay can suspend members again, and each time needs another `reject`. And removing a suspended device confirmed none of its old retractions,
+so their pins never expired. It now takes those that the suspending admin had stated.
 
 ## What a thief or a colluding member gains
 

@@ -2,12 +2,12 @@
 //!
 //! `Membership` decides which decisions have authority, and builds a new table when that can have changed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use reelswarm_crypto::DeviceId;
 
 use crate::payload::{RemovalTarget, Remove, Retract};
-use crate::{EntryId, ShareRanges, VerifiedEntry};
+use crate::{EntryId, EntryKind, ShareRanges, VerifiedEntry};
 
 /// How far an entry counts, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,11 +32,24 @@ impl Removal {
     }
 }
 
+/// The valid `Reject`s of one device that cite one removal.
+#[derive(Clone, Default)]
+pub(crate) struct Rejection {
+    pub entries: Vec<VerifiedEntry>,
+    suspension_ids: HashSet<EntryId>,
+}
+
+impl Rejection {
+    pub fn covers_entry(&self, entry: &VerifiedEntry) -> bool {
+        entry.kind() != EntryKind::Remove || self.suspension_ids.contains(&entry.id())
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct DecisionTable {
     removals: HashMap<RemovalTarget, Vec<Removal>>,
-    /// By cited removal and device, the valid `Reject` with the lowest ID.
-    rejections: HashMap<(EntryId, DeviceId), VerifiedEntry>,
+    /// By cited removal and device.
+    rejections: HashMap<(EntryId, DeviceId), Rejection>,
     /// By cited removal and sharing device.
     confirmed_ranges: HashMap<(EntryId, DeviceId), ShareRanges>,
 }
@@ -46,10 +59,16 @@ impl DecisionTable {
         self.removals.entry(removal.payload.target).or_default().push(removal);
     }
 
-    pub fn add_rejection(&mut self, removal_id: EntryId, device_id: DeviceId, entry: &VerifiedEntry) {
-        if self.rejections.get(&(removal_id, device_id)).is_none_or(|other| entry.id() < other.id()) {
-            self.rejections.insert((removal_id, device_id), entry.clone());
-        }
+    pub fn add_rejection(
+        &mut self,
+        removal_id: EntryId,
+        device_id: DeviceId,
+        suspension_ids: Vec<EntryId>,
+        entry: &VerifiedEntry,
+    ) {
+        let rejection = self.rejections.entry((removal_id, device_id)).or_default();
+        rejection.entries.push(entry.clone());
+        rejection.suspension_ids.extend(suspension_ids);
     }
 
     pub fn confirm_retractions(&mut self, removal_id: EntryId, retract: &Retract) {
@@ -66,7 +85,7 @@ impl DecisionTable {
         self.removals.values().flatten()
     }
 
-    pub fn get_rejection(&self, removal: &Removal, device_id: DeviceId) -> Option<&VerifiedEntry> {
+    pub fn get_rejection(&self, removal: &Removal, device_id: DeviceId) -> Option<&Rejection> {
         self.rejections.get(&(removal.entry.id(), device_id)).filter(|_| removal.is_valid)
     }
 

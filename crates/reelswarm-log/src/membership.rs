@@ -207,8 +207,8 @@ impl Membership {
             Some(Payload::ConfirmRetractions { removal_id, retract }) if is_valid => {
                 self.decisions.confirm_retractions(removal_id, &retract)
             }
-            Some(Payload::Reject { removal_id, device_id }) if is_valid => {
-                self.decisions.add_rejection(removal_id, device_id, entry)
+            Some(Payload::Reject { removal_id, device_id, suspension_ids }) if is_valid => {
+                self.decisions.add_rejection(removal_id, device_id, suspension_ids, entry)
             }
             _ => return false,
         }
@@ -238,7 +238,10 @@ impl Membership {
         for removal in admission.get_targets().into_iter().flat_map(|target| self.decisions.get_removals(target)) {
             let is_strict = || {
                 !removal.has_survivor(Remove::UNCONFIRMED_MARKER)
-                    || self.decisions.get_rejection(removal, admission.device_id).is_some()
+                    || self
+                        .decisions
+                        .get_rejection(removal, admission.device_id)
+                        .is_some_and(|rejection| rejection.covers_entry(entry))
             };
             match (removal.is_valid, removal.has_survivor(entry.id())) {
                 (true, true) => return Validity::Valid,

@@ -63,6 +63,9 @@ pub enum Payload {
     Reject {
         removal_id: EntryId,
         device_id: DeviceId,
+        /// Of the device's `Remove`s, only these become void. One that the admin has not seen may be honest, and voiding
+        /// it would give its target new keys.
+        suspension_ids: Vec<EntryId>,
     },
     /// The encoding of a `Share` or `Grant` that a retraction by the sharing device has compacted.
     Preserve(Vec<u8>),

@@ -154,7 +154,8 @@ impl Log {
         let ancestors = membership.list_ancestry(device_id).into_iter().map(|admission| admission.device_id);
         for subject_id in membership.iter_rejected_admins().chain(ancestors) {
             let decisions = membership.iter_removals(subject_id).flat_map(|removal| {
-                membership.decisions().get_rejection(removal, subject_id).into_iter().chain([&removal.entry])
+                let rejection = membership.decisions().get_rejection(removal, subject_id);
+                rejection.into_iter().flat_map(|rejection| &rejection.entries).chain([&removal.entry])
             });
             for decision in decisions {
                 // Only the root admits and removes the author of a decision, so one level suffices.

@@ -59,7 +59,10 @@ impl Payload {
                 description.validate()?;
                 wraps.validate(MAX_EPOCH_WRAPS, MAX_DIRECT_WRAPS)
             }
-            Self::Abandon { .. } | Self::Machine { .. } | Self::Invite(_) | Self::Reject { .. } => Ok(()),
+            Self::Abandon { .. } | Self::Machine { .. } | Self::Invite(_) => Ok(()),
+            Self::Reject { suspension_ids, .. } => {
+                check_length("suspension list", suspension_ids.len(), 0..=MAX_SURVIVORS)
+            }
             Self::Grant { wraps, .. } => wraps.validate(MAX_EPOCH_WRAPS, MAX_DIRECT_WRAPS),
             Self::Finalize(finalize) => {
                 check_length("finalized device list", finalize.device_ids.len(), 0..=MAX_FINALIZED_IDS)?;

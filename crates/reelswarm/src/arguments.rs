@@ -160,7 +160,7 @@ pub enum ClientCommand {
         #[arg(long, value_name = "ID")]
         admit: Vec<String>,
     },
-    /// Undo the present and future unconfirmed entries of a removed member or device
+    /// Undo the unconfirmed entries of a removed member or device
     Reject {
         #[command(flatten)]
         target: TargetArguments,

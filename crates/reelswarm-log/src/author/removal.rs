@@ -9,7 +9,9 @@ use crate::decisions::Validity;
 use crate::limits::{MAX_CONFIRMED_RANGES, MAX_FINALIZED_IDS, MAX_SURVIVORS};
 use crate::payload::{Finalize, Payload, RemovalTarget, Remove, Retract};
 use crate::retractions::unite_ranges;
-use crate::{AuthorError, Effect, EntryId, EntryKind, FileState, Log, ShareRanges, VerifiedEntry, sign_entry};
+use crate::{
+    AuthorError, Effect, EntryId, EntryKind, FileState, Log, ShareRange, ShareRanges, VerifiedEntry, sign_entry,
+};
 
 /// The admissions that each part of a split removal repeats. It exceeds what a member's quota permits.
 const MAX_REPEATED_ADMISSIONS: usize = MAX_SURVIVORS / 2;
@@ -34,8 +36,13 @@ impl<'a> Author<'a> {
         let removals = self.sign_removals(signing_key, target, survivors.collect())?;
         let retractions = devices.iter().filter_map(|&device_id| {
             let retractions = self.log.files.get_retractions(device_id)?;
-            let own_ranges = unite_ranges(retractions.own.iter().filter(|_| self.log.is_current(device_id)));
-            Some((device_id, own_ranges.union(&retractions.unite_sibling_ranges(device_id, membership))))
+            let sibling_ranges = retractions.unite_sibling_ranges(device_id, membership);
+            let mut ranges = unite_ranges(&retractions.own).union(&sibling_ranges);
+            if !self.log.is_current(device_id) {
+                let earlier_ranges = self.list_ranges_before_suspension(device_id).into_iter();
+                ranges = sibling_ranges.union(&earlier_ranges.filter(|&range| ranges.contains_range(range)).collect());
+            }
+            Some((device_id, ranges))
         });
         // The confirmations go first, so that no retraction is unconfirmed in between.
         Ok([self.sign_confirmations(signing_key, removals[0].id(), retractions)?, removals].concat())
@@ -70,15 +77,21 @@ impl<'a> Author<'a> {
         Ok(entries)
     }
 
-    /// Voids every present and future unconfirmed entry of the removed `target`. The suspended `kept_targets` are
-    /// removed first, so that they never become current.
+    /// Voids the unconfirmed entries of the removed `target`, and its later ones except removals. The suspended
+    /// `kept_targets` are removed first, so that they never become current.
     pub fn reject_entries(&self, target: RemovalTarget, kept_targets: &[RemovalTarget]) -> AuthorResult {
         let signing_key = self.select_admin_key(false).or_else(|error| self.select_admin_key(true).or(Err(error)))?;
         let mut entries = self.remove_suspended_targets(kept_targets.iter().copied().collect())?;
         for device_id in self.list_removed_devices(target)? {
             let removal_ids = self.log.membership.iter_valid_removals(device_id).map(|removal| removal.entry.id());
             let removal_id = removal_ids.min().expect("each listed device has a valid removal");
-            entries.push(sign_entry(signing_key, self.log.group_id(), &Payload::Reject { removal_id, device_id })?);
+            let removals = self.log.membership.decisions().iter_removals();
+            let suspensions = removals.filter(|removal| !removal.is_valid && removal.entry.author() == device_id);
+            let suspension_ids = Vec::from_iter(BTreeSet::from_iter(suspensions.map(|removal| removal.entry.id())));
+            for chunk in split_list(&suspension_ids, MAX_SURVIVORS) {
+                let payload = Payload::Reject { removal_id, device_id, suspension_ids: chunk.to_vec() };
+                entries.push(sign_entry(signing_key, self.log.group_id(), &payload)?);
+            }
         }
         Ok(entries)
     }
@@ -120,6 +133,19 @@ impl<'a> Author<'a> {
         self.sign_removals(signing_key, target, Vec::from_iter(survivors))
     }
 
+    /// Returns the share numbers that the admins who suspended `device_id` have stated as retracted.
+    fn list_ranges_before_suspension(&self, device_id: DeviceId) -> Vec<ShareRange> {
+        let confirmations = self.log.entries.iter().filter(|entry| entry.kind() == EntryKind::ConfirmRetractions);
+        let get_ranges = |entry: &VerifiedEntry| {
+            let Payload::ConfirmRetractions { removal_id, retract } = entry.decode_payload()? else { return None };
+            let removal =
+                self.log.membership.iter_removals(device_id).find(|removal| removal.entry.id() == removal_id)?;
+            (!removal.is_valid && removal.entry.author() == entry.author() && retract.device_id == device_id)
+                .then(|| retract.ranges.as_slice().to_vec())
+        };
+        confirmations.filter_map(get_ranges).flatten().collect()
+    }
+
     fn select_removal_key(&self, target: RemovalTarget) -> Result<&'a SigningKey, AuthorError> {
         self.select_admin_key(self.log.membership.requires_root(target))
     }
@@ -158,8 +184,7 @@ impl<'a> Author<'a> {
         {
             revoked_epochs.extend(admit.inherited_epochs.iter().map(|(epoch_id, _)| *epoch_id));
         }
-        let chunks = others.chunks(MAX_SURVIVORS - 1 - admissions.len()).chain(others.is_empty().then_some(&[][..]));
-        chunks
+        split_list(others, MAX_SURVIVORS - 1 - admissions.len())
             .map(|chunk| {
                 let entry_ids = admissions.iter().chain(chunk).map(|entry| entry.id());
                 let survivors = Vec::from_iter(BTreeSet::from_iter(entry_ids.chain([Remove::UNCONFIRMED_MARKER])));
@@ -185,6 +210,11 @@ impl<'a> Author<'a> {
         }
         Ok(entries)
     }
+}
+
+/// Like `chunks`, but an empty list has one chunk.
+fn split_list<T>(list: &[T], max_length: usize) -> impl Iterator<Item = &[T]> {
+    list.chunks(max_length).chain(list.is_empty().then_some(list))
 }
 
 /// Whether being named by a removal changes the effect of `entry`, in this release or in the one that wrote it.

@@ -198,7 +198,7 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
             former_member_count: 0,
         }),
         Payload::ConfirmRetractions { removal_id, retract: retract.clone() },
-        Payload::Reject { removal_id, device_id },
+        Payload::Reject { removal_id, device_id, suspension_ids: vec![] },
         Payload::Preserve(entries[EntryKind::Share as usize].as_bytes().to_vec()),
         Payload::PersistentRetract(retract),
     ];

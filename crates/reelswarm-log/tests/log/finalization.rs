@@ -75,8 +75,8 @@ fn finalized_removal_outlives_a_concurrent_removal_of_its_author() {
     // A second holder of the root key has not seen that removal, and voids it.
     let (root_key, target) = (group.root_key.clone(), RemovalTarget::Member(group.get_member_id(second_admin)));
     group.publish(sharer, |author, _| author.with_root_key(&root_key).remove_target(target)).unwrap();
-    group.publish(sharer, |author, _| author.with_root_key(&root_key).reject_entries(target, &[])).unwrap();
     group.sync_node(sharer, second_admin);
+    group.publish(sharer, |author, _| author.with_root_key(&root_key).reject_entries(target, &[])).unwrap();
     let node = &group.nodes[sharer];
     assert!(node.log.is_current(group.nodes[removed].device_id));
     // Caches a key cover that includes `removed`.

@@ -146,6 +146,7 @@ pub fn run_dishonest_step(group: &mut Group, index: usize) {
         6 => Payload::Reject {
             removal_id: removal_id.unwrap_or(Remove::UNCONFIRMED_MARKER),
             device_id: group.nodes[other].device_id,
+            suspension_ids: group.history.iter().map(VerifiedEntry::id).step_by(2).collect(),
         },
         7 => match group.list_preservable_entries(file_id).choose(&mut group.rng) {
             Some(entry) => Payload::Preserve(entry.as_bytes().to_vec()),

@@ -237,6 +237,7 @@ fn removed_admin_gains_nothing_from_admissions_removals_and_epochs() {
     let replay = group.publish_unchecked(removed_admin, Payload::Admit(Admit { epoch, ..admit }));
 
     let target = RemovalTarget::Device(group.nodes[removed_admin].device_id);
+    group.sync_node(ADMIN, removed_admin);
     group.publish(ADMIN, |author, _| author.reject_entries(target, &[])).unwrap();
     group.sync_all();
     assert!(group.nodes[sharer].keyring.list_derivable_epochs(&group.nodes[sharer].log).contains(&replay.id()));

@@ -143,12 +143,16 @@ impl NaiveFold {
         if self.is_valid(entry_id, author) {
             return Validity::Valid;
         }
+        let is_removal = self.entries.iter().any(|entry| entry.0 == entry_id && matches!(entry.2, Payload::Remove(_)));
         let has_marker = |(_, removal): (EntryId, &Remove)| removal.survivors.contains(&Remove::UNCONFIRMED_MARKER);
         let is_unconfirmed = self.get_identity(author).is_some()
             && (self.find_admission(author))
                 .is_some_and(|(id, inviter, _)| self.get_validity(id, inviter) != Validity::Void)
             && self.list_removals(author, Validity::Valid).into_iter().all(has_marker)
-            && !self.is_rejected(author);
+            && !self.list_citations(author).into_iter().any(|payload| {
+                matches!(payload, Payload::Reject { device_id, suspension_ids, .. }
+                    if *device_id == author && (!is_removal || suspension_ids.contains(&entry_id)))
+            });
         if is_unconfirmed { Validity::Unconfirmed } else { Validity::Void }
     }
 

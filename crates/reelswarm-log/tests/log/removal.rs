@@ -71,10 +71,14 @@ fn removal_of_release_0_1_0_still_voids_what_it_does_not_name() {
 fn removal_outlives_the_concurrent_removal_of_its_author() {
     let mut group = Group::new(3, 2);
     let second_admin = group.add_member(ADMIN, Role::Admin).unwrap();
-    let earlier_id = group.share_file(1);
+    let [earlier_id, retracted_id] = [(); 2].map(|()| group.share_file(1));
+    group.retract_file(1, retracted_id).unwrap();
     group.sync_all();
     group.remove_member(second_admin, 1).unwrap();
     group.remove_member(ADMIN, second_admin).unwrap();
+    // A rejection does not cover a removal that its author has not seen.
+    let target = get_target(&group, second_admin);
+    group.publish(ADMIN, |author, _| author.reject_entries(target, &[])).unwrap();
     group.sync_all();
     let later_id = group.share_file(2);
     assert_recipients(&mut group, later_id, &[1, second_admin]);
@@ -85,6 +89,7 @@ fn removal_outlives_the_concurrent_removal_of_its_author() {
     confirm_member(&mut group, second_admin);
     reject_member(&mut group, second_admin);
     assert_eq!(list_effects(&group.fold_history()), []);
+    assert!(group.nodes[ADMIN].log.is_validly_retracted(retracted_id));
     assert!(fold_version_1(&group).has_valid_removal(removed_id));
 }
 

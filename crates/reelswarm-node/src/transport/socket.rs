@@ -14,6 +14,7 @@ pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)
 }
 
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
 pub fn configure_lane(socket: &TcpStream, is_same_site: bool) -> io::Result<()> {
     // BBR does not treat random loss as congestion. But its window follows the lowest round trip, which in a LAN is far
     // below that of a loaded link. A kernel without the algorithm keeps its default.

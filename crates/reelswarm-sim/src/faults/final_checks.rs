@@ -94,9 +94,9 @@ impl World {
         let machines: Vec<_> = self.iter_current_machines().collect();
         for (&file_id, file) in &self.oracle.files {
             match log.get_file_state(file_id) {
-                FileState::Live => self.check_live_file(file_id, file, &machines)?,
+                FileState::Live | FileState::Voided => self.check_retained_file(file_id, file, &machines)?,
                 FileState::Offered => return Err(format!("the offer of {file_id} is neither completed nor withdrawn")),
-                FileState::Retracted | FileState::Voided | FileState::Withdrawn => {}
+                FileState::Retracted | FileState::Withdrawn => {}
                 state => {
                     let has_stored_entry = machines.iter().any(|(index, _)| file.entry_machines.contains(index));
                     require!(!(file.is_saved && has_stored_entry), "P3: saved file {file_id} is {state}");
@@ -116,7 +116,7 @@ impl World {
         Ok(())
     }
 
-    fn check_live_file(&self, file_id: FileId, file: &FileRecord, machines: &[(usize, &Machine)]) -> CheckResult {
+    fn check_retained_file(&self, file_id: FileId, file: &FileRecord, machines: &[(usize, &Machine)]) -> CheckResult {
         let log = self.get_founder_log();
         // A founder whose peers never ran cannot reconcile after a restart, so it must not change its announcements.
         if let [(_, Machine { process: Some(process), device, disk, .. })] = machines
@@ -160,7 +160,8 @@ impl World {
             require!(!is_fetching, "P4: machine {machine_index} still fetches {file_id}, which has a live holder");
             let status = machine.get_replica().get_share_status(file_id);
             if let Some(status) = status.filter(|status| status.state != ShareState::Saved) {
-                let can_be_saved = members.len() >= 3
+                let can_be_saved = log.get_file_state(file_id) == FileState::Live
+                    && members.len() >= 3
                     && machines.len() >= copy_count
                     && machines.iter().any(|(_, machine)| is_key_holder(machine));
                 require!(!can_be_saved, "P3: machine {machine_index} reports {status:?} for {file_id}");

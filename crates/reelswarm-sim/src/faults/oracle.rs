@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::{DeviceId, Digest, FileId};
 use reelswarm_log::{
-    EntryId, EntryKind, FileDescription, FileState, Holding, Log, Manifest, MemberId, RemovalTarget, VerifiedEntry,
+    EntryId, EntryKind, FileDescription, FileState, Holding, Log, Manifest, MemberId, Payload, RemovalTarget,
+    VerifiedEntry,
 };
 use reelswarm_proto::durability::DurabilityMessage;
 use reelswarm_proto::replica::{ControlMessage, Replica, ShareState, WriteBatch};
@@ -93,10 +94,13 @@ impl FileRecord {
             self.retracting_processes.insert(process_id);
         }
         require!(
-            state.is_retracted() || !self.retracting_processes.contains(&process_id) || has_rejection(log),
+            state.is_retracted() || !self.retracting_processes.contains(&process_id) || has_rejection(log, file_id),
             "I13: {file_id} is {state} after its retraction"
         );
-        require!(state != FileState::Voided || has_rejection(log), "I13: {file_id} is voided without a rejection");
+        require!(
+            state != FileState::Voided || has_rejection(log, file_id),
+            "I13: {file_id} is voided without a rejection"
+        );
         if let Some(file) = log.get_file(file_id) {
             let has_true_manifest = file.manifest.is_none_or(|manifest| manifest == self.manifest);
             require!(
@@ -111,8 +115,16 @@ impl FileRecord {
     }
 }
 
-fn has_rejection(log: &Log) -> bool {
-    log.iter_entries().any(|entry| entry.kind() == EntryKind::Reject)
+/// Whether an admin has rejected a device of the member that shared `file_id`, or one that admitted such a device.
+fn has_rejection(log: &Log, file_id: FileId) -> bool {
+    let device_ids = log.iter_member_names().map(|(device_id, _)| device_id);
+    let sibling_ids =
+        Vec::from_iter(device_ids.filter(|&id| log.get_member_id(id) == log.get_member_id(file_id.device())));
+    let admissions = Vec::from_iter(sibling_ids.iter().flat_map(|&id| log.list_admission_chain(id)));
+    log.iter_entries().any(|entry| {
+        matches!(entry.decode_payload(), Some(Payload::Reject { device_id, .. })
+            if sibling_ids.contains(&device_id) || admissions.iter().any(|entry| entry.author() == device_id))
+    })
 }
 
 #[derive(Default)]

@@ -109,6 +109,9 @@ fn relayed_entries_of_a_removed_admin_admit_nobody_and_are_undone_by_a_rejection
     victim.wait_for_json(&["status"], |status| status["is_removed"] == true);
 
     founder.start_daemon();
+    founder.wait_for_json(&["unconfirmed", "--offline"], |reply| {
+        collect_field(&reply["effects"], "kind").contains(&"suspension")
+    });
     founder.run_json(&["reject", "removed"]);
     wait_for_equal_indexes(&[&founder, &relay, &victim]);
     assert_eq!(list_member_names(&relay), ["founder", "relay", "victim"]);

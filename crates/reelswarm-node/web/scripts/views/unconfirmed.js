@@ -18,7 +18,7 @@ import {
 const ACTIONS = { suspension: "Removed", admission: "Admitted", share: "Shared", retraction: "Retracted" };
 const DECISIONS = [
   ["confirm", "Confirm", "Its removals, retractions and shares become permanent. Devices that it admitted stay out."],
-  ["reject", "Reject", "They are undone, and so is whatever it signs later. Whoever it removed regains access."],
+  ["reject", "Reject", "They are undone, as are its later shares and retractions. Whoever it removed regains access."],
 ];
 
 export function renderUnconfirmedCard(effects) {
