@@ -73,7 +73,10 @@ def list_shares(scenario: SimulatedScenario) -> list[PlannedShare]:
 
 def build_request(scenario: SimulatedScenario, seed: int) -> Result:
     plan = scenario.plan
-    shares = [dataclasses.asdict(share) | {"priority": 0} for share in list_shares(scenario)]
+    shares = [
+        dataclasses.asdict(share) | {"priority": 0, "replica": scenario.replicas.get(share.sharer)}
+        for share in list_shares(scenario)
+    ]
     shares[0]["priority"] = scenario.priority
     timeout_ratio = BACKGROUND_TIMEOUT_RATIO if plan.background_shares else TIMEOUT_RATIO
     fields = dataclasses.asdict(plan)

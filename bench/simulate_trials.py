@@ -36,11 +36,25 @@ def parse_plan(fields: Result) -> CrowdPlan:
     )
 
 
+def find_replica(hosts: list[Result], share: PlannedShare) -> int:
+    """Returns the first other host that had a tenth of `share`. Only a replica does not wait for the crowd."""
+    rows = [
+        (sample["time_s"], index, transfer["file_id"], transfer["completed_bytes"])
+        for index, host in enumerate(hosts)
+        for sample in host["samples"]
+        for transfer in sample["transfers"]
+        if transfer["size_bytes"] == share.size_bytes and transfer["completed_bytes"] > share.size_bytes / 10
+    ]
+    file_id = min(row for row in rows if row[1] == share.sharer and row[3] == share.size_bytes)[2]
+    return int(min(row for row in rows if row[1] != share.sharer and row[2] == file_id)[1])
+
+
 def compare_trial(arguments: argparse.Namespace, path: Path) -> Result:
     """Returns the real and the simulated [p50, max] against the nominal bounds, overall and by site and role."""
     details = json.loads(path.read_text())
     plan = parse_plan(details["plan"])
-    scenario = SimulatedScenario(plan, arguments.size_bytes, 0, CUT_PRIORITY, MACHINE_ENVIRONMENT)
+    replicas = {share.sharer: find_replica(details["hosts"], share) for share in plan.background_shares}
+    scenario = SimulatedScenario(plan, arguments.size_bytes, 0, CUT_PRIORITY, MACHINE_ENVIRONMENT, replicas)
     hosts, survivors = Network(plan.sites).hosts, [index for index in plan.fetchers if index not in dict(plan.kills)]
     plan.groups = {"all": [index for index in survivors if index not in plan.unranked]} | plan.groups
     for index in plan.groups["all"]:

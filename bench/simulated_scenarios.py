@@ -38,6 +38,8 @@ class SimulatedScenario:
     start_s: float = 0
     priority: int = 0
     environment: dict[str, float] = field(default_factory=dict)
+    # By sharer. The simulator selects the replicas of other sharers.
+    replicas: dict[int, int] = field(default_factory=dict)
 
 
 def resize_scale(scale_name: str, size_mb: float | None) -> Scale:

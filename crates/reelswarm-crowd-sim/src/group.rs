@@ -58,7 +58,7 @@ impl Group {
             let share_number = ShareNumber { device: to_device_id(sharer), run_id: 0, counter: 0 };
             let file_id = FileKey::generate(rng).compute_file_id(share_number);
             let candidates = group.sample_candidates(plan, sharer, rng);
-            let replica = group.select_replica(plan, share, &candidates);
+            let replica = share.replica.or_else(|| group.select_replica(plan, share, &candidates));
             let holders = RwLock::new(vec![share_number.device]);
             group.file_indexes.insert(file_id.into(), group.files.len());
             group.files.push(File { file_id, swarm_id: file_id.into(), layout, sharer, candidates, replica, holders });

@@ -47,6 +47,8 @@ pub struct Share {
     pub start_s: f64,
     /// Of each of its fetches.
     pub priority: i32,
+    /// `None` leaves the choice to the model of the daemon.
+    pub replica: Option<usize>,
     /// By fetcher.
     pub arrivals_s: BTreeMap<usize, f64>,
 }
@@ -129,9 +131,11 @@ impl Plan {
     pub(crate) fn check_indexes(&self) -> anyhow::Result<()> {
         let node_count: usize = self.sites.iter().map(|site| site.node_links.len()).sum();
         for share in &self.shares {
-            ensure!(!share.arrivals_s.contains_key(&share.sharer), "node {} fetches its own share", share.sharer);
+            let is_fetcher = share.arrivals_s.contains_key(&share.sharer) || share.replica == Some(share.sharer);
+            ensure!(!is_fetcher, "node {} fetches its own share", share.sharer);
         }
-        let nodes = self.shares.iter().flat_map(|share| share.arrivals_s.keys().chain([&share.sharer]));
+        let nodes =
+            self.shares.iter().flat_map(|share| share.arrivals_s.keys().chain([&share.sharer]).chain(&share.replica));
         for node in nodes.chain(self.disks.keys()).copied().chain(self.iterate_faulty_nodes()) {
             ensure!(node < node_count, "the plan names node {node}, but its sites have {node_count} nodes");
         }
