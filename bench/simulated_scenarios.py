@@ -21,6 +21,7 @@ MACHINE_ENVIRONMENT: dict[str, float] = {
     "buffer_ms": 50,
     "drops_at_uplink": True,
     "drops_messages": True,
+    "pause_fraction": 0.01,
     "commit_delay_ms": 300,
 }
 CUT_PRIORITY = 10
@@ -82,7 +83,7 @@ def build_studio(seed: int, size_mb: float | None = None) -> SimulatedScenario:
     duration_s = STUDIO_DURATION_S * resize_scale("studio", size_mb).size_mb / SCALES["studio"].size_mb
     share_count = round(0.9 * STUDIO_DURATION_S * STUDIO_SHARES_PER_HOUR / 3600)
     scenario = build_peak_hour("studio", seed, size_mb, duration_s=duration_s, share_count=share_count)
-    scenario.plan.sleeps = []
+    scenario.plan.sleeps, scenario.plan.goodput_ratio = [], 1
     scenario.plan.site_pairs = generate_site_pairs(len(scenario.plan.sites), Random(seed))
     return dataclasses.replace(scenario, priority=CUT_PRIORITY, environment=MACHINE_ENVIRONMENT)
 
