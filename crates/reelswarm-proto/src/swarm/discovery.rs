@@ -29,8 +29,6 @@ const SITE_ANNOUNCES_PER_SECOND: u32 = 8;
 const MIN_RELATIVE_RATE: f64 = 0.75;
 /// Added to both rates, in pieces per second, so that a fetcher is not judged by a few pieces.
 const RATE_TOLERANCE: f64 = 10.0;
-/// A downlink with this many queued pieces limits the download.
-const BOTTLENECK_QUEUE_PIECES: f64 = 2.0;
 /// The weight of one tick in `relative_rate`.
 const RELATIVE_RATE_GAIN: f64 = 0.04;
 /// How long a fetcher waits for its first assignment. A file with few holders waits longer, since
@@ -209,8 +207,7 @@ impl Discovery {
         }
         let [own_rate, leading_rate] = self.progress.map(|(_, rate)| rate.get_rate(now) + RATE_TOLERANCE);
         // A device that is merely starved by a slow neighbour has to import more, not less.
-        let is_bottleneck = context.downlink.compute_queued_bytes(now)
-            > BOTTLENECK_QUEUE_PIECES * exchange.layout.piece_bytes() as f64
+        let is_bottleneck = context.downlink.is_saturated(exchange.layout.piece_bytes() as f64, now)
             || exchange.picker.storing_count() > exchange.max_buffered_count / 2;
         let sample = if is_bottleneck { (own_rate / leading_rate).min(1.2) } else { 1.0 };
         self.relative_rate += RELATIVE_RATE_GAIN * (sample - self.relative_rate);

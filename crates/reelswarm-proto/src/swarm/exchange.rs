@@ -71,8 +71,6 @@ pub struct Exchange {
     pub max_buffered_count: usize,
     /// The fraction of recent ticks at which the uplink was saturated at a low rate.
     slow_fraction: MovingAverage,
-    /// How many more pieces the leading peer has.
-    lag_count: u32,
     ban_end_times: BTreeMap<DeviceId, Duration>,
 }
 
@@ -89,14 +87,14 @@ impl Exchange {
             last_progress_time: now,
             peers: Vec::new(),
             picker: PiecePicker::new(layout.piece_count()),
-            router: StripeRouter::new(layout.piece_count(), is_source),
+            router: StripeRouter::new(layout, is_source),
             demand: Demand::default(),
             import_stripes: Stripes::NONE,
             is_mesh_stalled: false,
             has_slow_uplink: false,
             max_buffered_count: MIN_BUFFERED_COUNT,
             slow_fraction: MovingAverage::default(),
-            lag_count: 0,
+
             ban_end_times: BTreeMap::new(),
         }
     }
@@ -273,7 +271,7 @@ impl Exchange {
     fn detect_slow_uplink(&mut self, context: &Context<'_>) {
         let (now, uplink) = (context.now, &context.uplink);
         let is_slow = uplink.rate().get_rate(now) < SLOW_UPLINK_RATIO * context.downlink.rate().get_peak_rate(now)
-            && uplink.is_saturated(self.swarm_id, self.compute_upload_window_size(Route::Mesh, context), now);
+            && uplink.is_overloaded(self.swarm_id, self.compute_upload_window_size(Route::Mesh, context), now);
         self.slow_fraction.add_sample(is_slow.into());
         let threshold = if self.has_slow_uplink { SLOW_END_FRACTION } else { SLOW_START_FRACTION };
         self.has_slow_uplink = self.slow_fraction.value() > threshold;
@@ -281,21 +279,18 @@ impl Exchange {
 
     fn update_routes(&mut self, context: &mut Context<'_>) {
         let window_size = self.compute_upload_window_size(Route::Import, context);
-        self.router.set_window_size(window_size);
-        if context.uplink.is_site_link_congested(self.layout.piece_bytes() as f64, context.now) {
-            self.router.reserve_site_link(&self.peers, context.now);
-        }
+        let fetchers = self.peers.iter().filter(|peer| peer.interest.stripes != Stripes::NONE);
+        let leading_count = fetchers.map(|peer| peer.pieces.len()).max().unwrap_or(0);
+        // A slow uplink counts as the largest possible lag.
+        let lag_count = if self.has_slow_uplink {
+            self.layout.piece_count()
+        } else {
+            leading_count.saturating_sub(self.stored_pieces.len())
+        };
+        self.router.handle_tick(&self.peers, window_size, lag_count, context);
         while let Some(index) = self.router.pop_released_piece(context.now) {
             self.peers.iter_mut().filter(|peer| !peer.is_mesh()).for_each(|peer| peer.add_useful_piece(index));
         }
-        let fetchers = self.peers.iter().filter(|peer| peer.interest.stripes != Stripes::NONE);
-        let lag_count =
-            fetchers.map(|peer| peer.pieces.len().saturating_sub(self.stored_pieces.len())).max().unwrap_or(0);
-        self.lag_count = match (self.is_fetching(), self.has_slow_uplink) {
-            (false, _) => 0,
-            (true, true) => self.layout.piece_count(),
-            (true, false) => lag_count,
-        };
         for peer_index in 0..self.peers.len() {
             let peer = &mut self.peers[peer_index];
             for offer in peer
@@ -308,7 +303,7 @@ impl Exchange {
             // A source rarely offers to an importer with a high cost, so no answer would correct it.
             if peer.is_open
                 && peer.is_source
-                && peer.sent_relay_cost / 2 > self.router.compute_relay_cost(self.lag_count, peer) + window_size as u32
+                && peer.sent_relay_cost / 2 > self.router.compute_relay_cost(peer) + window_size as u32
             {
                 self.send_update(peer_index, context);
             }
@@ -397,7 +392,7 @@ impl Exchange {
 
     fn take_update(&mut self, peer_index: usize, now: Duration) -> Update {
         let peer = &mut self.peers[peer_index];
-        peer.sent_relay_cost = self.router.compute_relay_cost(self.lag_count, peer);
+        peer.sent_relay_cost = self.router.compute_relay_cost(peer);
         Update {
             new_pieces: peer.take_announcement(&self.stored_order),
             relay_cost: peer.sent_relay_cost,

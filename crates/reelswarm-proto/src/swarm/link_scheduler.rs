@@ -31,9 +31,9 @@ const MAX_QUEUED_BASE_WINDOWS: f64 = 1.5;
 const PEAK_DELAY_DECAY: f64 = 0.98;
 /// A site's link is congested above this part of the longest delay that a device's link may have.
 const SITE_DELAY_FRACTION: f64 = 0.3;
-const MAX_JITTER_SECONDS: f64 = 0.02;
-/// A link with this many queued pieces is saturated.
+/// A saturated link's queue has this many pieces, and more delay than the jitter of a busy host.
 const SATURATED_QUEUE_PIECES: f64 = 0.7;
+const MAX_JITTER_SECONDS: f64 = 0.008;
 
 /// The traffic of one file.
 struct Flow {
@@ -134,17 +134,22 @@ impl LinkScheduler {
         &self.rate
     }
 
-    /// Returns the length of the queue at this device's link, or 0 if the jitter of a busy host could explain its delay.
-    pub fn compute_queued_bytes(&self, now: Duration) -> f64 {
-        let delay_seconds = self.queue_delay.value();
-        if delay_seconds > MAX_JITTER_SECONDS { self.rate.get_rate(now) * delay_seconds } else { 0.0 }
+    pub fn is_saturated(&self, piece_bytes: f64, now: Duration) -> bool {
+        self.queue_delay.value()
+            > MAX_JITTER_SECONDS.max(SATURATED_QUEUE_PIECES * piece_bytes / self.rate.get_rate(now))
     }
 
-    /// Returns whether the file has at least `window_size` pieces in flight, and the link is their bottleneck.
-    pub fn is_saturated(&self, swarm_id: SwarmId, window_size: usize, now: Duration) -> bool {
+    /// Returns whether the file has at least `window_size` pieces in flight, and they cause a long queue.
+    pub fn is_overloaded(&self, swarm_id: SwarmId, window_size: usize, now: Duration) -> bool {
         let flow = &self.flows[&swarm_id];
         flow.loads.iter().sum::<f64>() >= window_size as f64 * flow.piece_bytes()
-            && self.compute_queued_bytes(now) >= SATURATED_QUEUE_PIECES * flow.piece_bytes()
+            && self.is_saturated(flow.piece_bytes(), now)
+            && self.queue_delay.value() > MAX_QUEUE_DELAY_SECONDS
+    }
+
+    /// Returns the recent peak of the queueing delay, over the longest delay that this link may have.
+    pub fn compute_congestion(&self, piece_bytes: f64, now: Duration) -> f64 {
+        self.peak_delay_seconds / self.compute_max_delay_seconds(piece_bytes, now)
     }
 
     pub fn is_site_link_congested(&self, piece_bytes: f64, now: Duration) -> bool {

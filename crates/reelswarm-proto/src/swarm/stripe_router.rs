@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
+use reelswarm_crypto::PieceLayout;
 
 use super::Context;
 use super::peer::Peer;
@@ -19,8 +20,14 @@ use super::piece_set::{PieceSet, Stripes};
 const RELAY_DELAY_SECONDS: f64 = 2.0;
 /// An importer is backlogged when the first copies that no other site has exceed this part of its window.
 const MAX_BACKLOG_FRACTION: f64 = 0.3;
-/// A first copy that waits at its importer counts as this many pieces of lag.
+/// The relay cost of each piece of lag. It is low because a late start leaves a lag that says nothing about the uplink.
+const LAG_COST: f64 = 0.25;
+/// An uplink with the longest allowed queue costs as many pieces as arrive in this time.
+const CONGESTION_COST_SECONDS: f64 = 2.0;
+/// The relay cost of each first copy in the backlog.
 const BACKLOG_COST: f64 = 16.0;
+/// While its site's uplink is congested, a source prefers the importers of its own site by this factor.
+const LOCAL_WEIGHT: f64 = 20.0;
 /// A reservation lapses after this time, so that the fetchers take over from a source that has gone dark.
 const RESERVATION_SECONDS: f64 = 2.0;
 /// A peer's chance of a suggestion falls with the square of its relay cost and of its queueing delay beyond these values.
@@ -30,6 +37,9 @@ const NEGLIGIBLE_DELAY_SECONDS: f64 = 0.1;
 
 pub struct StripeRouter {
     is_source: bool,
+    piece_bytes: f64,
+    /// The relay cost of this device's lag and of the queue at its uplink.
+    device_cost: f64,
     max_backlog_count: u32,
     /// Until then, other sites get only suggestions. Given a plain offer, several of them would pick the same piece.
     reservation_end_time: Duration,
@@ -46,10 +56,12 @@ pub struct StripeRouter {
 }
 
 impl StripeRouter {
-    pub fn new(piece_count: u32, is_source: bool) -> Self {
-        let [unsent_pieces, unexported_pieces, first_copies] = [piece_count; 3].map(PieceSet::new);
+    pub fn new(layout: PieceLayout, is_source: bool) -> Self {
+        let [unsent_pieces, unexported_pieces, first_copies] = [layout.piece_count(); 3].map(PieceSet::new);
         Self {
             is_source,
+            piece_bytes: layout.piece_bytes() as f64,
+            device_cost: 0.0,
             max_backlog_count: u32::MAX,
             reservation_end_time: Duration::ZERO,
             last_export_time: Duration::ZERO,
@@ -60,9 +72,20 @@ impl StripeRouter {
         }
     }
 
-    /// `window_size` is the number of pieces that this device may have in flight to other sites.
-    pub fn set_window_size(&mut self, window_size: usize) {
+    /// `window_size` is how many pieces may be in flight to other sites, and `lag_count` how many more the leading peer has.
+    pub fn handle_tick(&mut self, peers: &[Peer], window_size: usize, lag_count: u32, context: &Context<'_>) {
+        let (now, reservation) = (context.now, Duration::from_secs_f64(RESERVATION_SECONDS));
         self.max_backlog_count = (MAX_BACKLOG_FRACTION * window_size as f64) as u32;
+        let congestion_seconds = CONGESTION_COST_SECONDS * context.uplink.compute_congestion(self.piece_bytes, now);
+        let pieces_per_second = context.downlink.rate().get_rate(now) / self.piece_bytes;
+        self.device_cost = LAG_COST * f64::from(lag_count) + congestion_seconds * pieces_per_second;
+        // Every piece has to cross the uplink of its source's site, so a duplicate on that link delays all other sites.
+        if (self.is_source || peers.iter().any(|peer| peer.is_source && peer.is_same_site))
+            && now < self.last_export_time + reservation
+            && context.uplink.is_site_link_congested(self.piece_bytes, now)
+        {
+            self.reservation_end_time = now + reservation;
+        }
     }
 
     pub fn record_first_copy(&mut self, index: u32) {
@@ -111,26 +134,18 @@ impl StripeRouter {
 
     /// Returns, in pieces, how far behind this device is as a receiver and as a relay. A backlog does not matter
     /// to a peer in this site, whose exports would wait for the same link.
-    pub fn compute_relay_cost(&self, lag_count: u32, peer: &Peer) -> u32 {
+    pub fn compute_relay_cost(&self, peer: &Peer) -> u32 {
         let backlog_count = self.unexported_pieces.len().saturating_sub(self.max_backlog_count);
         match (peer.is_same_site, peer.is_source) {
             (true, false) => 0,
-            (true, true) => lag_count,
-            (false, _) => lag_count + (BACKLOG_COST * f64::from(backlog_count)) as u32,
+            (true, true) => self.device_cost as u32,
+            (false, _) => (self.device_cost + BACKLOG_COST * f64::from(backlog_count)) as u32,
         }
     }
 
     /// Returns whether the offers to importers should name their pieces.
     pub fn is_suggesting(&self, now: Duration) -> bool {
         self.is_source || self.unexported_pieces.len() > self.max_backlog_count || self.is_site_link_reserved(now)
-    }
-
-    /// Reserves this site's congested uplink for first copies, if every piece has to cross it and some still have not.
-    pub fn reserve_site_link(&mut self, peers: &[Peer], now: Duration) {
-        let has_local_source = self.is_source || peers.iter().any(|peer| peer.is_source && peer.is_same_site);
-        if has_local_source && now < self.last_export_time + Duration::from_secs_f64(RESERVATION_SECONDS) {
-            self.reservation_end_time = now + Duration::from_secs_f64(RESERVATION_SECONDS);
-        }
     }
 
     pub fn is_site_link_reserved(&self, now: Duration) -> bool {
@@ -190,6 +205,7 @@ fn merge_interests(peers: &[Peer], peer_indexes: &[usize]) -> Stripes {
 /// Returns one of `peer_indexes` that lacks the piece. A slow, busy or overloaded importer is rarely chosen.
 fn select_importer(index: u32, peers: &[Peer], peer_indexes: &[usize], context: &mut Context<'_>) -> Option<usize> {
     let candidates = peer_indexes.iter().filter(|peer_index| peers[**peer_index].useful_pieces.contains(index));
+    let is_congested = context.uplink.is_site_link_congested(peers.first()?.piece_bytes, context.now);
     let upload_rate = context.uplink.rate().get_rate(context.now);
     let min_cost = f64::from(candidates.clone().map(|peer_index| peers[*peer_index].relay_cost).min()?);
     let weights = Vec::from_iter(candidates.map(|peer_index| {
@@ -199,7 +215,9 @@ fn select_importer(index: u32, peers: &[Peer], peer_indexes: &[usize], context: 
         let negligible_cost = NEGLIGIBLE_COST_PIECES.max(NEGLIGIBLE_COST_SECONDS * upload_rate / peer.piece_bytes);
         let cost = (1.0 + (f64::from(peer.relay_cost) - min_cost) / negligible_cost)
             * (1.0 + delay_seconds / NEGLIGIBLE_DELAY_SECONDS);
-        (*peer_index, cost.powi(-2))
+        // Sent to this site, a piece reaches it at once. Sent to another, it has to cross the congested link twice.
+        let site_weight = if is_congested && peer.is_same_site { LOCAL_WEIGHT } else { 1.0 };
+        (*peer_index, site_weight * cost.powi(-2))
     }));
     weights.choose_weighted(context.rng, |(_, weight)| *weight).ok().map(|(peer_index, _)| *peer_index)
 }

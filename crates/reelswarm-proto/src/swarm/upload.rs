@@ -128,14 +128,14 @@ impl Exchange {
     }
 
     pub fn compute_upload_window_size(&self, route: Route, context: &Context<'_>) -> usize {
-        let max_size = if self.has_slow_uplink && self.is_fetching() {
-            SLOW_WINDOW_PIECES.max(
-                SLOW_WINDOW_SECONDS * context.uplink.rate().get_rate(context.now) / self.layout.piece_bytes() as f64,
-            ) as usize
-        } else {
-            usize::MAX
-        };
-        context.uplink.compute_window_size(self.swarm_id, route, context.now).min(max_size)
+        // A neighbour with a slow uplink takes more than it gives, so the others' uplinks must never be idle.
+        let slow_peer_count = self.count_by_route(|peer| peer.interest.has_slow_uplink.into())[route as usize];
+        let size = context.uplink.compute_window_size(self.swarm_id, route, context.now) + slow_peer_count / 2;
+        if !self.has_slow_uplink || !self.is_fetching() {
+            return size;
+        }
+        let pieces_per_second = context.uplink.rate().get_rate(context.now) / self.layout.piece_bytes() as f64;
+        size.min(SLOW_WINDOW_PIECES.max(SLOW_WINDOW_SECONDS * pieces_per_second) as usize)
     }
 
     /// Returns the free slots by route.
