@@ -99,13 +99,12 @@ impl Network {
         let is_acceptable = (is_current || destination.nonce.is_none()) && source.nonce >= peer_nonce;
         match (packet.kind, host.state) {
             (PacketKind::Data, NodeState::Asleep) => return self.router.drop_packet(packet, now_s),
+            (PacketKind::Data, NodeState::Awake) if is_acceptable && peer_nonce == source.nonce => {}
             (PacketKind::Data, NodeState::Awake) if is_acceptable => {
-                if peer_nonce != source.nonce {
-                    if peer_nonce.is_some() {
-                        self.close_endpoint(node, peer, now_s);
-                    }
-                    self.open_endpoint(node, source, now_s).0.peer_address = source;
+                if peer_nonce.is_some() {
+                    self.close_endpoint(node, peer, now_s);
                 }
+                self.open_endpoint(node, source, now_s).0.peer_address = source;
             }
             (PacketKind::Data, _) => {
                 packet.convert_to_reply(PacketKind::Reset, now_s);

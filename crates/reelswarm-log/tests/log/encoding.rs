@@ -159,8 +159,14 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
     );
     let wraps = Wraps { epochs: vec![], devices: vec![(device_id, DirectWrap::from_bytes([4; 80]))] };
     let epoch = Epoch { commitment: Digest::from_bytes([5; 32]), wraps };
-    let token_id = Some(reelswarm_log::TokenId::from_bytes([10; 32]));
-    let admit = Admit { request, epoch: epoch.clone(), inherited_epochs: vec![], inherited_files: vec![], token_id };
+    let token_id = reelswarm_log::TokenId::from_bytes([10; 32]);
+    let admit = Admit {
+        request,
+        epoch: epoch.clone(),
+        inherited_epochs: vec![],
+        inherited_files: vec![],
+        token_id: Some(token_id),
+    };
     let admit = sign_entry(&root_key, group_id, &Payload::Admit(admit)).unwrap();
 
     let number = ShareNumber { device: device_id, run_id: 300, counter: 1 };
@@ -194,7 +200,7 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
         Payload::Invite(Invite {
             name_digest: Digest::from_bytes([12; 32]),
             version: 0,
-            token_id: token_id.unwrap(),
+            token_id,
             former_member_count: 0,
         }),
         Payload::ConfirmRetractions { removal_id, retract: retract.clone() },

@@ -35,7 +35,7 @@ mod unconfirmed;
 mod unsaved_shares;
 mod views;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -115,6 +115,7 @@ struct Shared {
     failed_shares: Mutex<FailedShareTable>,
     /// Why the piece store was unusable at its last check.
     store_error: Mutex<Option<String>>,
+    served_ids: Mutex<BTreeSet<FileId>>,
 }
 
 impl Control {

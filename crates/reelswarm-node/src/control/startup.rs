@@ -95,6 +95,7 @@ impl Control {
             admission_lock: tokio::sync::Mutex::default(),
             failed_shares: Mutex::new(failed_shares),
             store_error: Mutex::default(),
+            served_ids: Mutex::default(),
         }));
         // The configuration is validated, and the replica retries the write by itself.
         drop(control.run_command(Command::SetDeviceInfo(device_info)));
@@ -115,7 +116,6 @@ fn build_settings(config: &Config, group_id: GroupId) -> Settings {
         absence_delay: config.repair_delay,
         storage_absence_delay: config.storage_repair_delay,
         machine_id: Some(derive_machine_id(config.machine_name.as_deref(), group_id)),
-        ..Settings::default()
     }
 }
 

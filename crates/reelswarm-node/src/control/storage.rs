@@ -1,5 +1,6 @@
 //! Queries and commands about the copies in this device's piece store.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -88,10 +89,17 @@ impl Control {
         self.report_event(Event::CopyDamaged(file_id));
     }
 
+    /// Does not wait for the replica, which gets `file_ids` with the next measurement of the volume.
+    pub fn set_served_copies(&self, file_ids: BTreeSet<FileId>) {
+        *self.0.served_ids.lock() = file_ids;
+    }
+
     pub(crate) async fn report_free_space(&self) -> Result<(), NodeError> {
         let store = self.store().clone();
         let result = run_blocking(move || store.measure_volume()).await;
         *self.0.store_error.lock() = result.as_ref().err().map(NodeError::to_string);
+        let served_ids = self.0.served_ids.lock().clone();
+        self.report_event(Event::CopiesServed(served_ids));
         // An unavailable store is not reported as full, which would evict its copies.
         self.report_event(Event::VolumeMeasured(convert_usage(result?)));
         Ok(())

@@ -380,6 +380,11 @@ impl Engine {
         count_served_files(self) < MAX_SERVED_FILE_COUNT
     }
 
+    fn report_served_copies(&self) {
+        let files = self.files.values().filter(|file| file.has_recent_upload(self.now));
+        self.transfers.context.control.set_served_copies(files.map(|file| file.session.file_id).collect());
+    }
+
     fn close_idle_files(&mut self) {
         let is_idle =
             |file: &&OpenFile| file.get_phase() == Phase::Serving && file.get_idle_time(self.now) > MAX_IDLE_TIME;
@@ -432,6 +437,7 @@ impl Engine {
         }
         self.is_batching = std::mem::take(&mut self.event_count) > BATCHING_EVENT_COUNT;
         self.close_idle_files();
+        self.report_served_copies();
         self.start_availability_query();
         self.swarm.handle_tick(self.now);
         self.resize_caches();

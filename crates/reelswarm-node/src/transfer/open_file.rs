@@ -16,6 +16,7 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const CHECKPOINT_BYTES: u64 = 64 << 20;
 /// A fetch without a piece for this long reports why it waits.
 const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
+const RECENT_UPLOAD_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct OpenFile {
     pub session: Arc<Session>,
@@ -60,6 +61,10 @@ impl OpenFile {
             (TrafficClass::Fetch { .. }, Some(priority)) => Some(TrafficClass::Fetch { priority }),
             (&class, _) => Some(class),
         }
+    }
+
+    pub fn has_recent_upload(&self, now: Duration) -> bool {
+        self.uploaded_bytes > 0 && now < self.last_upload_time + RECENT_UPLOAD_PERIOD
     }
 
     pub fn get_idle_time(&self, now: Duration) -> Duration {

@@ -1,5 +1,6 @@
 //! Inputs and outputs of [`Replica`](super::Replica).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
@@ -144,6 +145,8 @@ pub enum Event {
     CopyModified(FileId),
     /// The piece store's volume. Report it every few seconds and before [`Command::ReserveSpace`].
     VolumeMeasured(VolumeSpace),
+    /// The copies that peers are downloading. Report them with each [`Event::VolumeMeasured`].
+    CopiesServed(BTreeSet<FileId>),
 }
 
 /// An obligation of the driver. Actions on one copy must take effect in order.

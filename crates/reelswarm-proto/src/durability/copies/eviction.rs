@@ -21,6 +21,10 @@ impl CopyTable {
         self.needs_limit_check = true;
     }
 
+    pub fn set_served_copies(&mut self, file_ids: BTreeSet<FileId>) {
+        self.served_ids = file_ids;
+    }
+
     pub fn reserve_space(
         &mut self,
         file_id: FileId,
@@ -152,7 +156,8 @@ impl CopyTable {
             let class = copy.get_eviction_class(self.clock.get_uptime(now)).filter(|_| Some(file_id) != excluded_id)?;
             let uptime = copy.retention().map_or(copy.record.last_use_uptime, |retention| retention.start_uptime);
             let is_retained = class == EvictionClass::Retained;
-            Some(((class, uptime), Candidate { file_id, size_bytes: copy.size_bytes(), is_retained }))
+            let is_served = self.served_ids.contains(&file_id);
+            Some(((class, uptime), Candidate { file_id, size_bytes: copy.size_bytes(), is_retained, is_served }))
         };
         let mut candidates: Vec<_> = self.iter_copies().filter_map(rank_copy).collect();
         candidates.sort_by_key(|&(rank, _)| rank);

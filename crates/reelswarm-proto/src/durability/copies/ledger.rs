@@ -63,6 +63,15 @@ pub(super) struct Candidate {
     pub size_bytes: u64,
     /// It is the pin of a retracted file. It cannot be fetched again, so it goes only to restore the smallest reserve.
     pub is_retained: bool,
+    /// Peers are downloading it. It stays in the reserve until they finish, or they would need a more distant source.
+    pub is_served: bool,
+}
+
+/// The total size of copies above which a candidate of each kind is deleted.
+struct EvictionLimits {
+    cached_bytes: u64,
+    served_bytes: u64,
+    retained_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -186,11 +195,12 @@ impl SpaceLedger {
         }
         let (volume, is_own_work) = (self.project_volume(size_bytes, purpose), purpose != SpacePurpose::Store);
         let (new_bytes, margin_bytes) = (if is_new_copy { size_bytes } else { 0 }, self.get_admission_margin(volume));
-        // Another member must not be able to end a grace period by sharing large files.
-        let retained_limit = if is_own_work { volume.get_limit(volume.get_min_reserve()) } else { u64::MAX };
-        let cache_limit = volume.get_limit(margin_bytes).min(self.quota_bytes);
-        let (evictions, copy_bytes) =
-            select_evictions(self.copy_bytes + new_bytes, cache_limit, retained_limit, list_candidates);
+        let mut limits = self.get_eviction_limits(volume, margin_bytes);
+        if !is_own_work {
+            // Another member must not be able to end a grace period by sharing large files.
+            (limits.served_bytes, limits.retained_bytes) = (limits.cached_bytes, u64::MAX);
+        }
+        let (evictions, copy_bytes) = select_evictions(self.copy_bytes + new_bytes, limits, list_candidates);
         if is_new_copy && copy_bytes > self.quota_bytes {
             let (missing_bytes, quota_bytes) = (copy_bytes - self.quota_bytes, self.quota_bytes);
             return Err(ReplicaError::QuotaExceeded { size_bytes, missing_bytes, quota_bytes });
@@ -207,8 +217,14 @@ impl SpaceLedger {
 
     /// Returns the copies to delete because the quota was lowered or other data has grown.
     pub fn plan_evictions(&self, list_candidates: impl FnOnce() -> Vec<Candidate>) -> Vec<FileId> {
-        let retained_limit = self.volume.get_limit(self.volume.get_min_reserve());
-        select_evictions(self.copy_bytes, self.get_copy_limit(), retained_limit, list_candidates).0
+        let limits = self.get_eviction_limits(self.volume, self.get_reserve(self.volume));
+        select_evictions(self.copy_bytes, limits, list_candidates).0
+    }
+
+    fn get_eviction_limits(&self, volume: Volume, margin_bytes: u64) -> EvictionLimits {
+        let retained_bytes = volume.get_limit(volume.get_min_reserve());
+        let cached_bytes = volume.get_limit(margin_bytes).min(self.quota_bytes);
+        EvictionLimits { cached_bytes, served_bytes: retained_bytes.min(self.quota_bytes), retained_bytes }
     }
 
     fn get_reserve(&self, volume: Volume) -> u64 {
@@ -243,13 +259,19 @@ impl SpaceLedger {
 /// Returns the candidates that bring `copy_bytes` down to their limit, and the bytes that remain.
 fn select_evictions(
     mut copy_bytes: u64,
-    cache_limit: u64,
-    retained_limit: u64,
+    limits: EvictionLimits,
     list_candidates: impl FnOnce() -> Vec<Candidate>,
 ) -> (Vec<FileId>, u64) {
-    let mut evictions = Vec::new();
-    for candidate in (copy_bytes > cache_limit).then(list_candidates).unwrap_or_default() {
-        if copy_bytes > if candidate.is_retained { retained_limit } else { cache_limit } {
+    // A deferred eviction counts as done, so that no more valuable copy is deleted instead.
+    let (mut evictions, mut deferred_bytes) = (Vec::new(), 0);
+    for candidate in (copy_bytes > limits.cached_bytes).then(list_candidates).unwrap_or_default() {
+        let limit = if candidate.is_retained { limits.retained_bytes } else { limits.cached_bytes };
+        if copy_bytes - deferred_bytes <= limit {
+            continue;
+        }
+        if candidate.is_served && copy_bytes <= limits.served_bytes {
+            deferred_bytes += candidate.size_bytes;
+        } else {
             copy_bytes -= candidate.size_bytes;
             evictions.push(candidate.file_id);
         }
@@ -294,6 +316,21 @@ mod tests {
             assert_eq!(ledger.plan_reservation(191, true, SpacePurpose::Fetch, Vec::new), Err(expected));
             assert_eq!(ledger.plan_reservation(190, true, SpacePurpose::Fetch, Vec::new), Ok(Vec::new()));
         }
+    }
+
+    #[test]
+    fn served_copy_is_evicted_only_for_a_replica_or_the_smallest_reserve() {
+        let list_candidates = || {
+            let candidate = Candidate { file_id: FILE_ID, size_bytes: 500, is_retained: false, is_served: true };
+            let file_id = FileId::from_bytes([2; FileId::LENGTH]);
+            let other_candidate = Candidate { file_id, size_bytes: 400, is_served: false, ..candidate };
+            vec![candidate, other_candidate]
+        };
+        let ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 900);
+        assert_eq!(ledger.plan_evictions(list_candidates), []);
+        assert_eq!(ledger.plan_reservation(40, true, SpacePurpose::Fetch, list_candidates), Ok(Vec::new()));
+        assert_eq!(ledger.plan_reservation(41, true, SpacePurpose::Fetch, list_candidates), Ok(vec![FILE_ID]));
+        assert_eq!(ledger.plan_reservation(1, true, SpacePurpose::Store, list_candidates), Ok(vec![FILE_ID]));
     }
 
     #[test]

@@ -39,6 +39,8 @@ pub(crate) struct CopyTable {
     needs_limit_check: bool,
     /// The pins that exceeded the ledger's limit at the last check. It is never stored.
     excess_pins: BTreeSet<FileId>,
+    /// The copies that peers are downloading.
+    served_ids: BTreeSet<FileId>,
 
     outputs: Vec<Output>,
     dirty_files: BTreeSet<FileId>,
@@ -72,6 +74,7 @@ impl CopyTable {
             ledger: SpaceLedger::new(settings.quota_bytes, stored.volume, copy_bytes),
             needs_limit_check: true,
             excess_pins: BTreeSet::new(),
+            served_ids: BTreeSet::new(),
             outputs: Vec::new(),
             dirty_files: BTreeSet::new(),
             marked_files: copies.keys().copied().collect(),
