@@ -90,6 +90,7 @@ fn disk_limits_a_fetch_that_writes_each_byte_twice() {
 #[test]
 fn rate_between_two_sites_limits_a_fetch() {
     let mut plan = create_plan_for([6], 1);
+    plan.sites.truncate(2);
     plan.site_pairs.push(SitePair { sites: [1, 0], round_trip_ms: 50.0, mbit_s: 2.0, loss_percent: 0.1 });
     let completion_s = get_completion_s(&simulate_plan(&plan).unwrap(), 6);
     assert!((33.4..38.0).contains(&completion_s), "completion_s={completion_s}");
