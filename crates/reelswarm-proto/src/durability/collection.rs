@@ -161,7 +161,11 @@ impl Collection {
             file_id: self.file_id,
             nonce,
         };
-        let claim = receipt.and_then(|receipt| receipt.verify_claim(peer, scope));
+        let receipt = receipt.filter(|&receipt| {
+            contact.verified_receipt == Some((nonce, receipt)) || receipt.verify_claim(peer, scope).is_some()
+        });
+        contact.verified_receipt = receipt.map(|receipt| (nonce, receipt));
+        let claim = receipt.map(|receipt| receipt.claim);
         // Only a device that was asked to take over can succeed the requester.
         let claim = claim.map(|claim| Claim { is_takeover: claim.is_takeover && contact.selection_count > 0, ..claim });
         contact.record_reply(status, claim.is_some_and(|claim| claim.pin_id.is_some()), self.size_bytes, context.now);

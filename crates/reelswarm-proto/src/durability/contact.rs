@@ -5,7 +5,7 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 
 use super::planner::Candidate;
-use super::{HolderStatus, Operation, Refusal};
+use super::{HolderStatus, Nonce, Operation, Receipt, Refusal};
 
 /// Interval between repetitions of a request that is unanswered or in progress.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -35,6 +35,8 @@ pub(super) struct Contact {
     pub completed_bytes: u64,
     /// How often the device was made a replica. One that is a candidate again has failed each time.
     pub selection_count: u32,
+    /// The last receipt with a valid signature, which each poll of a transfer repeats.
+    pub verified_receipt: Option<(Nonce, Receipt)>,
     last_progress_time: Duration,
 }
 
@@ -52,6 +54,7 @@ impl Contact {
             unanswered_since: None,
             completed_bytes: 0,
             selection_count: 0,
+            verified_receipt: None,
             last_progress_time: now,
         }
     }

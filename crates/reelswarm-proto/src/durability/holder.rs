@@ -36,6 +36,8 @@ pub(super) struct OpenRequest {
     arrival_time: Duration,
     renewal_time: Duration,
     last_answer: Option<(Discriminant<HolderStatus>, Option<Claim>)>,
+    /// The latest receipt for `nonce`, so that each poll of a transfer costs no key unwrapping and no signature.
+    last_receipt: Option<Receipt>,
 }
 
 impl OpenRequest {
@@ -81,6 +83,9 @@ impl RequestTable {
                 arrival_time,
                 renewal_time: now,
                 last_answer: None,
+                last_receipt: previous
+                    .filter(|previous| previous.nonce == nonce)
+                    .and_then(|previous| previous.last_receipt),
             };
             self.requests.entry(file_id).or_default().insert(peer, request);
             *self.request_counts.entry(peer).or_default() += 1;
@@ -223,7 +228,8 @@ impl Durability {
                     .and_then(|copy| copy.pin())
                     .filter(|_| status == HolderStatus::Pinned);
                 Claim {
-                    has_key: context.keyring.unwrap_file_key(context.log, file_id).is_some(),
+                    has_key: request.last_receipt.is_some_and(|receipt| receipt.claim.has_key)
+                        || context.keyring.unwrap_file_key(context.log, file_id).is_some(),
                     pin_id: pin.map(|pin| pin.pin_id),
                     is_takeover: pin.is_some_and(|pin| pin.takeover == Some((peer, request.nonce))),
                 }
@@ -235,7 +241,11 @@ impl Durability {
             if std::mem::replace(&mut self.requests.get_request(file_id, peer).last_answer, answer) != answer {
                 let nonce = request.nonce;
                 let scope = ReceiptScope { group_id: context.log.group_id(), requester: peer, file_id, nonce };
-                let receipt = claim.map(|claim| Receipt::sign(context.signing_key, scope, claim));
+                let receipt = claim.map(|claim| {
+                    let unchanged = request.last_receipt.filter(|receipt| receipt.claim == claim);
+                    unchanged.unwrap_or_else(|| Receipt::sign(context.signing_key, scope, claim))
+                });
+                self.requests.get_request(file_id, peer).last_receipt = receipt;
                 let reply = DurabilityMessage::Reply { file_id, nonce, status, receipt };
                 self.outputs.push(if claim.is_some() {
                     Output::SendAfterWrite(peer, reply)

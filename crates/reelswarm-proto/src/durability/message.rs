@@ -156,7 +156,7 @@ pub struct ReceiptScope {
     pub nonce: Nonce,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub claim: Claim,
     pub signature: Signature,
