@@ -29,6 +29,7 @@ mod search;
 mod share_status;
 mod shares;
 mod slots;
+mod standby;
 mod status;
 mod timers;
 
@@ -93,6 +94,10 @@ pub(crate) struct Context<'a> {
 impl<'a> Context<'a> {
     fn is_ready(&self) -> bool {
         self.synchronizer.get_state() == SyncState::Ready
+    }
+
+    fn is_connected(&self) -> bool {
+        self.has_reconciled && self.synchronizer.get_state() != SyncState::Isolated
     }
 
     fn get_site(&self, device_id: DeviceId) -> &'a str {

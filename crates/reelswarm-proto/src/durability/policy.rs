@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileDescription, FileState, MAX_COPY_COUNT, MIN_COPY_COUNT};
+use reelswarm_log::{FileDescription, FileState, Holding, MAX_COPY_COUNT, MIN_COPY_COUNT};
 
 use super::collection::{Collection, Purpose};
 use super::contact::Contact;
@@ -14,8 +14,8 @@ use super::records::ShareRecord;
 use super::release::{SuccessorSearch, is_own_pin_undesired};
 use super::search::{BACKOFF_START_AGE, Demand, MAX_BACKOFF_INTERVAL, SEARCH_TIMEOUT};
 use super::shares::ANNOUNCEMENT_TIMEOUT;
-use super::{Context, Durability, DurabilityMessage, HolderStatus, Output, is_replicated};
-use crate::sync::SyncState;
+use super::standby::Standby;
+use super::{Context, Durability, HolderStatus, is_replicated};
 
 /// Repairs, releases and resumed shares that run at once. It bounds the traffic that one lost device causes.
 pub(super) const MAX_BACKGROUND_COLLECTIONS: usize = 8;
@@ -31,17 +31,12 @@ const MAX_REREAD_RETRY_DELAY: Duration = Duration::from_hours(1);
 /// Lets the two holdings entries of a handover arrive in either order.
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 /// Added for each holder that precedes this device, so that normally only the first one repairs.
-const REPAIR_STAGGER: Duration = Duration::from_secs(10);
+pub(super) const REPAIR_STAGGER: Duration = Duration::from_secs(10);
 /// The delays before a pin moves to a better device, and before a surplus pin ends. The second lets a handover finish
 /// first. Both double after each failed attempt, up to 85 minutes and 8.5 hours.
 const MOVE_DELAY: Duration = Duration::from_secs(10);
 const SURPLUS_DELAY: Duration = Duration::from_mins(1);
 const MAX_REBALANCE_BACKOFF_EXPONENT: u32 = 9;
-/// The seeders of a file that monitor its pins, and pin their cached copy if no pin holder can repair it.
-const STANDBY_SEEDER_COUNT: usize = 3;
-const STANDBY_DELAY: Duration = Duration::from_secs(10);
-/// Limits how often a seeder reads a file's holders, which change hundreds of times during a crowd.
-const REVIEW_INTERVAL_PER_SEEDER: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Plan {
@@ -50,7 +45,7 @@ pub(super) struct Plan {
     trigger: Option<(Purpose, Duration)>,
     /// The purpose of the last collection, and the earliest time for another one with it.
     retry: Option<(Purpose, Duration)>,
-    next_review_time: Duration,
+    standby: Standby,
     rebalance_attempt_count: u32,
     /// When the first of the present series of collections ended without success.
     first_failure_time: Option<Duration>,
@@ -60,8 +55,10 @@ pub(super) struct Plan {
     pinners: Vec<DeviceId>,
     /// The log has listed enough pins at some time, so a shortage is not just a holdings entry in transit.
     was_fully_replicated: bool,
-    /// A pin has disappeared, and none is to spare. The remaining holders then count only if they answer.
+    /// A pin has disappeared, and none is to spare. Until a repair succeeds, holders count only if they answer.
     has_lost_pin: bool,
+    /// The holders that an unfinished repair could neither reach nor replace. Users do not see their pins counted.
+    pub unreachable_holders: Vec<DeviceId>,
     successor_search: SuccessorSearch,
 }
 
@@ -79,7 +76,7 @@ pub(super) fn get_required_copy_count(description: &FileDescription) -> usize {
 }
 
 /// Counts the devices that precede this one in the order of `file_id`.
-fn compute_own_rank(file_id: FileId, device_ids: &[DeviceId], context: Context) -> usize {
+pub(super) fn compute_own_rank(file_id: FileId, device_ids: &[DeviceId], context: Context) -> usize {
     let own_affinity = compute_affinity(file_id, context.device_id);
     device_ids.iter().filter(|&&device_id| compute_affinity(file_id, device_id) > own_affinity).count()
 }
@@ -91,7 +88,11 @@ impl Durability {
 
     pub(super) fn advance_plan(&mut self, file_id: FileId, state: FileState, context: Context) {
         let mut plan = self.plans.remove(&file_id).unwrap_or_default();
-        let is_connected = context.has_reconciled && context.synchronizer.get_state() != SyncState::Isolated;
+        let is_connected = context.is_connected();
+        if self.review_standby(file_id, state, &mut plan.standby, context) {
+            self.copies.create_pin(file_id, None);
+            plan.has_lost_pin = true;
+        }
         let is_available =
             (state == FileState::Offered || is_replicated(state)) && context.log.is_current(self.device_id);
         if !(is_available && is_connected && self.should_release_pin(file_id)) {
@@ -102,6 +103,9 @@ impl Durability {
             plan.trigger = None;
         } else if is_connected {
             let purpose = self.choose_purpose(file_id, state, &mut plan, context);
+            if purpose != Some(Purpose::Repair) {
+                self.set_unreachable_holders(&mut plan, Vec::new());
+            }
             if plan.collection.as_ref().map(|collection| collection.purpose) != purpose {
                 self.end_collection(file_id, &mut plan);
                 plan.collection = purpose.and_then(|purpose| self.start_collection(file_id, purpose, &plan, context));
@@ -132,15 +136,11 @@ impl Durability {
             return Some(Purpose::Save);
         }
         let copy = self.copies.get_copy(file_id).filter(|_| is_replicated(state));
-        let Some(copy) = copy.filter(|copy| copy.is_pinned() || (copy.is_complete() && copy.is_seeded())) else {
-            plan.trigger = None;
+        let Some(copy) = copy.filter(|copy| copy.is_pinned()) else {
+            (plan.trigger, plan.pinners, plan.rebalance_attempt_count) = (None, Vec::new(), 0);
+            plan.has_lost_pin = false;
             return None;
         };
-        if !copy.is_pinned() {
-            (plan.pinners, plan.rebalance_attempt_count) = (Vec::new(), 0);
-            self.review_standby(file_id, plan, context);
-            return None;
-        }
         let (is_complete, should_release) = (copy.is_complete(), self.should_release_pin(file_id));
         let predecessor_id = copy.pin().and_then(|pin| pin.takeover).map(|(device_id, _)| device_id);
         let other_holders = self.monitor_pinners(file_id, context);
@@ -187,7 +187,10 @@ impl Durability {
             replica_bytes = contacts.values().map(|contact| contact.completed_bytes).max().unwrap_or(0);
             has_complete_replica = contacts.values().any(|contact| contact.has_every_piece(*size_bytes, context.now));
         }
-        let is_source = |(device_id, _)| device_id != self.device_id && !self.detector.is_absent(device_id);
+        // An absent holder may return, and cannot have evicted a pin.
+        let is_source = |(device_id, holding): (DeviceId, Holding)| {
+            device_id != self.device_id && (holding.is_pinned || !self.detector.is_absent(device_id))
+        };
         let has_source = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_complete())
             || has_complete_replica
             || context.log.list_holders(file_id).into_iter().any(is_source);
@@ -235,34 +238,6 @@ impl Durability {
         let device_ids = self.list_present_pinners(file_id, context);
         device_ids.iter().for_each(|&device_id| self.detector.monitor_device(device_id, context));
         device_ids
-    }
-
-    /// Pins a seeded copy if the file lacks pins and no holder answers a ping. Repair then restores the others.
-    fn review_standby(&mut self, file_id: FileId, plan: &mut Plan, context: Context) {
-        if context.now < plan.next_review_time {
-            return self.timers.schedule_timer(file_id, plan.next_review_time);
-        }
-        let seeders = context.log.list_seeders(file_id);
-        plan.next_review_time = context.now + REVIEW_INTERVAL_PER_SEEDER * seeders.len() as u32;
-        let rank = compute_own_rank(file_id, &seeders, context);
-        let is_standby = seeders.contains(&self.device_id) && rank < STANDBY_SEEDER_COUNT;
-        let Some(file) = is_standby.then(|| context.log.get_file(file_id)).flatten() else {
-            plan.trigger = None;
-            return;
-        };
-        let pinners = self.monitor_pinners(file_id, context);
-        let lacks_pins = context.planner.count_machines(&pinners) < get_required_copy_count(&file.description);
-        if lacks_pins && plan.trigger.is_none() {
-            self.outputs.extend(pinners.iter().map(|&device_id| Output::Send(device_id, DurabilityMessage::Ping)));
-        }
-        let start_time = plan.trigger.map_or(context.now, |(_, start_time)| start_time);
-        let condition = lacks_pins.then_some((Purpose::Repair, STANDBY_DELAY + REPAIR_STAGGER * rank as u32));
-        if self.debounce_condition(file_id, plan, condition, context.now).is_some()
-            && !pinners.iter().any(|&device_id| self.detector.has_contact_since(device_id, start_time))
-        {
-            self.copies.create_pin(file_id, None);
-            plan.has_lost_pin = true;
-        }
     }
 
     fn start_collection(
@@ -320,7 +295,12 @@ impl Durability {
             || (purpose.is_release() && collection.is_awaiting_holders(context.now))
             || plan.successor_search.is_running(context.now);
         let is_exhausted = !is_active && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
-        plan.has_lost_pin &= !(purpose == Purpose::Repair && (is_finished || is_exhausted));
+        plan.has_lost_pin &= !(purpose == Purpose::Repair && is_finished);
+        let unreachable_holders = (purpose == Purpose::Repair && is_exhausted).then(|| {
+            let contacts =
+                collection.contacts.iter().filter(|(_, contact)| contact.is_holder && contact.is_unreachable);
+            contacts.map(|(&device_id, _)| device_id).collect()
+        });
         if is_finished || (is_exhausted && should_yield && self.background_slots.has_slot(file_id)) {
             let has_rereads = purpose == Purpose::Release && collection.contacts.values().any(Contact::has_pin);
             self.end_collection(file_id, plan);
@@ -342,6 +322,14 @@ impl Durability {
             let interval = if is_polling { COLLECTION_TICK_INTERVAL } else { idle_interval };
             self.timers.schedule_timer(file_id, context.now + interval);
         }
+        if let Some(device_ids) = unreachable_holders {
+            self.set_unreachable_holders(plan, device_ids);
+        }
+    }
+
+    fn set_unreachable_holders(&mut self, plan: &mut Plan, device_ids: Vec<DeviceId>) {
+        self.has_visible_change |= plan.unreachable_holders != device_ids;
+        plan.unreachable_holders = device_ids;
     }
 
     pub(super) fn meet_demand(&mut self, collection: &mut Collection, demand: &Demand, context: Context) {

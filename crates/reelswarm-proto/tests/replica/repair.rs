@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
-use reelswarm_proto::replica::{Command, ControlMessage, Event};
+use reelswarm_proto::replica::{Command, ControlMessage, Event, ShareState};
 
 use crate::cluster::{Cluster, TIMEOUT};
 
@@ -178,4 +178,71 @@ fn dead_holder_is_replaced_although_the_survivor_is_often_offline() {
         cluster.advance_clock(ABSENCE_DELAY / 4);
     }
     assert_eq!(cluster.list_pinners(file_id).len(), 2);
+}
+
+#[test]
+fn repair_that_finds_no_candidate_reports_the_unreachable_holder_and_continues() {
+    for is_holder_returning in [false, true] {
+        let mut cluster = Cluster::new("aaab", 10);
+        let (file_id, replica) = cluster.save_file(1);
+        cluster.seed_file(0, file_id);
+        cluster.run_command(2, Command::SetDraining(true)).unwrap();
+        cluster.stop_node(1);
+        cluster.stop_node(replica);
+        cluster.remove_device(replica);
+        cluster.advance_clock(Duration::from_mins(2));
+        assert_eq!(cluster.list_pinners(file_id), [0]);
+        assert_eq!(cluster.get_replica(0).list_files_at_risk(&[file_id]).len(), 1);
+
+        if is_holder_returning {
+            cluster.start_node(1);
+        } else {
+            cluster.run_command(2, Command::SetDraining(false)).unwrap();
+        }
+        wait_for_pin_count(&mut cluster, file_id, 2);
+        cluster.wait_until(|cluster| cluster.get_replica(0).list_files_at_risk(&[file_id]).is_empty());
+    }
+}
+
+#[test]
+fn last_running_seeder_keeps_and_pins_its_copy_whatever_its_rank() {
+    for seeder in 2..6 {
+        let mut cluster = Cluster::new("aaaaaab", 11);
+        let (file_id, replica) = cluster.save_file(1);
+        (2..6).for_each(|index| cluster.seed_file(index, file_id));
+        cluster.wait_until_converged();
+        (1..7).filter(|&index| index != seeder).for_each(|index| cluster.stop_node(index));
+        cluster.remove_device(replica);
+        cluster.advance_clock(TIMEOUT);
+        cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, seeder]);
+    }
+}
+
+#[test]
+fn unseeded_copy_of_a_file_without_pins_survives_garbage_collection_and_is_pinned() {
+    let mut cluster = Cluster::new("aaab", 12);
+    let (file_id, replica) = cluster.save_file(1);
+    cluster.seed_file(0, file_id);
+    cluster.run_command(0, Command::Unseed(file_id)).unwrap();
+    cluster.wait_until_converged();
+    for index in [1, replica] {
+        cluster.stop_node(index);
+        cluster.remove_device(index);
+    }
+    cluster.run_command(0, Command::CollectGarbage).unwrap();
+    assert!(cluster.nodes[0].disk.has_intact_copy(file_id));
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 2]);
+}
+
+#[test]
+fn emptied_sharer_does_not_fail_a_share_whose_pin_holder_is_absent() {
+    let mut cluster = start_cluster_with_short_absence_delay("aaab", 13);
+    let (file_id, replica) = cluster.save_file(1);
+    cluster.wait_until_converged();
+    cluster.stop_node(replica);
+    cluster.erase_disk(1);
+    cluster.advance_clock(2 * ABSENCE_DELAY);
+    assert_eq!(cluster.get_share_status(1, file_id).state, ShareState::Pending);
+    cluster.start_node(replica);
+    cluster.wait_until_saved(1, file_id);
 }

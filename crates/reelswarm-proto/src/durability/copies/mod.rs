@@ -214,6 +214,14 @@ impl CopyTable {
         self.needs_limit_check = true;
     }
 
+    /// Protects a cached copy from eviction and garbage collection while `is_repair_source` is true.
+    pub(super) fn set_repair_source(&mut self, file_id: FileId, is_repair_source: bool) {
+        if let Some(copy) = self.copies.get_mut(&file_id) {
+            self.needs_limit_check |= copy.is_repair_source && !is_repair_source;
+            copy.is_repair_source = is_repair_source;
+        }
+    }
+
     /// Seeds and pins the copy that sealing has committed.
     pub(super) fn commit_sealed_copy(&mut self, file_id: FileId, size_bytes: u64, now: Duration) {
         self.register_copy(file_id, size_bytes, now);

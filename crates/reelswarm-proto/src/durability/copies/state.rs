@@ -88,6 +88,8 @@ pub struct CopyState {
     pub(super) may_expire: bool,
     /// This device has accepted another device's request to pin the copy.
     pub(super) is_requested: bool,
+    /// The log lists no pin of the file, so this cached copy may be the last one.
+    pub(super) is_repair_source: bool,
     /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
     pub(super) is_provisional: bool,
     /// Until when the fetch continues without a request.
@@ -185,6 +187,7 @@ impl CopyState {
             || self.lease_count > 0
             || self.fetched_bytes.is_some()
             || self.is_requested
+            || self.is_repair_source
     }
 }
 

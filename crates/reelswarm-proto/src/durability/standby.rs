@@ -1,0 +1,100 @@
+//! Turns a cached copy into a pin if its file lacks pins and no pin holder answers. Repair then restores the others.
+//!
+//! The seeders of a file act one after another, so the first one that is running pins its copy and the others see that.
+
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::FileState;
+
+use super::policy::{REPAIR_STAGGER, compute_own_rank, get_required_copy_count};
+use super::{Context, Durability, DurabilityMessage, Output, is_replicated};
+
+/// The seeders of a file that monitor its pin holders even while it has enough of them.
+const MONITORING_SEEDER_COUNT: usize = 3;
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A holder that has answered may stop before its repair ends, so it is pinged again after this time.
+const PING_INTERVAL: Duration = Duration::from_mins(30);
+/// Limits how often a seeder reads a file's holders, which change hundreds of times during a crowd.
+const REVIEW_INTERVAL_PER_SEEDER: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(super) struct Standby {
+    next_review_time: Duration,
+    shortage: Option<Shortage>,
+}
+
+struct Shortage {
+    pinners: Vec<DeviceId>,
+    /// When the first seeder is due to ping `pinners`.
+    start_time: Duration,
+    ping_time: Option<Duration>,
+}
+
+impl Durability {
+    /// Returns whether this device has to pin its cached copy of `file_id` now.
+    pub(super) fn review_standby(
+        &mut self,
+        file_id: FileId,
+        state: FileState,
+        standby: &mut Standby,
+        context: Context,
+    ) -> bool {
+        let (now, log) = (context.now, context.log);
+        let copy = self.copies.get_copy(file_id).filter(|copy| copy.is_complete() && !copy.is_pinned());
+        let Some(copy) = copy.filter(|_| is_replicated(state) && log.is_current(self.device_id)) else {
+            standby.shortage = None;
+            self.copies.set_repair_source(file_id, false);
+            return false;
+        };
+        if now < standby.next_review_time {
+            self.timers.schedule_timer(file_id, standby.next_review_time);
+            return false;
+        }
+        let is_last_choice = copy.is_given_up() || (self.is_draining && !copy.is_seeded());
+        let seeders = log.list_seeders(file_id);
+        standby.next_review_time = now + REVIEW_INTERVAL_PER_SEEDER * seeders.len() as u32;
+        let mut pinners = context.list_other_pinners(file_id);
+        self.copies.set_repair_source(file_id, pinners.is_empty());
+
+        pinners.retain(|&device_id| !self.detector.is_absent(device_id));
+        // The log does not list an unseeded copy, so such copies follow all seeders.
+        let is_seeder = seeders.contains(&self.device_id);
+        let rank = if is_seeder { compute_own_rank(file_id, &seeders, context) } else { seeders.len() };
+        if is_seeder && rank < MONITORING_SEEDER_COUNT {
+            pinners.iter().for_each(|&device_id| self.detector.monitor_device(device_id, context));
+        }
+        let required_count = log.get_file(file_id).map_or(0, |file| get_required_copy_count(&file.description));
+        let lacks_pins = context.planner.count_machines(&pinners) < if is_last_choice { 1 } else { required_count };
+        let previous = standby.shortage.take().filter(|shortage| shortage.pinners == pinners);
+        if !(lacks_pins && context.is_connected()) {
+            return false;
+        }
+        let shortage =
+            standby.shortage.insert(previous.unwrap_or(Shortage { pinners, start_time: now, ping_time: None }));
+        let deadline = self.ping_pinners(shortage, REPAIR_STAGGER * rank as u32, context);
+        if let Some(deadline) = deadline {
+            self.timers.schedule_timer(file_id, deadline);
+        }
+        deadline.is_none()
+    }
+
+    /// Returns the time of the next step, or `None` if no holder has answered within `PING_TIMEOUT`.
+    fn ping_pinners(&mut self, shortage: &mut Shortage, delay: Duration, context: Context) -> Option<Duration> {
+        let now = context.now;
+        if let Some(ping_time) = shortage.ping_time.take_if(|time| now >= *time + PING_TIMEOUT) {
+            if !shortage.pinners.iter().any(|&device_id| self.detector.has_contact_since(device_id, ping_time)) {
+                return None;
+            }
+            shortage.start_time = now + PING_INTERVAL;
+        }
+        if shortage.ping_time.is_none() && now >= shortage.start_time + delay {
+            shortage.ping_time = Some(now);
+            for &device_id in &shortage.pinners {
+                self.detector.monitor_device(device_id, context);
+                self.outputs.push(Output::Send(device_id, DurabilityMessage::Ping));
+            }
+        }
+        Some(shortage.ping_time.map_or(shortage.start_time + delay, |time| time + PING_TIMEOUT))
+    }
+}
