@@ -39,6 +39,8 @@ pub(super) struct Profile {
     pub output_bytes: u64,
     /// Its removal is planned or done.
     pub is_leaving: bool,
+    /// Its `drain` command has succeeded.
+    pub is_draining: bool,
     is_offline: bool,
     sleep_start_time: Duration,
     vacation_end_time: Duration,
@@ -87,6 +89,7 @@ impl World {
             mean_user_fraction,
             output_bytes: 0,
             is_leaving: false,
+            is_draining: false,
             is_offline: false,
             sleep_start_time: Duration::ZERO,
             vacation_end_time: Duration::ZERO,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::FileId;
-use reelswarm_log::{FileState, LogChange};
+use reelswarm_log::{EntryKind, FileState, LogChange};
 
 use super::ViolationKind;
 use super::world::World;
@@ -41,11 +41,21 @@ impl World {
 
     fn check_file_state(&mut self, machine_index: usize, file_id: FileId) {
         let Some(file) = self.oracle.files.get(&file_id) else { return };
-        let state = self.machines[machine_index].get_replica().log().get_file_state(file_id);
+        let log = self.machines[machine_index].get_replica().log();
+        let state = log.get_file_state(file_id);
+        let lacks_share = match state {
+            FileState::Unknown | FileState::Offered => true,
+            // The sharer's removal has arrived between its `Offer` and its `Share`.
+            FileState::Abandoned => {
+                let mut kinds = log.list_file_entries(file_id).into_iter().map(|entry| entry.kind());
+                !log.is_current(file_id.device())
+                    && !kinds.any(|kind| matches!(kind, EntryKind::Share | EntryKind::Abandon))
+            }
+            _ => false,
+        };
         let view = self.oracle.views.entry(machine_index).or_default();
         let previous_state = view.file_states.insert(file_id, state).unwrap_or(FileState::Unknown);
-        let is_awaiting_share =
-            matches!(state, FileState::Unknown | FileState::Offered) && previous_state != FileState::Live;
+        let is_awaiting_share = lacks_share && previous_state != FileState::Live;
         let kind = if previous_state.is_retracted() && state.is_listed() {
             ViolationKind::RetractionUndone
         } else if file.is_protected() && state != FileState::Live && !is_awaiting_share {

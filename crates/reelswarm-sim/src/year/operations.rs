@@ -69,6 +69,7 @@ pub(super) enum Continuation {
     ReserveSpace(JobKey),
     FinishShare(FileId),
     Retract,
+    Drain,
     Admit(Box<Device>, MachineKind),
     Remove(Removal),
 }
@@ -131,7 +132,7 @@ impl World {
                 self.start_process(machine_index)?;
             }
             Operation::Remove(removal) => self.request_removal(machine_index, removal),
-            Operation::Drain => self.submit_simple_command(machine_index, Command::SetDraining(true)),
+            Operation::Drain => self.submit_command(machine_index, Command::SetDraining(true), Continuation::Drain),
             Operation::OfferPins => self.offer_pins(machine_index)?,
             Operation::Erase { remaining_hours: 0 } => {
                 self.count_event("machine.Erased");
@@ -240,7 +241,8 @@ impl World {
             (Continuation::Admit(_, kind), Err(_)) => self.scenario.missing_machines.push(kind),
             (Continuation::Remove(removal), Ok(_)) => self.complete_removal(machine_index, removal),
             (Continuation::Remove(_), Err(_)) => self.count_event("failed.Remove"),
-            (Continuation::None | Continuation::BeginShare(_), _) => {}
+            (Continuation::Drain, Ok(_)) => self.scenario.profiles[machine_index].is_draining = true,
+            (Continuation::None | Continuation::BeginShare(_) | Continuation::Drain, _) => {}
         }
         Ok(())
     }

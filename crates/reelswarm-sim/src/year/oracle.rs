@@ -27,6 +27,7 @@ pub enum ViolationKind {
     CopyShortageUnreported,
     KeyShortageUnreported,
     PinNotOnStorage,
+    ReplicaWhileDraining,
     RepeatedReread,
     VolumeFull,
     SpaceHeldByCache,

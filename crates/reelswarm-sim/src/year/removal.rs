@@ -17,6 +17,15 @@ use crate::cluster::CheckResult;
 const MAX_REFUSAL_COUNT: u32 = 3;
 /// The daemon offers at least every 30 s.
 const OFFER_INTERVAL: Duration = Duration::from_mins(10);
+/// As in the daemon, a round of offers ends once this many receivers need no file. One without space does not count.
+const DECLINING_RECEIVER_COUNT: usize = 2;
+
+#[derive(Debug)]
+pub(super) struct OfferRound {
+    uploader_index: usize,
+    receivers: std::vec::IntoIter<usize>,
+    decline_count: usize,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Removal {
@@ -114,17 +123,31 @@ impl World {
         receivers.sort_by_key(|&index| {
             (!self.machines[index].info.is_storage, self.machines[index].info.site != machine.info.site)
         });
-        for receiver_index in receivers {
+        let receivers = receivers.into_iter();
+        self.continue_offers(OfferRound { uploader_index: machine_index, receivers, decline_count: 0 })
+    }
+
+    /// Offers the pins to the remaining receivers of `round`, until one starts an upload. Its failure resumes the round.
+    pub fn continue_offers(&mut self, mut round: OfferRound) -> CheckResult {
+        let uploader_index = round.uploader_index;
+        while round.decline_count < DECLINING_RECEIVER_COUNT
+            && let Some(receiver_index) = round.receivers.find(|&index| self.is_reachable(uploader_index, index))
+        {
             let (peers, receiver) = (self.list_answering_machines(receiver_index), &self.machines[receiver_index]);
-            let needed_ids = machine.disk.copies.keys().copied().filter(|&file_id| {
-                self.has_pin(machine_index, file_id)
-                    && is_kept(receiver.get_replica().log().get_file_state(file_id))
-                    && !peers.iter().any(|&index| self.confirms_copy(index, file_id))
-            });
+            let needed_ids =
+                Vec::from_iter(self.machines[uploader_index].disk.copies.keys().copied().filter(|&file_id| {
+                    self.has_pin(uploader_index, file_id)
+                        && is_kept(receiver.get_replica().log().get_file_state(file_id))
+                        && !peers.iter().any(|&index| self.confirms_copy(index, file_id))
+                }));
+            round.decline_count += usize::from(needed_ids.is_empty());
             // The lowest ID, so that a running upload is not joined by another.
-            if let Some(file_id) =
-                needed_ids.filter(|&file_id| self.oracle.get_size(file_id) < receiver.get_free_bytes()).min()
+            if let Some(file_id) = needed_ids
+                .into_iter()
+                .filter(|&file_id| self.oracle.get_size(file_id) < receiver.get_free_bytes())
+                .min()
             {
+                self.scenario.offer_rounds.insert((receiver_index, file_id), round);
                 self.start_job(receiver_index, (file_id, JobKind::Rescue));
                 return self.drain_actions(receiver_index);
             }

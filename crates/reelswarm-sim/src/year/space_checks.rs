@@ -20,7 +20,7 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_hours(8);
 pub(super) struct Usage {
     /// The complete copies, and whether each is pinned.
     pub copies: Vec<(FileId, bool)>,
-    /// The largest file for which the machine certainly has room.
+    /// The largest file for which the machine certainly has room. A draining machine has none.
     pub room_bytes: u64,
     free_bytes: u64,
     pinned_bytes: u64,
@@ -48,8 +48,10 @@ impl World {
                 usage.cache_bytes += copy.layout.size_bytes();
             }
         }
-        usage.room_bytes =
-            (usage.free_bytes + usage.cache_bytes).saturating_sub(machine.volume_bytes / AMPLE_RESERVE_DIVISOR);
+        if !self.scenario.profiles[machine_index].is_draining {
+            usage.room_bytes =
+                (usage.free_bytes + usage.cache_bytes).saturating_sub(machine.volume_bytes / AMPLE_RESERVE_DIVISOR);
+        }
         usage
     }
 
@@ -65,6 +67,18 @@ impl World {
             let description =
                 format!("fails a {operation_name} of {required_bytes} bytes with {}", usage.describe_space());
             self.report_machine_violation(ViolationKind::SpaceHeldByCache, machine_index, description);
+        }
+    }
+
+    pub fn check_replica_target(&mut self, machine_index: usize, file_id: FileId) {
+        if self.scenario.profiles[machine_index].is_draining
+            && !self.machines[machine_index].disk.copies.contains_key(&file_id)
+        {
+            self.report_machine_violation(
+                ViolationKind::ReplicaWhileDraining,
+                machine_index,
+                format!("starts a replica of {file_id:?}"),
+            );
         }
     }
 

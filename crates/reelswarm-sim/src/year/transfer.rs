@@ -9,7 +9,7 @@ use reelswarm_proto::replica::{Command, CommandOutput, Event, SpaceLease, SpaceP
 
 use super::DAY;
 use super::operations::{Continuation, Operation};
-use super::world::World;
+use super::world::{World, YearEvent};
 use crate::cluster::{ProcessEvent, StoredCopy};
 
 /// Well below the time after which a requester replaces a replica that reports no progress.
@@ -103,7 +103,12 @@ impl World {
             JobKind::Seal => self
                 .submit_simple_command(machine_index, Command::FailShare { file_id, reason: "sealing failed".into() }),
             JobKind::ReplicaFetch => self.report_event(machine_index, Event::FetchFailed { file_id, is_out_of_space }),
-            JobKind::UserFetch | JobKind::Rescue => {}
+            JobKind::Rescue => {
+                if let Some(round) = self.scenario.offer_rounds.remove(&(machine_index, file_id)) {
+                    self.schedule_after(Duration::ZERO, YearEvent::ContinueOffers(round));
+                }
+            }
+            JobKind::UserFetch => {}
         }
     }
 

@@ -1,5 +1,6 @@
 //! The events of a year, and the connection of its transfers and its oracle to the driver.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use reelswarm_proto::replica::{CommandOutput, ControlMessage, ReplicaError};
 use super::fleet::{MachineKind, Profile};
 use super::operations::{Continuation, Operation};
 use super::oracle::{Oracle, SAMPLE_INTERVAL};
+use super::removal::OfferRound;
 use super::sync_clock::SyncClock;
 use super::transfer::{JobKind, Transfers};
 use super::{DAY, YearOptions};
@@ -28,6 +30,8 @@ pub(super) struct Year {
     /// Machines that the group has yet to add or to replace.
     pub missing_machines: Vec<MachineKind>,
     pub sync_clock: SyncClock,
+    /// The round that started each upload, by the receiver's machine index and the file.
+    pub offer_rounds: BTreeMap<(usize, FileId), OfferRound>,
 }
 
 /// Each `usize` is a machine index.
@@ -47,13 +51,21 @@ pub(super) enum YearEvent {
     HealPartition {
         partition_id: u64,
     },
+    ContinueOffers(OfferRound),
     CheckConvergence,
     Sample,
 }
 
 impl Year {
     pub fn new(options: YearOptions, seed: u64) -> Self {
-        Self { options, seed, profiles: Vec::new(), missing_machines: Vec::new(), sync_clock: SyncClock::default() }
+        Self {
+            options,
+            seed,
+            profiles: Vec::new(),
+            missing_machines: Vec::new(),
+            sync_clock: SyncClock::default(),
+            offer_rounds: BTreeMap::new(),
+        }
     }
 }
 
@@ -112,6 +124,7 @@ impl Scenario for Year {
             YearEvent::Departure { is_race } => world.start_departure(is_race),
             YearEvent::HolderDeath => world.kill_latest_holder(),
             YearEvent::HealPartition { partition_id } => world.heal_partition(partition_id),
+            YearEvent::ContinueOffers(round) => world.continue_offers(round)?,
             YearEvent::CheckConvergence => world.stop_sync_clocks_if_converged(),
             YearEvent::Sample => {
                 world.check_sample();
@@ -146,6 +159,7 @@ impl Scenario for Year {
     }
 
     fn fetch_copy(world: &mut World, machine_index: usize, file_id: FileId) {
+        world.check_replica_target(machine_index, file_id);
         world.start_job(machine_index, (file_id, JobKind::ReplicaFetch));
     }
 

@@ -64,6 +64,27 @@ fn restarted_removed_device_uploads_only_after_the_other_holder_dies_and_learns_
 }
 
 #[test]
+fn upload_skips_the_preferred_receivers_that_have_no_space() {
+    let workspace = Workspace::new();
+    let [admin, mut sharer, holder, mut first_storage, mut second_storage] =
+        workspace.start_group(["admin", "sharer", "holder", "first", "second"]);
+    for node in [&mut first_storage, &mut second_storage] {
+        node.set_config("storage_role = 'storage'\nquota = '1 kB'");
+    }
+    admin.run_json(&["drain"]);
+    workspace.write_source("cut.mov", 1_000_000);
+    let file_id = sharer.save_file("cut.mov");
+    wait_for_equal_indexes(&[&admin, &sharer, &holder, &first_storage, &second_storage]);
+    sharer.kill_daemon();
+    admin.run_json(&["remove", "holder", "--force"]);
+    admin.run_json(&["drain", "--cancel"]);
+
+    admin.wait_for_json(&["status"], |status| status["pinned_bytes"] == 1_000_000);
+    admin.fetch_file(&file_id, "output").expect_json();
+    workspace.assert_equal_files("output", "cut.mov");
+}
+
+#[test]
 fn interrupted_upload_resumes_at_the_first_missing_piece() {
     const SIZE_BYTES: u64 = 4_000_000;
     let workspace = Workspace::new();
