@@ -141,8 +141,10 @@ impl Exchange {
         let mut late_indexes = Vec::new();
         for peer in self.peers.iter_mut().filter(|peer| !peer.claims.is_empty()) {
             let window = context.downlink.get_window(peer.get_route(self.is_source));
-            let timeout =
-                window.compute_timeout(context.links.get_link(peer.id).round_trip_seconds()).mul_f64(fraction);
+            // Inside a site, a long minimum latency indicates a slow peer, not a distant one.
+            let round_trip_seconds =
+                if peer.is_same_site { 0.0 } else { context.links.get_link(peer.id).round_trip_seconds() };
+            let timeout = window.compute_timeout(round_trip_seconds).mul_f64(fraction);
             while let Some(claim) = peer.claims.pop_front_if(|claim| context.now > claim.time + timeout) {
                 late_indexes.push(claim.index);
                 peer.late_claims.push_back(claim);
