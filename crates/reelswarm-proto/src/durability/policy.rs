@@ -91,7 +91,8 @@ impl Durability {
         let is_connected = context.is_connected();
         if self.review_standby(file_id, state, &mut plan.standby, context) {
             self.copies.create_pin(file_id, None);
-            plan.has_lost_pin = true;
+            // No holder has answered, so the repair does not wait for their turns.
+            (plan.has_lost_pin, plan.trigger) = (true, Some((Purpose::Repair, Duration::ZERO)));
         }
         let is_available =
             (state == FileState::Offered || is_replicated(state)) && context.log.is_current(self.device_id);

@@ -1,21 +1,25 @@
 //! Decides when this device may end its pin. `docs/formats/durability.md` has the safety argument.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
 use reelswarm_crypto::{DeviceId, FileId};
 
 use super::collection::{Collection, Tally};
-use super::contact::Contact;
+use super::contact::{Contact, POLL_INTERVAL};
 use super::planner::{Candidate, Placement, compute_affinity};
 use super::round::count_missing_successors;
 use super::search::{Demand, SEARCH_TIMEOUT};
-use super::{Context, Durability, Nonce};
+use super::{Context, Durability, DurabilityMessage, Nonce, Output};
 
 /// Limits how long a release that has enough other pins searches for a successor. It outlives the release's pauses.
 #[derive(Default)]
 pub(super) struct SuccessorSearch {
     deadline: Option<Duration>,
+    /// The holders that have not answered an attempt, and when that was found.
+    unreachable_holders: BTreeMap<DeviceId, Duration>,
+    next_ping_time: Duration,
 }
 
 impl SuccessorSearch {
@@ -77,8 +81,8 @@ impl Durability {
         // A query makes a holder reread its copy, so none is asked while the release lacks a successor.
         let has_successor =
             collection.contacts.values().any(|contact| contact.selection_count > 0 || contact.is_holder);
-        let mut awaited_count = holders.len();
-        if has_successor || holders.len() >= required_count {
+        let mut awaited_count = self.count_reachable_holders(&holders, collection, search, context.now);
+        if has_successor || awaited_count >= required_count {
             collection.query_holders(&holders, context.now);
             awaited_count = collection.count_awaited_holders(context.now);
         }
@@ -106,6 +110,27 @@ impl Durability {
             context,
         );
         false
+    }
+
+    /// Counts `holders`, except those that have been silent since an earlier request. Those are pinged instead.
+    fn count_reachable_holders(
+        &mut self,
+        holders: &[DeviceId],
+        collection: &Collection,
+        search: &mut SuccessorSearch,
+        now: Duration,
+    ) -> usize {
+        for (&device_id, _) in collection.contacts.iter().filter(|(_, contact)| contact.is_unreachable) {
+            search.unreachable_holders.entry(device_id).or_insert(now);
+        }
+        search
+            .unreachable_holders
+            .retain(|&id, &mut time| holders.contains(&id) && !self.detector.has_contact_since(id, time));
+        if now >= search.next_ping_time {
+            search.next_ping_time = now + POLL_INTERVAL;
+            self.outputs.extend(search.unreachable_holders.keys().map(|&id| Output::Send(id, DurabilityMessage::Ping)));
+        }
+        holders.len() - search.unreachable_holders.len()
     }
 
     /// Adds the desired holders, and then releases the pin if they exclude this device. Returns whether the collection

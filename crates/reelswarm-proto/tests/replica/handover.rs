@@ -229,6 +229,17 @@ fn release_awaits_rereads_that_outlast_its_search_for_a_successor() {
 }
 
 #[test]
+fn release_causes_no_further_reread_while_a_required_holder_is_unreachable() {
+    let (mut cluster, file_id, _) = pin_file_on_three_nodes();
+    cluster.stop_node(2);
+    cluster.submit_command(0, Command::Unseed(file_id));
+    cluster.advance_clock(3 * TIMEOUT);
+    assert_eq!(cluster.nodes[1].successful_verification_count, 1);
+    cluster.start_node(2);
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [1, 2]);
+}
+
+#[test]
 fn surplus_pin_is_not_released_against_a_copy_that_fails_within_its_verifications_validity() {
     let (mut cluster, file_id, third_holder) = pin_file_on_three_nodes();
     cluster.nodes[third_holder].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
