@@ -47,7 +47,7 @@ def _list_gated_calls(model: Model, absence: Event) -> list[Call]:
     """The daemon was stopped from `absence.start` until the other devices had the changes."""
     return [
         call
-        for command in ("list", "status", "seeders", "fetch", "seed", "share")
+        for command in ("list", "status", "seeders", "fetch", "seed")
         for call in model.calls[command]
         if call.node == absence.node and absence.start <= call.start <= absence.end
         if call.arguments != ["status"] and "--offline" not in call.arguments
