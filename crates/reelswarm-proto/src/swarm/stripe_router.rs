@@ -19,9 +19,9 @@ use super::piece_set::{PieceSet, Stripes};
 /// A second-hand piece is offered to other sites after this delay, by which time they have announced it if they have it.
 const RELAY_DELAY_SECONDS: f64 = 2.0;
 /// An importer is backlogged when the first copies that no other site has exceed this part of its window.
-const MAX_BACKLOG_FRACTION: f64 = 0.3;
+const MAX_BACKLOG_FRACTION: f64 = 0.5;
 /// The relay cost of each piece of lag. It is low because a late start leaves a lag that says nothing about the uplink.
-const LAG_COST: f64 = 0.25;
+const LAG_COST: f64 = 0.5;
 /// An uplink with the longest allowed queue costs as many pieces as arrive in this time.
 const CONGESTION_COST_SECONDS: f64 = 2.0;
 /// The relay cost of each first copy in the backlog.

@@ -13,6 +13,8 @@ use crate::link::MAX_PRIMARY_PIECE_BYTES;
 /// More than this overflows the buffers of a slow link, and the retransmissions cost more than they gain.
 const BASE_WINDOW_BYTES: f64 = 147_456.0;
 const BASE_WINDOW_PIECES: f64 = 6.0;
+/// Pieces on lanes travel in parallel, so each takes longer.
+const BASE_LANE_PIECES: f64 = 10.0;
 /// A fast link's window holds at least this much of its traffic. More would overflow the switch's buffers,
 /// and the losses would starve the flows from other sites.
 const QUEUE_SECONDS: f64 = 0.03;
@@ -24,7 +26,7 @@ const INITIAL_WINDOW_PIECES: f64 = 1.25;
 /// The first piece on each lane takes several round trips, so several lanes start at once.
 const INITIAL_LANE_PIECES: f64 = 6.0;
 /// In a mesh, this part of the minimum window is queued at the link itself, and the rest at its neighbours' links.
-const MESH_QUEUE_FRACTION: f64 = 0.25;
+const MESH_QUEUE_FRACTION: f64 = 0.2;
 /// Between sites, the window holds this many further bandwidth-delay products, so that it grows quickly.
 const ROUND_TRIP_GAIN: f64 = 2.0;
 /// An offer or a claim is late after this many times the usual latency, and after at least `MIN_TIMEOUT_SECONDS`.
@@ -101,9 +103,8 @@ impl Window {
 
     /// Returns the size before any measurement, which is also the smallest credit of a peer.
     pub fn compute_initial_bytes(&self, piece_bytes: f64) -> f64 {
-        let uses_lanes = piece_bytes > MAX_PRIMARY_PIECE_BYTES as f64;
-        piece_bytes
-            * if uses_lanes && self.route == Route::Import { INITIAL_LANE_PIECES } else { INITIAL_WINDOW_PIECES }
+        let has_cold_lanes = uses_lanes(piece_bytes) && self.route == Route::Import;
+        piece_bytes * if has_cold_lanes { INITIAL_LANE_PIECES } else { INITIAL_WINDOW_PIECES }
     }
 
     /// Returns the size without any bytes in transit. It follows the peak rate, because a window that follows the
@@ -131,5 +132,9 @@ impl Window {
 }
 
 pub fn compute_base_bytes(piece_bytes: f64) -> f64 {
-    BASE_WINDOW_BYTES.max(BASE_WINDOW_PIECES * piece_bytes)
+    BASE_WINDOW_BYTES.max(piece_bytes * if uses_lanes(piece_bytes) { BASE_LANE_PIECES } else { BASE_WINDOW_PIECES })
+}
+
+fn uses_lanes(piece_bytes: f64) -> bool {
+    piece_bytes > MAX_PRIMARY_PIECE_BYTES as f64
 }
