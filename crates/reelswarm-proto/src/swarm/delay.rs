@@ -19,10 +19,15 @@ impl From<Duration> for Timestamp {
 /// The lowest transit time rises by 1 ms in this time, which is faster than two clocks drift apart.
 const DRIFT_INTERVAL: Duration = Duration::from_secs(4);
 
+/// No queue stays this long for this long. If a delay does, one of the clocks stood still while its machine slept.
+pub const MAX_DELAY: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub struct DelayMeter {
     /// The lowest transit time, which includes the offset of the clocks, and when it was measured.
     base: Option<(u16, Duration)>,
+    /// Since when every sample has exceeded `MAX_DELAY`.
+    excess_start_time: Option<Duration>,
     /// By how much the latest transit time exceeded the lowest.
     pub queueing_ms: u16,
 }
@@ -34,6 +39,11 @@ impl DelayMeter {
         let (base_ms, base_time) = *self.base.get_or_insert((transit_ms, now));
         let drift_ms = ((now - base_time).as_secs() / DRIFT_INTERVAL.as_secs()) as u16;
         self.queueing_ms = transit_ms.wrapping_sub(base_ms).wrapping_sub(drift_ms).cast_signed().max(0).cast_unsigned();
+        if Duration::from_millis(self.queueing_ms.into()) <= MAX_DELAY {
+            self.excess_start_time = None;
+        } else if now > *self.excess_start_time.get_or_insert(now) + MAX_DELAY {
+            self.queueing_ms = 0;
+        }
         if self.queueing_ms == 0 {
             self.base = Some((transit_ms, now));
         }
@@ -44,6 +54,15 @@ impl DelayMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn delay_returns_to_zero_after_the_clock_of_the_peer_stood_still() {
+        let mut meter = DelayMeter::default();
+        let delays = [(0, 0), (1, 11), (2, 12), (4, 14), (5, 15)].map(|(send_s, now_s)| {
+            meter.add_sample(Duration::from_secs(send_s).into(), Duration::from_secs(now_s)).as_secs()
+        });
+        assert_eq!(delays, [0, 9, 9, 0, 0]);
+    }
 
     #[test]
     fn queueing_is_measured_across_clock_offset_drift_and_wraparound() {

@@ -270,7 +270,7 @@ impl Discovery {
     }
 }
 
-/// Returns whether the driver has requested only some of the pieces that it lacks. Its site cannot rely on it as an importer.
+/// Returns whether the driver has requested only some of the pieces that it lacks.
 fn is_partial(exchange: &Exchange) -> bool {
     exchange.stored_pieces.len() + exchange.picker.missing_count() < exchange.layout.piece_count()
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 
 use super::Context;
+use super::delay::MAX_DELAY;
 use super::message::{Interest, SwarmId, SwarmMessage, Update};
 use super::meter::MovingAverage;
 use super::peer::Peer;
@@ -24,7 +25,7 @@ pub const MAX_OFFER_COUNT: usize = 1024;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 const MIN_BUFFERED_COUNT: usize = 2;
 /// An unanswered suggestion goes to another peer after this time. On a congested link, less causes duplicates.
-const SUGGESTION_SECONDS: f64 = 8.0;
+const SUGGESTION_TIMEOUT: Duration = Duration::from_secs(8);
 /// An uplink is slow below this fraction of the download rate.
 const SLOW_UPLINK_RATIO: f64 = 0.45;
 /// The thresholds of `slow_fraction`. An uplink becomes slow within a second, and recovers within three.
@@ -39,9 +40,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(45);
 const UNNEEDED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A peer that sent a bad piece or broke the protocol is not contacted for this long.
 const BAN_DURATION: Duration = Duration::from_secs(30);
-
-/// Bounds what one wrong report of a queueing delay can do to the timeouts.
-const MAX_REPORTED_DELAY: Duration = Duration::from_secs(2);
 
 /// The peer sent something that no correct device sends.
 pub struct ProtocolViolation;
@@ -196,9 +194,8 @@ impl Exchange {
         peer.relay_cost = update.relay_cost;
         let link = context.links.get_link(peer.id);
         let message_delay = *peer.message_delay.insert(link.record_arrival(update.send_time, context.now));
-        context.downlink.record_message_delay(peer.is_same_site, message_delay.min(MAX_REPORTED_DELAY).as_secs_f64());
-        let convert_delay =
-            |delay_ms: u16| Duration::from_millis(delay_ms.into()).min(MAX_REPORTED_DELAY).as_secs_f64();
+        context.downlink.record_message_delay(peer.is_same_site, message_delay.min(MAX_DELAY).as_secs_f64());
+        let convert_delay = |delay_ms: u16| Duration::from_millis(delay_ms.into()).min(MAX_DELAY).as_secs_f64();
         if let Some(delay_seconds) = update.message_queueing_ms.map(convert_delay) {
             context.uplink.record_message_delay(peer.is_same_site, delay_seconds);
         }
@@ -297,11 +294,7 @@ impl Exchange {
         }
         for peer_index in 0..self.peers.len() {
             let peer = &mut self.peers[peer_index];
-            for offer in peer
-                .sent_offers
-                .iter_mut()
-                .take_while(|offer| context.now > offer.time + Duration::from_secs_f64(SUGGESTION_SECONDS))
-            {
+            for offer in peer.sent_offers.iter_mut().take_while(|offer| context.now > offer.time + SUGGESTION_TIMEOUT) {
                 self.router.restore_suggestion(offer.suggested_index.take(), &peer.pieces);
             }
             // A source rarely offers to an importer with a high cost, so no answer would correct it.

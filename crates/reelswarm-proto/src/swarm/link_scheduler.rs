@@ -243,7 +243,7 @@ mod tests {
     const CUT_BYTES: u64 = 8 << 30;
     const NOW: Duration = Duration::from_secs(5);
 
-    /// Both files have had 240 pieces a second, with the given queueing delays. The cut has priority 10 and 32 fetchers.
+    /// Both files have had 240 pieces a second. The cut has priority 10 and 32 fetchers.
     fn create_scheduler(other_class: TrafficClass, other_bytes: u64, delays_seconds: [f64; 2]) -> LinkScheduler {
         let mut scheduler = LinkScheduler::new();
         scheduler.add_file(CUT, PieceLayout::new(CUT_BYTES).unwrap());

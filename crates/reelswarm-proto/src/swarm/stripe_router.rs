@@ -16,7 +16,8 @@ use super::Context;
 use super::peer::Peer;
 use super::piece_set::{PieceSet, Stripes};
 
-/// A second-hand piece is offered to other sites after this delay, by which time they have announced it if they have it.
+/// A second-hand piece is offered to other sites after this delay.
+/// By then they have announced it if they have it.
 const RELAY_DELAY_SECONDS: f64 = 2.0;
 /// An importer is backlogged when the first copies that no other site has exceed this part of its window.
 const MAX_BACKLOG_FRACTION: f64 = 0.5;
@@ -30,7 +31,8 @@ const BACKLOG_COST: f64 = 16.0;
 const LOCAL_WEIGHT: f64 = 20.0;
 /// A reservation lapses after this time, so that the fetchers take over from a source that has gone dark.
 const RESERVATION_SECONDS: f64 = 2.0;
-/// A peer's chance of a suggestion falls with the square of its relay cost and of its queueing delay beyond these values.
+/// A peer's chance of a suggestion falls with the square of its relay cost and of its queueing delay,
+/// beyond these values.
 const NEGLIGIBLE_COST_PIECES: f64 = 50.0;
 const NEGLIGIBLE_COST_SECONDS: f64 = 1.0;
 const NEGLIGIBLE_DELAY_SECONDS: f64 = 0.1;
@@ -72,7 +74,7 @@ impl StripeRouter {
         }
     }
 
-    /// `window_size` is how many pieces may be in flight to other sites, and `lag_count` how many more the leading peer has.
+    /// `window_size` is that of the uploads to other sites. The leading peer has `lag_count` more pieces.
     pub fn handle_tick(&mut self, peers: &[Peer], window_size: usize, lag_count: u32, context: &Context<'_>) {
         let (now, reservation) = (context.now, Duration::from_secs_f64(RESERVATION_SECONDS));
         self.max_backlog_count = (MAX_BACKLOG_FRACTION * window_size as f64) as u32;

@@ -167,7 +167,7 @@ impl Exchange {
             context.uplink.get_window(peer.get_route(self.is_source)).compute_timeout(link.round_trip_seconds());
     }
 
-    /// Returns whether the slot of the piece that `peer` has claimed should be offered to the peer with the highest need.
+    /// Returns whether the slot of the piece that `peer` has claimed should move to the peer with the highest need.
     fn should_move_slot(&self, peer: &Peer, context: &mut Context<'_>) -> bool {
         let route = peer.get_route(self.is_source);
         let has_higher_need = |other: &Peer| {
@@ -207,7 +207,7 @@ impl Exchange {
     }
 }
 
-/// A peer that falls behind gets more slots, so a shortage is spread over the site instead of accumulating at one device.
+/// A peer that falls behind gets more slots, so a shortage is spread over the site.
 fn compute_need(peer: &Peer) -> f64 {
     let factor = if peer.interest.has_slow_uplink { SLOW_UPLINK_NEED } else { 1.0 };
     factor * peer.count_unoffered_pieces() as f64 / (1.0 + peer.count_upload_slots() as f64).powi(2)

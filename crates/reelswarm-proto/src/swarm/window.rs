@@ -18,7 +18,8 @@ const BASE_LANE_PIECES: f64 = 10.0;
 /// A fast link's window holds at least this much of its traffic. More would overflow the switch's buffers,
 /// and the losses would starve the flows from other sites.
 const QUEUE_SECONDS: f64 = 0.03;
-/// A slow link's window shrinks to its initial size as its queue approaches this delay. It also bounds the time in transit.
+/// A slow link's window shrinks to its initial size as its queue approaches this delay.
+/// It also bounds the time in transit.
 const MAX_QUEUE_SECONDS: f64 = 0.45;
 /// A mesh that is limited by CPU time has no queue at its links, and would otherwise fill the memory with claims.
 const MAX_MESH_TRANSIT_WINDOWS: f64 = 3.0;
@@ -27,7 +28,7 @@ const INITIAL_WINDOW_PIECES: f64 = 1.25;
 const INITIAL_LANE_PIECES: f64 = 6.0;
 /// In a mesh, this part of the minimum window is queued at the link itself, and the rest at its neighbours' links.
 const MESH_QUEUE_FRACTION: f64 = 0.2;
-/// Between sites, the window holds this many further bandwidth-delay products, so that it grows quickly.
+/// Outside the mesh, the window holds this many further bandwidth-delay products, so that it grows quickly.
 const ROUND_TRIP_GAIN: f64 = 2.0;
 /// An offer or a claim is late after this many times the usual latency, and after at least `MIN_TIMEOUT_SECONDS`.
 const TIMEOUT_FACTOR: f64 = 3.0;

@@ -52,7 +52,7 @@ fn new_fetcher_is_served_when_frozen_fetchers_hold_every_upload_slot() {
         let upload_count = network.nodes[0].upload_times.len();
         network.start_fetch(new_fetcher);
         let start_delay = network.run_until(|network| network.nodes[0].upload_times.len() > upload_count);
-        // With a free slot, the first upload starts after two round trips. By the later arrival, slots may have expired.
+        // With a free slot, the first upload starts after two round trips. Slots may expire within 500 ms.
         assert!(
             arrival_ms == 500 || start_delay > 20 * ONE_WAY_DELAY,
             "seed={seed}: the setup left an upload slot free"
