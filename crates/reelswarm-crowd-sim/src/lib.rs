@@ -24,7 +24,7 @@ use self::report::Report;
 use self::site::SiteSimulation;
 
 pub fn simulate_plan(plan: &Plan) -> anyhow::Result<Report> {
-    plan.check_indexes()?;
+    plan.check_values()?;
     let rng = &mut StdRng::seed_from_u64(plan.seed);
     let group = Arc::new(Group::new(plan, rng)?);
     let mut sites = Vec::from_iter((0..plan.sites.len()).map(|index| SiteSimulation::new(plan, &group, index, rng)));

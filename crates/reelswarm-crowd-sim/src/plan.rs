@@ -128,7 +128,10 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub(crate) fn check_indexes(&self) -> anyhow::Result<()> {
+    pub(crate) fn check_values(&self) -> anyhow::Result<()> {
+        let Environment { segment_bytes, lan_round_trip_ms, .. } = self.environment;
+        ensure!(segment_bytes > 0, "segment_bytes is 0, but must be positive");
+        ensure!(lan_round_trip_ms > 0.0, "lan_round_trip_ms is {lan_round_trip_ms}, but must be positive");
         let node_count: usize = self.sites.iter().map(|site| site.node_links.len()).sum();
         for share in &self.shares {
             let is_fetcher = share.arrivals_s.contains_key(&share.sharer) || share.replica == Some(share.sharer);
