@@ -376,3 +376,19 @@ fn pending_share_fails_when_its_only_source_is_lost_and_resumes_if_that_returns(
     cluster.reconfigure_nodes([0], |node| node.disk.copies = lost_copies.clone());
     cluster.wait_until_saved(0, file_id);
 }
+
+#[test]
+fn damage_that_is_reported_during_sealing_withdraws_the_copy() {
+    let mut cluster = Cluster::new("abc", 20);
+    cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = 0);
+    let file_id = cluster.begin_share(0, FILE_BYTES, 2);
+    let _lease = cluster.reserve_space(0, file_id, FILE_BYTES, SpacePurpose::Share);
+    cluster.nodes[0].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
+    cluster.send_event(0, Event::CopyDamaged(file_id));
+    cluster.run_step();
+    cluster.finish_share(0, file_id);
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_replica(1).log().list_pinners(file_id), []);
+    cluster.advance_clock(TIMEOUT + Duration::from_secs(5));
+    assert_eq!(cluster.get_share_status(0, file_id).state, ShareState::Failed);
+}

@@ -224,8 +224,13 @@ impl CopyTable {
 
     /// Seeds and pins the copy that sealing has committed.
     pub(super) fn commit_sealed_copy(&mut self, file_id: FileId, size_bytes: u64, now: Duration) {
-        self.register_copy(file_id, size_bytes, now);
-        self.set_integrity(file_id, true, Some(Verification::new(None, size_bytes, now)));
+        if self.register_copy(file_id, size_bytes, now).has_damage_report {
+            // Replicas read pieces during sealing, so the report of a damaged one can precede this call.
+            self.set_integrity(file_id, true, None);
+            self.ensure_verified(file_id, None, now);
+        } else {
+            self.set_integrity(file_id, true, Some(Verification::new(None, size_bytes, now)));
+        }
         self.announce_copy(file_id);
         self.create_pin(file_id, None);
     }
@@ -321,6 +326,7 @@ impl CopyTable {
     }
 
     pub fn handle_copy_damaged(&mut self, file_id: FileId, now: Duration) {
+        self.copies.entry(file_id).and_modify(|copy| copy.has_damage_report = true);
         if let Some(copy) = self.copies.get_mut(&file_id).filter(|copy| copy.is_complete) {
             // A failing disk would otherwise alternate between fetch and verification without a pause.
             copy.fetch_retry_time = copy.damage_time.replace(now).map_or(now, |time| time + MIN_REPAIR_INTERVAL);

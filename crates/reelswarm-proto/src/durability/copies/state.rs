@@ -101,6 +101,8 @@ pub struct CopyState {
     pub(super) is_checking_presence: bool,
     /// A presence check supports only the decisions that are made when its result arrives.
     pub(super) presence_time: Option<Duration>,
+    /// Damage has been reported to this process, possibly before the copy was complete.
+    pub(super) has_damage_report: bool,
     pub(super) damage_time: Option<Duration>,
     pub(super) fetch_retry_time: Duration,
 }
