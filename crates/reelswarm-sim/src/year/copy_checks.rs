@@ -63,6 +63,9 @@ impl World {
         let is_member = self.is_member(machine_index);
         for file_id in self.oracle.list_protected_files() {
             if self.machines[machine_index].disk.has_committed_copy(file_id) {
+                // A repair may have ended since the last sample.
+                let pinners = self.list_machines(|index| self.is_member(index) && self.has_pin(index, file_id));
+                self.update_shortage(file_id, &pinners);
                 let is_last_copy = self.count_copies(file_id) == 1;
                 let is_failure = if is_last_copy { is_member } else { self.has_pin(machine_index, file_id) };
                 self.oracle.get_file(file_id).copies.failure_count += usize::from(is_failure);
