@@ -3,11 +3,12 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
+use reelswarm_crypto::FileId;
 use tokio::time::{Instant, timeout_at};
 
 use super::Services;
 use super::messages::Seconds;
-use crate::control::Freshness;
+use crate::control::{FileLookup, Freshness};
 use crate::error::NodeError;
 
 /// The time limit of one request, across all of its steps.
@@ -44,6 +45,18 @@ impl RequestContext {
         let deadline = Deadline::new(timeout);
         services.control.require_freshness(freshness, deadline.0).await?;
         Ok(Self { services, freshness, deadline })
+    }
+
+    /// A [`Freshness::BestEffort`] request acts on a file that an old index has, but reports none as unknown from it.
+    pub(super) async fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
+        let result = self.control.resolve_file(selector);
+        let is_known =
+            result.as_ref().is_ok_and(|&file_id| !matches!(self.control.get_file(file_id), FileLookup::Unknown));
+        if is_known || self.freshness != Freshness::BestEffort {
+            return result;
+        }
+        self.control.require_freshness(Freshness::Reconciled, self.deadline.0).await?;
+        self.control.resolve_file(selector)
     }
 }
 

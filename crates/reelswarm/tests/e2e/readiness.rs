@@ -75,7 +75,9 @@ fn restarted_device_without_peers_acts_only_on_request_for_the_local_view() {
     workspace.write_source("exports/notes.txt", 100);
 
     bob.start_daemon();
-    let gated_commands: [&[&str]; 8] = [
+    let gated_commands: [&[&str]; 10] = [
+        &["seed", "later.mov"],
+        &["retract", "later.mov"],
         &["list"],
         &["members"],
         &["at-risk"],

@@ -40,14 +40,14 @@ pub async fn dismiss_share(services: &Services, request: DismissShare) -> Result
     Ok(FileReference { file_id: services.control.dismiss_share(&request.file).await? })
 }
 
-pub async fn retract_file(services: &Services, request: RetractFile) -> Result<Change<FileReference>, NodeError> {
-    let file_id = services.control.resolve_file(&request.file)?;
+pub async fn retract_file(services: &RequestContext, request: RetractFile) -> Result<Change<FileReference>, NodeError> {
+    let file_id = services.resolve_file(&request.file).await?;
     services.control.retract_file(file_id).await?;
     Ok(services.report_change(FileReference { file_id }).await)
 }
 
-pub async fn reshare_file(services: &Services, request: ReshareFile) -> Result<Change<FileReference>, NodeError> {
-    let file_id = services.control.resolve_file(&request.file)?;
+pub async fn reshare_file(services: &RequestContext, request: ReshareFile) -> Result<Change<FileReference>, NodeError> {
+    let file_id = services.resolve_file(&request.file).await?;
     services.control.reshare_file(file_id).await?;
     Ok(services.report_change(FileReference { file_id }).await)
 }

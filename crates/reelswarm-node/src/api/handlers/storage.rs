@@ -11,7 +11,7 @@ use crate::control::{AtRiskFile, DrainStatus, FileLookup, RecoverableFile, Scrub
 use crate::error::{ErrorKind, NodeError};
 
 pub async fn seed_file(services: &RequestContext, request: SeedFile) -> Result<FileReference, NodeError> {
-    let file_id = services.control.resolve_file(&request.file)?;
+    let file_id = services.resolve_file(&request.file).await?;
     if matches!(services.control.get_file(file_id), FileLookup::Unknown) {
         let message = format!("file {file_id} is not in the index; `reelswarm list` shows the live files");
         return Err(NodeError::new(ErrorKind::UnknownFile, message));
@@ -20,8 +20,8 @@ pub async fn seed_file(services: &RequestContext, request: SeedFile) -> Result<F
     services.control.seed_file(file_id).await.map(|()| FileReference { file_id })
 }
 
-pub async fn unseed_file(services: &Services, request: UnseedFile) -> Result<FileReference, NodeError> {
-    let file_id = services.control.resolve_file(&request.file)?;
+pub async fn unseed_file(services: &RequestContext, request: UnseedFile) -> Result<FileReference, NodeError> {
+    let file_id = services.resolve_file(&request.file).await?;
     services.control.unseed_file(file_id).await.map(|()| FileReference { file_id })
 }
 
