@@ -13,9 +13,6 @@ use super::window::Route;
 const MAX_CLAIM_IMBALANCE: usize = 2;
 /// Once every piece is claimed, the downlink has room for duplicates, and claims time out after this part of the time.
 const FINAL_TIMEOUT_FRACTION: f64 = 0.4;
-/// A mesh is slow if the download is below this part of its peak rate, and this far behind a neighbour.
-const SLOW_MESH_FRACTION: f64 = 0.92;
-const SLOW_MESH_SECONDS: f64 = 1.0;
 
 impl Exchange {
     /// Returns whether the piece is needed. If so, the driver verifies it and reports the result.
@@ -110,19 +107,14 @@ impl Exchange {
                 && peer.interest.stripes != Stripes::NONE
                 && !peer.interest.has_slow_uplink
         };
-        let mut candidates = Candidates {
+        let candidates = Candidates {
             sender_pieces: &sender.pieces,
-            stripes: if sender.is_mesh() { Stripes::ALL } else { self.import_stripes },
+            stripes: sender.sent_interest.stripes,
             suggested_index,
             excluded_sets: self.peers.iter().filter(is_closer).map(|peer| &peer.pieces).collect(),
             rarity_sets: self.peers.iter().filter(is_competitor).map(|peer| &peer.pieces).collect(),
         };
-        let mut selected_index = self.picker.select_piece(&candidates, context.rng);
-        if selected_index.is_none() && self.is_mesh_slow {
-            (candidates.stripes, candidates.excluded_sets) = (sender.sent_interest.stripes, Vec::new());
-            selected_index = self.picker.select_piece(&candidates, context.rng);
-        }
-        match selected_index {
+        match self.picker.select_piece(&candidates, context.rng) {
             None => Answer::NothingNeeded,
             Some(_) if is_busy => Answer::Busy,
             Some(index) => {
@@ -142,21 +134,6 @@ impl Exchange {
     fn has_fair_share(&self, peer: &Peer) -> bool {
         let max_claim_count = peer.claims.len() + MAX_CLAIM_IMBALANCE;
         peer.is_mesh() && self.peers.iter().all(|other| !other.is_mesh() || other.claims.len() <= max_claim_count)
-    }
-
-    /// In a small site, one slow neighbour or path is the only local source of several stripes.
-    pub fn detect_slow_mesh(&mut self, context: &Context<'_>) {
-        let (now, downlink, piece_bytes) = (context.now, &context.downlink, self.layout.piece_bytes() as f64);
-        let (rate, peak_rate) = (downlink.rate().get_rate(now), downlink.rate().get_peak_rate(now));
-        let is_ahead = |peer: &Peer| {
-            peer.is_mesh()
-                && f64::from(self.picker.count_unclaimed(&peer.pieces)) * piece_bytes > SLOW_MESH_SECONDS * rate
-        };
-        self.is_mesh_slow = self.import_stripes.0.count_ones() > 1
-            && rate < SLOW_MESH_FRACTION * peak_rate
-            && !downlink.is_saturated(piece_bytes, now)
-            && !downlink.is_site_link_congested(piece_bytes, now)
-            && self.peers.iter().any(is_ahead);
     }
 
     pub fn expire_claims(&mut self, context: &mut Context<'_>) {

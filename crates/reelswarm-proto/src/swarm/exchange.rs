@@ -63,8 +63,6 @@ pub struct Exchange {
     pub import_stripes: Stripes,
     /// Imports pieces even if a mesh neighbour claims to have them.
     pub is_mesh_stalled: bool,
-    /// Fills a free downlink with pieces of any stripe from other sites.
-    pub is_mesh_slow: bool,
     /// The uploads of such a fetcher add little to its site, and their queue delays the claims that drive its download.
     pub has_slow_uplink: bool,
     /// This file's share of `MAX_BUFFERED_BYTES`, in pieces.
@@ -91,7 +89,6 @@ impl Exchange {
             demand: Demand::default(),
             import_stripes: Stripes::NONE,
             is_mesh_stalled: false,
-            is_mesh_slow: false,
             has_slow_uplink: false,
             max_buffered_count: MIN_BUFFERED_COUNT,
             slow_fraction: MovingAverage::default(),
@@ -255,7 +252,6 @@ impl Exchange {
             self.last_progress_time = now;
         }
         self.detect_slow_uplink(context);
-        self.detect_slow_mesh(context);
         self.expire_claims(context);
         self.update_demands(context);
         self.update_routes(context);
@@ -373,7 +369,6 @@ impl Exchange {
             let stripes = match (is_fetching, peer.is_mesh()) {
                 (false, _) => Stripes::NONE,
                 (true, true) => Stripes::ALL,
-                (true, false) if self.is_mesh_slow && !peer.is_source => Stripes::ALL,
                 (true, false) => self.import_stripes,
             };
             let interest = Interest { stripes, demand: self.demand, has_slow_uplink: self.has_slow_uplink };

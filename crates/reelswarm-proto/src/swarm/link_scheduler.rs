@@ -13,7 +13,7 @@ use reelswarm_crypto::PieceLayout;
 use super::message::SwarmId;
 use super::meter::{MovingAverage, RateMeter};
 use super::traffic_class::{Demand, TrafficClass};
-use super::window::{Route, Window, compute_base_bytes};
+use super::window::{Route, Window};
 
 /// A file has at least this many times the weight of one in a lower class.
 const CLASS_WEIGHT_RATIO: f64 = 8.0;
@@ -25,8 +25,9 @@ const SMALL_FILE_RATIO: u64 = 16;
 const CONGESTED_FRACTION: f64 = 0.1;
 /// A longer queue in one direction delays the acknowledgements of the other until its TCP windows run out.
 const MAX_QUEUE_DELAY_SECONDS: f64 = 0.02;
-/// On a slow link, the queue may instead hold this many base windows.
-const MAX_QUEUED_BASE_WINDOWS: f64 = 1.5;
+/// On a slow link, the queue may instead hold the larger of these two.
+const MAX_QUEUED_BYTES: f64 = 221_184.0;
+const MAX_QUEUED_PIECES: f64 = 4.0;
 /// The factor by which the peak of the queueing delay falls at each tick.
 const PEAK_DELAY_DECAY: f64 = 0.98;
 /// A site's link is congested above this part of the longest delay that a device's link may have.
@@ -158,7 +159,7 @@ impl LinkScheduler {
 
     fn compute_max_delay_seconds(&self, piece_bytes: f64, now: Duration) -> f64 {
         MAX_QUEUE_DELAY_SECONDS
-            .max(MAX_QUEUED_BASE_WINDOWS * compute_base_bytes(piece_bytes) / self.rate.get_peak_rate(now))
+            .max(MAX_QUEUED_BYTES.max(MAX_QUEUED_PIECES * piece_bytes) / self.rate.get_peak_rate(now))
     }
 
     pub fn record_piece(&mut self, swarm_id: SwarmId, route: Route, now: Duration) {

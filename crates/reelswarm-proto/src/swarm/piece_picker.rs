@@ -88,11 +88,6 @@ impl PiecePicker {
         self.covered_pieces.len() == self.piece_count
     }
 
-    /// Returns how many of `pieces` are missing and not claimed.
-    pub fn count_unclaimed(&self, pieces: &PieceSet) -> u32 {
-        pieces.subtract(&self.covered_pieces, Stripes::ALL).map(u64::count_ones).sum()
-    }
-
     pub fn has_overdue_piece(&self, now: Duration) -> bool {
         self.urgent_ranges.first().is_some_and(|(deadline, _)| now >= *deadline)
     }
