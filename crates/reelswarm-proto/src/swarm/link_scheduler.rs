@@ -24,7 +24,7 @@ const SMALL_FILE_RATIO: u64 = 16;
 /// A queue is long when it holds this part of a file's minimum window.
 const CONGESTED_FRACTION: f64 = 0.1;
 /// A longer queue in one direction delays the acknowledgements of the other until its TCP windows run out.
-const MAX_QUEUE_DELAY_SECONDS: f64 = 0.02;
+const MAX_QUEUE_DELAY_SECONDS: f64 = 0.026;
 /// On a slow link, the queue may instead hold the larger of these two.
 const MAX_QUEUED_BYTES: f64 = 221_184.0;
 const MAX_QUEUED_PIECES: f64 = 4.0;
