@@ -65,6 +65,31 @@ Both are fixed. On ab2c1c6, seeds 0 to 3 with `--machines 7 --days 12 --incident
 31 removals, 13 races and 7 uploads by removed devices. Repair transferred 984 GB and moves 2,346 GB, for 1,248 GB sealed. Holders reread
 12,211 GB for receipts. These runs are too short to fill a volume.
 
+## The first long runs
+
+Violations began after day 70, once volumes had reached their reserve. The traces are of ab2c1c6 (seeds 0, 3, 8 and 9) and of 9f44990
+(those and 32 to 47, stopped after 28 minutes, before any had finished).
+
+| Violation and seeds | Cause | Change |
+|---|---|---|
+| `FileLost`: 3, 8, 32, 36, 41, 43 twice, 45 | Model. One holder died and the other was removed. In all eight traces, that machine offered its pin only to the first receiver, which refused it for its reserve. The daemon goes on to the next one | The model follows the daemon, including the end of a round after two receivers decline. `upload_skips_the_preferred_receivers_that_have_no_space` checks the daemon |
+| `RepairLate`, `CopyShortageUnreported`: 0 | Product. A seeder pinned its copy and found no room for 15 s. It then counted the holder that had not answered, for 72 hours | The repair continues until it succeeds, and its device lists the file as at risk |
+| `RepairLate` with only a cached copy: 8, 43, and 35 (not traced) | Product. The copy that a handover leaves is not seeded, and only three designated seeders ever pinned a cached copy | Any complete copy can become a pin, and none is evicted while the log lists no pin |
+| `RepeatedReread`: 8 | Product. Each attempt of a release made one holder reread, although the release could not succeed. That the third holder was unreachable is inferred | After one attempt, the release only pings an unreachable holder |
+| `RepairLate`, `CopyShortageUnreported`: 32 | Oracle. A repair ended and its new holder died 8 minutes later, between two samples, so the first deadline stayed | Pins are also sampled before each disk loss. That resets the failure count too, which makes `FileLost` stricter |
+| `ShareNotSaved`: 0, and 43 (not traced) | Oracle. Every machine that answered lacked space, except one that was draining | A draining machine has no room, and `ReplicaWhileDraining` checks that it refuses |
+| `SavedShareHidden`: 9, 35, 47 | Oracle, by reading. A machine had the `Offer` and the sharer's removal, but not yet the `Share` | Accepted only while it lacks the `Share`, has no `Abandon` and has never shown the file as live |
+
+The last change makes the check looser. Until the `Share` arrives, a fetch on that machine exits with 6, whereas it would wait for an
+offered file. The alternative (reasoned) is to keep a removed device's offer open, but most of those never complete, so a fetch would wait for ever.
+
+The first guess for `FileLost` was that a rescued copy had been evicted before anybody pinned it. That was possible, and is fixed, but no trace
+shows it. Letting all seeders pin at once (reasoned) would turn one lost pin of a popular file into hundreds of pins, each released only after
+rereads. They act 10 s apart instead, and each pings the holders only at its turn, so a crowd causes no burst of dials.
+
+Remaining limits: the knowledge that a holder did not answer a repair is lost in a restart, after which the ordinary delay applies. An upload
+respects each receiver's reserve, so a group in which every device is at its reserve refuses a file's last copy.
+
 ## Cost
 
 The aim was a minute or two for each seed, and it is missed. A release build without LTO takes 10.5 s for the first 12 days of 14 machines on
