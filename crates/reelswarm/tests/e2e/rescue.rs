@@ -152,27 +152,31 @@ fn hidden_share_that_can_be_restored_is_uploaded_too() {
 #[test]
 fn suspended_device_returns_through_a_device_that_it_knows_as_suspended() {
     let workspace = Workspace::new();
-    let [mut founder, mut first, mut second] = workspace.start_group(["founder", "first", "second"]);
+    let [mut founder, mut first, mut second, mut relay] =
+        workspace.start_group(["founder", "first", "second", "relay"]);
     let mut former_admin = workspace.add_node("former", &founder, &["former", "--admin"]);
     workspace.write_source("cut.mov", 50_000);
     let file_id = second.save_file("cut.mov");
-    wait_for_equal_indexes(&[&founder, &first, &second, &former_admin]);
-    [&mut former_admin, &mut first, &mut second].into_iter().for_each(Node::stop_daemon);
+    wait_for_equal_indexes(&[&founder, &first, &second, &relay, &former_admin]);
+    [&mut former_admin, &mut first, &mut second, &mut relay].into_iter().for_each(Node::stop_daemon);
     founder.run_json(&["remove", "former", "--force"]);
     founder.stop_daemon();
-    [&mut former_admin, &mut first, &mut second].into_iter().for_each(Node::start_daemon);
+    [&mut former_admin, &mut first, &mut second, &mut relay].into_iter().for_each(Node::start_daemon);
     former_admin.run_json(&["remove", "first", "--force"]);
     wait_for_equal_indexes(&[&former_admin, &second]);
     former_admin.run_json(&["remove", "second", "--force"]);
     for node in [&first, &second] {
         node.wait_for_json(&["status"], |status| status["is_removed"] == true);
     }
+    wait_for_equal_indexes(&[&former_admin, &relay]);
     [&mut former_admin, &mut second].into_iter().for_each(Node::stop_daemon);
 
+    // A rejection undoes only the suspensions that its author has seen.
     founder.start_daemon();
+    wait_for_equal_indexes(&[&founder, &relay]);
     founder.run_json(&["reject", "former"]);
     wait_for_equal_indexes(&[&founder, &first]);
-    founder.stop_daemon();
+    [&mut founder, &mut relay].into_iter().for_each(Node::stop_daemon);
     second.start_daemon();
     let status = wait_for_equal_indexes(&[&second, &first]);
     assert_eq!([&status["is_removed"], &status["pinned_bytes"]], [&json!(false), &json!(50_000)]);
