@@ -226,3 +226,21 @@ seed 3 passed. None lost a file, and the lowest free space was 2.0%.
 | Seeds 2, 4, 5, 6 | Saved shares were hidden and retractions undone, unreported | After the removal of a member, `reject --device` also rejected that device's sibling | Fixed in the product by `281c7e9`. `decisions` now checks this directly |
 | Seeds 1, 4, 6 | A file was not listed 2 s after `reject`; pins outlived `confirm` | The tool assumed that equal digests show every unconfirmed entry. A device's retraction of its own file appears only when a holder republishes the share, 3 s or more later | The tool still decides at once, but waits 8 s before it reads the lists, and confirms late arrivals at the end |
 | `random` | 249 wrong outputs of subscriptions | A subscribed directory now has the mtime of its share, as documented | That one time is compared with the `share` call, by `output_times` |
+
+Later runs had 8 cores for the 36 daemons, and 8 for five `turnover` seeds together.
+
+| Commit | Runs | Violation | Cause and change |
+|---|---|---|---|
+| `9f44990` | Seeds 2, 4, 5 | None | |
+| `9f44990`; `7d8768d` | Seeds 1, 6; seed 10 | `reject` brought back files whose retraction all members had agreed on | Confirming a suspension dropped its target's earlier retractions. Fixed in the product |
+| `9f44990` | `random`, seed 1 | 3 outputs had a wrong mtime, each on a machine that had lost power | The mtime was set after the job's record, and not synced. `e013701` syncs it, and for a file does so first |
+| `9f44990` | The same run | A retracted file had one copy after 6 s | Its other holder's disk was full, which now ends the grace period. `copy_counts` accepts that only for a machine that had the copy and was then filled |
+| `7d8768d` | Seed 8; `random`, seed 2 | None | |
+| `7d8768d` | Seeds 7, 9 | `seed` on an emptied, cut-off device said that a file is not in the index | The route proceeded without the group. Fixed by `dc38e2e` |
+| `7d8768d` | Seed 11 | `share` succeeded on a restarted, cut-off device | The check followed a sentence that the manual had replaced: such a share is allowed and stays pending. It is no longer checked |
+
+A partly filled disk had 18 MB free, just above the margin of 0.1.0, so that a transfer starts and then fails. It now has 1.2 MB more
+than the new margin.
+
+A review noted that the audits count the copies of running devices that are being removed. Across a partition, a share is rightly saved on
+such a device, so ignoring it would fail correct histories. The repair after each round counts only current devices, within the usual 120 s.
