@@ -1,5 +1,7 @@
 # The crowd scheduler
 
+This entry covers the offers and the scheduler of 0.1.0. [device-scheduler.md](device-scheduler.md) replaced its windows and routing.
+
 ## Problem
 
 The last of 800 fetchers has to finish within 1.17 times the bandwidth bound. With symmetric links, a fetcher's downlink
