@@ -13,9 +13,8 @@ use crate::link::MAX_PRIMARY_PIECE_BYTES;
 /// More than this overflows the buffers of a slow link, and the retransmissions cost more than they gain.
 const BASE_WINDOW_BYTES: f64 = 147_456.0;
 const BASE_WINDOW_PIECES: f64 = 6.0;
-/// Pieces on lanes travel in parallel, so each takes longer. The limit in bytes is the buffer of a gigabit switch.
+/// Pieces on lanes travel in parallel, so each takes longer.
 const BASE_LANE_PIECES: f64 = 10.0;
-const MAX_BASE_LANE_BYTES: f64 = 2_621_440.0;
 /// A fast link's window holds at least this much of its traffic. More would overflow the switch's buffers,
 /// and the losses would starve the flows from other sites.
 const QUEUE_SECONDS: f64 = 0.03;
@@ -135,7 +134,7 @@ impl Window {
 
 fn compute_base_bytes(piece_bytes: f64) -> f64 {
     if uses_lanes(piece_bytes) {
-        MAX_BASE_LANE_BYTES.clamp(BASE_LANE_PIECES / 2.0 * piece_bytes, BASE_LANE_PIECES * piece_bytes)
+        BASE_LANE_PIECES * piece_bytes
     } else {
         BASE_WINDOW_BYTES.max(BASE_WINDOW_PIECES * piece_bytes)
     }
