@@ -1,0 +1,33 @@
+"""Ratios of the production scheduler in the simulator at `REELSWARM_SIMULATOR`. A seed determines each result."""
+
+import argparse
+import os
+
+import pytest
+
+from bench.simulate import run_scenario
+
+SEED = 1
+# The ratios that the scheduler reaches, with room for the change of its random choices that any edit causes.
+MAX_VALUES: dict[str, dict[str, float]] = {
+    "working-day": {"p50_ratio": 1.12, "max_ratio": 1.17, "max_wan_copies": 1.05, "background_saved_p95_ratio": 5},
+    "dozen-idle": {"p50_ratio": 1.13, "max_ratio": 1.2, "saved_ratio": 1.2},
+    "dozen-working-day": {"p50_ratio": 1.14, "max_ratio": 1.2},
+    "dozen-slow-machines": {"p50_ratio": 1.16, "max_ratio": 1.2},
+    "dozen-killed": {"p50_ratio": 1.15, "max_ratio": 1.2},
+    "dozen-limited-pairs": {"p50_ratio": 1.22, "max_ratio": 1.7},
+    "small-uneven": {"p50_ratio": 1.15, "max_ratio": 1.45},
+    "probes": {"p50_ratio": 1.14, "background_fetch_p50_ratio": 5.8},
+    "peak-hour": {"p50_ratio": 1.8, "max_ratio": 2.7},
+}
+
+
+@pytest.mark.parametrize("name", MAX_VALUES)
+def test_scenario_completes_within_its_ratios(name: str) -> None:
+    arguments = argparse.Namespace(
+        simulator=os.environ["REELSWARM_SIMULATOR"], size_mb=0, environment={}, threads=False
+    )
+    result = run_scenario(arguments, name, SEED)
+    assert result["incomplete_count"] == 0
+    assert result["p50_ratio"] > 1
+    assert {field: result[field] for field, limit in MAX_VALUES[name].items() if result[field] > limit} == {}
