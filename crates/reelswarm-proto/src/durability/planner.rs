@@ -252,6 +252,10 @@ mod tests {
             let expected_count = copy_count.min(score_holders(&planner, &device_ids)[0]);
             assert_eq!((desired.len(), score[0]), (expected_count, expected_count));
             assert_eq!(plan_holders(&desired), desired);
+            // A file with too few copies releases no pin, so none of its pins moves.
+            if expected_count < copy_count {
+                continue;
+            }
             for (index, &device_id) in (0..desired.len()).flat_map(|index| device_ids.iter().map(move |id| (index, id)))
             {
                 let mut alternative = desired.clone();
