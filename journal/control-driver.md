@@ -16,7 +16,7 @@ Only the chosen one was built; the comparison is reasoned.
 | One mutex, never held across I/O; a driver task executes the actions (chosen) | A long query delays everything else |
 
 Commits and signature batches run on blocking threads and return as events. One commit is outstanding at a time, so
-whatever arrives meanwhile shares the next one.
+whatever arrives meanwhile shares the next one. Batches of up to 8 signatures [later moved to the driver](heal-during-a-crowd.md).
 
 The remaining cost is that `list` and `at-risk` scan every file under the mutex. That pause is unmeasured for an index of
 50,000 files.

@@ -82,3 +82,5 @@ ready or hears from that site.
 | Four nodes of 1,000 | 2.50 s | 4.79 s |
 
 The last two rows also differ by the subscriber limit, with one seed each. Four nodes that stay ready among themselves still wait for a sample.
+
+Those resumed relays later overloaded slow links. They [now dial only when the author becomes ready](heal-during-a-crowd.md).
