@@ -22,7 +22,7 @@ The machines are virtual, and their links are tunnels that use their cores, so a
 |---|---|
 | Nominal rate | Never too generous, but it blames the product for a slow machine. The docs quote this one |
 | Plain TCP in both directions at once, before the set-up | 570 to 990 Mbit/s. A machine that measured 746 then received 994 in the crowd, and one trial scored 0.84 of its "bound". Acknowledgements queue behind data, and the previous trial's deletion still loaded the host |
-| One direction at a time, after the set-up, raised to the best 5 s of the trial (chosen) | The median machine has 975 to 998 Mbit/s in all but one trial. The slowest has 340 to 900, usually the uplink of a machine that never had to fill it |
+| One direction at a time, after the set-up, raised to the best 5 s of the trial (chosen) | The median machine has 975 to 998 Mbit/s in all but one trial. The slowest has 340 to 900 |
 
 I expected calibration to matter. It moves most ratios by less than 0.02.
 
