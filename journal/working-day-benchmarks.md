@@ -62,3 +62,29 @@ Two faults appeared only on the real machines, at `ae8222e`:
 
 With one machine at half the link rate and one with a disk of 150 MiB/s, the others went from 1.30 / 1.36 to 1.14 / 1.26 at `95821fb`.
 The slow link needed 1.02 in both, and the slow disk 1.68 and 1.66, because a fetcher writes every byte twice.
+
+## Confirmation on 55 machines
+
+Topology seed 101, and role seeds that nothing was tuned on. Nominal p50 / last fetcher; every trial that produced a result is listed. The working days
+of 0.1.0 alternated with those of the two later commits. Its other trials ran half an hour before theirs, on the same machines.
+
+| Scenario | Seed | 0.1.0 | `95821fb` | `c1ebd08` | `c1ebd08`, calibrated |
+|---|---|---|---|---|---|
+| `working-day` | 101 | 1.175 / 1.479 | 1.106 / 1.163 | 1.121 / 1.145 | 1.110 / 1.131 |
+| | 102 | 1.380 / 1.648 | 1.108 / 1.156 | 1.122 / 1.156 | 1.115 / 1.152 |
+| | 103 | 1.200 / 1.544 | | 1.134 / 1.244 | 1.127 / 1.185 |
+| `idle` | 101 | 1.154 / 1.218 | 1.106 / 1.123 | 1.116 / 1.316 | 1.110 / 1.309 |
+| | 102 | 1.329 / 1.345 | | 1.123 / 1.162 | 1.117 / 1.159 |
+| | 103 | | | 1.131 / 1.257 | 1.127 / 1.219 |
+| `killed` | 101 | 1.146 / 1.217 | | 1.132 / 1.281 | 1.124 / 1.280 |
+| `limited-pairs` | 101 | | | 1.132 / 1.206 | 1.111 / 1.149 |
+
+`ae8222e` gave 1.150 / 1.319 on a working day with seed 5, and libtorrent 2.768 / 2.787 with seed 101.
+
+Whole sites and the sharers of other files no longer fall behind. What remains:
+
+- **One to three stragglers**, different ones in each trial. With `idle` and seed 101, the second to last machine needed 1.125; the last had the
+  busiest cores (75%) and an uplink of 700 Mbit/s, and received about 750 on a downlink of 995. Two trials ended later than 0.1.0's with the same seed.
+- **`c1ebd08` may be slower than `95821fb`.** Its p50 is 0.01 higher in all three pairs. In between, the allowed queue was shortened to fit
+  simulated Ethernet switches. Three trials do not show whether that also causes the stragglers.
+- **The start.** At `ae8222e` the sharer had sent 180 MB after 4 s, which costs 2.6 s or 0.05. That part does not grow with the file.
