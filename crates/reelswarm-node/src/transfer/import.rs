@@ -24,7 +24,7 @@ impl Transfers {
     /// Reserves the space for the whole copy.
     pub async fn start_import(&self, file_id: FileId, size_bytes: u64) -> Result<CopyImport, NodeError> {
         let (store, layout) = (self.context.store.clone(), PieceLayout::new(size_bytes).map_err(NodeError::other)?);
-        let lease = self.context.control.reserve_space(file_id, size_bytes, SpacePurpose::Store).await?;
+        let lease = self.context.control.reserve_space(file_id, size_bytes, SpacePurpose::Rescue).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
         let present_indexes = copy.list_present_pieces().into_iter();
         let next_index = present_indexes.zip(0..).take_while(|(index, expected)| index == expected).count() as u32;

@@ -20,7 +20,16 @@ pub fn set_capacity(cluster: &mut Cluster, index: usize, capacity_file_count: u6
 }
 
 fn fetch_file(cluster: &mut Cluster, index: usize, file_id: FileId) -> Result<(), ReplicaError> {
-    let lease = cluster.reserve_space(index, file_id, FILE_BYTES, SpacePurpose::Fetch)?;
+    complete_copy(cluster, index, file_id, SpacePurpose::Fetch)
+}
+
+fn complete_copy(
+    cluster: &mut Cluster,
+    index: usize,
+    file_id: FileId,
+    purpose: SpacePurpose,
+) -> Result<(), ReplicaError> {
+    let lease = cluster.reserve_space(index, file_id, FILE_BYTES, purpose)?;
     let copy =
         StoredCopy { size_bytes: FILE_BYTES, completed_bytes: FILE_BYTES, is_committed: true, is_corrupt: false };
     cluster.nodes[index].disk.copies.insert(file_id, copy);
@@ -175,4 +184,18 @@ fn seed_unseed_and_drain_that_fail_have_no_later_effect() {
         assert_eq!(cluster.list_pinners(file_id), [0, replica]);
         assert!(!cluster.get_replica(index).get_storage_status().is_draining);
     }
+}
+
+#[test]
+fn rescue_may_use_half_of_the_reserve_and_its_copy_is_not_evicted() {
+    let mut cluster = Cluster::new("aab", 12);
+    let (file_ids, index) = add_empty_node::<7>(&mut cluster);
+    (0..index).for_each(|other_index| cluster.stop_node(other_index));
+    for (file_index, file_id) in file_ids.into_iter().enumerate() {
+        // The reserve is 4 files.
+        set_capacity(&mut cluster, index, 8);
+        let result = complete_copy(&mut cluster, index, file_id, SpacePurpose::Rescue);
+        assert_eq!(result.is_ok(), file_index < 6, "file_index={file_index}");
+    }
+    assert_eq!(list_presence(&cluster, index, file_ids), [true, true, true, true, true, true, false]);
 }

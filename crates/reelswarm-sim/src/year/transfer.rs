@@ -218,7 +218,8 @@ impl World {
                 self.set_job_phase(machine_index, key, JobPhase::Reserving);
                 let purpose = match kind {
                     JobKind::Seal => SpacePurpose::Share,
-                    JobKind::ReplicaFetch | JobKind::Rescue => SpacePurpose::Store,
+                    JobKind::ReplicaFetch => SpacePurpose::Store,
+                    JobKind::Rescue => SpacePurpose::Rescue,
                     JobKind::UserFetch => SpacePurpose::Fetch,
                 };
                 let command = Command::ReserveSpace { file_id, size_bytes: self.oracle.get_size(file_id), purpose };

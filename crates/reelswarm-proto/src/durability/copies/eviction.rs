@@ -34,6 +34,7 @@ impl CopyTable {
     ) -> Result<SpaceLease, ReplicaError> {
         let copy = self.allocate_copy(file_id, size_bytes, purpose, now)?;
         copy.lease_count += 1;
+        copy.is_rescued |= purpose == SpacePurpose::Rescue;
         // The fetch that this table started holds one lease. Any other belongs to a user, whose pieces are kept.
         copy.is_provisional &= copy.lease_count <= u32::from(copy.fetched_bytes.is_some());
         Ok(self.ledger.create_lease(file_id, size_bytes, purpose))

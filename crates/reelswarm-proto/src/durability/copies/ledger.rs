@@ -38,8 +38,10 @@ impl VolumeSpace {
 /// What a reservation covers besides the copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SpacePurpose {
-    /// Nothing: a replica or a `seed`. Only this purpose must leave the reserve.
+    /// Nothing: a replica or a `seed`. Only this purpose must leave the whole reserve.
     Store,
+    /// Nothing: the upload of a file that no current device has. It must leave half of the reserve.
+    Rescue,
     /// Nothing: the user's share.
     Share,
     /// The plaintext, on the store's volume.
@@ -193,7 +195,8 @@ impl SpaceLedger {
         if !is_new_copy && purpose != SpacePurpose::Fetch {
             return Ok(Vec::new());
         }
-        let (volume, is_own_work) = (self.project_volume(size_bytes, purpose), purpose != SpacePurpose::Store);
+        let (volume, is_own_work) =
+            (self.project_volume(size_bytes, purpose), !matches!(purpose, SpacePurpose::Store | SpacePurpose::Rescue));
         let (new_bytes, margin_bytes) = (if is_new_copy { size_bytes } else { 0 }, self.get_admission_margin(volume));
         let mut limits = self.get_eviction_limits(volume, margin_bytes);
         if !is_own_work {
@@ -205,8 +208,12 @@ impl SpaceLedger {
             let (missing_bytes, quota_bytes) = (copy_bytes - self.quota_bytes, self.quota_bytes);
             return Err(ReplicaError::QuotaExceeded { size_bytes, missing_bytes, quota_bytes });
         }
-        let (kept_bytes, margin_bytes) =
-            (copy_bytes - new_bytes, if is_own_work { volume.get_floor() } else { margin_bytes });
+        let margin_bytes = match purpose {
+            SpacePurpose::Store => margin_bytes,
+            SpacePurpose::Rescue => (self.get_reserve(volume) / 2).max(volume.get_min_reserve()),
+            _ => volume.get_floor(),
+        };
+        let kept_bytes = copy_bytes - new_bytes;
         let needed_bytes = new_bytes + if purpose == SpacePurpose::Fetch { size_bytes } else { 0 };
         let available_bytes = self.volume.get_limit(margin_bytes).saturating_sub(kept_bytes);
         if needed_bytes > available_bytes {
@@ -248,7 +255,7 @@ impl SpaceLedger {
 
     fn find_output_bytes(&mut self, purpose: SpacePurpose) -> Option<&mut u64> {
         let volume_id = match purpose {
-            SpacePurpose::Store | SpacePurpose::Share => return None,
+            SpacePurpose::Store | SpacePurpose::Rescue | SpacePurpose::Share => return None,
             SpacePurpose::Fetch => None,
             SpacePurpose::FetchToVolume { volume_id, .. } => Some(volume_id),
         };

@@ -90,6 +90,8 @@ pub struct CopyState {
     pub(super) is_requested: bool,
     /// The log lists no pin of the file, so this cached copy may be the last one.
     pub(super) is_repair_source: bool,
+    /// A removed device is uploading the copy.
+    pub(super) is_rescued: bool,
     /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
     pub(super) is_provisional: bool,
     /// Until when the fetch continues without a request.
