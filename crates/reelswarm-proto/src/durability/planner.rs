@@ -254,6 +254,7 @@ mod tests {
             assert_eq!(plan_holders(&desired), desired);
             // A file with too few copies releases no pin, so none of its pins moves.
             if expected_count < copy_count {
+                assert_eq!(desired.iter().filter(|id| holders.contains(id)).count(), planner.count_machines(&holders));
                 continue;
             }
             for (index, &device_id) in (0..desired.len()).flat_map(|index| device_ids.iter().map(move |id| (index, id)))
