@@ -315,9 +315,8 @@ impl CopyTable {
         if should_seed {
             self.announce_copy(file_id);
         }
-        let is_rescued = self.copies.get_mut(&file_id).is_some_and(|copy| std::mem::take(&mut copy.is_rescued));
-        if is_rescued && self.used_bytes() > self.ledger.get_admission_limit() {
-            // As cache, a copy inside the reserve would be evicted at once.
+        if self.copies.get_mut(&file_id).is_some_and(|copy| std::mem::take(&mut copy.is_rescued)) {
+            // As cache, it could be evicted while the log still lists the pin of a dead device.
             self.create_pin(file_id, None);
         }
     }
