@@ -65,3 +65,11 @@ The threshold is two members, not two devices, because one removal takes all dev
 A key holder counts only if it answers. The failure detector watches holders of copies, which are mostly other devices, and
 a timer that starts at the first `at-risk` would make that first answer wrong. The cost is that an old file whose last key
 holders all sleep is listed until one wakes. `member_count` tells that case from a real loss.
+
+## Keeping an uploaded copy
+
+| Option | Result |
+|---|---|
+| Pin it only if it lies inside the reserve | In a test of seven uploads, the last one evicted an earlier copy |
+| Always pin it | With the dead sharer's pin the log lists enough pins, so the second copy would wait for the repair delay of 3 days. An end-to-end test timed out |
+| **Pin it inside the reserve, and otherwise evict it last** | Chosen. The mark is not stored, so a restart before the repair makes the copy ordinary cache |

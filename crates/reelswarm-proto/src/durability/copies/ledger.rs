@@ -63,7 +63,7 @@ pub struct SpaceLease {
 pub(super) struct Candidate {
     pub file_id: FileId,
     pub size_bytes: u64,
-    /// It is the pin of a retracted file. It cannot be fetched again, so it goes only to restore the smallest reserve.
+    /// It is retracted or rescued, and cannot be fetched again, so it goes only to restore the smallest reserve.
     pub is_retained: bool,
     /// Peers are downloading it. It stays in the reserve until they finish, or they would need a more distant source.
     pub is_served: bool,

@@ -200,6 +200,7 @@ impl CopyTable {
     /// Has no effect on a pinned copy, which would otherwise succeed two releasers.
     pub(super) fn create_pin(&mut self, file_id: FileId, takeover: Option<(DeviceId, Nonce)>) {
         let pin = Pin { pin_id: PinId(self.rng.random()), takeover };
+        self.copies.entry(file_id).and_modify(|copy| copy.is_rescued = false);
         self.update_record(file_id, |record| {
             if record.pin.is_none() {
                 record.pin = Some(pin);
@@ -315,8 +316,9 @@ impl CopyTable {
         if should_seed {
             self.announce_copy(file_id);
         }
-        if self.copies.get_mut(&file_id).is_some_and(|copy| std::mem::take(&mut copy.is_rescued)) {
-            // As cache, it could be evicted while the log still lists the pin of a dead device.
+        let is_rescued = self.get_copy(file_id).is_some_and(|copy| copy.is_rescued);
+        if is_rescued && self.used_bytes() > self.ledger.get_admission_limit() {
+            // A repair would not pin a copy inside the reserve.
             self.create_pin(file_id, None);
         }
     }

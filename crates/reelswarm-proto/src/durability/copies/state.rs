@@ -53,7 +53,7 @@ pub(super) enum EvictionClass {
     /// The pieces of a fetch that was recently paused or interrupted.
     Resumable,
     Kept,
-    /// A pin in its grace period.
+    /// A pin in its grace period, or a rescued copy that waits for its repair.
     Retained,
 }
 
@@ -90,7 +90,7 @@ pub struct CopyState {
     pub(super) is_requested: bool,
     /// The log lists no pin of the file, so this cached copy may be the last one.
     pub(super) is_repair_source: bool,
-    /// A removed device is uploading the copy.
+    /// The copy is the upload of a removed device, and has not been pinned since.
     pub(super) is_rescued: bool,
     /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
     pub(super) is_provisional: bool,
@@ -178,6 +178,7 @@ impl CopyState {
         match self.record {
             _ if self.is_in_use() => None,
             CopyRecord { pin: Some(_), .. } => self.may_expire.then_some(EvictionClass::Retained),
+            _ if self.is_rescued && self.is_complete => Some(EvictionClass::Retained),
             CopyRecord { is_kept: true, .. } => Some(EvictionClass::Kept),
             _ if !self.is_complete && is_recent => Some(EvictionClass::Resumable),
             CopyRecord { is_seeded: true, .. } => Some(EvictionClass::Fetched),
