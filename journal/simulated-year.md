@@ -87,11 +87,29 @@ The first guess for `FileLost` was that a rescued copy had been evicted before a
 shows it. Letting all seeders pin at once (reasoned) would turn one lost pin of a popular file into hundreds of pins, each released only after
 rereads. They act 10 s apart instead, and each pings the holders only at its turn, so a crowd causes no burst of dials.
 
-Remaining limits: the knowledge that a holder did not answer a repair is lost in a restart, after which the ordinary delay applies. An upload
-respects each receiver's reserve, so a group in which every device is at its reserve refuses a file's last copy.
+The knowledge that a holder did not answer a repair is lost in a restart, after which the ordinary delay applies.
+
+## The first full years
+
+With those changes, 19 seeds of 95821fb had no violation in their first 78 to 183 days. That was misleading: at c1ebd08 the first violation of
+seeds 32 to 47 came on day 193. [testing.md](../docs/testing.md#simulator-result) has the counts.
+
+- **`FileLost`, seed 40, is a fault of the product.** The error in the model had hidden it. Two removed machines offered files of 19 and 37 GB to
+  six devices in each round, and all refused, to keep margins of 225 GB to 1.8 TB. An upload may now use half of the reserve, and is pinned at once, since
+  cache inside the reserve is evicted. A pin only for a copy inside the reserve was the first version; a later upload could then evict an earlier one.
+  No year has been replayed with this fix, and a group that fills that half too still refuses. Seed 36 has the same message and was not traced.
+- **`PinNotOnStorage`, seed 45, is an overload, and is not fixed.** A partition of 6.5 hours made one side replace the pins of two storage devices.
+  Each release of a surplus pin then demanded rereads from both. A requester gives up after the time that 50 MB/s needs and starts its next file, but
+  the reread continues. About 14 hours after the heal, one excerpt of the trace has them rereading 122 and 83 files, with 91,451 `Verifying` replies and 71 `Pinned`.
+  The daemon queues rereads where the model shares the disk among them, but its queue would cause the same timeouts (reasoned). The likely remedy,
+  untried: refuse a `Reread` as busy beyond a few outstanding ones. Seeds 33, 38 and 42 have the same message; their cause was not examined.
+- **`CopyShortageUnreported`, seed 35, is probably the oracle.** A laptop removed a member during a partition. The founder later repaired onto that member's
+  workstation, and repaired again in the second in which the laptop next answered. The oracle counts a removal from its signing. The check is unchanged.
 
 ## Cost
 
 The aim was a minute or two for each seed, and it is missed. A release build without LTO takes 10.5 s for the first 12 days of 14 machines on
-the busy 2-core machine, and more than 38 s for 25 days, so a year takes at least 5 to 10 minutes there. Curve arithmetic is 46% of that. The
-likely remedy, untried: a holder need not unwrap the file key and sign the same receipt again for each poll, nor the requester verify it again.
+the busy 2-core machine, and more than 38 s for 25 days, so a year takes at least 5 to 10 minutes there. Curve arithmetic is 46% of that.
+
+A holder now reuses its signed receipt for each poll of a transfer, and the requester verifies it once. That gain was not measured by itself. At
+c1ebd08, with one seed on each core of an 8-core machine, 14 seeds took 3 to 29 minutes, and two were stopped after 33.
