@@ -244,3 +244,18 @@ than the new margin.
 
 A review noted that the audits count the copies of running devices that are being removed. Across a partition, a share is rightly saved on
 such a device, so ignoring it would fail correct histories. The repair after each round counts only current devices, within the usual 120 s.
+
+## Long runs on c1ebd08
+
+`faulttest/README.md` has the counts. No limit was changed, and no run was repeated.
+
+- **A livelock.** In seed 9 the small storage device used a whole core for 7 minutes, held the replica's lock and reached 15 GB. Its stack was in
+  `evaluate_marked_files`, and a profile showed `has_replica_space`, `allocate_copy` and `delete_copy`. By reading, an empty file fits a
+  device whose pins exceed its limit until its copy exists, and then does not. So the request is accepted and refused in turn. This was not reproduced.
+- **Late evictions.** The earlier runs had none. Since `bcd5870`, a copy is kept for 5 s after its last upload, and the next measurement takes up to 2 s more.
+- **Convergence in 32.7 and 33.2 s.** New digests appeared several times a second. The first followed the removal of both storage devices, and the second the
+  admission of their successors, so the writes were probably repairs and moves.
+- **A directory's mtime** is still set after the job's record. The whole group lost power a second after the share.
+
+Two further reports were mistakes of the checker, and the same histories were checked again after its correction. `rejections` expected a file that
+the remaining device of its sharer had retracted again. `unreconciled_answers` refused a successful `seed`, which the manual allows without the group; exit code 6 is still refused.

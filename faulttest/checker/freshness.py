@@ -26,7 +26,9 @@ def check_unreconciled_answers(model: Model) -> Iterator[Violation]:
     for absence in model.events["absence"]:
         if absence.details["name"] != "pause" and absence.details["is_cut_off"]:
             for call in _list_gated_calls(model, absence):
-                if call.end <= absence.end and call.exit_code in (ExitCode.SUCCESS, ExitCode.UNKNOWN_FILE):
+                # `seed` is a change, which may proceed without the group.
+                is_answer = call.exit_code == ExitCode.UNKNOWN_FILE or (call.is_success and call.command != "seed")
+                if call.end <= absence.end and is_answer:
                     yield Violation(call, f"{call.command} exited {call.exit_code} before the device reached the group")
     for call in model.calls["doctor"]:
         if not call.reply.get("checks"):

@@ -65,6 +65,11 @@ def check_rejections(model: Model) -> Iterator[Violation]:
         restorations = [item for item in model.convergences if item.event.details["trigger"] == "restoration"]
         for convergence in restorations:
             if rejection.end < convergence.event.start and (agreed_list := convergence.get_agreed_list()):
+                expected_ids -= {
+                    call.operand
+                    for call in model.calls["retract"]
+                    if call.is_success and rejection.end < call.start < agreed_list.end and call.device != device
+                }
                 for file_id in expected_ids - agreed_list.list_file_ids():
                     yield Violation(rejection, f"{file_id} is not listed after the rejection of {device} and `restore`")
                 expected_ids &= agreed_list.list_file_ids()

@@ -103,6 +103,16 @@ class RemovalTests(CheckerTestCase):
             self.history.agree_on_list(*([FILE_ID] if is_listed else []), trigger="restoration")
             self.assert_failed_checks(*([] if is_listed else ["rejections"]))
 
+    def test_sibling_retracts_a_file_again_after_the_rejection(self) -> None:
+        for exit_code, expected in ((0, []), (6, ["rejections"])):
+            self.setUp()
+            self.remove_device(1, 0)
+            self.history.add_call(0, f"retract {FILE_ID}")
+            self.reject_sharer()
+            self.history.add_call(4, f"retract {FILE_ID}", exit_code=exit_code)
+            self.history.agree_on_list(trigger="restoration")
+            self.assert_failed_checks(*expected)
+
     def test_rejection_undoes_an_agreed_retraction(self) -> None:
         self.history.add_call(0, f"retract {FILE_ID}")
         self.history.agree_on_list()
@@ -190,6 +200,13 @@ class AbsenceTests(CheckerTestCase):
             self.setUp()
             self.history.add_call(2, command, build_list("f2"), stderr=ISOLATION_WARNING)
             self.finish_absence("empty_disk", is_cut_off=True)
+            self.assert_failed_checks(*expected)
+
+    def test_started_device_seeds_without_the_group(self) -> None:
+        for exit_code, expected in ((0, []), (6, ["stale_answers", "unreconciled_answers"])):
+            self.setUp()
+            self.history.add_call(2, "seed f2", exit_code=exit_code)
+            self.finish_absence("kill", is_cut_off=True)
             self.assert_failed_checks(*expected)
 
     def test_doctor_does_not_answer(self) -> None:
