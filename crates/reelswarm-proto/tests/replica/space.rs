@@ -199,3 +199,16 @@ fn rescue_may_use_half_of_the_reserve_and_its_copy_is_not_evicted() {
     }
     assert_eq!(list_presence(&cluster, index, file_ids), [true, true, true, true, true, true, false]);
 }
+
+#[test]
+fn device_with_pins_in_its_reserve_refuses_an_empty_replica() {
+    let mut cluster = Cluster::new("aab", 13);
+    cluster.save_file(1);
+    cluster.stop_node(2);
+    set_capacity(&mut cluster, 1, 1);
+    let file_id = cluster.begin_share(0, 0, 2);
+    cluster.advance_clock(STEP * 10);
+    cluster.send_event(1, build_request(&cluster, file_id, Operation::Store));
+    cluster.advance_clock(STEP * 10);
+    assert_eq!(list_presence(&cluster, 1, [file_id]), [false]);
+}
