@@ -251,7 +251,8 @@ such a device, so ignoring it would fail correct histories. The repair after eac
 
 - **A livelock.** In seed 9 the small storage device used a whole core for 7 minutes, held the replica's lock and reached 15 GB. Its stack was in
   `evaluate_marked_files`, and a profile showed `has_replica_space`, `allocate_copy` and `delete_copy`. By reading, an empty file fits a
-  device whose pins exceed its limit until its copy exists, and then does not. So the request is accepted and refused in turn. This was not reproduced.
+  device whose pins exceed its limit until its copy exists, and then does not. So the request is accepted and refused in turn. `device_with_pins_in_its_reserve_refuses_an_empty_replica`
+  hangs without the fix, which refuses the request at once.
 - **Late evictions.** The earlier runs had none. Since `bcd5870`, a copy is kept for 5 s after its last upload, and the next measurement takes up to 2 s more.
 - **Convergence in 32.7 and 33.2 s.** New digests appeared several times a second. The first followed the removal of both storage devices, and the second the
   admission of their successors, so the writes were probably repairs and moves.
