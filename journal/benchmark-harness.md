@@ -41,5 +41,5 @@ The totals hid a fault. A loop device reads ahead 2,560 KiB, so sequential 256 K
   a site's router covers all its nodes. A sample of 120 nodes took 1.2 ms of CPU.
 - Importers are identified from outside, by the bytes on a node's connections to other sites (`ss`), so the `killed`
   scenario works for any scheduler and for libtorrent.
-- Sources come from `os.urandom`, 270 MB/s per core, and are compared by SHA-256, 850 MB/s per core. Both run in 8 MiB
+- Sources came from `os.urandom`, 270 MB/s per core, now come from OpenSSL, and are compared by SHA-256, 850 MB/s per core. Both run in 8 MiB
   chunks on all cores. BLAKE3 would be faster, but measuring reelswarm would then need more than the standard library.

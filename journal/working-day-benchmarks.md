@@ -24,7 +24,7 @@ The machines are virtual, and their links are tunnels that use their cores, so a
 | Plain TCP in both directions at once, before the set-up | 570 to 990 Mbit/s. A machine that measured 746 then received 994 in the crowd, and one trial scored 0.84 of its "bound". Acknowledgements queue behind data, and the previous trial's deletion still loaded the host |
 | One direction at a time, after the set-up, raised to the best 5 s of the trial (chosen) | The median machine has 975 to 998 Mbit/s in all but one trial. The slowest has 340 to 900 |
 
-I expected calibration to matter. It moves most ratios by less than 0.02.
+I expected calibration to matter. It moves most ratios by less than 0.02, and none by more than 0.1.
 
 ## Causes in 0.1.0
 
@@ -88,3 +88,25 @@ Whole sites and the sharers of other files no longer fall behind. What remains:
 - **`c1ebd08` may be slower than `95821fb`.** Its p50 is 0.01 higher in all three pairs. In between, the allowed queue was shortened to fit
   simulated Ethernet switches. Three trials do not show whether that also causes the stragglers.
 - **The start.** At `ae8222e` the sharer had sent 180 MB after 4 s, which costs 2.6 s or 0.05. That part does not grow with the file.
+
+## Scaled links
+
+One run each with seed 11, on 32 cores. The first two columns share a host whose cores were contended, and the third had another. The runs of one
+column overlapped, and the set-up of `large` had a lower CPU priority.
+
+| Run | 0.1.0 | `07fb847` | `dc48ef4` |
+|---|---|---|---|
+| `large`, p50 / p99 | 1.111 / 1.123 | 1.126 / 1.128 | 1.105 / 1.122 |
+| Admitting its 1,000 nodes | 88 s | 165 s | 122 s |
+| `heterogeneous`, 264 fetchers, p50 / p99 | 1.54 / 1.76 | 1.24 / 1.70 | 1.21 / 1.78 |
+| Its standard nodes, p50 / last | 1.54 / 1.77 | 1.21 / 1.36 | 1.18 / 1.33 |
+| Its laptops | 1.57 / 1.77 | 1.54 / 1.70 | 1.50 / 1.85 |
+| Its `saved` | 1.67 | 1.30 | 1.25 |
+| `peak_hour`: the crowd's p50 / p99 | 2.24 / 3.28 | 1.52 / 1.80 | 1.61 / 1.75 |
+| The median probe | 3.8 s | 3.5 s | 2.7 s |
+
+Laptops no longer slow the others, but have not become faster. Admission did become slower. `07fb847` rebuilt its snapshot of all devices for each
+new one, which would explain that; it was not profiled.
+
+`peak_hour --heterogeneous --scale medium --node-count 300 --size-mb 16 --fetcher-count 1 --share-count 45 --duration-s 100` ran beside the set-up of
+1,000 nodes, on a host that was 93% busy, so it does not count. Its p50 / p95 were 1.8 / 18 for `saved` and 2.0 / 36 for fetches.
