@@ -52,9 +52,11 @@ impl CopyTable {
     pub fn has_replica_space(&self, file_id: FileId, size_bytes: u64) -> bool {
         let is_within = |limit, bytes| self.used_bytes() <= limit || self.count_pinned_bytes() + bytes <= limit;
         match self.get_copy(file_id) {
-            // An empty file always fits, but the arms below would refuse it once it is allocated.
-            None if !is_within(self.ledger.get_admission_limit(), 0) => false,
-            None => self.plan_reservation(file_id, size_bytes, SpacePurpose::Store, Duration::ZERO).is_ok(),
+            // The limit is that of an existing copy, so that allocating the copy cannot reverse the answer.
+            None => {
+                is_within(self.ledger.get_admission_limit(), size_bytes)
+                    && self.plan_reservation(file_id, size_bytes, SpacePurpose::Store, Duration::ZERO).is_ok()
+            }
             Some(copy) if copy.is_pinned() => true,
             Some(copy) if copy.is_requested => is_within(self.ledger.get_copy_limit(), 0),
             Some(copy) => is_within(self.ledger.get_admission_limit(), copy.size_bytes()),
