@@ -197,6 +197,8 @@ fn rescue_may_use_half_of_the_reserve_and_its_copy_is_not_evicted() {
         let result = complete_copy(&mut cluster, index, file_id, SpacePurpose::Rescue);
         assert_eq!(result.is_ok(), file_index < 6, "file_index={file_index}");
     }
+    cluster.run_command(index, Command::CollectGarbage).unwrap();
+    cluster.advance_clock(STEP * 2);
     assert_eq!(list_presence(&cluster, index, file_ids), [true, true, true, true, true, true, false]);
 }
 

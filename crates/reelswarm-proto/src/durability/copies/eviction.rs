@@ -74,9 +74,10 @@ impl CopyTable {
         self.ledger.get_admission_limit().saturating_sub(self.count_pinned_bytes())
     }
 
-    /// Deletes the cached copies that the user did not ask to seed, and returns their total size.
+    /// Deletes the cached copies that are neither kept with `seed` nor rescued, and returns their total size.
     pub fn collect_garbage(&mut self) -> u64 {
-        let copies = self.iter_copies().filter(|(_, copy)| copy.is_evictable() && !copy.record.is_kept);
+        let copies =
+            self.iter_copies().filter(|(_, copy)| copy.is_evictable() && !copy.record.is_kept && !copy.is_rescued);
         let file_ids: Vec<FileId> = copies.map(|(file_id, _)| file_id).collect();
         file_ids.into_iter().map(|file_id| self.delete_copy(file_id)).sum()
     }
