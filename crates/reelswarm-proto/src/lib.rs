@@ -7,3 +7,4 @@ pub mod rate_limit;
 pub mod replica;
 pub mod swarm;
 pub mod sync;
+pub mod version;
