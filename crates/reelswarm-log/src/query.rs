@@ -293,7 +293,12 @@ impl Log {
 
     /// Returns the holdings of `device_id` by file ID, omitting files that have no retained entry.
     pub fn list_holdings(&self, device_id: DeviceId) -> Vec<(FileId, Holding)> {
-        let slots = self.holdings.iter_slots(device_id).filter(|_| self.is_current(device_id));
+        if self.is_current(device_id) { self.list_last_holdings(device_id) } else { Vec::new() }
+    }
+
+    /// Also answers for a removed device, until it is finalized.
+    pub fn list_last_holdings(&self, device_id: DeviceId) -> Vec<(FileId, Holding)> {
+        let slots = self.holdings.iter_slots(device_id);
         let mut holdings: BTreeMap<FileId, Holding> = BTreeMap::new();
         for (file_ref, holding) in slots.flat_map(|(_, slot)| decode_slot_files(&slot.entry)) {
             for file_id in self.files.resolve_reference(file_ref) {

@@ -45,6 +45,7 @@ impl Durability {
             quota_bytes: self.settings.quota_bytes,
             used_bytes: self.copies.used_bytes(),
             pinned_bytes: pinned_copies.map(|(_, copy)| copy.size_bytes()).sum(),
+            available_bytes: self.copies.get_available_bytes(),
             pinned_copy_count: pinned_states.clone().filter(|state| !is_withdrawn(state)).count(),
             voided_copy_count: pinned_states.filter(|&state| state == FileState::Voided).count(),
             is_draining: self.is_draining,

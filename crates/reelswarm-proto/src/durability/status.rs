@@ -59,6 +59,8 @@ pub struct StorageStatus {
     pub quota_bytes: Option<u64>,
     pub used_bytes: u64,
     pub pinned_bytes: u64,
+    /// The room for further pins, including what the cache occupies.
+    pub available_bytes: u64,
     /// Pins of files that are not retracted, and copies that are being sealed. A drain is complete when this is 0.
     pub pinned_copy_count: usize,
     /// Those of `pinned_copy_count` whose shares are voided.

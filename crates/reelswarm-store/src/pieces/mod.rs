@@ -189,6 +189,12 @@ impl PieceStore {
         platform::sync_directory(&self.directory)
     }
 
+    /// Creates an unnamed file, because the mode and the mount flags do not show every volume that refuses writes.
+    pub fn check_writable(&self) -> Result<()> {
+        self.check_available()?;
+        tempfile::tempfile_in(&self.directory).map(drop).add_context("write to", &self.directory)
+    }
+
     pub fn get_free_bytes(&self) -> Result<u64> {
         Ok(self.measure_volume()?.free_bytes)
     }
