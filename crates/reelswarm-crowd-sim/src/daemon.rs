@@ -1,5 +1,6 @@
 //! The model of the daemon around one production [`Swarm`]: its jobs, sealing, and piece reads and writes.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,8 +22,8 @@ use crate::to_duration;
 const SIGNATURE_BYTES: usize = 64;
 /// The daemon seals one piece on each core at a time.
 const SEAL_WORKER_COUNT: u32 = 4;
-/// The job queue runs this many fetches at a time. Replica fetches are not jobs.
-const MAX_ACTIVE_JOB_COUNT: usize = 4;
+/// The job queue runs this many fetches at a time, if their holders differ. Replica fetches are not jobs.
+const MAX_ACTIVE_JOB_COUNT: usize = 8;
 /// A probed device that completes the file before the replica pins it after this time.
 const CACHED_COPY_DELAY_S: f64 = 1.0;
 
@@ -184,7 +185,7 @@ impl Daemon {
         let (file, copy) = (&context.group.files[file_index], self.get_copy(file_index));
         (copy.is_open, copy.last_piece_time) = (true, context.now);
         let indexes = Vec::from_iter((0..file.layout.piece_count()).filter(|index| copy.is_stored[*index as usize]));
-        let role = if copy.fetch_class.is_some() { Role::Fetcher } else { Role::Source };
+        let role = copy.fetch_class.map_or(Role::Source, Role::Fetcher);
         self.swarm.add_file(file.file_id, file.layout, &indexes, role, context.now);
     }
 
@@ -195,15 +196,15 @@ impl Daemon {
         }
     }
 
-    /// Starts every replica fetch, and the jobs of the highest priority that the job queue has room for.
+    /// Starts every replica fetch, and the jobs that the job queue has room for.
     fn select_fetches(&mut self, context: &Context<'_>) {
-        let fetches = Vec::from_iter(self.copies.iter().filter_map(|(index, copy)| Some((*index, copy.fetch_class?))));
-        let max_class = fetches.iter().map(|(_, class)| *class).max();
-        self.close_copies(|copy| copy.is_job() && copy.fetch_class < max_class, context);
-        for (file_index, class) in fetches {
-            let active_count = self.copies.values().filter(|copy| copy.is_open && copy.is_job()).count();
+        let mut fetches =
+            Vec::from_iter(self.copies.iter().filter_map(|(index, copy)| Some((*index, copy.fetch_class?))));
+        fetches.sort_by_key(|(_, class)| Reverse(*class));
+        for (rank, &(file_index, class)) in fetches.iter().enumerate() {
             let copy = &self.copies[&file_index];
-            if !copy.is_open && (!copy.is_job() || (Some(class) == max_class && active_count < MAX_ACTIVE_JOB_COUNT)) {
+            let class = if copy.is_job() && class < fetches[0].1 { TrafficClass::Repair } else { class };
+            if !copy.is_open && (!copy.is_job() || rank < MAX_ACTIVE_JOB_COUNT) {
                 self.open_copy(file_index, context);
             }
             self.swarm.set_traffic_class(context.group.files[file_index].swarm_id, class, context.now);

@@ -123,3 +123,13 @@ fn fetchers_export_the_remaining_pieces_of_a_sharer_that_stops_answering() {
     plan.sleeps.push((0, 25.0, plan.timeout_s));
     assert_eq!(list_incomplete_nodes(&simulate_plan(&plan).unwrap()), [0; 0]);
 }
+
+#[test]
+fn file_with_small_pieces_takes_the_link_from_one_with_large_pieces_and_a_lower_priority() {
+    let mut plan = Plan { timeout_s: 40.0, ..create_plan_for([1], 1) };
+    let (start_s, bound_s) = (10.0, 11.2);
+    plan.shares[0] = Share { start_s, replica: Some(1), ..plan.shares[0].clone() };
+    plan.shares.push(Share { size_bytes: 1000 << 20, priority: -5, start_s: 0.0, ..plan.shares[0].clone() });
+    let duration_s = get_completion_s(&simulate_plan(&plan).unwrap(), 1) - start_s;
+    assert!(duration_s < 1.5 * bound_s, "duration_s={duration_s}");
+}

@@ -1,23 +1,22 @@
 //! What a job needs from the rest of the daemon, and one attempt at a job.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use reelswarm_crypto::{Digest, FileId};
+use reelswarm_crypto::{DeviceId, Digest, FileId};
 use reelswarm_store::{Source, compute_media_fingerprint, sync_parent_directory, write_mhl_manifest};
 use tokio_util::sync::CancellationToken;
 
 use super::{Job, JobState, get_output_directory};
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
-use crate::control::{Control, FileLookup, Freshness};
+use crate::control::{Control, FileAvailability, FileLookup, Freshness};
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
-use crate::transfer::{FetchOutcome, PreparedOutput, Transfers};
+use crate::transfer::{FetchOutcome, JobClasses, PreparedOutput, Transfers};
 use crate::volume::{VOLUME_POLL_INTERVAL, check_volume};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
@@ -52,8 +51,10 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
 
     fn is_retracted(&self, file_id: FileId) -> bool;
 
-    /// Sets the highest priority of the running jobs of each file, by which other devices share their uplinks.
-    fn set_priorities(&self, priorities: BTreeMap<FileId, i32>);
+    fn list_holders(&self, file_id: FileId) -> Vec<DeviceId>;
+
+    /// Sets the classes of the running jobs, by which this device and its peers share their links.
+    fn set_classes(&self, classes: JobClasses);
 }
 
 pub(super) type FetchResult = Result<FetchOutcome, NodeError>;
@@ -104,8 +105,13 @@ impl Fetcher for SwarmFetcher {
         (!is_downloaded).then_some(progress.completed_bytes)
     }
 
-    fn set_priorities(&self, priorities: BTreeMap<FileId, i32>) {
-        self.transfers.set_job_priorities(priorities);
+    fn list_holders(&self, file_id: FileId) -> Vec<DeviceId> {
+        let holders = FileAvailability::new(&self.control.lock_replica(), file_id).holders;
+        holders.into_iter().map(|(device_id, _)| device_id).collect()
+    }
+
+    fn set_classes(&self, classes: JobClasses) {
+        self.transfers.set_job_classes(classes);
     }
 
     fn is_retracted(&self, file_id: FileId) -> bool {

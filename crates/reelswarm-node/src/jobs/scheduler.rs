@@ -13,11 +13,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::fetcher::{AttemptResult, CompletedStep, Fetcher, run_attempt, set_output_time};
-use super::selection::{Activity, Candidate, select_jobs};
+use super::selection::{Activity, Candidate, JobSelector};
 use super::storage::JobStorage;
 use super::{Job, JobAction, JobId, JobRequest, JobState};
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
+use crate::transfer::JobClasses;
 
 /// Creating a job beyond this count is an error.
 const MAX_JOBS: usize = 10_000;
@@ -45,6 +46,7 @@ pub(crate) struct Scheduler<F> {
     jobs: BTreeMap<JobId, Job>,
     attempts: BTreeMap<JobId, Attempt>,
     activities: BTreeMap<JobId, Activity>,
+    selector: JobSelector,
     /// Jobs that this process created and has never started, so they cannot have published an output.
     unattempted_jobs: BTreeSet<JobId>,
     /// Jobs whose result is not on disk yet, so that a restart would attempt them again.
@@ -64,6 +66,7 @@ impl<F: Fetcher> Scheduler<F> {
             jobs,
             attempts: BTreeMap::new(),
             activities: BTreeMap::new(),
+            selector: JobSelector::default(),
             unattempted_jobs: BTreeSet::new(),
             unrecorded_jobs: BTreeSet::new(),
             change_times: BTreeMap::new(),
@@ -74,7 +77,7 @@ impl<F: Fetcher> Scheduler<F> {
     pub(crate) async fn run(mut self) {
         loop {
             self.schedule_jobs().await;
-            let has_waiting_jobs = self.list_runnable_jobs().count() > self.attempts.len();
+            let has_waiting_jobs = list_runnable_jobs(&self.jobs).count() > self.attempts.len();
             tokio::select! {
                 command = self.commands.recv() => match command {
                     Some(command) => self.handle_command(command).await,
@@ -251,10 +254,6 @@ impl<F: Fetcher> Scheduler<F> {
         }
     }
 
-    fn list_runnable_jobs(&self) -> impl Iterator<Item = &Job> {
-        self.jobs.values().filter(|job| job.state == JobState::Queued)
-    }
-
     async fn schedule_jobs(&mut self) {
         let now = Instant::now();
         for job in self.attempts.keys().map(|job_id| &self.jobs[job_id]) {
@@ -262,17 +261,21 @@ impl<F: Fetcher> Scheduler<F> {
             self.activities.entry(job.job_id).and_modify(|activity| activity.record_progress(completed_bytes, now));
         }
         let (manifest_jobs, fetching_jobs): (Vec<_>, Vec<_>) =
-            self.list_runnable_jobs().partition(|job| job.is_manifest_pending());
+            list_runnable_jobs(&self.jobs).partition(|job| job.is_manifest_pending());
         let candidates = fetching_jobs.into_iter().map(|&Job { job_id, priority, .. }| Candidate {
             job_id,
             priority,
             is_running: self.attempts.contains_key(&job_id),
             activity: self.activities.get(&job_id),
         });
-        let mut selected_ids = select_jobs(candidates.collect(), now);
-        let mut selected_jobs = Vec::from_iter(selected_ids.iter().map(|job_id| &self.jobs[job_id]));
-        selected_jobs.sort_by_key(|job| job.priority);
-        self.fetcher.set_priorities(selected_jobs.iter().map(|job| (job.file_id, job.priority)).collect());
+        let list_holders = |job_id| self.fetcher.list_holders(self.jobs[&job_id].file_id);
+        let selected_jobs = self.selector.select_jobs(candidates.collect(), list_holders, now);
+        let mut classes = JobClasses::new();
+        selected_jobs
+            .iter()
+            .for_each(|(job_id, class)| classes.entry(self.jobs[job_id].file_id).or_default().push(*class));
+        self.fetcher.set_classes(classes);
+        let mut selected_ids = BTreeSet::from_iter(selected_jobs.into_keys());
         // A manifest needs no bandwidth, so one at a time is written beside the fetches.
         let manifest_ids = manifest_jobs.into_iter().map(|job| job.job_id);
         selected_ids.extend(manifest_ids.min_by_key(|job_id| !self.attempts.contains_key(job_id)));
@@ -303,6 +306,10 @@ impl<F: Fetcher> Scheduler<F> {
             self.record_result(job_id, result).await;
         }
     }
+}
+
+fn list_runnable_jobs(jobs: &BTreeMap<JobId, Job>) -> impl Iterator<Item = &Job> {
+    jobs.values().filter(|job| job.state == JobState::Queued)
 }
 
 async fn wait_for_attempt(attempts: &mut BTreeMap<JobId, Attempt>) -> (JobId, AttemptResult) {

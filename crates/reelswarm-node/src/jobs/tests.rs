@@ -65,7 +65,11 @@ impl Fetcher for MockFetcher {
         true
     }
 
-    fn set_priorities(&self, _: std::collections::BTreeMap<FileId, i32>) {}
+    fn list_holders(&self, _: FileId) -> Vec<reelswarm_crypto::DeviceId> {
+        Vec::new()
+    }
+
+    fn set_classes(&self, _: crate::transfer::JobClasses) {}
 
     fn is_retracted(&self, _: FileId) -> bool {
         false

@@ -1,6 +1,6 @@
 //! The task that drives the swarm state machine. It never blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -17,17 +17,14 @@ use super::directory::LogDirectory;
 use super::open_file::OpenFile;
 use super::piece_cache::compute_cache_capacity;
 use super::piece_io::{ClaimedPiece, ReceivedPiece, queue_piece};
+use super::serving_slots::{ServedFile, ServingSlots};
 use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard, SessionUse};
 use super::stall_monitor::StallMonitor;
-use super::{Phase, Transfers};
+use super::{JobClasses, Phase, Transfers};
 use crate::control::FileAvailability;
 use crate::error::NodeError;
 use crate::transport::{SwarmEvent, TransportStatistics};
 
-/// Copies that are open only for serving. Each takes descriptors. Further requests are closed and retried.
-const MAX_SERVED_FILE_COUNT: usize = 48;
-/// A served copy that is idle for this long may be closed to make room for another.
-const MIN_IDLE_TIME: Duration = Duration::from_millis(200);
 /// Above this many events in a tick, which is about 2 Gbit/s, events are handled in batches with `BATCH_DELAY` between
 /// them. One wakeup and one packet of messages then serve many pieces. A window holds far more than that delay.
 const BATCHING_EVENT_COUNT: usize = 300;
@@ -48,7 +45,7 @@ pub enum EngineEvent {
         reply: oneshot::Sender<SessionGuard>,
     },
     Availability(Vec<(FileAvailability, Phase)>),
-    SetJobPriorities(BTreeMap<FileId, i32>),
+    SetJobClasses(JobClasses),
     Loaded(FileAvailability, Option<Arc<StoredCopy>>),
     CountFetchers(SwarmId, oneshot::Sender<FetcherCounts>),
     Session(Arc<Session>, SessionEvent),
@@ -69,7 +66,9 @@ pub struct Engine {
     /// The control plane's changes since the last query of availability.
     changes: watch::Receiver<u64>,
     is_query_running: bool,
-    job_priorities: BTreeMap<FileId, i32>,
+    job_classes: JobClasses,
+    /// Requested files whose copies are being opened.
+    loading_ids: BTreeSet<FileId>,
 }
 
 impl Engine {
@@ -89,7 +88,8 @@ impl Engine {
             directory,
             changes: control.subscribe_changes(),
             is_query_running: false,
-            job_priorities: BTreeMap::new(),
+            job_classes: JobClasses::new(),
+            loading_ids: BTreeSet::new(),
         }
     }
 
@@ -121,6 +121,9 @@ impl Engine {
             }
             for event in (0..network.len()).map_while(|_| network.try_recv().ok()) {
                 self.handle_network_event(event);
+            }
+            if self.swarm.iterate_requested_files().next().is_some() {
+                self.load_requested_files();
             }
             while let Some(action) = self.swarm.poll_action() {
                 self.execute_action(action);
@@ -181,7 +184,7 @@ impl Engine {
         match event {
             EngineEvent::Acquire { availability, copy, session_use, reply } => {
                 // Each finished command leaves its copy open for serving, so a burst of them would use up the descriptors.
-                self.make_room_to_serve(Duration::ZERO);
+                self.close_excess_files();
                 let session = self.open_file(&availability, copy, Some(session_use));
                 // If the command was cancelled, the guard is dropped here and releases the session.
                 let _ = reply.send(SessionGuard { session, session_use });
@@ -190,15 +193,21 @@ impl Engine {
                 self.is_query_running = false;
                 files.iter().for_each(|(availability, phase)| self.handle_availability(availability, *phase));
             }
-            EngineEvent::SetJobPriorities(priorities) => {
-                self.job_priorities = priorities;
-                self.update_traffic_classes();
+            EngineEvent::SetJobClasses(classes) => {
+                let previous_classes = std::mem::replace(&mut self.job_classes, classes);
+                for file_id in Vec::from_iter(self.job_classes.keys().copied().chain(previous_classes.into_keys())) {
+                    self.update_traffic_class(file_id.into());
+                }
             }
-            EngineEvent::Loaded(availability, _) if self.files.contains_key(&availability.file_id.into()) => {}
-            EngineEvent::Loaded(availability, copy) => match copy.filter(|_| self.make_room_to_serve(MIN_IDLE_TIME)) {
-                Some(copy) => drop(self.open_file(&availability, copy, None)),
-                None => self.swarm.remove_file(availability.file_id, self.now),
-            },
+            EngineEvent::Loaded(availability, copy) => {
+                self.loading_ids.remove(&availability.file_id);
+                match copy {
+                    _ if self.files.contains_key(&availability.file_id.into()) => {}
+                    Some(copy) => drop(self.open_file(&availability, copy, None)),
+                    None => self.swarm.remove_file(availability.file_id, self.now),
+                }
+                self.close_excess_files();
+            }
             EngineEvent::Session(session, event) => self.handle_session_event(&session, event),
             EngineEvent::CountFetchers(swarm_id, reply) => {
                 self.count_requests.retain(|(.., reply)| !reply.is_closed());
@@ -273,7 +282,7 @@ impl Engine {
                 if file.get_phase() == Phase::Serving && session.result.borrow().is_none() {
                     self.close_file(swarm_id, NodeError::other("the fetch was cancelled").into_transient());
                 }
-                self.update_traffic_classes();
+                self.update_traffic_class(swarm_id);
             }
         }
     }
@@ -308,7 +317,7 @@ impl Engine {
         if needs_restart {
             self.restart_exchange(swarm_id);
         }
-        self.update_traffic_classes();
+        self.update_traffic_class(swarm_id);
         session
     }
 
@@ -316,13 +325,13 @@ impl Engine {
     fn restart_exchange(&mut self, swarm_id: SwarmId) {
         let file = &self.files[&swarm_id];
         let Session { file_id, ref copy, .. } = *file.session;
-        let role = if file.get_phase() == Phase::Fetching { Role::Fetcher } else { Role::Source };
+        let class = file.get_traffic_class(&self.job_classes).filter(|_| !file.is_sealing);
+        let role = class.map_or(Role::Source, Role::Fetcher);
         self.swarm.add_file(file_id, copy.layout(), &copy.list_present_pieces(), role, self.now);
         self.update_result(&file.session);
         // The copy may have discarded pieces that are still cached.
         file.session.cache.lock().set_capacity(0);
         self.resize_caches();
-        self.update_traffic_classes();
     }
 
     /// Divides the cache memory among the files whose new pieces may be uploaded.
@@ -367,17 +376,38 @@ impl Engine {
         );
     }
 
-    fn make_room_to_serve(&mut self, min_idle_time: Duration) -> bool {
-        let count_served_files =
-            |engine: &Self| engine.files.values().filter(|file| file.get_phase() == Phase::Serving).count();
-        if count_served_files(self) >= MAX_SERVED_FILE_COUNT {
-            let served_files = self.files.values().filter(|file| file.get_phase() == Phase::Serving);
-            let oldest_file = served_files.map(|file| (file.get_idle_time(self.now), file.session.swarm_id)).max();
-            if let Some((_, swarm_id)) = oldest_file.filter(|(idle_time, _)| *idle_time >= min_idle_time) {
-                self.close_served_file(swarm_id);
-            }
+    fn rank_served_files(&self) -> ServingSlots {
+        let files = self.files.iter().filter(|(_, file)| file.get_phase() == Phase::Serving);
+        let describe_file = |(&swarm_id, file): (_, &OpenFile)| ServedFile {
+            file_id: file.session.file_id,
+            demand: self.swarm.get_upload_demand(swarm_id),
+            open_time: file.open_time,
+        };
+        ServingSlots::new(files.map(describe_file).collect())
+    }
+
+    fn close_excess_files(&mut self) {
+        self.rank_served_files().iterate_excess_files().for_each(|file_id| self.close_served_file(file_id.into()));
+    }
+
+    fn load_requested_files(&mut self) {
+        let slots = self.rank_served_files();
+        while let Some(file_id) = slots.select_request(
+            self.swarm.iterate_requested_files().filter(|request| !self.loading_ids.contains(&request.file_id)),
+            self.loading_ids.len(),
+            self.now,
+        ) {
+            self.loading_ids.insert(file_id);
+            let Transfers { context, engine, .. } = self.transfers.clone();
+            spawn_blocking(move || {
+                let availability = FileAvailability::new(&context.control.lock_replica(), file_id);
+                let copy = availability.may_serve.then(|| context.store.open_copy(file_id));
+                if let Some(Err(error)) = &copy {
+                    tracing::warn!(%file_id, %error, "cannot open a stored copy");
+                }
+                let _ = engine.send(EngineEvent::Loaded(availability, copy.and_then(Result::ok).flatten()));
+            });
         }
-        count_served_files(self) < MAX_SERVED_FILE_COUNT
     }
 
     fn report_served_copies(&self) {
@@ -421,11 +451,9 @@ impl Engine {
         }
     }
 
-    fn update_traffic_classes(&mut self) {
-        for (&swarm_id, file) in &self.files {
-            if let Some(class) = file.get_traffic_class(self.job_priorities.get(&file.session.file_id).copied()) {
-                self.swarm.set_traffic_class(swarm_id, class, self.now);
-            }
+    fn update_traffic_class(&mut self, swarm_id: SwarmId) {
+        if let Some(class) = self.files.get(&swarm_id).and_then(|file| file.get_traffic_class(&self.job_classes)) {
+            self.swarm.set_traffic_class(swarm_id, class, self.now);
         }
     }
 
@@ -458,17 +486,8 @@ impl Engine {
                 let piece_bytes = session.copy.layout().piece_bytes();
                 context.transport.send_piece(peer, piece_bytes, Arc::new(ClaimedPiece { session, peer, header }));
             }
-            SwarmAction::LoadFile(file_id) => {
-                let Transfers { context, engine, .. } = self.transfers.clone();
-                spawn_blocking(move || {
-                    let availability = FileAvailability::new(&context.control.lock_replica(), file_id);
-                    let copy = availability.may_serve.then(|| context.store.open_copy(file_id));
-                    if let Some(Err(error)) = &copy {
-                        tracing::warn!(%file_id, %error, "cannot open a stored copy");
-                    }
-                    let _ = engine.send(EngineEvent::Loaded(availability, copy.and_then(Result::ok).flatten()));
-                });
-            }
+            // `load_requested_files` opens it when it has a slot.
+            SwarmAction::LoadFile(_) => {}
         }
     }
 }

@@ -16,6 +16,7 @@ mod plaintext;
 mod publication;
 mod seal;
 mod seal_pacer;
+mod serving_slots;
 mod session;
 mod stall_monitor;
 
@@ -25,6 +26,7 @@ use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{Digest, FileId, SigningKey};
+use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_store::PieceStore;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -40,6 +42,8 @@ use crate::transport::{SwarmEvent, Transport, spawn_on_event_loop};
 /// Threads that seal or store the pieces of one file. Eight exceed 25 Gbit/s, also for a directory of small files.
 static WORKER_COUNT: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8));
+
+pub type JobClasses = BTreeMap<FileId, Vec<TrafficClass>>;
 
 pub struct TransferContext {
     pub signing_key: Arc<SigningKey>,
@@ -103,9 +107,9 @@ impl Transfers {
         self.progress.lock().get(&file_id).cloned()
     }
 
-    /// Sets the highest priority of the running jobs of each file.
-    pub fn set_job_priorities(&self, priorities: BTreeMap<FileId, i32>) {
-        let _ = self.engine.send(EngineEvent::SetJobPriorities(priorities));
+    /// Sets the class of each running job, by file.
+    pub fn set_job_classes(&self, classes: JobClasses) {
+        let _ = self.engine.send(EngineEvent::SetJobClasses(classes));
     }
 
     pub fn list_progress(&self) -> Vec<TransferProgress> {

@@ -8,7 +8,7 @@ use tokio::task::spawn_blocking;
 
 use super::directory::LogDirectory;
 use super::session::{Session, SessionEvent};
-use super::{Phase, TransferProgress};
+use super::{JobClasses, Phase, TransferProgress};
 use crate::error::NodeError;
 
 /// A crash loses at most about this much of a download, and the final sync has about this much to write.
@@ -20,6 +20,7 @@ const RECENT_UPLOAD_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct OpenFile {
     pub session: Arc<Session>,
+    pub open_time: Duration,
     pub is_sealing: bool,
     /// The class of each running fetch.
     pub fetch_classes: Vec<TrafficClass>,
@@ -36,6 +37,7 @@ impl OpenFile {
     pub fn new(session: Arc<Session>, now: Duration) -> Self {
         Self {
             session,
+            open_time: now,
             is_sealing: false,
             fetch_classes: Vec::new(),
             downloaded_bytes: 0,
@@ -55,12 +57,13 @@ impl OpenFile {
         }
     }
 
-    /// Returns `None` without a fetch. `job_priority` replaces the default priority of a user's fetch.
-    pub fn get_traffic_class(&self, job_priority: Option<i32>) -> Option<TrafficClass> {
-        match (self.fetch_classes.iter().max()?, job_priority) {
-            (TrafficClass::Fetch { .. }, Some(priority)) => Some(TrafficClass::Fetch { priority }),
-            (&class, _) => Some(class),
-        }
+    /// Returns `None` without a fetch. A job's fetch starts in the default class, which one of `job_classes` replaces.
+    pub fn get_traffic_class(&self, job_classes: &JobClasses) -> Option<TrafficClass> {
+        let mut job_classes = job_classes.get(&self.session.file_id).cloned().unwrap_or_default();
+        job_classes.sort_unstable();
+        let replace_class =
+            |&class| if class == TrafficClass::default() { job_classes.pop().unwrap_or(class) } else { class };
+        self.fetch_classes.iter().map(replace_class).max()
     }
 
     pub fn has_recent_upload(&self, now: Duration) -> bool {

@@ -14,6 +14,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 /// A piece limiter carries over 20 ms of unused budget, so that timer granularity does not lower the rate.
 const BURSTS_PER_SECOND: u64 = 50;
 
+/// A piece takes its budget in slices, so that connections get equal bytes whatever the size of their pieces. On a fast
+/// link, a slice is the budget of a millisecond instead.
+const MIN_SLICE_BYTES: u64 = 17 << 10;
+
 /// In cost units. A transfer at 10 Gbit/s in pieces of 256 KiB costs at most 10,000 a second.
 const MESSAGE_RATE: Rate = Rate { burst_tokens: 100_000, tokens_per_second: 50_000 };
 /// A frame costs one unit, and another for each this many bytes.
@@ -66,16 +70,19 @@ impl RateLimiters {
         let limit = if is_same_site { self.limits.lan_bytes_per_second } else { self.limits.wan_bytes_per_second };
         let Some(tokens_per_second) = limit.map(NonZeroU64::get) else { return };
         let rate = Rate { burst_tokens: tokens_per_second / BURSTS_PER_SECOND, tokens_per_second };
-        let delay = {
-            let bucket = &mut self.piece_buckets.lock()[usize::from(is_same_site)][direction as usize];
-            // A piece can exceed the burst, so it waits only for the pieces before it.
-            let now = self.start_time.elapsed();
-            let delay = bucket.get_delay(rate, now);
-            bucket.charge_tokens(rate, byte_count as u64, now);
-            delay
-        };
-        if !delay.is_zero() {
-            sleep(delay).await;
+        let slice_bytes = MIN_SLICE_BYTES.max(tokens_per_second / 1000);
+        for offset in (0..byte_count as u64).step_by(slice_bytes as usize) {
+            let delay = {
+                let bucket = &mut self.piece_buckets.lock()[usize::from(is_same_site)][direction as usize];
+                // A slice can exceed the burst, so it waits only for the slices before it.
+                let now = self.start_time.elapsed();
+                let delay = bucket.get_delay(rate, now);
+                bucket.charge_tokens(rate, slice_bytes.min(byte_count as u64 - offset), now);
+                delay
+            };
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
         }
     }
 }

@@ -79,7 +79,7 @@ impl Exchange {
                 self.peers[peer_index].pending_update.answers.push(answer);
             }
         }
-        context.downlink.set_load(self.swarm_id, claim_counts);
+        context.downlink.set_load(self.swarm_id, claim_counts, context.now);
     }
 
     /// Returns the peer whose offer is answered next. The first claim from each source is outside the window, so that

@@ -154,7 +154,7 @@ impl Exchange {
         // When both sides open at once, each request serves as the reply to the other.
         let opening_index = self.find_peer(peer_id).filter(|index| !self.peers[*index].is_open);
         if opening_index.is_none() {
-            self.remove_peer(peer_id, context);
+            self.remove_peer(peer_id);
             if is_reply || self.ban_end_times.contains_key(&peer_id) {
                 return context.send(peer_id, SwarmMessage::Close(self.swarm_id));
             }
@@ -259,9 +259,13 @@ impl Exchange {
     }
 
     /// All uploads of a file have its highest demand, since every receiver passes its pieces on to the others.
-    pub fn update_demands(&self, context: &mut Context<'_>) {
+    pub fn get_upload_demand(&self) -> Option<Demand> {
         let receivers = self.peers.iter().filter(|peer| peer.interest.stripes != Stripes::NONE);
-        context.uplink.set_demand(self.swarm_id, receivers.map(|peer| peer.interest.demand).max().unwrap_or_default());
+        receivers.map(|peer| peer.interest.demand).max()
+    }
+
+    pub fn update_demands(&self, context: &mut Context<'_>) {
+        context.uplink.set_demand(self.swarm_id, self.get_upload_demand().unwrap_or_default());
         context.downlink.set_demand(self.swarm_id, self.demand);
     }
 
@@ -332,14 +336,13 @@ impl Exchange {
 
     pub fn close_peer(&mut self, peer_id: DeviceId, context: &mut Context<'_>) {
         // A peer that never answered is not told, since that would dial it again.
-        if self.remove_peer(peer_id, context).is_some_and(|peer| peer.is_open) {
+        if self.remove_peer(peer_id).is_some_and(|peer| peer.is_open) {
             context.send(peer_id, SwarmMessage::Close(self.swarm_id));
         }
     }
 
-    pub fn remove_peer(&mut self, peer_id: DeviceId, context: &mut Context<'_>) -> Option<Peer> {
+    pub fn remove_peer(&mut self, peer_id: DeviceId) -> Option<Peer> {
         let peer = self.peers.swap_remove(self.find_peer(peer_id)?);
-        context.links.get_link(peer_id).return_credit(peer.count_upload_slots() as f64 * peer.piece_bytes);
         peer.sent_offers.iter().for_each(|offer| self.router.restore_suggestion(offer.suggested_index, &peer.pieces));
         peer.claims.iter().for_each(|claim| self.release_claim(claim.index));
         Some(peer)

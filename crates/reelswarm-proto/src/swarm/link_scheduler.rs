@@ -1,11 +1,10 @@
 //! Shares the device's uplink, or its downlink, among files.
 //!
-//! Files divide each [`Window`] by weight. That alone is too coarse, since one piece in flight can take a tenth of a
+//! Files divide the bytes of each [`Window`] by weight. That alone is too coarse, since one piece in flight can take a tenth of a
 //! link. So a file that is above its weighted rate also pauses while it shares a long queue with a heavier file.
 //! Without such a queue nothing pauses, so capacity that the heavier file cannot use is not wasted.
 
-use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reelswarm_crypto::PieceLayout;
@@ -15,12 +14,19 @@ use super::meter::{MovingAverage, RateMeter};
 use super::traffic_class::{Demand, TrafficClass};
 use super::window::{Route, Window};
 
-/// A file has at least this many times the weight of one in a lower class.
+/// A file has at least this many times the weight of all files of a lower class together.
 const CLASS_WEIGHT_RATIO: f64 = 8.0;
-/// No file has more than this many times the weight of another, so none starves.
+/// No file has more than this many times the weight of a class or of a file in its own, so none starves.
 const MAX_WEIGHT_RATIO: f64 = 64.0;
 /// A fetch or a first replica is small beside a file of this many times its size.
 const SMALL_FILE_RATIO: u64 = 16;
+/// The weight of larger first replicas beside any fetch, on the uplink and on the downlink. Other devices make up for
+/// the uploads of a crowd's member, but not for its downloads.
+const REPLICA_WEIGHTS: [f64; 2] = [0.25, 0.125];
+/// A first replica that the link carries in this time counts as small beside any file.
+const SHORT_REPLICA_SECONDS: f64 = 10.0;
+/// A file counts toward the size of its class for this long after it had a piece in flight, which outlasts a pause.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(8);
 /// A queue is long when it holds this part of a file's minimum window.
 const CONGESTED_FRACTION: f64 = 0.1;
 /// A longer queue in one direction delays the acknowledgements of the other until its TCP windows run out.
@@ -36,12 +42,21 @@ const SITE_DELAY_FRACTION: f64 = 0.3;
 const SATURATED_QUEUE_PIECES: f64 = 0.7;
 const MAX_JITTER_SECONDS: f64 = 0.008;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Up,
+    Down,
+}
+
 /// The traffic of one file.
 struct Flow {
     demand: Demand,
     layout: PieceLayout,
     /// The bytes in flight, by route.
     loads: [f64; 2],
+    activity_end_time: Duration,
+    /// The number of active files in its class at the last tick, and at least 1.
+    class_size: f64,
     rate: RateMeter,
     delay: MovingAverage,
 }
@@ -50,32 +65,16 @@ impl Flow {
     fn piece_bytes(&self) -> f64 {
         self.layout.piece_bytes() as f64
     }
-
-    /// Returns the weight of this flow over that of `other`.
-    fn compute_weight_ratio(&self, other: &Self) -> f64 {
-        if self.layout.size_bytes() > other.layout.size_bytes() {
-            return other.compute_weight_ratio(self).recip();
-        }
-        let crowd_ratio = 2f64.powi(i32::from(self.demand.crowd_exponent) - i32::from(other.demand.crowd_exponent));
-        let is_small = self.layout.size_bytes() * SMALL_FILE_RATIO < other.layout.size_bytes()
-            && self.demand.class != TrafficClass::Repair
-            && other.demand.class != TrafficClass::Playback;
-        let ratio = match (self.demand.class.cmp(&other.demand.class), is_small) {
-            (Ordering::Less, true) => 1.0,
-            (Ordering::Less, false) => crowd_ratio.min(1.0) / CLASS_WEIGHT_RATIO,
-            (Ordering::Equal, false) => crowd_ratio,
-            // The large file loses the same number of bytes, however quickly the small one takes them.
-            (Ordering::Equal, true) | (Ordering::Greater, _) => crowd_ratio.max(1.0) * CLASS_WEIGHT_RATIO,
-        };
-        ratio.clamp(MAX_WEIGHT_RATIO.recip(), MAX_WEIGHT_RATIO)
-    }
 }
 
 /// Methods that take a `swarm_id` panic unless [`Self::add_file`] has added it.
 pub struct LinkScheduler {
+    direction: Direction,
     /// By route.
     windows: [Window; 2],
     flows: BTreeMap<SwarmId, Flow>,
+    /// The flows with bytes in flight. Thousands of others may wait for a peer, and no event visits those.
+    loaded_ids: BTreeSet<SwarmId>,
     /// The queueing delay that the messages of all peers share, which is that of this device's link.
     queue_delay: MovingAverage,
     peak_delay_seconds: f64,
@@ -86,8 +85,10 @@ pub struct LinkScheduler {
 }
 
 impl LinkScheduler {
-    pub fn new() -> Self {
+    pub fn new(direction: Direction) -> Self {
         Self {
+            direction,
+            loaded_ids: BTreeSet::new(),
             windows: [Route::Import, Route::Mesh].map(Window::new),
             flows: BTreeMap::new(),
             queue_delay: MovingAverage::default(),
@@ -99,19 +100,27 @@ impl LinkScheduler {
     }
 
     pub fn add_file(&mut self, swarm_id: SwarmId, layout: PieceLayout) {
-        let (demand, loads, rate, delay) = Default::default();
-        self.flows.insert(swarm_id, Flow { demand, layout, loads, rate, delay });
+        let (demand, loads, activity_end_time, rate, delay) = Default::default();
+        self.flows.insert(swarm_id, Flow { demand, layout, loads, activity_end_time, class_size: 1.0, rate, delay });
     }
 
     pub fn remove_file(&mut self, swarm_id: SwarmId) {
         self.flows.remove(&swarm_id);
+        self.loaded_ids.remove(&swarm_id);
         if self.flows.is_empty() {
-            *self = Self::new();
+            *self = Self::new(self.direction);
         }
     }
 
     /// `is_duplex` is whether pieces flow in both directions. If so, the queue of this one is kept short.
-    pub fn handle_tick(&mut self, is_duplex: bool) {
+    pub fn handle_tick(&mut self, is_duplex: bool, now: Duration) {
+        let mut class_sizes = BTreeMap::<TrafficClass, f64>::new();
+        for flow in self.flows.values().filter(|flow| now < flow.activity_end_time) {
+            *class_sizes.entry(flow.demand.class).or_default() += 1.0;
+        }
+        for flow in self.flows.values_mut() {
+            flow.class_size = class_sizes.get(&flow.demand.class).copied().unwrap_or(1.0);
+        }
         self.is_duplex = is_duplex;
         self.peak_delay_seconds = (PEAK_DELAY_DECAY * self.peak_delay_seconds).max(self.queue_delay.value());
     }
@@ -121,9 +130,15 @@ impl LinkScheduler {
     }
 
     /// `piece_counts` has the pieces in flight by route.
-    pub fn set_load(&mut self, swarm_id: SwarmId, piece_counts: [usize; 2]) {
+    pub fn set_load(&mut self, swarm_id: SwarmId, piece_counts: [usize; 2], now: Duration) {
         let flow = self.get_flow(swarm_id);
         flow.loads = piece_counts.map(|count| count as f64 * flow.piece_bytes());
+        if piece_counts == [0; 2] {
+            self.loaded_ids.remove(&swarm_id);
+        } else {
+            flow.activity_end_time = now + ACTIVITY_TIMEOUT;
+            self.loaded_ids.insert(swarm_id);
+        }
     }
 
     pub fn get_window(&self, route: Route) -> &Window {
@@ -201,15 +216,17 @@ impl LinkScheduler {
     /// Returns how many pieces the file may have in flight: its share by weight, or whatever the other files leave.
     pub fn compute_window_size(&self, swarm_id: SwarmId, route: Route, now: Duration) -> usize {
         let flow = &self.flows[&swarm_id];
-        let max_delay_seconds = self.compute_max_delay_seconds(flow.piece_bytes(), now);
+        let others = || self.iterate_other_loaded_flows(swarm_id).filter(|other| other.loads[route as usize] > 0.0);
+        // All files divide the same number of bytes, or the one with the largest pieces would fill the queue.
+        let piece_bytes = others().map(Flow::piece_bytes).fold(flow.piece_bytes(), f64::max);
+        let max_delay_seconds = self.compute_max_delay_seconds(piece_bytes, now);
         let headrooms = [self.queue_delay.value(), self.peak_delay_seconds]
             .map(|delay_seconds| if self.is_duplex { (1.0 - delay_seconds / max_delay_seconds).max(0.0) } else { 1.0 });
-        let window_bytes = self.get_window(route).compute_size_bytes(flow.piece_bytes(), headrooms, now);
+        let window_bytes = self.get_window(route).compute_size_bytes(piece_bytes, headrooms, now);
         let (mut free_bytes, mut total_weight) = (window_bytes, 1.0);
-        for (_, other) in self.flows.iter().filter(|(id, other)| **id != swarm_id && other.loads[route as usize] > 0.0)
-        {
+        for other in others() {
             free_bytes -= other.loads[route as usize];
-            total_weight += other.compute_weight_ratio(flow);
+            total_weight += self.compute_weight_ratio(other, flow, now);
         }
         ((free_bytes.max(window_bytes / total_weight) / flow.piece_bytes()) as usize).max(1)
     }
@@ -217,9 +234,9 @@ impl LinkScheduler {
     /// Returns whether the file has to pause because it delays heavier files.
     pub fn is_paused(&self, swarm_id: SwarmId, now: Duration) -> bool {
         let flow = &self.flows[&swarm_id];
-        self.flows.values().any(|other| {
-            let weight_ratio = flow.compute_weight_ratio(other);
-            weight_ratio < 1.0 && other.loads != [0.0; 2] && {
+        self.iterate_other_loaded_flows(swarm_id).any(|other| {
+            let weight_ratio = self.compute_weight_ratio(flow, other, now);
+            weight_ratio < 1.0 && {
                 let other_rate = other.rate.get_rate(now);
                 let [import_bytes, mesh_bytes] =
                     self.windows.each_ref().map(|window| window.compute_min_bytes(other.piece_bytes(), now));
@@ -228,6 +245,42 @@ impl LinkScheduler {
                     && other_rate * flow.delay.value().min(other.delay.value()) > CONGESTED_FRACTION * window_bytes
             }
         })
+    }
+
+    /// Returns the weight of `flow` over that of `other`.
+    fn compute_weight_ratio(&self, flow: &Flow, other: &Flow, now: Duration) -> f64 {
+        let (size_bytes, other_bytes) = (flow.layout.size_bytes(), other.layout.size_bytes());
+        if (flow.demand.class, size_bytes) > (other.demand.class, other_bytes) {
+            return self.compute_weight_ratio(other, flow, now).recip();
+        }
+        let crowd_ratio = 2f64.powi(i32::from(flow.demand.crowd_exponent) - i32::from(other.demand.crowd_exponent));
+        let is_small = size_bytes * SMALL_FILE_RATIO < other_bytes;
+        let clamp_ratio = |ratio: f64| ratio.clamp(MAX_WEIGHT_RATIO.recip(), MAX_WEIGHT_RATIO);
+        let lower_ratio = clamp_ratio(crowd_ratio.min(1.0) / CLASS_WEIGHT_RATIO);
+        let class_ratio = match (flow.demand.class, other.demand.class) {
+            (class, other_class) if class == other_class => {
+                // The large file loses the same number of bytes, however quickly the small one takes them.
+                let is_preferred = is_small && class != TrafficClass::Repair;
+                return clamp_ratio(if is_preferred { crowd_ratio.max(1.0) * CLASS_WEIGHT_RATIO } else { crowd_ratio });
+            }
+            (TrafficClass::Repair, _) | (_, TrafficClass::Playback) => lower_ratio,
+            _ if is_small => 1.0,
+            (TrafficClass::Replica, _)
+                if (size_bytes as f64) < knob(&KNOBS[0], "SHORT", 0.0) * self.rate.get_peak_rate(now) =>
+            {
+                1.0
+            }
+            (TrafficClass::Replica, _) => match self.direction {
+                Direction::Up => knob(&KNOBS[1], "WUP", 0.0).max(lower_ratio),
+                Direction::Down => knob(&KNOBS[2], "WDOWN", 0.0).max(lower_ratio),
+            },
+            _ => lower_ratio,
+        };
+        class_ratio / flow.class_size
+    }
+
+    fn iterate_other_loaded_flows(&self, swarm_id: SwarmId) -> impl Iterator<Item = &Flow> {
+        self.loaded_ids.iter().filter(move |id| **id != swarm_id).map(|id| &self.flows[id])
     }
 
     fn get_flow(&mut self, swarm_id: SwarmId) -> &mut Flow {
@@ -246,14 +299,14 @@ mod tests {
 
     /// Both files have had 240 pieces a second. The cut has priority 10 and 32 fetchers.
     fn create_scheduler(other_class: TrafficClass, other_bytes: u64, delays_seconds: [f64; 2]) -> LinkScheduler {
-        let mut scheduler = LinkScheduler::new();
+        let mut scheduler = LinkScheduler::new(Direction::Down);
         scheduler.add_file(CUT, PieceLayout::new(CUT_BYTES).unwrap());
         scheduler.add_file(OTHER, PieceLayout::new(other_bytes).unwrap());
         scheduler.set_demand(CUT, Demand { class: TrafficClass::Fetch { priority: 10 }, crowd_exponent: 5 });
         scheduler.set_demand(OTHER, Demand { class: other_class, crowd_exponent: 0 });
         for now in (1..=1200).map(|step| NOW * step / 1200) {
             for (swarm_id, delay_seconds) in [CUT, OTHER].into_iter().zip(delays_seconds) {
-                scheduler.set_load(swarm_id, [0, 1000]);
+                scheduler.set_load(swarm_id, [0, 1000], now);
                 scheduler.record_piece(swarm_id, Route::Mesh, now);
                 scheduler.record_piece_delay(swarm_id, delay_seconds);
             }
@@ -295,11 +348,23 @@ mod tests {
     }
 
     #[test]
+    fn files_of_a_lower_class_share_its_weight() {
+        let mut scheduler = create_scheduler(TrafficClass::default(), CUT_BYTES, [0.05; 2]);
+        let expected = scheduler.compute_window_size(CUT, Route::Mesh, NOW);
+        for swarm_id in (2..48).map(|byte| SwarmId([byte; 10])) {
+            scheduler.add_file(swarm_id, PieceLayout::new(CUT_BYTES).unwrap());
+            scheduler.set_load(swarm_id, [0, 1], NOW);
+        }
+        scheduler.handle_tick(false, NOW);
+        assert_eq!(scheduler.compute_window_size(CUT, Route::Mesh, NOW), expected);
+    }
+
+    #[test]
     fn small_fetch_of_lower_priority_gets_half_of_the_window() {
         let sizes = [CUT_BYTES / 30, CUT_BYTES / 2].map(|other_bytes| {
             let mut scheduler = create_scheduler(TrafficClass::default(), other_bytes, [0.05; 2]);
             let shared_size = scheduler.compute_window_size(CUT, Route::Mesh, NOW);
-            scheduler.set_load(OTHER, [0; 2]);
+            scheduler.set_load(OTHER, [0; 2], NOW);
             (shared_size, scheduler.compute_window_size(CUT, Route::Mesh, NOW))
         });
         assert!(sizes[0].0 == sizes[0].1 / 2 && sizes[1].0 + 1 >= sizes[1].1, "sizes={sizes:?}");

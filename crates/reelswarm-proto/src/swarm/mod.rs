@@ -13,6 +13,7 @@ mod exchange;
 mod link_scheduler;
 mod message;
 mod meter;
+mod open_requests;
 mod peer;
 mod peer_link;
 mod piece_picker;
@@ -32,13 +33,15 @@ use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 use self::coordinator::Coordinator;
 use self::discovery::Discovery;
 use self::exchange::Exchange;
-use self::link_scheduler::LinkScheduler;
+use self::link_scheduler::{Direction, LinkScheduler};
 pub use self::message::{Answer, PieceHeader, SwarmId, SwarmMessage, Update};
+pub use self::open_requests::RequestedFile;
+use self::open_requests::{OpenRequest, OpenRequests};
 use self::peer::Peer;
 use self::peer_link::PeerLinks;
 pub use self::piece_picker::PieceRequest;
 use self::rendezvous::Rendezvous;
-pub use self::traffic_class::TrafficClass;
+pub use self::traffic_class::{Demand, TrafficClass};
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The driver closes a served copy after this long without a piece. A later request opens it as a source.
@@ -47,11 +50,7 @@ pub const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
 const MAX_DUPLEX_RATIO: f64 = 30.0;
 /// Far above the files in transit at peak. It bounds the memory that announcements can occupy.
 const MAX_COORDINATED_FILE_COUNT: usize = 1024;
-/// Requests that wait for the driver to open a stored copy. Further ones are closed, and are retried.
-const MAX_PENDING_OPEN_COUNT: usize = 512;
-/// A pending request counts once more for each this many numbers in its list of pieces, which bounds their memory.
-const NUMBERS_PER_PENDING_OPEN: usize = 8192;
-/// One peer may use this part of each of the two limits.
+/// One peer may use this part of each limit on the state that peers create.
 const PEER_SHARE_DIVISOR: usize = 8;
 
 /// What the swarm needs to know from the log.
@@ -76,7 +75,8 @@ pub enum SwarmAction {
         file_id: FileId,
         header: PieceHeader,
     },
-    /// A peer asks for a file. The driver answers with [`Swarm::add_file`] or [`Swarm::remove_file`].
+    /// A peer asks for a file. Until the driver answers with [`Swarm::add_file`] or [`Swarm::remove_file`], the file is
+    /// among [`Swarm::iterate_requested_files`].
     LoadFile(FileId),
 }
 
@@ -84,7 +84,7 @@ pub enum SwarmAction {
 pub enum Role {
     /// Serves what is stored or being sealed, and fetches nothing.
     Source,
-    Fetcher,
+    Fetcher(TrafficClass),
 }
 
 /// The inputs and outputs of one event.
@@ -140,19 +140,11 @@ struct ActiveFile {
     discovery: Option<Discovery>,
 }
 
-struct PendingOpen {
-    file_id: FileId,
-    peer: DeviceId,
-    /// Its part of `MAX_PENDING_OPEN_COUNT`.
-    weight: usize,
-    message: SwarmMessage,
-}
-
 pub struct Swarm<D> {
     environment: Environment<D>,
     files: BTreeMap<SwarmId, ActiveFile>,
     coordinators: BTreeMap<SwarmId, Coordinator>,
-    pending_opens: Vec<PendingOpen>,
+    open_requests: OpenRequests,
 }
 
 impl<D: SwarmDirectory> Swarm<D> {
@@ -164,13 +156,13 @@ impl<D: SwarmDirectory> Swarm<D> {
                 directory,
                 rng,
                 links: PeerLinks::default(),
-                uplink: LinkScheduler::new(),
-                downlink: LinkScheduler::new(),
+                uplink: LinkScheduler::new(Direction::Up),
+                downlink: LinkScheduler::new(Direction::Down),
                 actions: VecDeque::new(),
             },
             files: BTreeMap::new(),
             coordinators: BTreeMap::new(),
-            pending_opens: Vec::new(),
+            open_requests: OpenRequests::default(),
         }
     }
 
@@ -181,6 +173,15 @@ impl<D: SwarmDirectory> Swarm<D> {
     /// Returns how many peers have an open exchange of the file with this device.
     pub fn count_peers(&self, swarm_id: SwarmId) -> usize {
         self.files.get(&swarm_id).map_or(0, |file| file.exchange.peers.iter().filter(|peer| peer.is_open).count())
+    }
+
+    /// Returns the highest demand of the peers that need pieces of the file from this device.
+    pub fn get_upload_demand(&self, swarm_id: SwarmId) -> Option<Demand> {
+        self.files.get(&swarm_id)?.exchange.get_upload_demand()
+    }
+
+    pub fn iterate_requested_files(&self) -> impl Iterator<Item = RequestedFile> + '_ {
+        self.open_requests.iterate_files()
     }
 
     pub fn count_stored_pieces(&self, swarm_id: SwarmId) -> u32 {
@@ -217,21 +218,26 @@ impl<D: SwarmDirectory> Swarm<D> {
 
     /// Starts to serve `stored_pieces`, and as a fetcher to get the others. Replaces any earlier state of the file.
     pub fn add_file(&mut self, file_id: FileId, layout: PieceLayout, stored_pieces: &[u32], role: Role, now: Duration) {
-        let pending_opens: Vec<_> = self.pending_opens.extract_if(.., |open| open.file_id == file_id).collect();
+        let requests = self.open_requests.take_requests(file_id);
         self.remove_file(file_id, now);
         let context = &mut self.environment.create_context(now);
         let mut exchange = Exchange::new(file_id, layout, role == Role::Source, now);
+        if let Role::Fetcher(class) = role {
+            exchange.demand.class = class;
+        }
         context.uplink.add_file(exchange.swarm_id, layout);
         context.downlink.add_file(exchange.swarm_id, layout);
+        exchange.update_demands(context);
         stored_pieces.iter().for_each(|index| exchange.add_stored_piece(*index, now));
         let mut discovery = exchange.is_fetching().then(|| Discovery::new(&exchange, context));
         discovery.iter_mut().for_each(|discovery| discovery.advance(&mut exchange, context));
         self.files.insert(exchange.swarm_id, ActiveFile { exchange, discovery });
-        pending_opens.into_iter().for_each(|open| self.handle_message(open.peer, open.message, now));
+        for OpenRequest { peer, is_source, update } in requests {
+            self.handle_message(peer, SwarmMessage::Open { file_id, is_reply: false, is_source, update }, now);
+        }
     }
 
-    /// Sets the class of this device's download of the file. [`Self::add_file`] resets it to the default.
-    /// An upload has the class that its receiver announces.
+    /// Sets the class of this device's download of the file. An upload has the class that its receiver announces.
     pub fn set_traffic_class(&mut self, swarm_id: SwarmId, class: TrafficClass, now: Duration) {
         self.update_exchange(swarm_id, now, |exchange, context| {
             exchange.demand.class = class;
@@ -259,7 +265,7 @@ impl<D: SwarmDirectory> Swarm<D> {
 
     pub fn remove_file(&mut self, file_id: FileId, now: Duration) {
         let (swarm_id, context) = (file_id.into(), &mut self.environment.create_context(now));
-        for PendingOpen { peer, .. } in self.pending_opens.extract_if(.., |open| open.file_id == file_id) {
+        for OpenRequest { peer, .. } in self.open_requests.take_requests(file_id) {
             context.send(peer, SwarmMessage::Close(swarm_id));
         }
         let Some(ActiveFile { mut exchange, discovery }) = self.files.remove(&swarm_id) else { return };
@@ -276,23 +282,20 @@ impl<D: SwarmDirectory> Swarm<D> {
     pub fn handle_message(&mut self, peer: DeviceId, message: SwarmMessage, now: Duration) {
         let context = &mut self.environment.create_context(now);
         match message {
-            SwarmMessage::Open { file_id, is_reply, ref update, .. } if !self.files.contains_key(&file_id.into()) => {
-                self.pending_opens.retain(|open| (open.file_id, open.peer) != (file_id, peer));
-                let is_request = !is_reply && update.offers.is_empty() && update.answers.is_empty();
-                if !is_request
-                    || !has_room(
-                        self.pending_opens.iter().map(|open| (open.peer, open.weight)),
-                        peer,
-                        MAX_PENDING_OPEN_COUNT,
-                    )
-                {
+            SwarmMessage::Open { file_id, is_reply, is_source, update }
+                if !self.files.contains_key(&file_id.into()) =>
+            {
+                if is_reply || !update.offers.is_empty() || !update.answers.is_empty() {
                     return context.send(peer, SwarmMessage::Close(file_id.into()));
                 }
-                if self.pending_opens.iter().all(|open| open.file_id != file_id) {
+                let (is_new_file, request) =
+                    (!self.open_requests.contains_file(file_id), OpenRequest { peer, is_source, update });
+                if let Some((refused_id, refused_peer)) = self.open_requests.insert_request(file_id, request, now) {
+                    context.send(refused_peer, SwarmMessage::Close(refused_id.into()));
+                }
+                if is_new_file && self.open_requests.contains_file(file_id) {
                     context.actions.push_back(SwarmAction::LoadFile(file_id));
                 }
-                let weight = 1 + update.new_pieces.count_numbers() / NUMBERS_PER_PENDING_OPEN;
-                self.pending_opens.push(PendingOpen { file_id, peer, weight, message });
             }
             SwarmMessage::Open { file_id, is_reply, is_source, update } => {
                 self.update_exchange(file_id.into(), now, |exchange, context| {
@@ -306,7 +309,7 @@ impl<D: SwarmDirectory> Swarm<D> {
                 self.update_exchange(swarm_id, now, |exchange, context| exchange.handle_update(peer, update, context));
             }
             SwarmMessage::Close(swarm_id) => {
-                self.update_exchange(swarm_id, now, |exchange, context| exchange.remove_peer(peer, context));
+                self.update_exchange(swarm_id, now, |exchange, _| exchange.remove_peer(peer));
             }
             SwarmMessage::Assignment(swarm_id, assignment) => match self.files.get_mut(&swarm_id) {
                 Some(ActiveFile { exchange, discovery: Some(discovery) }) if exchange.is_fetching() => {
@@ -355,16 +358,16 @@ impl<D: SwarmDirectory> Swarm<D> {
     }
 
     pub fn handle_piece_sent(&mut self, swarm_id: SwarmId, peer: DeviceId, index: u32, now: Duration) {
-        self.update_exchange(swarm_id, now, |exchange, context| exchange.handle_piece_sent(peer, index, context));
+        self.update_exchange(swarm_id, now, |exchange, _| exchange.handle_piece_sent(peer, index));
     }
 
     pub fn handle_disconnect(&mut self, peer: DeviceId, now: Duration) {
         let context = &mut self.environment.create_context(now);
-        self.pending_opens.retain(|open| open.peer != peer);
+        self.open_requests.remove_peer(peer);
         self.coordinators.values_mut().for_each(|coordinator| coordinator.handle_disconnect(peer, now));
         for ActiveFile { exchange, discovery } in self.files.values_mut() {
             discovery.iter_mut().for_each(|discovery| discovery.rendezvous.handle_disconnect(peer, now));
-            if exchange.remove_peer(peer, context).is_some() {
+            if exchange.remove_peer(peer).is_some() {
                 exchange.advance(context);
             }
         }
@@ -379,8 +382,8 @@ impl<D: SwarmDirectory> Swarm<D> {
         });
         let (upload_rate, download_rate) = (context.uplink.rate().get_rate(now), context.downlink.rate().get_rate(now));
         let is_duplex = upload_rate.min(download_rate) > upload_rate.max(download_rate) / MAX_DUPLEX_RATIO;
-        context.uplink.handle_tick(is_duplex);
-        context.downlink.handle_tick(is_duplex);
+        context.uplink.handle_tick(is_duplex, now);
+        context.downlink.handle_tick(is_duplex, now);
         let download_count = self.files.values().filter(|file| file.exchange.is_fetching()).count();
         for ActiveFile { exchange, discovery } in self.files.values_mut() {
             exchange.handle_tick(download_count, context);

@@ -40,8 +40,6 @@ pub struct PeerLink {
     outbound_delay_seconds: f64,
     /// The bytes that the peer claims.
     delivery_rate: RateMeter,
-    /// The bytes of the unanswered offers and unwritten pieces of all files.
-    offered_bytes: f64,
 }
 
 impl PeerLink {
@@ -78,20 +76,13 @@ impl PeerLink {
         self.delivery_rate.add_amount(piece_bytes, now);
     }
 
-    /// The credit follows the peer's own rate, so a slow or frozen peer takes only a small part of any window.
-    pub fn has_credit(&self, piece_bytes: f64, window: &Window, now: Duration) -> bool {
+    /// Returns how many offers and unwritten pieces one file may have, at least 1. This follows the peer's own rate, so a
+    /// slow or frozen peer takes only a small part of any window. The window alone divides that rate among files.
+    pub fn count_credited_pieces(&self, piece_bytes: f64, window: &Window, now: Duration) -> usize {
         let latency_seconds = window.get_usual_latency_seconds() + CREDIT_ROUND_TRIPS * self.round_trip_seconds();
         let credit_bytes = window.compute_initial_bytes(piece_bytes)
             + CREDIT_GAIN * self.delivery_rate.get_rate(now) * latency_seconds;
-        self.offered_bytes + piece_bytes <= credit_bytes
-    }
-
-    pub fn take_credit(&mut self, byte_count: f64) {
-        self.offered_bytes += byte_count;
-    }
-
-    pub fn return_credit(&mut self, byte_count: f64) {
-        self.offered_bytes -= byte_count;
+        (credit_bytes / piece_bytes) as usize
     }
 }
 
@@ -105,8 +96,7 @@ mod tests {
         link.record_round_trip(round_trip_seconds);
         (1..=10 * pieces_per_second)
             .for_each(|index| link.record_delivery(1.0, Duration::from_secs(1) * index / pieces_per_second));
-        std::iter::from_fn(|| link.has_credit(1.0, &Window::new(Route::Import), now).then(|| link.take_credit(1.0)))
-            .count()
+        link.count_credited_pieces(1.0, &Window::new(Route::Import), now)
     }
 
     #[test]

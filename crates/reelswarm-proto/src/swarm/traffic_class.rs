@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 /// Why a device downloads a file. A later variant, and a higher `priority`, takes precedence. No class starves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TrafficClass {
-    /// Repair and handover of a saved file.
+    /// Handovers, repair of a file with several copies, and jobs that only use what those of a higher priority leave.
     Repair,
-    /// The first replicas of a pending share.
+    /// A second copy: the first replica of a pending share, or the repair of a file with one copy.
     Replica,
     Fetch {
         priority: i32,

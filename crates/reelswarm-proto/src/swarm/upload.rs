@@ -46,7 +46,6 @@ impl Exchange {
         let (peer, now) = (&mut self.peers[peer_index], context.now);
         let offer = peer.sent_offers.pop_front().ok_or(ProtocolViolation)?;
         let (link, route) = (context.links.get_link(peer.id), peer.get_route(self.is_source));
-        link.return_credit(peer.piece_bytes);
         let latency_seconds = link.record_answer((now - offer.time).as_secs_f64());
         context.uplink.record_latency(self.swarm_id, route, latency_seconds, link.round_trip_seconds(), now);
         self.router.restore_suggestion(offer.suggested_index, &peer.pieces);
@@ -68,11 +67,9 @@ impl Exchange {
         Ok(())
     }
 
-    pub fn handle_piece_sent(&mut self, peer_id: DeviceId, index: u32, context: &mut Context<'_>) {
-        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == peer_id)
-            && remove_piece(&mut peer.uploads, index).is_some()
-        {
-            context.links.get_link(peer_id).return_credit(peer.piece_bytes);
+    pub fn handle_piece_sent(&mut self, peer_id: DeviceId, index: u32) {
+        if let Some(peer_index) = self.find_peer(peer_id) {
+            remove_piece(&mut self.peers[peer_index].uploads, index);
         }
     }
 
@@ -85,7 +82,11 @@ impl Exchange {
             self.record_offer(peer_index, suggested_index, context);
             self.peers[peer_index].pending_update.offers.push(suggested_index);
         }
-        context.uplink.set_load(self.swarm_id, self.count_by_route(|peer| peer.count_timely_slots(context.now)));
+        context.uplink.set_load(
+            self.swarm_id,
+            self.count_by_route(|peer| peer.count_timely_slots(context.now)),
+            context.now,
+        );
     }
 
     /// Returns the index of a peer, and the piece to suggest to it.
@@ -113,18 +114,17 @@ impl Exchange {
         Some((peer_indexes.max_by_key(|index| rank_peer(&self.peers[*index]))?, None))
     }
 
-    /// The first slot needs no credit, so that one file cannot keep another from a peer.
     fn can_take_offer(&self, peer: &Peer, free_counts: [usize; 2], context: &mut Context<'_>) -> bool {
         let route = peer.get_route(self.is_source);
         free_counts[route as usize] > 0
             && peer.count_unoffered_pieces() > 0
             && peer.sent_offers.len() < MAX_OFFER_COUNT
-            && (peer.count_upload_slots() == 0
-                || context.links.get_link(peer.id).has_credit(
+            && peer.count_upload_slots()
+                < context.links.get_link(peer.id).count_credited_pieces(
                     peer.piece_bytes,
                     context.uplink.get_window(route),
                     context.now,
-                ))
+                )
     }
 
     pub fn compute_upload_window_size(&self, route: Route, context: &Context<'_>) -> usize {
@@ -154,15 +154,14 @@ impl Exchange {
     }
 
     fn record_offer(&mut self, peer_index: usize, suggested_index: Option<u32>, context: &mut Context<'_>) {
-        self.take_slot(peer_index, context);
+        self.update_upload_timeout(peer_index, context);
         let offer = SentOffer { time: context.now, announced_count: self.stored_order.len(), suggested_index };
         self.peers[peer_index].sent_offers.push_back(offer);
     }
 
-    fn take_slot(&mut self, peer_index: usize, context: &mut Context<'_>) {
+    fn update_upload_timeout(&mut self, peer_index: usize, context: &mut Context<'_>) {
         let peer = &mut self.peers[peer_index];
         let link = context.links.get_link(peer.id);
-        link.take_credit(peer.piece_bytes);
         peer.upload_timeout =
             context.uplink.get_window(peer.get_route(self.is_source)).compute_timeout(link.round_trip_seconds());
     }
@@ -197,7 +196,7 @@ impl Exchange {
         if is_offer {
             self.record_offer(peer_index, None, context);
         } else {
-            self.take_slot(peer_index, context);
+            self.update_upload_timeout(peer_index, context);
             self.peers[peer_index].uploads.push_back(PieceInFlight { index, time: now });
         }
         let peer = &mut self.peers[peer_index];

@@ -119,7 +119,7 @@ impl Network {
     }
 
     pub fn start_fetch(&mut self, fetcher: usize) {
-        self.nodes[fetcher].swarm.add_file(self.file_id, self.layout, &[], Role::Fetcher, self.now);
+        self.nodes[fetcher].swarm.add_file(self.file_id, self.layout, &[], Role::Fetcher(Default::default()), self.now);
         self.drain_actions(fetcher);
     }
 

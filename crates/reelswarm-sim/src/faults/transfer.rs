@@ -195,7 +195,7 @@ impl World {
         let (simulated_time, (process, now)) = (self.now, self.enter_process(machine_index));
         let transfers = &mut process.transfers;
         let is_fetching = transfers.has_job(file_id) && !transfers.jobs.contains_key(&(file_id, JobKind::Seal));
-        let role = if is_fetching { Role::Fetcher } else { Role::Source };
+        let role = if is_fetching { Role::Fetcher(Default::default()) } else { Role::Source };
         transfers.swarm.add_file(file_id, layout, &Vec::from_iter(pieces), role, now);
         transfers.open_files.insert(file_id, simulated_time);
     }
