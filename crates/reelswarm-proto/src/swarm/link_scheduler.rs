@@ -20,9 +20,9 @@ const CLASS_WEIGHT_RATIO: f64 = 8.0;
 const MAX_WEIGHT_RATIO: f64 = 64.0;
 /// A fetch or a first replica is small beside a file of this many times its size.
 const SMALL_FILE_RATIO: u64 = 16;
-/// The weight of larger first replicas beside any fetch, on the uplink and on the downlink. Other devices make up for
+/// The least weight of larger first replicas beside any fetch, on the uplink and on the downlink. Other devices make up for
 /// the uploads of a crowd's member, but not for its downloads.
-const REPLICA_WEIGHTS: [f64; 2] = [0.25, 0.125];
+const MIN_REPLICA_WEIGHTS: [f64; 2] = [0.25, 0.0625];
 /// A first replica that the link carries in this time counts as small beside any file.
 const SHORT_REPLICA_SECONDS: f64 = 10.0;
 /// A file counts toward the size of its class for this long after it had a piece in flight, which outlasts a pause.
@@ -266,14 +266,11 @@ impl LinkScheduler {
             (TrafficClass::Repair, _) | (_, TrafficClass::Playback) => lower_ratio,
             _ if is_small => 1.0,
             (TrafficClass::Replica, _)
-                if (size_bytes as f64) < knob(&KNOBS[0], "SHORT", 0.0) * self.rate.get_peak_rate(now) =>
+                if (size_bytes as f64) < SHORT_REPLICA_SECONDS * self.rate.get_peak_rate(now) =>
             {
                 1.0
             }
-            (TrafficClass::Replica, _) => match self.direction {
-                Direction::Up => knob(&KNOBS[1], "WUP", 0.0).max(lower_ratio),
-                Direction::Down => knob(&KNOBS[2], "WDOWN", 0.0).max(lower_ratio),
-            },
+            (TrafficClass::Replica, _) => lower_ratio.max(MIN_REPLICA_WEIGHTS[self.direction as usize]),
             _ => lower_ratio,
         };
         class_ratio / flow.class_size
