@@ -17,6 +17,7 @@ from bench.report import Result
 from bench.testbed import Testbed, create_parser, run_benchmark
 
 LINK = Link(12, 12)
+FAST_LINK = Link(200, 200)
 SLOW_LINK = Link(0.5, 12)
 HOST_COUNT = 8
 CROWD_FILE_BYTES = 24_000_000
@@ -33,6 +34,7 @@ class Trial:
     def __init__(self, testbed: Testbed, timeout_s: float) -> None:
         self.testbed, self.cluster, self.timeout_s = testbed, testbed.start_group(), timeout_s
         self.hosts = self.cluster.hosts
+        self._link = UNLIMITED_LINK
         self._outputs: list[tuple[Source, Path]] = []
 
     def refuse_replicas(self) -> None:
@@ -55,9 +57,10 @@ class Trial:
         wait_until(lambda: all(map(is_listed, self.hosts)), self.timeout_s, f"files {prefix} listed")
         return files
 
-    def limit_links(self, slow_host: Host | None = None) -> None:
+    def limit_links(self, link: Link = LINK, slow_host: Host | None = None) -> None:
+        self._link = link
         for host in self.hosts:
-            self.testbed.network.limit_host_link(host, SLOW_LINK if host == slow_host else LINK)
+            self.testbed.network.limit_host_link(host, SLOW_LINK if host == slow_host else link)
 
     def fetch_file(self, host: Host, file: SharedFile) -> None:
         path = self.testbed.get_output_path(host, file.source.path)
@@ -77,7 +80,8 @@ class Trial:
     def time_action(self, action: Callable[[], object], size_bytes: int) -> Result:
         start = time.monotonic()
         action()
-        result = {"elapsed_s": time.monotonic() - start, "bound_s": compute_transfer_s(size_bytes, LINK.up_mbit_s)}
+        elapsed_s = time.monotonic() - start
+        result = {"elapsed_s": elapsed_s, "bound_s": compute_transfer_s(size_bytes, self._link.up_mbit_s)}
         mismatch_count = sum(count_mismatches(source, [path]) for source, path in list(self._outputs))
         return result | {"verified_count": len(self._outputs) - mismatch_count, "mismatch_count": mismatch_count}
 
@@ -86,8 +90,8 @@ def measure_busy_seeder(trial: Trial) -> Result:
     """A seeder serves 60 ordinary fetches, and another device queues 100 kB at priority 100."""
     seeder, fetcher, *others = trial.hosts
     trial.refuse_replicas()
-    urgent_file, *files = trial.share_files(seeder, "file", [100_000] + [2_000_000] * 60)
-    trial.limit_links()
+    urgent_file, *files = trial.share_files(seeder, "file", [100_000] + [8_000_000] * 60)
+    trial.limit_links(FAST_LINK)
     with Timeline() as timeline:
         for index, file in enumerate(files):
             timeline.schedule_action(0, partial(trial.fetch_file, others[index % len(others)], file))
@@ -112,7 +116,7 @@ def measure_slow_seeder(trial: Trial) -> Result:
     trial.refuse_replicas()
     [slow_file] = trial.share_files(slow_seeder, "slow", [4_000_000])
     [fast_file] = trial.share_files(fast_seeder, "fast", [8 << 20])
-    trial.limit_links(slow_seeder)
+    trial.limit_links(slow_host=slow_seeder)
     trial.queue_fetch(fetcher, slow_file, 10)
     time.sleep(LEAD_S)
     return trial.time_action(partial(trial.run_job, fetcher, fast_file, 0), fast_file.source.size_bytes)
