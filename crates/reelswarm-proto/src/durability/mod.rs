@@ -4,7 +4,8 @@
 //! derives the next step of each marked or due file from its current state. Idle files cost nothing.
 //!
 //! `CopyTable` owns the local copies. `FailureDetector` says whose pins still count, `PlacementPlanner` which devices
-//! should hold a file, and `ReceiptRound` which receipts prove that they do. A `Collection` exchanges the messages.
+//! should hold a file, and `ReceiptRound` which receipts prove that they do. `risk` derives each file's next step from
+//! those facts, `RepairQueue` orders the steps, and a `Collection` exchanges the messages.
 //!
 //! Invariants:
 //! - A receipt leaves only as [`Output::SendAfterWrite`], so everything that it claims is on disk first.
@@ -22,13 +23,15 @@ mod persistence;
 mod planner;
 mod policy;
 mod queries;
+mod queue;
+mod reachability;
 mod records;
 mod release;
+mod risk;
 mod round;
 mod search;
 mod share_status;
 mod shares;
-mod slots;
 mod standby;
 mod status;
 mod timers;
@@ -55,12 +58,13 @@ use self::persistence::MIN_CHECKPOINT_INTERVAL;
 use self::planner::Location;
 pub(crate) use self::planner::PlacementPlanner;
 use self::policy::Plan;
+use self::queue::RepairQueue;
+use self::reachability::ReachabilityTable;
 pub(crate) use self::records::encode_value;
 use self::records::{ClockReading, DeviceRecord, PresenceRecord, RecordKey, ShareRecord, decode_record};
 pub use self::shares::MIN_SAVING_MEMBER_COUNT;
-use self::slots::SlotPool;
 pub use self::status::{
-    CopyLocation, FileDurability, LocalCopy, RecoverableFile, ShareState, ShareStatus, StorageStatus,
+    Backlog, CopyLocation, FileDurability, LocalCopy, RecoverableFile, ShareState, ShareStatus, StorageStatus,
 };
 use self::timers::{TimerSet, UptimeClock};
 use crate::error::ReplicaError;
@@ -154,6 +158,7 @@ pub(crate) struct Durability {
     unannounced_pins: BTreeMap<FileId, shares::UnannouncedPins>,
     requests: RequestTable,
     detector: FailureDetector,
+    reachability: ReachabilityTable,
     report_limiter: RateLimiter,
     /// The devices against which each pin is compared, to find out whether a better holder may exist.
     representatives: Vec<(DeviceId, Location)>,
@@ -164,8 +169,7 @@ pub(crate) struct Durability {
     plans: BTreeMap<FileId, Plan>,
     /// Files that have a collection.
     collecting_files: BTreeSet<FileId>,
-    background_slots: SlotPool,
-    rebalance_slots: SlotPool,
+    queue: RepairQueue,
     marked_files: BTreeSet<FileId>,
     timers: TimerSet<FileId>,
 }
@@ -217,8 +221,8 @@ impl Durability {
             has_device_change: true,
             plans: BTreeMap::new(),
             collecting_files: BTreeSet::new(),
-            background_slots: SlotPool::new(policy::MAX_BACKGROUND_COLLECTIONS),
-            rebalance_slots: SlotPool::new(policy::MAX_REBALANCE_COLLECTIONS),
+            queue: RepairQueue::default(),
+            reachability: ReachabilityTable::default(),
             timers: TimerSet::default(),
         })
     }
@@ -234,9 +238,11 @@ impl Durability {
         std::mem::take(&mut self.has_visible_change) | self.copies.take_visible_change()
     }
 
-    /// Covers the timers of files. Pings and checkpoints are coarse, and run at the synchronizer's ticks.
+    /// The failure detector and checkpoints are coarse, and run at the synchronizer's ticks.
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        self.timers.get_next_deadline().into_iter().chain(self.copies.get_next_deadline()).min()
+        let deadlines =
+            [self.timers.get_next_deadline(), self.copies.get_next_deadline(), self.reachability.get_next_deadline()];
+        deadlines.into_iter().flatten().min()
     }
 
     pub fn handle_log_change(&mut self, change: &LogChange, context: Context) {
@@ -322,8 +328,9 @@ impl Durability {
     }
 
     /// Records that a message of any protocol arrived from `peer`.
-    pub fn record_contact(&mut self, peer: DeviceId) {
+    pub fn record_contact(&mut self, peer: DeviceId, now: Duration) {
         self.detector.record_contact(peer);
+        self.reachability.record_contact(peer, now);
     }
 
     pub fn set_wall_time(&mut self, unix_time: Duration, now: Duration) {
@@ -383,6 +390,10 @@ impl Durability {
             self.mark_held_files(device_id, context.log);
             (self.has_device_change, self.has_visible_change) = (true, true);
         }
+        if !context.is_connected() {
+            // Silence says nothing about another device while this one is offline.
+            self.reachability = ReachabilityTable::default();
+        }
         if std::mem::take(&mut self.has_device_change) {
             let representatives = context.planner.list_representatives(|device_id| !self.detector.is_absent(device_id));
             let inputs = (representatives, context.planner.is_single_machine());
@@ -394,10 +405,20 @@ impl Durability {
         }
     }
 
+    fn review_reachability(&mut self, context: Context) {
+        for device_id in self.reachability.poll_changes(&mut self.outputs, context.now) {
+            self.mark_held_files(device_id, context.log);
+        }
+    }
+
     fn evaluate_marked_files(&mut self, context: Context) {
         loop {
             self.marked_files.extend(self.copies.take_marked_files(context.now));
-            let Some(file_id) = self.marked_files.pop_first() else { return };
+            if self.marked_files.is_empty() {
+                self.review_reachability(context);
+            }
+            // Slots are given out last, when every file that needs one is waiting.
+            let Some(file_id) = self.marked_files.pop_first().or_else(|| self.queue.admit_file()) else { return };
             self.evaluate_file(file_id, context);
         }
     }
@@ -408,8 +429,8 @@ impl Durability {
         self.prune_share_record(file_id, context.log);
         self.copies.apply_file_state(file_id, state, context);
         self.accept_requests(file_id, state, context);
-        self.advance_plan(file_id, state, context);
         self.prune_unannounced_pins(file_id, context);
+        self.advance_plan(file_id, state, context);
         self.copies.update_fetch(file_id, state, self.requests.has_accepted_request(file_id), context.now);
         self.answer_requests(file_id, state, context);
         self.copies.delete_obsolete_copy(file_id, state);

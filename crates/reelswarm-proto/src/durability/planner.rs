@@ -12,6 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{Log, MachineId, MemberId};
 
+/// The pins of a file, where there is room, unless storage devices of two members have it. The death of a laptop is
+/// noticed only after days, and it may be asleep when the other holder dies.
+const SPARE_COPY_COUNT: usize = 3;
+
 /// What the log says about a device.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Location {
@@ -76,6 +80,12 @@ pub(super) fn compute_affinity(file_id: FileId, device_id: DeviceId) -> [u8; 32]
     blake3::keyed_hash(file_id.commitment().as_bytes(), device_id.as_bytes()).into()
 }
 
+/// Counts those of `other_ids` that precede `device_id` in the order of `file_id`.
+pub(super) fn count_predecessors(file_id: FileId, device_id: DeviceId, other_ids: &[DeviceId]) -> usize {
+    let affinity = compute_affinity(file_id, device_id);
+    other_ids.iter().filter(|&&other_id| compute_affinity(file_id, other_id) > affinity).count()
+}
+
 impl PlacementPlanner {
     pub fn new(log: &Log) -> Self {
         let mut site_indices = BTreeMap::new();
@@ -102,6 +112,37 @@ impl PlacementPlanner {
     /// Whether the whole group runs on one machine. Each device then counts as a machine.
     pub fn is_single_machine(&self) -> bool {
         self.is_single_machine
+    }
+
+    pub(super) fn device_count(&self) -> usize {
+        self.locations.len()
+    }
+
+    /// Like [`Self::compute_desired_holders`], with a spare holder if the desired ones need it.
+    pub(super) fn compute_target_holders(&self, placement: Placement) -> Vec<DeviceId> {
+        let desired = self.compute_desired_holders(placement);
+        let copy_count = self.compute_target_count(placement.copy_count, &desired);
+        if copy_count == placement.copy_count {
+            return desired;
+        }
+        self.compute_desired_holders(Placement { copy_count, ..placement })
+    }
+
+    /// Returns the number of pins that the group keeps, where there is room, of a file that has `holders`.
+    pub(super) fn compute_target_count(&self, required_count: usize, holders: &[DeviceId]) -> usize {
+        let locations = holders.iter().map(|&device_id| self.get_location(device_id));
+        let mut member_ids = locations.filter(|location| location.is_storage).map(|location| location.member_id);
+        let first_id = member_ids.next();
+        let has_two_storage_members = member_ids.any(|member_id| Some(member_id) != first_id);
+        if has_two_storage_members { required_count } else { required_count.max(SPARE_COPY_COUNT) }
+    }
+
+    /// Whether `holders` would be a better set with `candidate_id` instead of one of them.
+    pub(super) fn outranks_holder(&self, candidate_id: DeviceId, holders: &[DeviceId]) -> bool {
+        (0..holders.len()).any(|index| {
+            let others = [&holders[..index], &holders[index + 1..]].concat();
+            self.rank_location(candidate_id, &others) > self.rank_location(holders[index], &others)
+        })
     }
 
     /// Returns the devices that should pin the file: at most `copy_count`, on different machines. The caller adds those

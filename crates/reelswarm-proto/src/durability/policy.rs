@@ -1,72 +1,88 @@
-//! Decides for each file whether this device has to save, repair, rebalance or release it, and when that is complete.
+//! Runs the step that `risk` derives for each file: waits for its delay and a slot, and repeats it if it fails.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileDescription, FileState, Holding, MAX_COPY_COUNT, MIN_COPY_COUNT};
+use reelswarm_log::{FileDescription, FileState, MAX_COPY_COUNT, MIN_COPY_COUNT};
 
 use super::collection::{Collection, Purpose};
 use super::contact::Contact;
-use super::planner::{Candidate, compute_affinity};
-use super::records::ShareRecord;
-use super::release::{SuccessorSearch, is_own_pin_undesired};
+use super::queue::QueuePosition;
+use super::release::SuccessorSearch;
+use super::risk::{Facts, Risk, Step, derive_step};
 use super::search::{BACKOFF_START_AGE, Demand, MAX_BACKOFF_INTERVAL, SEARCH_TIMEOUT};
-use super::shares::ANNOUNCEMENT_TIMEOUT;
+use super::shares::SourceWatch;
 use super::standby::Standby;
-use super::{Context, Durability, HolderStatus, is_replicated};
+use super::{Backlog, Context, Durability, HolderStatus, is_replicated};
 
-/// Repairs, releases and resumed shares that run at once. It bounds the traffic that one lost device causes.
-pub(super) const MAX_BACKGROUND_COLLECTIONS: usize = 8;
-/// Rebalancing has slots of its own, so that it never delays a repair.
-pub(super) const MAX_REBALANCE_COLLECTIONS: usize = 4;
 const COLLECTION_TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Applies while no request is in progress, so that thousands of shares that cannot be saved cost little CPU time.
 const IDLE_COLLECTION_TICK_INTERVAL: Duration = Duration::from_secs(4);
-/// The mean delay before a background collection is repeated. It also lets new pins reach the log.
+/// A search that has found no device for this long gives its slot to a file that has not been tried yet.
+const PREEMPTION_AGE: Duration = Duration::from_secs(2);
+/// The mean delay before a background collection is repeated.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The bound of that delay for a release that keeps failing although it makes other holders reread their copies.
 const MAX_REREAD_RETRY_DELAY: Duration = Duration::from_hours(1);
-/// Lets the two holdings entries of a handover arrive in either order.
-const REPAIR_DELAY: Duration = Duration::from_secs(3);
-/// Added for each holder that precedes this device, so that normally only the first one repairs.
-pub(super) const REPAIR_STAGGER: Duration = Duration::from_secs(10);
-/// The delays before a pin moves to a better device, and before a surplus pin ends. The second lets a handover finish
-/// first. Both double after each failed attempt, up to 85 minutes and 8.5 hours.
-const MOVE_DELAY: Duration = Duration::from_secs(10);
-const SURPLUS_DELAY: Duration = Duration::from_mins(1);
+/// The delay of a rebalancing doubles after each attempt, up to both of these bounds.
 const MAX_REBALANCE_BACKOFF_EXPONENT: u32 = 9;
+const MAX_REBALANCE_DELAY: Duration = Duration::from_hours(8);
+/// Lets a crowd finish, and a storage device answer, before a spare pin goes to a workstation.
+const MAX_SPARE_DELAY: Duration = Duration::from_mins(5);
+/// A message that precedes a shortage of pins by at most this much confirms its sender.
+const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(5);
 
+/// The timers and the running collection of one file. It decides only when a step runs, never which one.
 #[derive(Default)]
 pub(super) struct Plan {
     pub collection: Option<Box<Collection>>,
-    /// A condition that needs action, and since when it has held.
-    trigger: Option<(Purpose, Duration)>,
-    /// The purpose of the last collection, and the earliest time for another one with it.
-    retry: Option<(Purpose, Duration)>,
+    /// The result of [`derive_step`], and since when its purpose has been the same.
+    step: Option<(Step, Duration)>,
+    /// Since when the file has had fewer pins than its target.
+    shortage_time: Option<Duration>,
+    backoff: Option<Backoff>,
     standby: Standby,
-    rebalance_attempt_count: u32,
-    /// When the first of the present series of collections ended without success.
-    first_failure_time: Option<Duration>,
-    /// The most bytes that any replica has had since the pending share lost its source.
-    max_replica_bytes: u64,
-    /// The other devices whose pins the log listed at the last evaluation.
-    pinners: Vec<DeviceId>,
-    /// The log has listed enough pins at some time, so a shortage is not just a holdings entry in transit.
-    was_fully_replicated: bool,
-    /// A pin has disappeared, and none is to spare. Until a repair succeeds, holders count only if they answer.
-    has_lost_pin: bool,
-    /// The holders that an unfinished repair could neither reach nor replace. Users do not see their pins counted.
-    pub unreachable_holders: Vec<DeviceId>,
+    source_watch: SourceWatch,
     successor_search: SuccessorSearch,
+}
+
+/// The attempts that a file has had with one purpose.
+#[derive(Clone, Copy)]
+struct Backoff {
+    purpose: Purpose,
+    attempt_count: u32,
+    first_end_time: Duration,
+    last_end_time: Duration,
+    retry_time: Duration,
 }
 
 impl Plan {
     pub fn reset_backoff(&mut self) {
-        self.rebalance_attempt_count = 0;
-        if self.first_failure_time.take().is_some() {
-            self.retry = None;
+        self.backoff = None;
+    }
+
+    /// Whether too few holders confirm their pins.
+    fn needs_repair(&self) -> bool {
+        self.get_step().is_some_and(|step| step.purpose == Purpose::Repair)
+    }
+
+    fn get_step(&self) -> Option<Step> {
+        self.step.map(|(step, _)| step)
+    }
+
+    fn get_backoff(&self, purpose: Purpose) -> Option<Backoff> {
+        self.backoff.filter(|backoff| backoff.purpose == purpose)
+    }
+
+    /// Returns the time from which `step`, which has been necessary since `start_time`, may run.
+    fn get_due_time(&self, step: Step, start_time: Duration) -> Duration {
+        match self.get_backoff(step.purpose).filter(|_| step.purpose == Purpose::Rebalance) {
+            Some(Backoff { attempt_count, last_end_time, .. }) => {
+                let delay = step.delay * (1 << attempt_count.min(MAX_REBALANCE_BACKOFF_EXPONENT));
+                last_end_time.max(start_time) + delay.min(MAX_REBALANCE_DELAY)
+            }
+            None => start_time + step.delay,
         }
     }
 }
@@ -75,15 +91,29 @@ pub(super) fn get_required_copy_count(description: &FileDescription) -> usize {
     description.copy_count.clamp(MIN_COPY_COUNT, MAX_COPY_COUNT).into()
 }
 
-/// Counts the devices that precede this one in the order of `file_id`.
-pub(super) fn compute_own_rank(file_id: FileId, device_ids: &[DeviceId], context: Context) -> usize {
-    let own_affinity = compute_affinity(file_id, context.device_id);
-    device_ids.iter().filter(|&&device_id| compute_affinity(file_id, device_id) > own_affinity).count()
-}
-
 impl Durability {
     pub(super) fn get_collection(&self, file_id: FileId) -> Option<&Collection> {
         self.plans.get(&file_id)?.collection.as_deref()
+    }
+
+    pub fn get_backlog(&self) -> Backlog {
+        let mut backlog = Backlog::default();
+        for (&file_id, plan) in &self.plans {
+            let size_bytes = self.copies.get_copy(file_id).map_or(0, |copy| copy.size_bytes());
+            if plan.needs_repair() {
+                backlog.repair_file_count += 1;
+                backlog.repair_bytes += size_bytes;
+            } else if plan.get_step().is_some_and(|step| step.is_leaving) || self.should_release_pin(file_id) {
+                backlog.move_file_count += 1;
+                backlog.move_bytes += size_bytes;
+            }
+        }
+        backlog
+    }
+
+    /// Whether a repair is replacing the pin of `device_id`, which does not answer.
+    pub(super) fn is_pin_in_doubt(&self, file_id: FileId, device_id: DeviceId) -> bool {
+        self.reachability.is_unreachable(device_id) && self.plans.get(&file_id).is_some_and(Plan::needs_repair)
     }
 
     pub(super) fn advance_plan(&mut self, file_id: FileId, state: FileState, context: Context) {
@@ -91,246 +121,197 @@ impl Durability {
         let is_connected = context.is_connected();
         if self.review_standby(file_id, state, &mut plan.standby, context) {
             self.copies.create_pin(file_id, None);
-            // No holder has answered, so the repair does not wait for their turns.
-            (plan.has_lost_pin, plan.trigger) = (true, Some((Purpose::Repair, Duration::ZERO)));
         }
         let is_available =
             (state == FileState::Offered || is_replicated(state)) && context.log.is_current(self.device_id);
         if !(is_available && is_connected && self.should_release_pin(file_id)) {
             plan.successor_search = SuccessorSearch::default();
         }
-        if !is_available {
-            self.end_collection(file_id, &mut plan);
-            plan.trigger = None;
-        } else if is_connected {
-            let purpose = self.choose_purpose(file_id, state, &mut plan, context);
-            if purpose != Some(Purpose::Repair) {
-                self.set_unreachable_holders(&mut plan, Vec::new());
+        if is_available && is_connected {
+            if state == FileState::Live && file_id.device() == self.device_id {
+                self.review_share_source(file_id, &mut plan.source_watch, plan.collection.as_deref(), context);
             }
-            if plan.collection.as_ref().map(|collection| collection.purpose) != purpose {
-                self.end_collection(file_id, &mut plan);
-                plan.collection = purpose.and_then(|purpose| self.start_collection(file_id, purpose, &plan, context));
-            }
+            let step = self.choose_step(file_id, state, &mut plan, context);
+            self.apply_step(file_id, step, &mut plan, context);
             self.advance_collection(file_id, state, &mut plan, context);
+        } else if !is_available || plan.collection.is_none() {
+            self.end_collection(file_id, &mut plan);
+            plan.step = plan.step.filter(|_| is_available);
         }
         if plan.collection.is_some()
             || (is_available && (self.copies.has_copy(file_id) || self.is_unsaved_share(file_id, state)))
         {
             self.plans.insert(file_id, plan);
         }
-        // Each evaluation wakes one waiting file, which in turn wakes the next while slots are free.
-        self.marked_files.extend(self.background_slots.pop_waiting_file(context.now));
-        self.marked_files.extend(self.rebalance_slots.pop_waiting_file(context.now));
     }
 
-    fn choose_purpose(
-        &mut self,
-        file_id: FileId,
-        state: FileState,
-        plan: &mut Plan,
-        context: Context,
-    ) -> Option<Purpose> {
-        if state == FileState::Live && file_id.device() == self.device_id {
-            self.review_share_source(file_id, plan, context);
-        }
+    /// Returns the step that is due now. For a collection that continues, only its purpose matters.
+    fn choose_step(&mut self, file_id: FileId, state: FileState, plan: &mut Plan, context: Context) -> Option<Step> {
+        let (previous_step, now) = (plan.step.take(), context.now);
+        let previous_shortage_time = plan.shortage_time.take();
+        let get_required_count = || Some(get_required_copy_count(&context.log.get_file(file_id)?.description));
         if self.is_unsaved_share(file_id, state) {
-            return Some(Purpose::Save);
+            return Some(Step::new(Purpose::Save, Risk::MissingCopy, get_required_count()?));
         }
-        let copy = self.copies.get_copy(file_id).filter(|_| is_replicated(state));
-        let Some(copy) = copy.filter(|copy| copy.is_pinned()) else {
-            (plan.trigger, plan.pinners, plan.rebalance_attempt_count) = (None, Vec::new(), 0);
-            plan.has_lost_pin = false;
-            return None;
-        };
-        let (is_complete, should_release) = (copy.is_complete(), self.should_release_pin(file_id));
-        let predecessor_id = copy.pin().and_then(|pin| pin.takeover).map(|(device_id, _)| device_id);
-        let other_holders = self.monitor_pinners(file_id, context);
-        let required_count = get_required_copy_count(&context.log.get_file(file_id)?.description);
-        let holder_count = context.planner.count_machines(&[&other_holders[..], &[self.device_id]].concat());
-        let previous_pinners = std::mem::replace(&mut plan.pinners, context.list_other_pinners(file_id));
-        let is_lost = |device_id: &DeviceId| !plan.pinners.contains(device_id) && Some(*device_id) != predecessor_id;
-        plan.has_lost_pin |= holder_count <= required_count && previous_pinners.iter().any(is_lost);
-        if should_release {
-            // Every holder may be releasing, and every candidate may decline a takeover but accept a repair.
-            let condition = (is_complete && holder_count < required_count).then_some((Purpose::Repair, SEARCH_TIMEOUT));
-            let is_repair_due = self.debounce_condition(file_id, plan, condition, context.now).is_some();
-            let release = plan.collection.as_deref().filter(|collection| collection.purpose == Purpose::Release);
-            let has_replicas = release.is_some_and(Collection::has_replicas);
-            return Some(if is_repair_due && !has_replicas { Purpose::Repair } else { Purpose::Release });
-        }
-        plan.was_fully_replicated |= holder_count >= required_count;
-        let is_rebalancing =
-            plan.collection.as_ref().is_some_and(|collection| collection.purpose == Purpose::Rebalance);
-        if is_rebalancing && holder_count >= required_count {
-            return Some(Purpose::Rebalance);
-        }
-        let candidate_ids = self.representatives.iter().map(|&(device_id, _)| device_id);
-        let candidate_ids = candidate_ids.filter(|id| *id != self.device_id && !other_holders.contains(id));
-        let candidates = &Vec::from_iter(candidate_ids.map(Candidate::new));
-        // A damaged holder is no source for others. It repairs its own copy, and the intact holders do the rest.
-        let condition = if is_complete && (holder_count < required_count || plan.has_lost_pin) {
-            let rank = compute_own_rank(file_id, &other_holders, context) as u32;
-            Some((Purpose::Repair, REPAIR_DELAY + REPAIR_STAGGER * rank))
-        } else if is_own_pin_undesired(file_id, required_count, is_complete, &other_holders, candidates, context) {
-            let delay = if holder_count > required_count { SURPLUS_DELAY } else { MOVE_DELAY };
-            Some((Purpose::Rebalance, delay * (1 << plan.rebalance_attempt_count.min(MAX_REBALANCE_BACKOFF_EXPONENT))))
-        } else {
+        let Some(copy) = self.copies.get_copy(file_id).filter(|copy| is_replicated(state) && copy.is_pinned()) else {
             plan.reset_backoff();
-            None
-        };
-        self.debounce_condition(file_id, plan, condition, context.now)
-    }
-
-    /// Fails this device's pending share once no complete copy is known and no replica gains pieces.
-    fn review_share_source(&mut self, file_id: FileId, plan: &mut Plan, context: Context) {
-        let (mut replica_bytes, mut has_complete_replica) = (0, false);
-        if let Some(Collection { contacts, size_bytes, .. }) = plan.collection.as_deref() {
-            replica_bytes = contacts.values().map(|contact| contact.completed_bytes).max().unwrap_or(0);
-            has_complete_replica = contacts.values().any(|contact| contact.has_every_piece(*size_bytes, context.now));
-        }
-        // An absent holder may return, and cannot have evicted a pin.
-        let is_source = |(device_id, holding): (DeviceId, Holding)| {
-            device_id != self.device_id && (holding.is_pinned || !self.detector.is_absent(device_id))
-        };
-        let has_source = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_complete())
-            || has_complete_replica
-            || context.log.list_holders(file_id).into_iter().any(is_source);
-        match self.shares.get(&file_id) {
-            Some(ShareRecord::Failed { .. }) if has_source => self.resume_share(file_id),
-            Some(_) => {}
-            None => {
-                let has_progress = replica_bytes > plan.max_replica_bytes;
-                plan.max_replica_bytes = if has_source { 0 } else { plan.max_replica_bytes.max(replica_bytes) };
-                let is_lost = !has_source && !has_progress && context.is_ready();
-                let condition = is_lost.then_some((Purpose::Save, ANNOUNCEMENT_TIMEOUT));
-                if self.debounce_condition(file_id, plan, condition, context.now).is_some() {
-                    self.fail_lost_share(file_id);
-                }
-            }
-        }
-    }
-
-    /// Returns the purpose of `condition` once it has held without interruption for its delay.
-    fn debounce_condition(
-        &mut self,
-        file_id: FileId,
-        plan: &mut Plan,
-        condition: Option<(Purpose, Duration)>,
-        now: Duration,
-    ) -> Option<Purpose> {
-        let previous = plan.trigger.take();
-        let (purpose, delay) = condition?;
-        let start_time = previous.filter(|&(other, _)| other == purpose).map_or(now, |(_, start_time)| start_time);
-        plan.trigger = Some((purpose, start_time));
-        if now < start_time + delay {
-            self.timers.schedule_timer(file_id, start_time + delay);
             return None;
+        };
+        let other_holders = self.list_present_pinners(file_id, context);
+        let mut reachable_holders = other_holders.clone();
+        reachable_holders.retain(|&device_id| !self.reachability.is_unreachable(device_id));
+        let facts = Facts {
+            file_id,
+            device_id: self.device_id,
+            required_count: get_required_count()?,
+            is_complete: copy.is_complete(),
+            should_release: self.should_release_pin(file_id),
+            other_holders: &other_holders,
+            reachable_holders: &reachable_holders,
+            candidates: &Vec::from_iter(self.representatives.iter().map(|&(device_id, _)| device_id)),
+            spare_delay: self.get_spare_delay(),
+        };
+        other_holders.iter().for_each(|&device_id| self.detector.monitor_device(device_id, context));
+        let step = derive_step(&facts, context.planner);
+        if facts.lacks_pins(context.planner) {
+            let shortage_time = *plan.shortage_time.insert(previous_shortage_time.unwrap_or(now));
+            self.reachability.refresh_devices(&other_holders, shortage_time.saturating_sub(CONFIRMATION_VALIDITY), now);
         }
-        Some(purpose)
+        let is_new_shortage = plan.shortage_time.is_some() && previous_shortage_time.is_none();
+        if is_new_shortage || (step.is_none() && !facts.should_release) {
+            plan.reset_backoff();
+        }
+        let previous_purpose = previous_step.map(|(previous, _)| previous.purpose);
+        let is_continued = previous_purpose == step.map(|step| step.purpose);
+        self.has_visible_change |= !is_continued;
+        let start_time = previous_step.filter(|_| is_continued && !is_new_shortage).map_or(now, |(_, time)| time);
+        plan.step = step.map(|step| (step, start_time));
+
+        let due_step = step.filter(|&step| {
+            let due_time = plan.get_due_time(step, start_time);
+            if now < due_time {
+                self.timers.schedule_timer(file_id, due_time);
+            }
+            now >= due_time
+        });
+        let release = Step::new(Purpose::Release, Risk::Handover, facts.required_count);
+        let due_step = due_step.or(facts.should_release.then_some(release));
+        // A change of purpose would discard the pieces of a replica, and a rebalancing ends by itself.
+        let running = plan.collection.as_deref().filter(|collection| match collection.purpose {
+            Purpose::Save => false,
+            Purpose::Repair => collection.has_replicas(),
+            Purpose::Release => collection.has_replicas() && facts.should_release,
+            Purpose::Rebalance => !facts.should_release && (!plan.needs_repair() || collection.has_replicas()),
+        });
+        running.map(|collection| Step::new(collection.purpose, Risk::None, collection.required_copy_count)).or(due_step)
     }
 
+    fn get_spare_delay(&self) -> Duration {
+        self.settings.absence_delay.min(MAX_SPARE_DELAY)
+    }
+
+    /// Returns the other devices that have a pin and are not absent, including those whose announcement is in transit.
     pub(super) fn list_present_pinners(&self, file_id: FileId, context: Context) -> Vec<DeviceId> {
         let mut device_ids = context.list_other_pinners(file_id);
+        device_ids.extend(self.list_unannounced_pinners(file_id));
         device_ids.retain(|&device_id| !self.detector.is_absent(device_id));
         device_ids
     }
 
-    fn monitor_pinners(&mut self, file_id: FileId, context: Context) -> Vec<DeviceId> {
-        let device_ids = self.list_present_pinners(file_id, context);
-        device_ids.iter().for_each(|&device_id| self.detector.monitor_device(device_id, context));
-        device_ids
-    }
-
-    fn start_collection(
-        &mut self,
-        file_id: FileId,
-        purpose: Purpose,
-        plan: &Plan,
-        context: Context,
-    ) -> Option<Box<Collection>> {
-        if let Some((_, retry_time)) = plan.retry.filter(|&(other, time)| other == purpose && context.now < time) {
+    /// Keeps the collection that runs `step`, or replaces the collection as soon as the queue admits `step`.
+    fn apply_step(&mut self, file_id: FileId, step: Option<Step>, plan: &mut Plan, context: Context) {
+        if let Some(collection) = &plan.collection {
+            if step.is_some_and(|step| step.purpose == collection.purpose) {
+                return;
+            }
+            self.end_collection(file_id, plan);
+        }
+        let Some((step, file)) = step.and_then(|step| Some((step, context.log.get_file(file_id)?))) else {
+            return self.queue.remove_file(file_id);
+        };
+        let (backoff, size_bytes) = (plan.get_backoff(step.purpose), file.description.size_bytes);
+        if let Some(Backoff { retry_time, .. }) = backoff.filter(|backoff| context.now < backoff.retry_time) {
             self.timers.schedule_timer(file_id, retry_time);
-            return None;
+            return self.queue.remove_file(file_id);
         }
-        let description = context.log.get_file(file_id)?.description;
-        let needs_slot = purpose != Purpose::Save || !self.is_from_this_run(file_id);
-        let slots = if purpose == Purpose::Rebalance { &mut self.rebalance_slots } else { &mut self.background_slots };
-        if needs_slot && !slots.acquire_slot(file_id, context.now) {
-            return None;
+        let attempt_count = backoff.map_or(0, |backoff| backoff.attempt_count);
+        let is_new_share = step.purpose == Purpose::Save && self.is_from_this_run(file_id);
+        if is_new_share
+            || self.queue.request_slot(file_id, QueuePosition { risk: step.risk, attempt_count, size_bytes })
+        {
+            self.collecting_files.insert(file_id);
+            let mut collection =
+                Collection::new(file_id, size_bytes, step.copy_count, step.purpose, &mut self.rng, context.now);
+            collection.search.accepts_spare =
+                plan.shortage_time.is_some_and(|time| context.now >= time + self.get_spare_delay());
+            plan.collection = Some(Box::new(collection));
+            if plan.shortage_time.is_some() {
+                let min_time = context.now.saturating_sub(BACKOFF_START_AGE);
+                self.reachability.refresh_devices(&self.list_present_pinners(file_id, context), min_time, context.now);
+            }
         }
-        self.collecting_files.insert(file_id);
-        let copy_count = get_required_copy_count(&description);
-        Some(Box::new(Collection::new(
-            file_id,
-            description.size_bytes,
-            copy_count,
-            purpose,
-            &mut self.rng,
-            context.now,
-        )))
     }
 
     fn end_collection(&mut self, file_id: FileId, plan: &mut Plan) {
+        self.queue.remove_file(file_id);
         if let Some(collection) = plan.collection.take() {
             collection.cancel_replicas(&mut self.outputs);
             self.collecting_files.remove(&file_id);
-            self.background_slots.release_slot(file_id);
-            self.rebalance_slots.release_slot(file_id);
         }
     }
 
     fn advance_collection(&mut self, file_id: FileId, state: FileState, plan: &mut Plan, context: Context) {
+        let is_leaving = plan.get_step().is_some_and(|step| step.is_leaving);
         let Some(collection) = plan.collection.as_deref_mut() else { return };
         collection.expire_contacts(context);
-        let purpose = collection.purpose;
+        let (purpose, now) = (collection.purpose, context.now);
         let is_finished = match purpose {
             Purpose::Save => self.advance_save(collection, state, context),
-            Purpose::Repair => self.advance_repair(collection, plan.was_fully_replicated, context),
+            Purpose::Repair => self.advance_repair(collection, context),
             Purpose::Release => self.advance_release(collection, &mut plan.successor_search, context),
+            Purpose::Rebalance if !is_leaving && is_placed_by_another_device(collection) => true,
             Purpose::Rebalance => self.advance_rebalance(collection, context),
         };
-        // A release also pauses without contention, because it withholds its pin from some devices while it runs.
-        let should_yield = purpose == Purpose::Release || self.background_slots.has_waiting_files();
         // The next attempt of a release would demand new rereads, so this one outlasts those that it has started.
         let is_active = collection.has_replicas()
-            || (purpose.is_release() && collection.is_awaiting_holders(context.now))
-            || plan.successor_search.is_running(context.now);
-        let is_exhausted = !is_active && collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
-        plan.has_lost_pin &= !(purpose == Purpose::Repair && is_finished);
-        let unreachable_holders = (purpose == Purpose::Repair && is_exhausted).then(|| {
-            let contacts =
-                collection.contacts.iter().filter(|(_, contact)| contact.is_holder && contact.is_unreachable);
-            contacts.map(|(&device_id, _)| device_id).collect()
-        });
-        if is_finished || (is_exhausted && should_yield && self.background_slots.has_slot(file_id)) {
+            || (purpose.is_release() && collection.is_awaiting_holders(now))
+            || plan.successor_search.is_running(now);
+        let search_age = if is_active { Duration::ZERO } else { collection.search.get_age(now) };
+        // A release also pauses without contention, because it withholds its pin from some devices while it runs.
+        let should_yield = (search_age >= PREEMPTION_AGE && self.queue.has_waiting_first_attempt(file_id))
+            || (search_age >= SEARCH_TIMEOUT && (purpose == Purpose::Release || self.queue.has_waiting_file(file_id)));
+        if is_finished || should_yield {
+            if matches!(purpose, Purpose::Repair | Purpose::Rebalance) {
+                self.record_unannounced_pins(file_id, collection.list_new_pinners(), now);
+            }
             let has_rereads = purpose == Purpose::Release && collection.contacts.values().any(Contact::has_pin);
             self.end_collection(file_id, plan);
-            plan.first_failure_time = plan.first_failure_time.or(Some(context.now)).filter(|_| !is_finished);
-            let failure_age = plan.first_failure_time.map_or(Duration::ZERO, |time| context.now - time);
-            let max_delay = if has_rereads { MAX_REREAD_RETRY_DELAY } else { MAX_BACKOFF_INTERVAL };
-            let delay = (failure_age.saturating_sub(BACKOFF_START_AGE) / 2).clamp(RETRY_DELAY, max_delay);
-            let retry_time = context.now + self.rng.random_range(delay / 2..delay * 3 / 2);
-            plan.retry = Some((purpose, retry_time));
-            if purpose == Purpose::Rebalance {
-                plan.trigger = None;
-                plan.rebalance_attempt_count += 1;
-            }
+            plan.backoff = Some(self.extend_backoff(purpose, plan.get_backoff(purpose), has_rereads, now));
             self.mark_file(file_id);
         } else {
-            collection.send_requests(&mut self.outputs, context.now);
+            self.queue.set_transferring(file_id, collection.has_replicas());
+            collection.send_requests(&mut self.outputs, now);
             let is_polling = collection.contacts.values().any(Contact::is_polled);
-            let idle_interval = IDLE_COLLECTION_TICK_INTERVAL.max(collection.search.get_probe_interval(context.now));
+            let idle_interval = IDLE_COLLECTION_TICK_INTERVAL.max(collection.search.get_probe_interval(now));
             let interval = if is_polling { COLLECTION_TICK_INTERVAL } else { idle_interval };
-            self.timers.schedule_timer(file_id, context.now + interval);
-        }
-        if let Some(device_ids) = unreachable_holders {
-            self.set_unreachable_holders(plan, device_ids);
+            self.timers.schedule_timer(file_id, now + interval);
         }
     }
 
-    fn set_unreachable_holders(&mut self, plan: &mut Plan, device_ids: Vec<DeviceId>) {
-        self.has_visible_change |= plan.unreachable_holders != device_ids;
-        plan.unreachable_holders = device_ids;
+    /// Counts one more attempt. One that has succeeded leaves no step, which resets the backoff.
+    fn extend_backoff(
+        &mut self,
+        purpose: Purpose,
+        previous: Option<Backoff>,
+        has_rereads: bool,
+        now: Duration,
+    ) -> Backoff {
+        let (attempt_count, first_end_time) =
+            previous.map_or((1, now), |backoff| (backoff.attempt_count.saturating_add(1), backoff.first_end_time));
+        let max_delay = if has_rereads { MAX_REREAD_RETRY_DELAY } else { MAX_BACKOFF_INTERVAL };
+        let delay = ((now - first_end_time).saturating_sub(BACKOFF_START_AGE) / 2).clamp(RETRY_DELAY, max_delay);
+        let retry_time = now + self.rng.random_range(delay / 2..delay * 3 / 2);
+        Backoff { purpose, attempt_count, first_end_time, last_end_time: now, retry_time }
     }
 
     pub(super) fn meet_demand(&mut self, collection: &mut Collection, demand: &Demand, context: Context) {
@@ -339,27 +320,24 @@ impl Durability {
         }
     }
 
-    /// Returns whether the file has enough pins on reachable devices.
-    fn advance_repair(&mut self, collection: &mut Collection, was_fully_replicated: bool, context: Context) -> bool {
-        let (file_id, sharer_id) = (collection.file_id, collection.file_id.device());
-        let pinners = self.list_present_pinners(file_id, context);
-        collection.query_holders(&pinners, context.now);
-        let mut holders = BTreeSet::from([self.device_id]);
-        // A holder that is releasing its pin may withhold it, but it keeps the pin until it has a successor.
-        holders.extend(
-            pinners
-                .iter()
-                .filter(|device_id| matches!(collection.contacts[*device_id].status, Some(HolderStatus::Refused(_)))),
-        );
-        if !was_fully_replicated && sharer_id != self.device_id && context.log.is_current(sharer_id) {
-            collection.query_holders(&[sharer_id], context.now);
-        }
+    /// Returns whether the file has the pins that the repair was started for.
+    fn advance_repair(&mut self, collection: &mut Collection, context: Context) -> bool {
+        let mut holders = self.list_present_pinners(collection.file_id, context);
+        self.reachability.refresh_devices(&holders, context.now.saturating_sub(BACKOFF_START_AGE), context.now);
         holders.extend(collection.tally_receipts(context).pinning_devices);
-        let mut holders = Vec::from_iter(holders);
-        let missing_count = collection.required_copy_count.saturating_sub(context.planner.count_machines(&holders));
-        let replica_count = missing_count.saturating_sub(collection.count_awaited_holders(context.now));
-        holders.extend(pinners);
-        self.meet_demand(collection, &Demand { replica_count, needs_receipts: false, holders: &holders }, context);
-        missing_count == 0
+        holders.push(self.device_id);
+        holders.sort();
+        holders.dedup();
+        let replica_count = collection.required_copy_count.saturating_sub(context.planner.count_machines(&holders));
+        if replica_count > 0 {
+            self.meet_demand(collection, &Demand { replica_count, needs_receipts: false, holders: &holders }, context);
+        }
+        replica_count == 0
     }
+}
+
+/// Whether a candidate is already fetching for the holder that is moving its pin.
+fn is_placed_by_another_device(collection: &Collection) -> bool {
+    let is_fetching = |contact: &Contact| matches!(contact.status, Some(HolderStatus::Fetching { .. }));
+    !collection.has_replicas() && collection.contacts.values().any(is_fetching)
 }

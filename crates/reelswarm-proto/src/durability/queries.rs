@@ -86,10 +86,9 @@ impl Durability {
 
     fn list_counted_pinners(&self, file_id: FileId, context: Context) -> Vec<DeviceId> {
         let mut counted_ids = Vec::new();
-        let unreachable_ids = self.plans.get(&file_id).map_or(&[][..], |plan| &plan.unreachable_holders);
         for device_id in context.log.list_pinners(file_id) {
             if self.detector.is_counted(device_id, context)
-                && !unreachable_ids.contains(&device_id)
+                && !self.is_pin_in_doubt(file_id, device_id)
                 && context.planner.rank_location(device_id, &counted_ids).adds_machine
             {
                 counted_ids.push(device_id);

@@ -8,7 +8,8 @@ use reelswarm_crypto::{DeviceId, FileId};
 
 use super::collection::{Collection, Tally};
 use super::contact::{Contact, POLL_INTERVAL};
-use super::planner::{Candidate, Placement, compute_affinity};
+use super::planner::compute_affinity;
+use super::risk::is_pin_undesired;
 use super::round::count_missing_successors;
 use super::search::{Demand, SEARCH_TIMEOUT};
 use super::{Context, Durability, DurabilityMessage, Nonce, Output};
@@ -138,8 +139,9 @@ impl Durability {
     pub(super) fn advance_rebalance(&mut self, collection: &mut Collection, context: Context) -> bool {
         let (file_id, copy_count) = (collection.file_id, collection.required_copy_count);
         let is_complete = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_complete());
-        let is_surplus =
-            |others: &[DeviceId]| is_own_pin_undesired(file_id, copy_count, is_complete, others, &[], context);
+        let is_surplus = |others: &[DeviceId]| {
+            is_pin_undesired(file_id, context.device_id, copy_count, is_complete, others, &[], context.planner)
+        };
         let mut holders = self.list_present_pinners(file_id, context);
         if !collection.is_releasing {
             holders.extend(collection.tally_receipts(context).pinning_devices);
@@ -177,22 +179,4 @@ impl Durability {
         }
         is_confirmed
     }
-}
-
-/// Whether `other_holders`, possibly with one of `candidates`, are better holders than any set with this device.
-pub(super) fn is_own_pin_undesired(
-    file_id: FileId,
-    copy_count: usize,
-    is_complete: bool,
-    other_holders: &[DeviceId],
-    candidates: &[Candidate],
-    context: Context,
-) -> bool {
-    if !is_complete {
-        return context.planner.count_machines(other_holders) >= copy_count;
-    }
-    let movable_holders = &[context.device_id];
-    let holders = &[other_holders, movable_holders].concat();
-    let placement = Placement { file_id, copy_count, holders, movable_holders, candidates };
-    !context.planner.compute_desired_holders(placement).contains(&context.device_id)
 }

@@ -50,6 +50,8 @@ pub(super) struct Demand<'a> {
 
 #[derive(Default)]
 pub(super) struct Search {
+    /// A rebalancing also asks the devices that are no better than the holders, for a spare pin.
+    pub accepts_spare: bool,
     /// Since when the demand has been unmet.
     start_time: Option<Duration>,
     next_probe_time: Duration,
@@ -85,6 +87,12 @@ impl Collection {
 
     pub fn has_replicas(&self) -> bool {
         self.contacts.values().any(Contact::is_replica)
+    }
+
+    /// Returns the replicas of this collection that have confirmed their pins.
+    pub fn list_new_pinners(&self) -> Vec<DeviceId> {
+        let contacts = self.contacts.iter().filter(|(_, contact)| contact.selection_count > 0 && contact.has_pin());
+        contacts.map(|(&device_id, _)| device_id).collect()
     }
 
     /// Probes candidates and selects replicas until `demand` is met. Returns the time of a pending selection.
@@ -144,12 +152,13 @@ impl Collection {
         let mut placement = Placement { file_id: self.file_id, copy_count, holders, movable_holders: &[], candidates };
         let all_holders = [holders, &[context.device_id]].concat();
         let mut pinners = all_holders.clone();
-        if self.purpose == Purpose::Rebalance {
+        let mut device_ids = if self.purpose == Purpose::Rebalance {
             pinners.retain(|device_id| !self.contacts.get(device_id).is_some_and(Contact::is_replica));
             (placement.holders, placement.movable_holders) = (&all_holders, &pinners);
-            placement.copy_count = self.required_copy_count;
-        }
-        let mut device_ids = context.planner.compute_desired_holders(placement);
+            context.planner.compute_target_holders(Placement { copy_count: self.required_copy_count, ..placement })
+        } else {
+            context.planner.compute_desired_holders(placement)
+        };
         device_ids.retain(|device_id| !placement.holders.contains(device_id));
         device_ids
     }
@@ -190,7 +199,10 @@ impl Collection {
         self.search.next_probe_time = now + interval;
         let is_rebalance = self.purpose == Purpose::Rebalance;
         let rank_location = |device_id| context.planner.rank_location(device_id, demand.holders);
-        let min_rank = is_rebalance.then(|| rank_location(context.device_id));
+        let all_holders = [demand.holders, &[context.device_id]].concat();
+        let is_useful = |device_id| {
+            !is_rebalance || self.search.accepts_spare || context.planner.outranks_holder(device_id, &all_holders)
+        };
         let is_candidate = |&device_id: &DeviceId| match self.contacts.get(&device_id) {
             Some(contact) => {
                 let claim = self.round.get_latest_claim(device_id);
@@ -199,11 +211,7 @@ impl Collection {
                     && claim.is_none_or(|claim| claim.pin_id.is_none() || (demand.needs_receipts && !claim.has_key))
                     && now >= contact.last_request_time + interval * REPROBE_INTERVAL_COUNT
             }
-            None => {
-                device_id != context.device_id
-                    && !demand.holders.contains(&device_id)
-                    && Some(rank_location(device_id)) > min_rank
-            }
+            None => !all_holders.contains(&device_id) && is_useful(device_id),
         };
         let own_member_id = context.log.get_member_id(context.device_id);
         let mut candidates: Vec<DeviceId> = context.log.iter_current_device_ids().filter(is_candidate).collect();

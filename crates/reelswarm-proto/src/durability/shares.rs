@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileState, Log};
+use reelswarm_log::{FileState, Holding, Log};
 
 use super::collection::{Collection, Tally};
 use super::contact::Contact;
@@ -16,17 +16,26 @@ use super::{Claim, Context, Durability, HolderStatus, Operation, Refusal};
 pub(super) const REQUIRED_ENTRY_MEMBERS: usize = 2;
 /// In a smaller group, a share stays pending.
 pub const MIN_SAVING_MEMBER_COUNT: usize = REQUIRED_ENTRY_MEMBERS + 1;
-/// How long a receipt stands in for its holder's `Holdings` entry in a share's status: the convergence time of the log.
+/// How long a receipt stands in for its holder's `Holdings` entry in a count of pins: the convergence time of the log.
 pub(super) const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A replica has this long to finish after another device has, and is always awaited beyond this percentage. A further
 /// pin would have to be released again, after rereads.
 const CACHED_COPY_DELAY: Duration = Duration::from_secs(1);
 const NEARLY_COMPLETE_PERCENT: u64 = 90;
 
-/// Receipts are sent directly, so they can save a share before gossip delivers the pins that they confirm.
+/// Receipts are sent directly, so they can arrive before gossip delivers the pins that they confirm.
 pub(super) struct UnannouncedPins {
     device_ids: Vec<DeviceId>,
     expiry_time: Duration,
+}
+
+/// Detects that a pending share has lost its only source.
+#[derive(Default)]
+pub(super) struct SourceWatch {
+    /// The most bytes that any replica has had since the loss.
+    max_replica_bytes: u64,
+    /// Since when no complete copy has been known and no replica has gained pieces.
+    loss_time: Option<Duration>,
 }
 
 /// What separates a share from `saved`.
@@ -52,8 +61,48 @@ impl Durability {
         self.is_sealing(file_id, state) || (is_live_share && !self.shares.contains_key(&file_id))
     }
 
+    /// Fails this device's pending share once no complete copy is known and no replica gains pieces.
+    pub(super) fn review_share_source(
+        &mut self,
+        file_id: FileId,
+        watch: &mut SourceWatch,
+        collection: Option<&Collection>,
+        context: Context,
+    ) {
+        let (mut replica_bytes, mut has_complete_replica) = (0, false);
+        if let Some(Collection { contacts, size_bytes, .. }) = collection {
+            replica_bytes = contacts.values().map(|contact| contact.completed_bytes).max().unwrap_or(0);
+            has_complete_replica = contacts.values().any(|contact| contact.has_every_piece(*size_bytes, context.now));
+        }
+        // An absent holder may return, and cannot have evicted a pin.
+        let is_source = |(device_id, holding): (DeviceId, Holding)| {
+            device_id != self.device_id && (holding.is_pinned || !self.detector.is_absent(device_id))
+        };
+        let has_source = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_complete())
+            || has_complete_replica
+            || context.log.list_holders(file_id).into_iter().any(is_source);
+        let previous_loss_time = watch.loss_time.take();
+        match self.shares.get(&file_id) {
+            Some(ShareRecord::Failed { .. }) if has_source => self.resume_share(file_id),
+            Some(_) => {}
+            None => {
+                let has_progress = replica_bytes > watch.max_replica_bytes;
+                watch.max_replica_bytes = if has_source { 0 } else { watch.max_replica_bytes.max(replica_bytes) };
+                if !has_source && !has_progress && context.is_ready() {
+                    let deadline =
+                        *watch.loss_time.insert(previous_loss_time.unwrap_or(context.now)) + ANNOUNCEMENT_TIMEOUT;
+                    if context.now < deadline {
+                        self.timers.schedule_timer(file_id, deadline);
+                    } else {
+                        self.fail_lost_share(file_id);
+                    }
+                }
+            }
+        }
+    }
+
     /// Fails a pending share of which no complete copy is left. The remaining pieces become cache.
-    pub(super) fn fail_lost_share(&mut self, file_id: FileId) {
+    fn fail_lost_share(&mut self, file_id: FileId) {
         let reason = "its only complete copy was lost before it was saved; retract it and share the file again".into();
         self.copies.unseed_file(file_id);
         self.copies.end_pin(file_id);
@@ -61,7 +110,7 @@ impl Durability {
     }
 
     /// Makes a failed share pending again, because a complete copy has appeared.
-    pub(super) fn resume_share(&mut self, file_id: FileId) {
+    fn resume_share(&mut self, file_id: FileId) {
         self.copies.create_pin(file_id, None);
         self.shares.remove(&file_id);
         self.mark_record(RecordKey::Share(file_id));
@@ -140,9 +189,7 @@ impl Durability {
                 || self.copies.ensure_verified(file_id, None, context.now))
         {
             self.set_share_record(file_id, ShareRecord::Saved);
-            let (mut device_ids, expiry_time) = (confirmed.pinning_devices, context.now + ANNOUNCEMENT_TIMEOUT);
-            device_ids.retain(|&device_id| device_id != self.device_id);
-            self.unannounced_pins.insert(file_id, UnannouncedPins { device_ids, expiry_time });
+            self.record_unannounced_pins(file_id, confirmed.pinning_devices, context.now);
             // Unlike `Cancel`, a query lets a slower replica continue for a while, in case a pin moves to it.
             for device_id in Vec::from_iter(collection.iter_active_replicas(context.now)) {
                 collection.contacts.insert(device_id, Contact::new(context.now));
@@ -162,6 +209,15 @@ impl Durability {
         };
         self.meet_demand(collection, &demand, context);
         false
+    }
+
+    /// Counts the pins of `device_ids`, which have sent receipts, until the log lists them.
+    pub(super) fn record_unannounced_pins(&mut self, file_id: FileId, mut device_ids: Vec<DeviceId>, now: Duration) {
+        device_ids.retain(|&device_id| device_id != self.device_id);
+        if !device_ids.is_empty() {
+            self.unannounced_pins
+                .insert(file_id, UnannouncedPins { device_ids, expiry_time: now + ANNOUNCEMENT_TIMEOUT });
+        }
     }
 
     pub(super) fn prune_unannounced_pins(&mut self, file_id: FileId, context: Context) {

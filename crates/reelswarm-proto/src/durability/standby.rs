@@ -7,14 +7,16 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::FileState;
 
-use super::policy::{REPAIR_STAGGER, compute_own_rank, get_required_copy_count};
-use super::{Context, Durability, DurabilityMessage, Output, is_replicated};
+use super::planner::count_predecessors;
+use super::policy::get_required_copy_count;
+use super::reachability::{PING_INTERVAL, PING_TIMEOUT};
+use super::risk::STAGGER_DELAY;
+use super::{Context, Durability, is_replicated};
 
 /// The seeders of a file that monitor its pin holders even while it has enough of them.
 const MONITORING_SEEDER_COUNT: usize = 3;
-const PING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A holder that has answered may stop before its repair ends, so it is pinged again after this time.
-const PING_INTERVAL: Duration = Duration::from_mins(30);
+const RECHECK_INTERVAL: Duration = Duration::from_mins(30);
 /// Limits how often a seeder reads a file's holders, which change hundreds of times during a crowd.
 const REVIEW_INTERVAL_PER_SEEDER: Duration = Duration::from_millis(20);
 
@@ -28,7 +30,6 @@ struct Shortage {
     pinners: Vec<DeviceId>,
     /// When the first seeder is due to ping `pinners`.
     start_time: Duration,
-    ping_time: Option<Duration>,
 }
 
 impl Durability {
@@ -54,13 +55,12 @@ impl Durability {
         let is_last_choice = copy.is_given_up() || (self.is_draining && !copy.is_seeded());
         let seeders = log.list_seeders(file_id);
         standby.next_review_time = now + REVIEW_INTERVAL_PER_SEEDER * seeders.len() as u32;
-        let mut pinners = context.list_other_pinners(file_id);
+        let pinners = self.list_present_pinners(file_id, context);
         self.copies.set_repair_source(file_id, pinners.is_empty());
 
-        pinners.retain(|&device_id| !self.detector.is_absent(device_id));
         // The log does not list an unseeded copy, so such copies follow all seeders.
         let is_seeder = seeders.contains(&self.device_id);
-        let rank = if is_seeder { compute_own_rank(file_id, &seeders, context) } else { seeders.len() };
+        let rank = if is_seeder { count_predecessors(file_id, self.device_id, &seeders) } else { seeders.len() };
         if is_seeder && rank < MONITORING_SEEDER_COUNT {
             pinners.iter().for_each(|&device_id| self.detector.monitor_device(device_id, context));
         }
@@ -70,9 +70,8 @@ impl Durability {
         if !(lacks_pins && context.is_connected()) {
             return false;
         }
-        let shortage =
-            standby.shortage.insert(previous.unwrap_or(Shortage { pinners, start_time: now, ping_time: None }));
-        let deadline = self.ping_pinners(shortage, REPAIR_STAGGER * rank as u32, context);
+        let shortage = standby.shortage.insert(previous.unwrap_or(Shortage { pinners, start_time: now }));
+        let deadline = self.ping_pinners(shortage, STAGGER_DELAY * rank as u32, context);
         if let Some(deadline) = deadline {
             self.timers.schedule_timer(file_id, deadline);
         }
@@ -81,20 +80,18 @@ impl Durability {
 
     /// Returns the time of the next step, or `None` if no holder has answered within `PING_TIMEOUT`.
     fn ping_pinners(&mut self, shortage: &mut Shortage, delay: Duration, context: Context) -> Option<Duration> {
-        let now = context.now;
-        if let Some(ping_time) = shortage.ping_time.take_if(|time| now >= *time + PING_TIMEOUT) {
-            if !shortage.pinners.iter().any(|&device_id| self.detector.has_contact_since(device_id, ping_time)) {
-                return None;
-            }
-            shortage.start_time = now + PING_INTERVAL;
+        let (now, ping_time) = (context.now, shortage.start_time + delay);
+        if now < ping_time {
+            return Some(ping_time);
         }
-        if shortage.ping_time.is_none() && now >= shortage.start_time + delay {
-            shortage.ping_time = Some(now);
-            for &device_id in &shortage.pinners {
-                self.detector.monitor_device(device_id, context);
-                self.outputs.push(Output::Send(device_id, DurabilityMessage::Ping));
-            }
+        let is_fresh = self.reachability.refresh_devices(&shortage.pinners, ping_time, now);
+        if !is_fresh || now < ping_time + PING_TIMEOUT {
+            return Some((ping_time + PING_TIMEOUT).max(now + PING_INTERVAL / 4));
         }
-        Some(shortage.ping_time.map_or(shortage.start_time + delay, |time| time + PING_TIMEOUT))
+        if shortage.pinners.iter().all(|&device_id| self.reachability.is_unreachable(device_id)) {
+            return None;
+        }
+        shortage.start_time = now + RECHECK_INTERVAL;
+        Some(shortage.start_time + delay)
     }
 }

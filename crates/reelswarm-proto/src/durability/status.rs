@@ -68,6 +68,17 @@ pub struct StorageStatus {
     pub is_draining: bool,
 }
 
+/// The background work of one device that is running or waiting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    /// Files of which this device has a pin, and too few other devices confirm one.
+    pub repair_file_count: usize,
+    pub repair_bytes: u64,
+    /// Pins that are to leave this device: for a better holder, as a surplus, or by a handover.
+    pub move_file_count: usize,
+    pub move_bytes: u64,
+}
+
 /// A retracted file whose pinned copy is still in its grace period.
 #[derive(Clone, Debug)]
 pub struct RecoverableFile {

@@ -31,11 +31,11 @@ use self::maintenance::Maintenance;
 pub use self::message::ControlMessage;
 use self::registers::RegisterPublisher;
 use self::writer::Writer;
-use crate::durability::{Context, Durability, Output, PlacementPlanner, Refusal};
 pub use crate::durability::{
-    CopyLocation, FileDurability, LocalCopy, RecoverableFile, Settings, ShareState, ShareStatus, SpaceLease,
+    Backlog, CopyLocation, FileDurability, LocalCopy, RecoverableFile, Settings, ShareState, ShareStatus, SpaceLease,
     SpacePurpose, StorageStatus, StoredCopyInfo, StoredState, VolumeSpace,
 };
+use crate::durability::{Context, Durability, Output, PlacementPlanner, Refusal};
 pub use crate::error::{ErrorClass, ReplicaError};
 use crate::rate_limit::{Rate, RateLimiter};
 use crate::sync::{EntryOrigin, SyncAction, SyncState, Synchronizer};
@@ -242,7 +242,7 @@ impl Replica {
         if peer == self.core.device_id || !self.core.log.is_current(peer) {
             return;
         }
-        self.durability.record_contact(peer);
+        self.durability.record_contact(peer, self.core.now);
         let core = &mut self.core;
         match ControlMessage::from_bytes(bytes) {
             Some(ControlMessage::Sync(message)) => {

@@ -3,7 +3,7 @@
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
 use reelswarm_log::{Author, Log};
 
-use super::{FileDurability, LocalCopy, RecoverableFile, Replica, ReplicaError, ShareStatus, StorageStatus};
+use super::{Backlog, FileDurability, LocalCopy, RecoverableFile, Replica, ReplicaError, ShareStatus, StorageStatus};
 use crate::sync::{SyncState, Synchronizer};
 
 impl Replica {
@@ -97,6 +97,11 @@ impl Replica {
 
     pub fn get_storage_status(&self) -> StorageStatus {
         self.durability.get_storage_status(&self.core.log)
+    }
+
+    /// Takes time proportional to the number of local copies.
+    pub fn get_backlog(&self) -> Backlog {
+        self.durability.get_backlog()
     }
 
     pub fn list_recoverable_files(&self) -> Vec<RecoverableFile> {

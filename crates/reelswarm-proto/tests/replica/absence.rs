@@ -20,12 +20,12 @@ fn restart_after(cluster: &mut Cluster, duration: Duration, indices: &[usize]) {
     cluster.wait_until_converged();
 }
 
-/// Node 0 shares a file, and node 3 has its replica. Every node has stored what it knows about the others.
+/// Node 0 shares a file, and nodes 3 and 4 have its replicas. Every node has stored what it knows about the others.
 fn start_cluster_with_file(rng_seed: u64) -> (Cluster, FileId) {
-    let mut cluster = Cluster::new("aaab", rng_seed);
-    let (file_id, replica) = cluster.save_file(0);
-    assert_eq!(replica, 3);
-    cluster.reconfigure_nodes(0..4, |_| {});
+    let mut cluster = Cluster::new("aaabc", rng_seed);
+    let (file_id, replicas) = cluster.save_file_on_three_nodes(0);
+    assert_eq!(replicas, [3, 4]);
+    cluster.reconfigure_nodes(0..5, |_| {});
     cluster.advance_clock(Duration::from_secs(5));
     (cluster, file_id)
 }
@@ -38,37 +38,38 @@ fn count_copies(cluster: &Cluster, index: usize, file_id: FileId) -> usize {
 fn holder_that_runs_for_minutes_a_day_repairs_after_the_default_delay() {
     let (mut cluster, file_id) = start_cluster_with_file(1);
     for day_count in 1..=3 {
-        restart_after(&mut cluster, DAY, &[0, 1]);
+        restart_after(&mut cluster, DAY, &[0, 1, 4]);
         cluster.advance_clock(AWAKE_DURATION);
-        let expected_pinners = if day_count < 3 { vec![0] } else { vec![0, 1] };
+        let expected_pinners = if day_count < 3 { vec![0, 4] } else { vec![0, 1, 4] };
         assert_eq!(cluster.list_pinners(file_id), expected_pinners, "day_count={day_count}");
     }
 }
 
 #[test]
-fn device_without_a_copy_reports_a_dead_holder_while_the_other_one_sleeps() {
+fn device_without_a_copy_reports_a_dead_holder_while_the_other_ones_sleep() {
     let (mut cluster, file_id) = start_cluster_with_file(2);
-    restart_after(&mut cluster, 3 * DAY - TIMEOUT, &[0, 1, 2]);
+    restart_after(&mut cluster, 3 * DAY - TIMEOUT, &[0, 1, 2, 4]);
     cluster.advance_clock(Duration::from_secs(3));
     cluster.stop_node(0);
+    cluster.stop_node(4);
     let durability = cluster.get_replica(1).get_file_durability(file_id).unwrap();
     let outage_durations = Vec::from_iter(durability.copies.iter().map(|copy| copy.outage_duration));
     assert!(outage_durations[0].is_none() && outage_durations[1] > Some(2 * DAY), "{outage_durations:?}");
-    assert_eq!(durability.pinned_copy_count, 2);
+    assert_eq!(durability.pinned_copy_count, 3);
     cluster.advance_clock(TIMEOUT);
-    assert_eq!(count_copies(&cluster, 1, file_id), 1);
+    assert_eq!(count_copies(&cluster, 1, file_id), 2);
     assert_eq!(cluster.get_replica(1).list_files_at_risk(&[file_id]).len(), 1);
 }
 
 #[test]
 fn holder_that_returns_after_weeks_does_not_replace_one_that_others_saw_today() {
     let (mut cluster, file_id) = start_cluster_with_file(3);
-    restart_after(&mut cluster, 14 * DAY, &[1, 2, 3]);
+    restart_after(&mut cluster, 14 * DAY, &[1, 2, 3, 4]);
     cluster.advance_clock(Duration::from_secs(5));
     cluster.stop_node(3);
     cluster.start_node(0);
     cluster.advance_clock(2 * AWAKE_DURATION);
-    assert_eq!((cluster.count_started_fetches(), count_copies(&cluster, 0, file_id)), (1, 2));
+    assert_eq!((cluster.count_started_fetches(), count_copies(&cluster, 0, file_id)), (2, 3));
 }
 
 #[test]
@@ -82,7 +83,7 @@ fn clock_steps_cause_no_repair_and_end_no_grace_period() {
     for offset in [true_offset + YEAR, true_offset - YEAR, true_offset] {
         cluster.nodes[0].wall_clock_offset = offset;
         cluster.advance_clock(AWAKE_DURATION);
-        assert_eq!((cluster.count_started_fetches(), count_copies(&cluster, 0, file_id)), (2, 2));
+        assert_eq!((cluster.count_started_fetches(), count_copies(&cluster, 0, file_id)), (3, 3));
         assert!(cluster.get_replica(0).list_recoverable_files()[0].remaining_grace_period > 6 * DAY);
     }
     cluster.nodes.iter_mut().for_each(|node| node.wall_clock_offset += YEAR);
@@ -114,5 +115,5 @@ fn false_reports_only_postpone_a_repair() {
         cluster.send_event(0, event.clone());
         cluster.advance_clock(Duration::from_secs(1));
     }
-    assert_eq!(cluster.list_pinners(file_id).len(), 2);
+    assert_eq!(cluster.list_pinners(file_id).len(), 3);
 }

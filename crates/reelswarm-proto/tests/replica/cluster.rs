@@ -298,6 +298,17 @@ impl Cluster {
         (file_id, self.list_pinners(file_id).into_iter().find(|&pinner| pinner != index).unwrap())
     }
 
+    /// Saves a file on three nodes, so that it needs no spare pin. Also returns the two replicas.
+    #[track_caller]
+    pub fn save_file_on_three_nodes(&mut self, index: usize) -> (FileId, [usize; 2]) {
+        let file_id = self.begin_share(index, FILE_BYTES, 3);
+        self.finish_share(index, file_id);
+        self.wait_until_saved(index, file_id);
+        self.advance_clock(Duration::from_secs(1));
+        let replicas = Vec::from_iter(self.list_pinners(file_id).into_iter().filter(|&pinner| pinner != index));
+        (file_id, replicas.try_into().unwrap())
+    }
+
     pub fn get_share_status(&self, index: usize, file_id: FileId) -> ShareStatus {
         self.get_replica(index).get_share_status(file_id).unwrap()
     }

@@ -64,7 +64,7 @@ fn pins_move_when_storage_devices_appear_or_gain_room() {
     let file_ids = [(); 6].map(|()| cluster.save_file(0).0);
     cluster.nodes[1].settings.quota_bytes = None;
     cluster.reconfigure_nodes([1, 3], |node| node.info.is_storage = true);
-    wait_for_pinners(&mut cluster, &file_ids, |pinners| pinners == [1, 2]);
+    wait_for_pinners(&mut cluster, &file_ids, |pinners| pinners == [0, 1, 2]);
     cluster.reconfigure_nodes([3], |node| node.settings.quota_bytes = None);
     wait_for_pinners(&mut cluster, &file_ids, |pinners| pinners == [1, 3]);
     assert_no_further_requests(&mut cluster);
@@ -78,8 +78,8 @@ fn full_storage_device_is_probed_ever_more_rarely_and_no_copy_is_reread() {
     cluster.save_file(0);
     cluster.sent_messages.clear();
     cluster.advance_clock(Duration::from_mins(10));
-    // Each holder probes after 10, 30, 70, 150 and 310 s.
-    assert_eq!(count_requests(&cluster), 2 * 5);
+    // The first holder probes after 20, 60, 140 and 300 s, and the second after 1.5 times as long.
+    assert_eq!(count_requests(&cluster), 2 * 4);
     assert!(cluster.nodes.iter().all(|node| node.successful_verification_count == 0));
 }
 
@@ -95,16 +95,16 @@ fn pin_leaves_a_laptop_while_the_other_holder_sleeps() {
 }
 
 #[test]
-fn pins_of_one_member_spread_to_a_second_one_and_do_not_return_to_its_storage() {
+fn pins_of_one_member_spread_to_a_second_one_and_stay() {
     let mut cluster = Cluster::new("a", 5);
     let siblings = [cluster.add_sibling(0, "b"), cluster.add_sibling(0, "c")];
     cluster.reconfigure_nodes(siblings, |node| node.info.is_storage = true);
     let file_id = cluster.share_file(1);
     cluster.wait_until(|cluster| cluster.list_pinners(file_id) == siblings);
     cluster.add_member("a");
-    wait_for_pinners(&mut cluster, &[file_id], |pinners| matches!(pinners, [1 | 2, 3]));
-    cluster.advance_clock(4 * TIMEOUT);
-    assert!(matches!(cluster.list_pinners(file_id)[..], [1 | 2, 3]));
+    wait_for_pinners(&mut cluster, &[file_id], |pinners| pinners == [1, 2, 3]);
+    cluster.advance_clock(8 * TIMEOUT);
+    assert_eq!(cluster.list_pinners(file_id), [1, 2, 3]);
     assert_eq!(cluster.count_started_fetches(), 2);
 }
 
@@ -166,4 +166,16 @@ fn group_on_one_machine_counts_devices_until_a_second_machine_joins() {
     assign_machines(&mut cluster, &[0, 0, 0, 1]);
     assert_eq!(describe_copies(&cluster), (1, false));
     wait_for_pinners(&mut cluster, &[file_id], |pinners| matches!(pinners, [_, 3]));
+}
+
+#[test]
+fn storage_device_completes_the_placement_when_the_sharer_stops_at_saved() {
+    let mut cluster = Cluster::new("aaabb", 9);
+    cluster.reconfigure_nodes([1, 3], |node| node.info.is_storage = true);
+    let (file_id, _) = cluster.save_file(0);
+    cluster.nodes[0].partition = 1;
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 1, 3]);
+    cluster.nodes[0].partition = 0;
+    wait_for_pinners(&mut cluster, &[file_id], |pinners| pinners == [1, 3]);
+    assert_eq!(cluster.count_started_fetches(), 2);
 }

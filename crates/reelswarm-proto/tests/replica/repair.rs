@@ -5,7 +5,7 @@ use std::time::Duration;
 use reelswarm_crypto::FileId;
 use reelswarm_proto::replica::{Command, ControlMessage, Event, ShareState};
 
-use crate::cluster::{Cluster, TIMEOUT};
+use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT};
 
 const ABSENCE_DELAY: Duration = Duration::from_mins(2);
 
@@ -37,8 +37,10 @@ fn file_survives_successive_disk_losses_without_the_sharer() {
 #[test]
 fn sleeping_holders_cause_no_repair_and_no_holdings_entry() {
     let mut cluster = start_cluster_with_short_absence_delay("abcd", 2);
-    let (_, replica) = cluster.save_file(0);
-    cluster.wait_until_converged();
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.advance_clock(ABSENCE_DELAY);
+    wait_for_pin_count(&mut cluster, file_id, 3);
+    cluster.advance_clock(TIMEOUT);
     let expected_digest = cluster.get_replica(0).log().compute_index_digest();
     for sleeper in [replica, 0, replica] {
         cluster.nodes[sleeper].partition = 1;
@@ -46,25 +48,26 @@ fn sleeping_holders_cause_no_repair_and_no_holdings_entry() {
         cluster.nodes[sleeper].partition = 0;
         cluster.advance_clock(TIMEOUT);
     }
-    assert_eq!(cluster.count_started_fetches(), 1);
+    assert_eq!(cluster.count_started_fetches(), 2);
     assert_eq!(cluster.get_replica(0).log().compute_index_digest(), expected_digest);
 }
 
 #[test]
 fn absent_holder_is_replaced_and_the_surplus_is_released_on_its_return() {
     let mut cluster = start_cluster_with_short_absence_delay("abcd", 3);
-    let (file_id, replica) = cluster.save_file(0);
+    let (file_id, [replica, other_replica]) = cluster.save_file_on_three_nodes(0);
     cluster.nodes[replica].partition = 1;
-    // The absence accumulates over restarts of the observer.
+    // The absence accumulates over restarts of the observers.
     for _ in 0..3 {
         cluster.advance_clock(ABSENCE_DELAY / 2);
         cluster.start_node(0);
+        cluster.start_node(other_replica);
     }
-    wait_for_pin_count(&mut cluster, file_id, 3);
+    wait_for_pin_count(&mut cluster, file_id, 4);
     cluster.nodes[replica].partition = 0;
     cluster.advance_clock(Duration::from_mins(2));
-    assert_eq!(cluster.list_pinners(file_id).len(), 2);
-    assert_eq!(cluster.count_started_fetches(), 2, "the returning holder must not repair as well");
+    assert_eq!(cluster.list_pinners(file_id).len(), 3);
+    assert_eq!(cluster.count_started_fetches(), 3, "the returning holder must not repair as well");
 }
 
 #[test]
@@ -169,15 +172,15 @@ fn stale_receipt_does_not_suppress_the_repair_of_a_pending_share() {
 }
 
 #[test]
-fn dead_holder_is_replaced_although_the_survivor_is_often_offline() {
+fn dead_holder_is_replaced_although_the_survivors_are_often_offline() {
     let mut cluster = start_cluster_with_short_absence_delay("abcd", 9);
-    let (file_id, replica) = cluster.save_file(0);
+    let (file_id, [replica, other_replica]) = cluster.save_file_on_three_nodes(0);
     cluster.stop_node(replica);
     for partition in [1, 0, 1, 0, 1, 0] {
-        cluster.nodes[0].partition = partition;
+        (cluster.nodes[0].partition, cluster.nodes[other_replica].partition) = (partition, 2 * partition);
         cluster.advance_clock(ABSENCE_DELAY / 4);
     }
-    assert_eq!(cluster.list_pinners(file_id).len(), 2);
+    assert_eq!(cluster.list_pinners(file_id).len(), 3);
 }
 
 #[test]
@@ -245,4 +248,74 @@ fn emptied_sharer_does_not_fail_a_share_whose_pin_holder_is_absent() {
     assert_eq!(cluster.get_share_status(1, file_id).state, ShareState::Pending);
     cluster.start_node(replica);
     cluster.wait_until_saved(1, file_id);
+}
+
+/// Saves `file_count` files of `size_bytes` at once.
+pub fn save_files(cluster: &mut Cluster, index: usize, file_count: usize, size_bytes: u64) -> Vec<FileId> {
+    let file_ids = Vec::from_iter((0..file_count).map(|_| cluster.begin_share(index, size_bytes, 2)));
+    for &file_id in &file_ids {
+        cluster.submit_command(index, cluster.build_finish_command(index, file_id));
+    }
+    file_ids.iter().for_each(|&file_id| _ = cluster.wait_until_saved(index, file_id));
+    cluster.wait_until_converged();
+    file_ids
+}
+
+#[test]
+fn handovers_that_fit_nowhere_do_not_delay_a_repair() {
+    let mut cluster = Cluster::new("abcd", 14);
+    cluster.reconfigure_nodes([2, 3], |node| node.settings.quota_bytes = Some(0));
+    save_files(&mut cluster, 1, 60, FILE_BYTES);
+    cluster.reconfigure_nodes([0, 3], |node| node.settings.quota_bytes = Some(1000));
+    let [file_id] = save_files(&mut cluster, 0, 1, 1000)[..] else { unreachable!() };
+    let victim = cluster.list_pinners(file_id)[1];
+    cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = Some(1000));
+    cluster.advance_clock(Duration::from_secs(5));
+    assert_eq!(cluster.get_replica(0).get_backlog().move_file_count, 60);
+    cluster.erase_disk(victim);
+    cluster.wait_until(|cluster| cluster.get_replica(0).get_backlog().repair_file_count > 0);
+    let elapsed_time = cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 2);
+    assert!(elapsed_time < Duration::from_secs(5), "elapsed_time={elapsed_time:?}");
+}
+
+#[test]
+fn repairs_that_fit_nowhere_do_not_delay_one_that_fits() {
+    let mut cluster = Cluster::new("abcd", 15);
+    cluster.reconfigure_nodes([2, 3], |node| node.settings.quota_bytes = Some(0));
+    save_files(&mut cluster, 0, 60, FILE_BYTES);
+    cluster.reconfigure_nodes([1], |node| node.settings.quota_bytes = Some(60 * FILE_BYTES));
+    cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = Some(1000));
+    let [file_id] = save_files(&mut cluster, 0, 1, 1000)[..] else { unreachable!() };
+    cluster.reconfigure_nodes([3], |node| node.settings.quota_bytes = Some(1000));
+    cluster.remove_device(1);
+    cluster.advance_clock(Duration::from_secs(5));
+    cluster.stop_node(2);
+    cluster.remove_device(2);
+    let elapsed_time = cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 3]);
+    assert!(elapsed_time < Duration::from_secs(6), "elapsed_time={elapsed_time:?}");
+    cluster.wait_until(|cluster| cluster.get_replica(0).get_backlog().repair_bytes == 60 * FILE_BYTES);
+}
+
+#[test]
+fn unreachable_holder_of_a_file_without_a_spare_pin_is_replaced_after_a_restart() {
+    let mut cluster = Cluster::new("abcd", 16);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.stop_node(replica);
+    cluster.start_node(0);
+    wait_for_pin_count(&mut cluster, file_id, 2);
+}
+
+#[test]
+fn file_without_two_storage_pins_gets_a_spare_pin_and_survives_two_failures() {
+    for (storage_indices, expected_count) in [(0..0, 3), (1..2, 3), (1..3, 2)] {
+        let mut cluster = Cluster::new("abcde", 17);
+        cluster.reconfigure_nodes(storage_indices, |node| node.info.is_storage = true);
+        let (file_id, _) = cluster.save_file(0);
+        cluster.advance_clock(Duration::from_mins(6));
+        let pinners = cluster.list_pinners(file_id);
+        assert_eq!((pinners.len(), cluster.count_started_fetches()), (expected_count, 2));
+        pinners[1..].iter().for_each(|&index| cluster.nodes[index].disk.copies.clear());
+        pinners[1..].iter().for_each(|&index| cluster.start_node(index));
+        cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() >= 2);
+    }
 }

@@ -158,8 +158,7 @@ fn pins_of_one_member_release_a_surplus_pin_only_on_request() {
         add_surplus_pin(&mut cluster, file_id, SIBLING);
         cluster.nodes.iter_mut().for_each(|node| node.verification_duration = verification_duration);
         cluster.advance_clock(8 * TIMEOUT);
-        assert_eq!(cluster.list_pinners(file_id), [0, replica]);
-        add_surplus_pin(&mut cluster, file_id, SIBLING);
+        assert_eq!(cluster.list_pinners(file_id), [0, replica, SIBLING]);
         cluster.run_command(0, Command::SetDraining(true)).unwrap();
         cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [replica, SIBLING]);
     }

@@ -1,0 +1,135 @@
+//! Admits background work in order of risk, and bounds how much of it runs at once.
+//!
+//! Invariants:
+//! - Work never waits for work of a lower risk.
+//! - Work waits for work of a higher risk only while that transfers a copy, so work that cannot succeed blocks nothing
+//!   below it. Within one risk it gives way to first attempts; see [`RepairQueue::has_waiting_first_attempt`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reelswarm_crypto::FileId;
+
+use super::risk::Risk;
+
+/// The order in which waiting files start: by risk, then those that have failed least often, then the smallest, which
+/// protects the most files in a given time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct QueuePosition {
+    pub risk: Risk,
+    pub attempt_count: u32,
+    pub size_bytes: u64,
+}
+
+struct Slot {
+    risk: Risk,
+    is_transferring: bool,
+}
+
+#[derive(Default)]
+pub(super) struct RepairQueue {
+    slots: BTreeMap<FileId, Slot>,
+    positions: BTreeMap<FileId, QueuePosition>,
+    waiting_files: BTreeMap<Risk, BTreeSet<(QueuePosition, FileId)>>,
+}
+
+/// Bounds the traffic that one lost device causes. The transfers of higher risks count toward each bound.
+fn get_slot_count(risk: Risk) -> usize {
+    match risk {
+        Risk::SingleCopy | Risk::MissingCopy | Risk::Handover => 8,
+        Risk::WeakHolders => 4,
+        Risk::None => 2,
+    }
+}
+
+impl RepairQueue {
+    /// Returns whether `file_id` may start. Otherwise it waits until [`Self::admit_file`] returns it.
+    pub fn request_slot(&mut self, file_id: FileId, position: QueuePosition) -> bool {
+        if self.slots.get(&file_id).is_some_and(|slot| slot.risk == position.risk) {
+            return true;
+        }
+        self.remove_file(file_id);
+        self.positions.insert(file_id, position);
+        self.waiting_files.entry(position.risk).or_default().insert((position, file_id));
+        false
+    }
+
+    /// Ends the wait of `file_id`, or frees its slot.
+    pub fn remove_file(&mut self, file_id: FileId) {
+        self.slots.remove(&file_id);
+        if let Some(position) = self.positions.remove(&file_id) {
+            self.waiting_files.entry(position.risk).or_default().remove(&(position, file_id));
+        }
+    }
+
+    /// Gives a slot to the first waiting file for which one is free.
+    pub fn admit_file(&mut self) -> Option<FileId> {
+        let has_free_slot = |risk: Risk| {
+            let slots = self.slots.values();
+            slots.filter(|slot| slot.risk == risk || (slot.risk < risk && slot.is_transferring)).count()
+                < get_slot_count(risk)
+        };
+        let mut first_files = self.waiting_files.values().filter_map(BTreeSet::first);
+        let &(QueuePosition { risk, .. }, file_id) = first_files.find(|(position, _)| has_free_slot(position.risk))?;
+        self.remove_file(file_id);
+        self.slots.insert(file_id, Slot { risk, is_transferring: false });
+        Some(file_id)
+    }
+
+    pub fn set_transferring(&mut self, file_id: FileId, is_transferring: bool) {
+        self.slots.entry(file_id).and_modify(|slot| slot.is_transferring = is_transferring);
+    }
+
+    /// Whether any file waits for the slot of `file_id`.
+    pub fn has_waiting_file(&self, file_id: FileId) -> bool {
+        self.get_next_position(file_id).is_some()
+    }
+
+    /// Whether a file that has not failed yet waits for the slot of `file_id`.
+    pub fn has_waiting_first_attempt(&self, file_id: FileId) -> bool {
+        self.get_next_position(file_id).is_some_and(|position| position.attempt_count == 0)
+    }
+
+    fn get_next_position(&self, file_id: FileId) -> Option<QueuePosition> {
+        Some(self.waiting_files.get(&self.slots.get(&file_id)?.risk)?.first()?.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_file_id(number: u8) -> FileId {
+        FileId::from_bytes([number; FileId::LENGTH])
+    }
+
+    fn enqueue_file(queue: &mut RepairQueue, number: u8, risk: Risk, attempt_count: u32, size_bytes: u64) {
+        assert!(!queue.request_slot(build_file_id(number), QueuePosition { risk, attempt_count, size_bytes }));
+    }
+
+    fn admit_files(queue: &mut RepairQueue) -> Vec<FileId> {
+        std::iter::from_fn(|| queue.admit_file()).collect()
+    }
+
+    #[test]
+    fn files_start_by_risk_then_by_failures_then_by_size() {
+        let mut queue = RepairQueue::default();
+        enqueue_file(&mut queue, 0, Risk::Handover, 0, 1);
+        enqueue_file(&mut queue, 1, Risk::SingleCopy, 1, 1);
+        enqueue_file(&mut queue, 2, Risk::SingleCopy, 0, 9);
+        enqueue_file(&mut queue, 3, Risk::SingleCopy, 0, 5);
+        assert_eq!(admit_files(&mut queue), [3, 2, 1, 0].map(build_file_id));
+    }
+
+    #[test]
+    fn moves_wait_for_repairs_that_transfer_but_not_for_those_that_search() {
+        let mut queue = RepairQueue::default();
+        (0..20).for_each(|number| enqueue_file(&mut queue, number, Risk::SingleCopy, 0, 1));
+        let repair_ids = admit_files(&mut queue);
+        assert_eq!(repair_ids.len(), 8);
+        repair_ids.iter().for_each(|&file_id| queue.set_transferring(file_id, true));
+        enqueue_file(&mut queue, 20, Risk::None, 0, 1);
+        assert_eq!(admit_files(&mut queue), []);
+        repair_ids.iter().for_each(|&file_id| queue.set_transferring(file_id, false));
+        assert_eq!(admit_files(&mut queue), [build_file_id(20)]);
+    }
+}

@@ -1,0 +1,143 @@
+//! Derives a file's risk and its next step from its present pins.
+//!
+//! Invariant: [`derive_step`] is a pure function. How a pin appeared or disappeared has no effect, so a restart, a
+//! rescue and the loss of a disk all lead to the same step.
+
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId};
+
+use super::collection::Purpose;
+use super::planner::{Candidate, Placement, PlacementPlanner, count_predecessors};
+use super::search::SEARCH_TIMEOUT;
+
+/// Lets the two holdings entries of a handover arrive in either order.
+const REPAIR_DELAY: Duration = Duration::from_secs(3);
+/// Added for each device that precedes this one, so that normally only the first one acts.
+pub(super) const STAGGER_DELAY: Duration = Duration::from_secs(10);
+const MOVE_DELAY: Duration = Duration::from_secs(10);
+/// Lets a handover finish before its surplus pin ends.
+const SURPLUS_DELAY: Duration = Duration::from_mins(1);
+
+/// What is wrong with a file's pins, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Risk {
+    /// No other machine confirms a pin.
+    SingleCopy,
+    /// Fewer machines confirm a pin than the sharer asked for.
+    MissingCopy,
+    /// This device has to give up its pin.
+    Handover,
+    /// Fewer than two members have a pin on a storage device.
+    WeakHolders,
+    /// A pin is surplus, or would cover a further site elsewhere.
+    None,
+}
+
+/// What a device that has a pin knows about the file.
+pub(super) struct Facts<'a> {
+    pub file_id: FileId,
+    pub device_id: DeviceId,
+    pub required_count: usize,
+    pub is_complete: bool,
+    pub should_release: bool,
+    /// The other devices that have a pin and are not absent.
+    pub other_holders: &'a [DeviceId],
+    /// Those of `other_holders` that are not known to be unreachable.
+    pub reachable_holders: &'a [DeviceId],
+    /// Devices of which one outranks a holder if any device does.
+    pub candidates: &'a [DeviceId],
+    /// How long a file waits for a spare pin on a device that is no better than its holders.
+    pub spare_delay: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Step {
+    pub purpose: Purpose,
+    pub risk: Risk,
+    /// For how long the step must have been necessary before it starts.
+    pub delay: Duration,
+    /// The number of pins that a repair restores, and that any other step has to keep.
+    pub copy_count: usize,
+    /// The step ends this device's pin.
+    pub is_leaving: bool,
+}
+
+impl Step {
+    pub fn new(purpose: Purpose, risk: Risk, copy_count: usize) -> Self {
+        Self { purpose, risk, delay: Duration::ZERO, copy_count, is_leaving: purpose == Purpose::Release }
+    }
+}
+
+impl Facts<'_> {
+    fn add_own_pin(&self, device_ids: &[DeviceId]) -> Vec<DeviceId> {
+        [device_ids, &[self.device_id]].concat()
+    }
+
+    fn get_target_count(&self, planner: &PlacementPlanner) -> usize {
+        planner.compute_target_count(self.required_count, &self.add_own_pin(self.other_holders))
+    }
+
+    /// Whether the file has fewer pins than the group keeps where there is room.
+    pub fn lacks_pins(&self, planner: &PlacementPlanner) -> bool {
+        planner.count_machines(&self.add_own_pin(self.other_holders)) < self.get_target_count(planner)
+    }
+}
+
+/// Returns what this device has to do for the file, apart from a requested release.
+pub(super) fn derive_step(facts: &Facts, planner: &PlacementPlanner) -> Option<Step> {
+    let &Facts { file_id, device_id, required_count, other_holders, reachable_holders, .. } = facts;
+    let holders = facts.add_own_pin(other_holders);
+    let (pin_count, target_count) = (planner.count_machines(&holders), facts.get_target_count(planner));
+    let confirmed_count = planner.count_machines(&facts.add_own_pin(reachable_holders));
+    // A damaged holder is no source for others. It repairs its own copy, and the intact holders do the rest.
+    let lacks_pins = facts.is_complete && pin_count < target_count;
+    let stagger_delay = STAGGER_DELAY * count_predecessors(file_id, device_id, reachable_holders) as u32;
+
+    // The holders of a file that has all its pins may sleep until they are absent.
+    if lacks_pins && confirmed_count < required_count {
+        let risk = if confirmed_count == 1 { Risk::SingleCopy } else { Risk::MissingCopy };
+        // A release goes first, because it replaces the pin as well. Every candidate may decline it but accept a repair.
+        let delay = if facts.should_release { SEARCH_TIMEOUT } else { REPAIR_DELAY + stagger_delay };
+        let copy_count = required_count.max(pin_count + 1);
+        return Some(Step { delay, ..Step::new(Purpose::Repair, risk, copy_count) });
+    }
+    if facts.should_release {
+        return None;
+    }
+    let candidates = Vec::from_iter(facts.candidates.iter().copied().filter(|id| !holders.contains(id)));
+    let is_leaving =
+        is_pin_undesired(file_id, device_id, required_count, facts.is_complete, other_holders, &candidates, planner);
+    let delay = if is_leaving {
+        if pin_count > target_count { SURPLUS_DELAY } else { MOVE_DELAY }
+    } else if !lacks_pins || planner.device_count() <= holders.len() {
+        return None;
+    } else if candidates.iter().any(|&candidate_id| planner.outranks_holder(candidate_id, &holders)) {
+        // The outranked holder moves its pin first, unless it has stopped.
+        2 * MOVE_DELAY + stagger_delay
+    } else {
+        facts.spare_delay + stagger_delay
+    };
+    let risk = if target_count > required_count && pin_count <= target_count { Risk::WeakHolders } else { Risk::None };
+    Some(Step { delay, is_leaving, ..Step::new(Purpose::Rebalance, risk, required_count) })
+}
+
+/// Whether `other_holders`, possibly with some of `candidate_ids`, are better holders than any set with `device_id`.
+pub(super) fn is_pin_undesired(
+    file_id: FileId,
+    device_id: DeviceId,
+    copy_count: usize,
+    is_complete: bool,
+    other_holders: &[DeviceId],
+    candidate_ids: &[DeviceId],
+    planner: &PlacementPlanner,
+) -> bool {
+    if !is_complete {
+        return planner.count_machines(other_holders) >= copy_count;
+    }
+    let movable_holders = &[device_id];
+    let holders = &[other_holders, movable_holders].concat();
+    let candidates = &Vec::from_iter(candidate_ids.iter().copied().map(Candidate::new));
+    let placement = Placement { file_id, copy_count, holders, movable_holders, candidates };
+    !planner.compute_target_holders(placement).contains(&device_id)
+}
