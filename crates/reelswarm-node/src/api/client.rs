@@ -1,22 +1,27 @@
 //! A typed client of the local API. It starts no thread, so a command's start-up stays short.
 
 use std::cell::Cell;
+use std::fmt::Display;
 use std::io;
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::http::header::{CONTENT_TYPE, HOST};
-use axum::http::{Method, Request, Response};
+use axum::http::{Method, Request, Response, StatusCode};
+use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
-use tokio::net::UnixStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::messages::ErrorReply;
 use super::routes::{ApiRequest, ISOLATED_HEADER, OFFLINE_HEADER};
 use super::socket::connect_socket;
 use super::ticket::PublicationTicket;
+use super::version::{BUILD_VERSION, DaemonVersion, VERSION_PATH};
 use crate::data_directory::DataDirectory;
 use crate::error::{ErrorKind, NodeError};
+
+/// What every build without the route `VERSION_PATH` prints as its version.
+const UNVERSIONED_API_RELEASE: &str = "0.1.0";
 
 pub struct Client {
     directory: DataDirectory,
@@ -52,10 +57,11 @@ impl Client {
     pub async fn request_json(&self, request: impl ApiRequest) -> Result<Bytes, NodeError> {
         let request = encode_request(&request, self.is_offline.get()).map_err(NodeError::other)?;
         let stream = connect_socket(&self.directory).await.map_err(|error| self.describe_connect_error(&error))?;
-        let response = exchange_messages(stream, request).await.map_err(|error| {
-            let message = format!("the daemon stopped before it replied ({error}); start it with `reelswarm daemon`");
-            NodeError::new(ErrorKind::DaemonNotRunning, message)
-        })?;
+        let (mut sender, connection) = handshake(TokioIo::new(stream)).await.map_err(describe_disconnection)?;
+        let _connection_task = AbortOnDropHandle::new(tokio::spawn(connection));
+        // Both requests use one connection, so no other daemon can have started in between.
+        check_daemon_version(&mut sender).await?;
+        let response = exchange_messages(&mut sender, request).await.map_err(describe_disconnection)?;
         self.is_isolated.set(response.headers().contains_key(ISOLATED_HEADER));
         if response.status().is_success() {
             Ok(response.into_body())
@@ -94,15 +100,37 @@ fn encode_request<R: ApiRequest>(request: &R, is_offline: bool) -> Result<Reques
     })
 }
 
-async fn exchange_messages(stream: UnixStream, request: Request<Body>) -> Result<Response<Bytes>, axum::BoxError> {
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-    let _connection_task = AbortOnDropHandle::new(tokio::spawn(connection));
+/// A daemon of another version could act on a request, and then send a reply that this client cannot decode.
+async fn check_daemon_version(sender: &mut SendRequest<Body>) -> Result<(), NodeError> {
+    let request = Request::get(VERSION_PATH).header(HOST, "localhost").body(Body::empty()).map_err(NodeError::other)?;
+    let response = exchange_messages(sender, request).await.map_err(describe_disconnection)?;
+    let version = match response.status() {
+        StatusCode::NOT_FOUND => UNVERSIONED_API_RELEASE.to_owned(),
+        _ => match decode_reply::<DaemonVersion>(response.body())?.version {
+            version if version == BUILD_VERSION => return Ok(()),
+            version => version,
+        },
+    };
+    Err(NodeError::other(format!(
+        "the daemon runs reelswarm {version}, but this command is version {BUILD_VERSION}, so the request was not sent; \
+         restart the daemon with this version"
+    )))
+}
+
+fn describe_disconnection(error: impl Display) -> NodeError {
+    let message = format!("the daemon stopped before it replied ({error}); start it with `reelswarm daemon`");
+    NodeError::new(ErrorKind::DaemonNotRunning, message)
+}
+
+async fn exchange_messages(
+    sender: &mut SendRequest<Body>,
+    request: Request<Body>,
+) -> Result<Response<Bytes>, axum::BoxError> {
+    sender.ready().await?;
     let (head, body) = sender.send_request(request).await?.into_parts();
     Ok(Response::from_parts(head, to_bytes(Body::new(body), usize::MAX).await?))
 }
 
 fn decode_reply<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {
-    serde_json::from_slice(body).map_err(|error| {
-        NodeError::other(format!("cannot decode the daemon's reply: {error}; restart the daemon after an upgrade"))
-    })
+    serde_json::from_slice(body).map_err(|error| NodeError::other(format!("cannot decode the daemon's reply: {error}")))
 }

@@ -14,6 +14,7 @@ mod search;
 mod socket;
 mod tcp_server;
 mod ticket;
+mod version;
 mod web;
 
 use std::sync::Arc;

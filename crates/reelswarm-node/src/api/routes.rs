@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{FromRequest, Query, Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodFilter, on};
+use axum::routing::{MethodFilter, get, on};
 use axum::{Json, Router};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use super::Services;
 use super::context::RequestContext;
 use super::handlers::{automation, diagnosis, fetching, membership, queries, reports, sharing, storage, web_page};
 use super::messages::*;
+use super::version::{BUILD_VERSION, VERSION_PATH, get_version};
 use crate::automation::{RuleStatus, Subscription, Watch};
 use crate::control::{
     AtRiskFile, DrainStatus, FileSummary, Freshness, Invitation, NodeState, NodeStatus, RecoverableFile, RemovalPlan,
@@ -79,6 +80,7 @@ macro_rules! define_routes {
                         build_response::<$reply>(&services, result.await)
                     }
                 })))*
+                .route(VERSION_PATH, get(get_version))
                 .fallback(reject_unknown_route)
                 .method_not_allowed_fallback(reject_unknown_route)
                 .with_state(services)
@@ -184,8 +186,7 @@ fn get_status_code(kind: ErrorKind) -> StatusCode {
 
 async fn reject_unknown_route(method: Method, uri: Uri) -> (StatusCode, Json<ErrorReply>) {
     let message = format!(
-        "daemon version {} has no route {method} {}; if reelswarm was upgraded, restart the daemon",
-        env!("CARGO_PKG_VERSION"),
+        "daemon version {BUILD_VERSION} has no route {method} {}; if reelswarm was upgraded, restart the daemon",
         uri.path()
     );
     (StatusCode::NOT_FOUND, Json(ErrorReply { error: NodeError::new(ErrorKind::Usage, message) }))

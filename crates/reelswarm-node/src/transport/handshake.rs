@@ -1,10 +1,13 @@
 //! Dialing, and the first frame that each side sends after the TLS handshake.
+//!
+//! The frame starts with the sender's wire version. A later version may only append to [`Hello`] and [`HelloReply`].
 
 use std::io;
 use std::time::Duration;
 
 use futures_util::future::select_ok;
 use reelswarm_crypto::{DeviceId, SigningKey};
+use reelswarm_proto::version::{STABLE_WIRE_VERSION, WIRE_VERSION};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -15,9 +18,6 @@ use super::handshake_pacer::HandshakePacer;
 use super::socket::configure_socket;
 use super::tls::{TlsIdentity, TlsStream};
 
-/// Each side sends its own version and refuses a lower one. A later version may only append to [`Hello`] and
-/// [`HelloReply`].
-pub const WIRE_VERSION: u16 = 2;
 /// Covers three round trips on a saturated link and one lost SYN.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Covers a durable write at the responder and a full response on a slow link.
@@ -46,12 +46,17 @@ pub async fn write_handshake(stream: &mut TlsStream, message: impl Serialize) ->
     write_frame(stream, FrameKind::Handshake, &payload).await
 }
 
-pub async fn read_handshake<T: DeserializeOwned>(stream: &mut TlsStream) -> io::Result<T> {
+/// Calls `on_version` with the peer's wire version, also if that is refused.
+pub async fn read_handshake<T: DeserializeOwned>(
+    stream: &mut TlsStream,
+    on_version: impl FnOnce(u16),
+) -> io::Result<T> {
     let payload = read_payload(stream, FrameKind::Handshake).await?;
     let (version, message) = postcard::take_from_bytes::<u16>(&payload).map_err(io::Error::other)?;
-    if version < WIRE_VERSION {
+    on_version(version);
+    if version < STABLE_WIRE_VERSION {
         return Err(io::Error::other(format!(
-            "peer has wire version {version}, expected at least {WIRE_VERSION}; upgrade reelswarm on it"
+            "peer has wire version {version}, expected at least {STABLE_WIRE_VERSION}; upgrade reelswarm on it"
         )));
     }
     postcard::from_bytes(message).map_err(io::Error::other)
@@ -92,9 +97,10 @@ pub async fn dial_peer(
     peer: DeviceId,
     hello: Hello,
     pacer: Option<&HandshakePacer>,
+    on_version: impl FnOnce(u16),
 ) -> io::Result<(TlsStream, HelloReply)> {
     let mut stream = connect(tls, addresses, peer, hello, pacer).await?;
-    let reply = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream)).await??;
+    let reply = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream, on_version)).await??;
     Ok((stream, reply))
 }
 

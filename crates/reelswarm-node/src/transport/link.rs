@@ -214,7 +214,8 @@ impl Link {
             // Lanes are not raced, and one that fails is not dialed again.
             let paced_site = remote_site.filter(|_| !is_lane);
             let pacer = paced_site.map(|site| shared.handshake_pacers.lock().entry(site).or_default().clone());
-            match dial_peer(&shared.tls, &addresses, peer, hello, pacer.as_deref())
+            let on_version = |version| shared.record_peer_version(peer, version);
+            match dial_peer(&shared.tls, &addresses, peer, hello, pacer.as_deref(), on_version)
                 .await
                 .map_err(CloseReason::Failed)?
             {

@@ -58,7 +58,8 @@ async fn handle_connection(shared: &Arc<Shared>, socket: TcpStream) -> io::Resul
     configure_socket(&socket)?;
     let remote_address = socket.peer_addr()?;
     let (mut stream, peer) = timeout(HANDSHAKE_TIMEOUT, shared.tls.accept(socket)).await??;
-    match timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream)).await?? {
+    let hello = read_handshake(&mut stream, |version| shared.record_peer_version(peer, version));
+    match timeout(HANDSHAKE_TIMEOUT, hello).await?? {
         Hello::Guest => {
             let exchange = async {
                 let payload = read_payload(&mut stream, FrameKind::GuestRequest).await?;

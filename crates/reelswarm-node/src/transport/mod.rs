@@ -135,6 +135,8 @@ struct Shared {
     tls: tls::TlsIdentity,
     directory: Arc<dyn PeerDirectory>,
     links: Mutex<HashMap<DeviceId, LinkHandle>>,
+    /// The latest wire version of each peer that was current when it stated one.
+    peer_versions: Mutex<HashMap<DeviceId, u16>>,
     /// By the name of each other site that was dialed.
     handshake_pacers: Mutex<HashMap<String, Arc<HandshakePacer>>>,
     /// Lanes are optional, so they may take only a quarter of the process's descriptors.
@@ -148,6 +150,15 @@ struct Shared {
     uploads: mpsc::Sender<UploadStream>,
     /// Runs the lanes, whose encryption needs more than one core.
     lane_runtime: tokio::runtime::Handle,
+}
+
+impl Shared {
+    fn record_peer_version(&self, peer: DeviceId, version: u16) {
+        // Anyone can connect with a new key, so only current devices get an element.
+        if self.directory.is_current(peer) {
+            self.peer_versions.lock().insert(peer, version);
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -170,6 +181,7 @@ impl Transport {
             tls: tls::TlsIdentity::new(signing_key),
             directory,
             links: Mutex::default(),
+            peer_versions: Mutex::default(),
             handshake_pacers: Mutex::default(),
             lane_permits: Arc::new(Semaphore::new(descriptor_limit.min(1 << 16) as usize / 4)),
             rate_limiters: RateLimiters::new(rate_limits),
@@ -214,6 +226,16 @@ impl Transport {
 
     pub fn disconnect_all(&self) {
         self.0.links.lock().values().for_each(LinkHandle::close);
+    }
+
+    /// Returns `None` unless `peer` has stated its wire version since this transport started.
+    pub fn get_peer_version(&self, peer: DeviceId) -> Option<u16> {
+        self.0.peer_versions.lock().get(&peer).copied()
+    }
+
+    /// Records a version that `peer` has stated outside a handshake.
+    pub fn record_peer_version(&self, peer: DeviceId, version: u16) {
+        self.0.record_peer_version(peer, version);
     }
 
     /// Returns the peers that have a link, open or being dialed.

@@ -3,10 +3,11 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use reelswarm_proto::version::{STABLE_WIRE_VERSION, WIRE_VERSION};
 use tokio::io::AsyncWriteExt;
 
 use super::frame::read_frame;
-use super::handshake::{Hello, HelloReply, WIRE_VERSION, dial_peer};
+use super::handshake::{Hello, HelloReply, dial_peer};
 use super::*;
 
 /// Only ends a test that would otherwise hang.
@@ -132,6 +133,32 @@ async fn later_wire_version_with_appended_fields_is_accepted() {
 }
 
 #[tokio::test]
+async fn stable_wire_version_gets_a_link_and_an_earlier_one_is_only_recorded() {
+    for (version, is_accepted) in [(STABLE_WIRE_VERSION, true), (STABLE_WIRE_VERSION - 1, false)] {
+        let (first, second) = start_pair().await;
+        let socket = tokio::net::TcpStream::connect(&first.address).await.unwrap();
+        let mut stream = tls::TlsIdentity::new(&second.key).connect(socket, first.id).await.unwrap();
+        let hello = postcard::to_stdvec(&(version, Hello::Primary([0; 8]))).unwrap();
+        frame::write_frame(&mut stream, FrameKind::Handshake, &hello).await.unwrap();
+        assert_eq!(frame::read_payload(&mut stream, FrameKind::Handshake).await.is_ok(), is_accepted);
+        assert_eq!(first.transport.get_peer_version(second.id), Some(version));
+    }
+}
+
+#[tokio::test]
+async fn both_sides_of_a_link_know_the_version_and_no_outsider_is_recorded() {
+    let ((mut first, second), mut outsider) = (start_pair().await, Endpoint::start(3).await);
+    first.transport.send_control(second.id, vec![1]);
+    assert!(matches!(first.events.control.recv().await, Some(LinkEvent::Connected(_))));
+    assert_eq!(first.transport.get_peer_version(second.id), Some(WIRE_VERSION));
+    assert_eq!(second.transport.get_peer_version(first.id), Some(WIRE_VERSION));
+    outsider.admit(&first);
+    outsider.transport.send_control(first.id, vec![1]);
+    outsider.wait_for_disconnect().await;
+    assert_eq!(first.transport.get_peer_version(outsider.id), None);
+}
+
+#[tokio::test]
 async fn restarted_peer_replaces_its_stale_link() {
     let (mut first, second) = start_pair().await;
     second.transport.send_control(first.id, vec![1]);
@@ -148,8 +175,8 @@ async fn restarted_peer_replaces_its_stale_link() {
 async fn lane_hides_piece_data_and_closes_after_an_altered_frame() {
     let (mut first, second) = start_pair().await;
     let (identity, addresses) = (tls::TlsIdentity::new(&second.key), [first.address.clone()]);
-    let _primary = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8]), None).await.unwrap();
-    let (stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Lane([0; 8]), None).await.unwrap();
+    let _primary = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8]), None, drop).await.unwrap();
+    let (stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Lane([0; 8]), None, drop).await.unwrap();
     let lane::Lane { mut socket, mut write_cipher, read_cipher } = lane::Lane::from_tls(stream).await.unwrap();
     let frames = [(FrameKind::PieceHeader, vec![7]), (FrameKind::PiecePayload, vec![7; 1 << 18])];
 
@@ -201,7 +228,7 @@ async fn check_peer_disconnection(should_send_frame: bool) {
     let (mut first, second) = start_pair().await;
     let identity = tls::TlsIdentity::new(&second.key);
     let addresses = [first.address.clone()];
-    let (mut stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8]), None).await.unwrap();
+    let (mut stream, _) = dial_peer(&identity, &addresses, first.id, Hello::Primary([0; 8]), None, drop).await.unwrap();
     // A message that is sent after the overflow opens a new link, whose dial must fail.
     first.directory.0.lock().insert(second.id, String::new());
     assert!(matches!(first.events.control.recv().await, Some(LinkEvent::Connected(_))));

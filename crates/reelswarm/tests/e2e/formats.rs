@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use crate::harness::{Node, Workspace, collect_field, get_string, list_files_recursively};
 
-const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-0.1.0.tar.gz");
+/// Each has an archive.
+const RELEASES: [&str; 2] = ["0.1.0", "3583b36"];
 
 fn replace_text(path: &Path, old_text: &str, new_text: &str) {
     let text = fs::read_to_string(path).unwrap();
@@ -14,8 +15,9 @@ fn replace_text(path: &Path, old_text: &str, new_text: &str) {
 }
 
 /// Returns the archived device, with a free port and with the outputs of its jobs in `workspace`.
-fn extract_device(workspace: &Workspace) -> Node {
-    workspace.extract_archive(ARCHIVE_PATH);
+fn extract_device(workspace: &Workspace, release: &str) -> Node {
+    workspace
+        .extract_archive(&format!("{}/tests/fixtures/data-directory-{release}.tar.gz", env!("CARGO_MANIFEST_DIR")));
     let node = workspace.create_node("ana");
     replace_text(&node.data_directory.join("config.toml"), "127.0.0.1:17401", &node.get_listen_address().to_string());
     for path in list_files_recursively(&node.data_directory.join("jobs")) {
@@ -31,8 +33,12 @@ fn find_file(node: &Node, directory: &str, extension: &str) -> PathBuf {
 
 #[test]
 fn released_directory_is_opened_and_fetched_from() {
+    RELEASES.into_iter().for_each(check_directory);
+}
+
+fn check_directory(release: &str) {
     let workspace = Workspace::new();
-    let mut ana = extract_device(&workspace);
+    let mut ana = extract_device(&workspace, release);
     ana.start_daemon();
     let names = ["card", "cut.mov", "dailies.mov", "export.mov"];
     assert_eq!(collect_field(&ana.run_json(&["list"])["files"], "name"), names);
@@ -66,8 +72,12 @@ fn released_directory_is_opened_and_fetched_from() {
 
 #[test]
 fn released_rules_keep_their_ids_and_repeat_nothing() {
+    RELEASES.into_iter().for_each(check_rules);
+}
+
+fn check_rules(release: &str) {
     let workspace = Workspace::new();
-    let mut ana = extract_device(&workspace);
+    let mut ana = extract_device(&workspace, release);
     ana.start_daemon();
     ["incoming", "outgoing"].into_iter().for_each(|name| workspace.create_directory(name));
     // The archived rules name absent directories, so rules in the workspace get their states.
@@ -98,7 +108,7 @@ fn released_rules_keep_their_ids_and_repeat_nothing() {
 #[test]
 fn json_records_of_a_later_version_are_refused() {
     let workspace = Workspace::new();
-    let mut ana = extract_device(&workspace);
+    let mut ana = extract_device(&workspace, RELEASES[0]);
     let (current, later, expected) = ("\"format_version\":1", "\"format_version\":2", "format version 2, expected 1");
     for directory in ["jobs", "subscriptions", "watches"] {
         let path = find_file(&ana, directory, "json");
@@ -114,7 +124,7 @@ fn json_records_of_a_later_version_are_refused() {
 #[test]
 fn configuration_and_store_of_a_later_version_are_refused() {
     let workspace = Workspace::new();
-    let mut ana = extract_device(&workspace);
+    let mut ana = extract_device(&workspace, RELEASES[0]);
     ana.set_config("added_key = true\nformat_version = 2");
     ana.run_command(&["daemon"]).expect_failure(1, "format version 2, expected 1");
     ana.set_config("format_version = 1");

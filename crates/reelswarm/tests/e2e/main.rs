@@ -29,5 +29,6 @@ mod small_volumes;
 mod storage;
 mod subscriptions;
 mod tokens;
+mod versions;
 mod watches;
 mod web_page;

@@ -22,6 +22,8 @@ pub struct Node {
     /// Takes effect at `init_group` or `join_group`.
     pub site: String,
     pub data_directory: PathBuf,
+    /// Runs the commands, and the daemon from its next start.
+    pub binary_path: PathBuf,
     working_directory: PathBuf,
     /// Reserves the TCP port with the same number among concurrent test processes.
     port_lock: UdpSocket,
@@ -36,6 +38,7 @@ impl Node {
             name: name.to_owned(),
             site: "london".to_owned(),
             data_directory: working_directory.join(format!("{name}.data")),
+            binary_path: env!("CARGO_BIN_EXE_reelswarm").into(),
             working_directory: working_directory.to_owned(),
             port_lock: reserve_port(),
             daemon: None,
@@ -125,7 +128,7 @@ impl Node {
 
     /// Returns the binary with this node's `--data-dir`.
     pub fn build_command(&self) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_reelswarm"));
+        let mut command = Command::new(&self.binary_path);
         command.current_dir(&self.working_directory).arg("--data-dir").arg(&self.data_directory);
         command
     }
