@@ -8,22 +8,34 @@ import signal
 import sys
 import time
 import traceback
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
+from typing import NamedTuple
 
 from faulttest import settings
 from faulttest.checker.report import report_history
 from faulttest.driver import Driver
-from faulttest.group import create_group
+from faulttest.group import Group, create_group
 from faulttest.history import HISTORY_FILE_NAME, HistoryWriter
+from faulttest.theft import TheftDriver
 from faulttest.turnover import driver as turnover
 from faulttest.volume import enter_private_mount_namespace
 
-MIN_NODE_COUNTS = {
+
+class Scenario(NamedTuple):
+    create_driver: Callable[[Group, int], Driver | turnover.TurnoverDriver | TheftDriver]
+    select_profile: Callable[[int], settings.MachineProfile]
+    min_node_count: int
+
+
+SCENARIOS = {
     # With one member removed and two at their quota, three machines can still hold a file shared with --copies 3.
-    "random": 6,
+    "random": Scenario(Driver, settings.select_profile, 6),
     # It needs a removable admin and two storage devices.
-    "turnover": 12,
+    "turnover": Scenario(turnover.TurnoverDriver, turnover.select_profile, 12),
+    # It needs three editors that have one device each.
+    "theft": Scenario(TheftDriver, settings.select_profile_without_quota, 12),
 }
 
 
@@ -33,7 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("binary", type=Path, help="the reelswarm executable")
     parser.add_argument("--output-dir", type=Path, required=True, help="a new directory for the history and the logs")
-    parser.add_argument("--scenario", choices=MIN_NODE_COUNTS, default="random", help="the kinds of round")
+    parser.add_argument("--scenario", choices=SCENARIOS, default="random", help="the kinds of round")
     parser.add_argument("--node-count", type=int, help="number of daemons, if more than the scenario's minimum")
     parser.add_argument("--duration-s", type=float, default=60, help="minimum duration")
     parser.add_argument("--min-fault-count", type=int, default=0, help="minimum number of faults")
@@ -46,7 +58,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"{arguments.binary} is not an executable file")
     if not shutil.which("b3sum"):
         parser.error("b3sum is not on PATH; install the package b3sum")
-    min_node_count = MIN_NODE_COUNTS[arguments.scenario]
+    min_node_count = SCENARIOS[arguments.scenario].min_node_count
     if arguments.node_count is None:
         arguments.node_count = min_node_count
     if arguments.node_count < min_node_count:
@@ -64,8 +76,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
-    is_turnover = arguments.scenario == "turnover"
-    select_profile = turnover.select_profile if is_turnover else settings.select_profile
+    create_driver, select_profile, _ = SCENARIOS[arguments.scenario]
     with closing(HistoryWriter(output_directory / HISTORY_FILE_NAME)) as history:
         details = {name: getattr(arguments, name) for name in ("scenario", "seed", "node_count")}
         history.record_event("start", unix_time=time.time(), **details)
@@ -73,8 +84,7 @@ def main() -> int:
             with create_group(
                 arguments.binary, arguments.node_count, work_directory, output_directory, history, select_profile
             ) as group:
-                driver = (turnover.TurnoverDriver if is_turnover else Driver)(group, arguments.seed)
-                driver.run_rounds(arguments.duration_s, arguments.min_fault_count)
+                create_driver(group, arguments.seed).run_rounds(arguments.duration_s, arguments.min_fault_count)
             history.record_event("finish")
         except (Exception, KeyboardInterrupt):
             # The partial history is still checked. Without a `finish` event it cannot pass.

@@ -65,7 +65,12 @@ class Call:
 
     @property
     def command(self) -> str:
-        """`fetch --no-wait` is called `queue`, because its success says nothing about the output."""
+        """`fetch --no-wait` is called `queue`, because its success says nothing about the output.
+
+        A `fetch` of a name or an ID prefix is called `fetch_by_selector`, because its operand is no file ID.
+        """
+        if self.context.get("has_selector"):
+            return "fetch_by_selector"
         return "queue" if self.arguments[0] == "fetch" and "--no-wait" in self.arguments else self.arguments[0]
 
     @property

@@ -38,6 +38,16 @@ def apply_partition(network: Network, partition: Fault) -> Iterator[None]:
     _change_rules(network, "delete", pairs, selector)
 
 
+@contextmanager
+def isolate_hosts(network: Network, hosts: list[Host]) -> Iterator[list[tuple[int, int]]]:
+    """Cuts `hosts` off from all others, and yields the indexes of the blocked pairs."""
+    others = [host for host in network.hosts if host not in hosts]
+    pairs = [*itertools.product(hosts, others), *itertools.product(others, hosts)]
+    _change_rules(network, "add", pairs, "")
+    yield [(source.index, destination.index) for source, destination in pairs]
+    _change_rules(network, "delete", pairs, "")
+
+
 def _change_rules(network: Network, verb: str, pairs: Iterable[tuple[Host, Host]], selector: str) -> None:
     lines_by_router: dict[str, list[str]] = {}
     for source, destination in pairs:

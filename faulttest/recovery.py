@@ -185,11 +185,12 @@ class Recovery:
         """Learns the IDs of shares whose command was interrupted, and repeats interrupted retractions."""
         listed_files = self._admin.run_command("list", phase=Phase.VERIFY).reply.get("files", [])
         ids_by_name = {file["name"]: file["file_id"] for file in listed_files}
+        listed_ids = {file["file_id"] for file in listed_files}
         for file in self._catalog.list_files():
-            if file.name in ids_by_name:
-                file.file_id = ids_by_name[file.name]
-                if file.is_retraction_requested and (sharer := self._group.find_node(file.sharer)):
-                    sharer.run_command("retract", file.file_id)
+            file.file_id = file.file_id or ids_by_name.get(file.name, "")
+            is_interrupted = file.is_retraction_requested and file.file_id in listed_ids
+            if is_interrupted and (sharer := self._group.find_node(file.sharer)):
+                sharer.run_command("retract", file.file_id)
 
     def _resolve_pending_shares(self) -> None:
         def poll_share(file: SharedFile) -> None:

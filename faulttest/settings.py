@@ -45,6 +45,10 @@ def select_profile(node_index: int) -> MachineProfile:
     return MachineProfile(COMMON_SETTINGS | ({"quota": f"{quota_bytes} B"} if quota_bytes else {}))
 
 
+def select_profile_without_quota(node_index: int) -> MachineProfile:
+    return select_profile(node_index) if has_storage_role(node_index) else MachineProfile(COMMON_SETTINGS)
+
+
 def list_sibling_pairs(node_count: int) -> dict[int, int]:
     """Maps each node that starts as a member's second device to the node of that member's first device."""
     return {index: (index + 5) % node_count for index in range(5, node_count, 6)}

@@ -22,7 +22,7 @@ def check_stale_answers(model: Model) -> Iterator[Violation]:
 
 
 def check_unreconciled_answers(model: Model) -> Iterator[Violation]:
-    """A device that has reached nobody since its start needs `--offline`. `doctor` always answers."""
+    """A device that has reached nobody since its start needs `--offline` and saves nothing. `doctor` answers."""
     for absence in model.events["absence"]:
         if absence.details["name"] != "pause" and absence.details["is_cut_off"]:
             for call in _list_gated_calls(model, absence):
@@ -30,6 +30,10 @@ def check_unreconciled_answers(model: Model) -> Iterator[Violation]:
                 is_answer = call.exit_code == ExitCode.UNKNOWN_FILE or (call.is_success and call.command != "seed")
                 if call.end <= absence.end and is_answer:
                     yield Violation(call, f"{call.command} exited {call.exit_code} before the device reached the group")
+            for call in model.calls["share"]:
+                is_cut_off = call.node == absence.node and absence.start <= call.start and call.end <= absence.end
+                if is_cut_off and call.reply.get("state") == "saved":
+                    yield Violation(call, "share reported `saved` before the device reached the group")
     for call in model.calls["doctor"]:
         if not call.reply.get("checks"):
             yield Violation(call, f"doctor exited {call.exit_code} without a report: {call.stderr}")

@@ -117,6 +117,15 @@ class Model:
         # Every request that may have written plaintext.
         self.decryptions = self.calls["fetch"] + self.calls["recover"]
         self.decryptions += [fetch.convert_to_call() for fetch in self.background_fetches]
+        self.decryptions += self._convert_deliveries()
+
+    def select_shares(self, selector: str) -> dict[str, Share]:
+        """Returns the shares with the name, the tag or the ID prefix `selector`."""
+        return {
+            file_id: share
+            for file_id, share in self.shares.items()
+            if selector in (share.name, share.tag) or file_id.startswith(selector)
+        }
 
     def find_unrepaired_fault(self, record: Call | Event) -> Event | None:
         """Returns a destructive fault that began before the end of `record` and was not repaired before its start."""
@@ -213,6 +222,13 @@ class Model:
             if (share := shares.get(call.operand)) and call.member == share.call.member:
                 share.retraction_time = min(share.retraction_time, call.start)
         return shares
+
+    def _convert_deliveries(self) -> Iterator[Call]:
+        """Yields the equivalent `fetch` of each file that a `delivery` event may have selected."""
+        for event in self.events["delivery"]:
+            caller = (event.start, event.end, event.node or 0, event.details["device"], Phase.LOAD)
+            for file_id, share in self.select_shares(event.details["selector"]).items():
+                yield Call(*caller, ["fetch", file_id], int(share.content not in event.details["contents"]), {}, "")
 
     def _index_removals(self) -> dict[str, list[Removal]]:
         removals: dict[str, list[Removal]] = defaultdict(list)

@@ -1,5 +1,6 @@
 """Daemons and clients keep working, and the run itself is valid evidence."""
 
+import math
 from collections.abc import Iterator
 
 from faulttest.checker.model import Model, Violation
@@ -45,6 +46,9 @@ def check_run_validity(model: Model) -> Iterator[Violation]:
         has_effects = any(call.reply.get("effects") for call in model.calls["unconfirmed"])
         if len(model.events["removal"]) > MAX_REMOVAL_COUNT_WITHOUT_EFFECTS and not has_effects:
             yield Violation(start, "no removal missed an entry of its target")
+    for theft in model.events["theft"]:
+        if any(model.shares[file_id].saved_time == math.inf for file_id in theft.details["late_ids"]):
+            yield Violation(theft, "a late share of the removed device was never saved")
     for control in model.events["control_file"]:
         if not control.details["is_reverted"]:
             yield Violation(control, "the power loss did not drop the unsynced write to the control file")

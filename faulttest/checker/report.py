@@ -8,7 +8,18 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from faulttest.checker import access, durability, fetches, freshness, jobs, lists, processes, removals, storage
+from faulttest.checker import (
+    access,
+    durability,
+    fetches,
+    freshness,
+    jobs,
+    lists,
+    processes,
+    removals,
+    storage,
+    unconfirmed,
+)
 from faulttest.checker.model import Model, Violation
 from faulttest.history import ABSENT, HISTORY_FILE_NAME, read_history
 
@@ -33,6 +44,10 @@ CHECKS = [
     removals.check_unforced_removals,
     removals.check_decisions,
     removals.check_rejections,
+    unconfirmed.check_unconfirmed_deliveries,
+    unconfirmed.check_unconfirmed_names,
+    unconfirmed.check_unconfirmed_deletions,
+    unconfirmed.check_unconfirmed_marks,
     durability.check_saved_files_listed,
     durability.check_copy_counts,
     durability.check_entry_counts,
@@ -125,6 +140,7 @@ def summarize_run(model: Model) -> dict[str, Any]:
         "crowd_count": len(model.events["crowd"]),
         "interrupted_crowd_fetcher_count": sum(map(fetches.count_interrupted_fetchers, model.events["crowd"])),
         "removals": removals.count_removal_events(model),
+        "thefts": unconfirmed.count_theft_events(model),
         "absences": freshness.count_absence_events(model),
         "small_volumes": storage.count_space_events(model),
         "partition_s": _summarize_durations(

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 from faulttest.checker.model import Model, Violation
@@ -48,20 +49,25 @@ def check_drains(model: Model) -> Iterator[Violation]:
 
 
 def check_recoveries(model: Model) -> Iterator[Violation]:
-    """When every device runs `recover` during the grace period, each pinned copy is decrypted or lacks the key."""
+    """Without faults, every device that has the key recovers a file during its grace period."""
     calls_by_file = defaultdict(list)
     for call in model.calls["recover"]:
         if call.phase == Phase.RESOLVE:
             calls_by_file[call.operand].append(call)
     for file_id, calls in calls_by_file.items():
         share = model.shares[file_id]
-        holder_count = sum(
-            call.is_success
-            or (call.exit_code == ExitCode.NOT_PERMITTED and not model.must_have_key(call.device, share))
+        failures = [
+            call
             for call in calls
-        )
-        if holder_count < share.copy_count and all(map(share.must_be_stored_during, calls)):
-            yield Violation(calls[0], f"{holder_count} devices could recover {file_id}, expected {share.copy_count}")
+            if not call.is_success
+            and not (call.exit_code == ExitCode.NOT_PERMITTED and not model.must_have_key(call.device, share))
+        ]
+        for call in filter(share.must_be_stored_during, failures):
+            yield Violation(call, f"recover of {file_id} exited {call.exit_code} in its grace period: {call.stderr}")
+        # A transfer may outlast the grace period, but the holders read their own copies.
+        is_timely = all(share.must_be_stored_during(replace(call, end=call.start)) for call in calls)
+        if is_timely and (count := len(calls) - len(failures)) < share.copy_count:
+            yield Violation(calls[0], f"{count} devices could recover {file_id}, expected {share.copy_count}")
 
 
 def check_expiry(model: Model) -> Iterator[Violation]:

@@ -272,6 +272,13 @@ class StorageTests(CheckerTestCase):
             self.history.fetch_file(1, command="recover", exit_codes=(exit_code,), phase=Phase.RESOLVE)
             self.assert_failed_checks(*expected)
 
+    def test_key_holder_without_a_copy_cannot_recover(self) -> None:
+        self.history.add_call(0, f"retract {FILE_ID}")
+        for node, exit_code in enumerate((0, 0, 6)):
+            self.assert_failed_checks(*(["recoveries"] if node == 1 else []))
+            self.history.fetch_file(node, command="recover", exit_codes=(exit_code,), phase=Phase.RESOLVE)
+        self.assert_failed_checks("recoveries")
+
     def test_recovery_writes_wrong_bytes(self) -> None:
         self.history.fetch_file(0, command="recover", final="other")
         self.assert_failed_checks("fetched_bytes", "partial_outputs")

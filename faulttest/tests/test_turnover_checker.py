@@ -1,5 +1,6 @@
 """Histories that break, and that only just keep, the promises about removals, absences and small volumes."""
 
+from dataclasses import replace
 from typing import Any
 
 from faulttest.tests.builder import DEVICES, FILE_ID, CheckerTestCase, HistoryBuilder, build_list
@@ -206,6 +207,14 @@ class AbsenceTests(CheckerTestCase):
         for exit_code, expected in ((0, []), (6, ["stale_answers", "unreconciled_answers"])):
             self.setUp()
             self.history.add_call(2, "seed f2", exit_code=exit_code)
+            self.finish_absence("kill", is_cut_off=True)
+            self.assert_failed_checks(*expected)
+
+    def test_started_device_saves_a_share_without_the_group(self) -> None:
+        for state, exit_code, expected in (("pending", 3, []), ("saved", 0, ["unreconciled_answers"])):
+            self.setUp()
+            self.history.share_file("f3", state, exit_code, "unreachable")
+            self.history.calls[-1] = replace(self.history.calls[-1], node=2)
             self.finish_absence("kill", is_cut_off=True)
             self.assert_failed_checks(*expected)
 
