@@ -85,6 +85,19 @@ pub enum ResolveError {
     Unknown(String),
     #[error("{query:?} matches {} files; use one of their IDs: {}", file_ids.len(), format_candidates(file_ids))]
     Ambiguous { query: String, file_ids: Vec<FileId> },
+    /// `unconfirmed_ids` is empty if the only unconfirmed entries are retractions.
+    #[error(
+        "{query:?} matches a file that a removed device has {}, and that entry is unconfirmed; ask an admin to run \
+         `reelswarm unconfirmed`{}{}",
+        if unconfirmed_ids.is_empty() { "retracted" } else { "shared" },
+        format_alternative("use the full ID of a valid share", valid_ids),
+        format_alternative("use the full ID if you trust the removed device", unconfirmed_ids)
+    )]
+    Unconfirmed { query: String, valid_ids: Vec<FileId>, unconfirmed_ids: Vec<FileId> },
+}
+
+fn format_alternative(action: &str, file_ids: &[FileId]) -> String {
+    if file_ids.is_empty() { String::new() } else { format!(", or {action}: {}", format_candidates(file_ids)) }
 }
 
 fn format_candidates(file_ids: &[FileId]) -> String {

@@ -11,6 +11,7 @@ mod decisions;
 mod entry;
 mod epochs;
 mod error;
+mod file_validity;
 mod files;
 mod finalization;
 mod fold;

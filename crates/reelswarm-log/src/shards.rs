@@ -14,6 +14,7 @@ struct Shard {
     files: ShardFiles,
     listed_count: usize,
     listed_hash: blake3::Hash,
+    unconfirmed_ids: Vec<FileId>,
 }
 
 #[derive(Clone)]
@@ -33,7 +34,8 @@ impl ShardCache {
 
 impl Log {
     /// Hashes the listed files and the current devices with their `DeviceInfo` and holdings. Logs with equal digests
-    /// show identical member, file and seeder lists.
+    /// show identical member, file and seeder lists, apart from the marks of unconfirmed shares, which release
+    /// 3583b36 lacks.
     pub fn compute_index_digest(&self) -> Digest {
         let mut input: Vec<u8> =
             (0..=u8::MAX).flat_map(|shard| *self.get_shard(shard).listed_hash.as_bytes()).collect();
@@ -54,9 +56,15 @@ impl Log {
         (0..=u8::MAX).map(|shard| self.get_shard(shard).listed_count).sum()
     }
 
-    /// Shares the cached shards, so it copies nothing for each file.
+    /// Iterates over the files that pass [`Self::is_file_unconfirmed`], unsorted.
+    pub fn iter_unconfirmed_files(&self) -> impl Iterator<Item = FileId> {
+        (0..=u8::MAX).flat_map(|shard| self.get_shard(shard).unconfirmed_ids.iter().copied())
+    }
+
+    /// Shares the cached shards, so it copies only the IDs of the unconfirmed files.
     pub fn snapshot_files(&self) -> FileSnapshot {
-        FileSnapshot((0..=u8::MAX).map(|shard| self.get_shard_files(shard).clone()).collect())
+        let shards = (0..=u8::MAX).map(|shard| self.get_shard_files(shard).clone()).collect();
+        FileSnapshot { shards, unconfirmed_ids: self.iter_unconfirmed_files().collect() }
     }
 
     pub(crate) fn get_shard_files(&self, shard: u8) -> &ShardFiles {
@@ -85,7 +93,9 @@ impl Log {
                     input.extend(blake3::hash(member_name.as_bytes()).as_bytes());
                 }
             }
-            Shard { files, listed_count, listed_hash: blake3::hash(&input) }
+            let unconfirmed_files = files.iter().filter(|(state, entry)| self.is_state_unconfirmed(*state, entry));
+            let unconfirmed_ids = unconfirmed_files.filter_map(|(_, entry)| entry.file_id()).collect();
+            Shard { files, listed_count, listed_hash: blake3::hash(&input), unconfirmed_ids }
         })
     }
 }

@@ -1,5 +1,6 @@
 //! Searches the files of a log as of one moment, so that a long search needs no lock on the log.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use reelswarm_crypto::FileId;
@@ -10,7 +11,10 @@ use crate::{FileState, FileView, ResolveError, VerifiedEntry};
 /// The state of each file of a shard that has a `Share` or `Offer`, with the one that describes it.
 pub(crate) type ShardFiles = Arc<[(FileState, VerifiedEntry)]>;
 
-pub struct FileSnapshot(pub(crate) Vec<ShardFiles>);
+pub struct FileSnapshot {
+    pub(crate) shards: Vec<ShardFiles>,
+    pub(crate) unconfirmed_ids: HashSet<FileId>,
+}
 
 /// One result of a search, borrowed from a snapshot.
 pub struct FileMatch<'a> {
@@ -23,22 +27,40 @@ pub struct FileMatch<'a> {
 impl FileSnapshot {
     /// Iterates over the files whose state passes `filter`, unsorted. Copies no text and decodes no manifest.
     pub fn iter_file_views(&self, filter: impl Fn(FileState) -> bool) -> impl Iterator<Item = FileMatch<'_>> {
-        let files = self.0.iter().flat_map(prefetch_entries).filter(move |(state, _)| filter(*state));
+        let files = self.shards.iter().flat_map(prefetch_entries).filter(move |(state, _)| filter(*state));
         files.filter_map(|(state, entry)| Some(FileMatch { state: *state, entry, view: entry.view_file()? }))
     }
 
+    /// As [`Log::is_file_unconfirmed`](crate::Log::is_file_unconfirmed).
+    pub fn is_file_unconfirmed(&self, file_id: FileId) -> bool {
+        self.unconfirmed_ids.contains(&file_id)
+    }
+
     /// Resolves the name of one listed or offered file. Only if no file has that name is `query` an ID prefix.
+    ///
+    /// Refuses a `query` that matches an unconfirmed file, also a hidden one: a removed device could otherwise choose
+    /// between two files of one name by retracting the other.
     pub fn resolve_file(&self, query: &str) -> Result<FileId, ResolveError> {
-        let (mut named_ids, mut prefixed_ids) = (Vec::new(), Vec::new());
-        for file in self.iter_file_views(|state| state.is_listed() || state == FileState::Offered) {
+        let (mut named_files, mut prefixed_files) = (Vec::new(), Vec::new());
+        let is_candidate =
+            |state: FileState| state.is_listed() || matches!(state, FileState::Offered | FileState::Withdrawn);
+        for file in self.iter_file_views(is_candidate) {
             if file.view.name == query {
-                named_ids.push(file.view.file_id);
+                named_files.push((file.view.file_id, file.state));
             } else if has_hex_prefix(&file.view.file_id, query) {
-                prefixed_ids.push(file.view.file_id);
+                prefixed_files.push((file.view.file_id, file.state));
             }
         }
-        let mut file_ids = if named_ids.is_empty() { prefixed_ids } else { named_ids };
-        file_ids.sort_unstable();
+        let mut files = if named_files.is_empty() { prefixed_files } else { named_files };
+        files.sort_unstable();
+        let (unconfirmed_files, valid_files): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|(file_id, _)| self.is_file_unconfirmed(*file_id));
+        let file_ids = Vec::from_iter(valid_files.into_iter().map(|(file_id, _)| file_id));
+        if !unconfirmed_files.is_empty() {
+            let shares = unconfirmed_files.into_iter().filter(|(_, state)| state.is_listed());
+            let unconfirmed_ids = shares.map(|(file_id, _)| file_id).collect();
+            return Err(ResolveError::Unconfirmed { query: query.into(), valid_ids: file_ids, unconfirmed_ids });
+        }
         match file_ids[..] {
             [] => Err(ResolveError::Unknown(query.into())),
             [file_id] => Ok(file_id),

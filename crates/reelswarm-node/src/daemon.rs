@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::api::{self, ApiContext};
@@ -19,6 +19,7 @@ use crate::control::{
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::identity::DeviceIdentity;
+use crate::recovery::run_recovery_server;
 use crate::rescue::{run_rescue_receiver, run_rescue_uploader};
 use crate::setup::delete_setup_seed;
 use crate::transfer::{TransferContext, Transfers};
@@ -81,7 +82,9 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     tokio::spawn(run_audit_writer(control.clone()));
     tokio::spawn(run_reinstatement_polls(control.clone()));
     tokio::spawn(run_rescue_uploader(control.clone(), transport.clone()));
-    tokio::spawn(run_rescue_receiver(control.clone(), transfers.clone(), events.uploads));
+    let (rescue_sender, rescue_streams) = mpsc::channel(1);
+    tokio::spawn(run_recovery_server(control.clone(), events.uploads, rescue_sender));
+    tokio::spawn(run_rescue_receiver(control.clone(), transfers.clone(), rescue_streams));
     start_maintenance(&control, directory, config, scrub_progress);
     tracing::info!(device_id = %control.device_id(), site = ?config.site, listen = %config.listen, "daemon started");
 

@@ -3,6 +3,8 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::error::NodeError;
+
 const RECORD_VERSION: u8 = 1;
 /// Detects corruption and incomplete pastes. It authenticates nothing.
 const CHECKSUM_BYTES: usize = 8;
@@ -37,6 +39,13 @@ pub(crate) trait Record: Serialize + DeserializeOwned {
             [version, ..] => Err(RecordError::UnsupportedVersion(*version)),
             [] => Err(RecordError::Corrupt),
         }
+    }
+
+    /// As [`Self::decode`], for a local record of the entry database.
+    fn decode_stored(bytes: &[u8]) -> Result<Self, NodeError> {
+        Self::decode(bytes).map_err(|error| {
+            NodeError::other(format!("cannot read a record of type {} in the entry database: {error}", Self::TYPE_NAME))
+        })
     }
 
     fn encode_text(&self) -> String {

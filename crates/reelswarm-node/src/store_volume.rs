@@ -32,7 +32,11 @@ impl StoreVolume {
     }
 
     fn load_record(directory: &DataDirectory) -> Result<Option<Self>, NodeError> {
-        Ok(read_optional_file(&directory.store_volume_path())?.and_then(|bytes| Self::decode(&bytes).ok()))
+        let path = directory.store_volume_path();
+        read_optional_file(&path)?.map(|bytes| Self::decode(&bytes)).transpose().map_err(|error| {
+            let advice = "check that the volume of the store is mounted, and delete that file";
+            NodeError::other(format!("cannot read {}: {error}; {advice}", path.display()))
+        })
     }
 }
 

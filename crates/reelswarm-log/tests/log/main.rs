@@ -2,6 +2,7 @@
 
 mod compaction;
 mod encoding;
+mod file_validity;
 mod finalization;
 mod fold_properties;
 mod history;

@@ -55,6 +55,7 @@ mod tests {
             size_bytes: 1,
             sharer: "ana".into(),
             is_conflicted: false,
+            is_unconfirmed: false,
             is_directory: false,
             tags: Vec::new(),
             shared_at: 0,

@@ -184,6 +184,9 @@ pub struct CreateJob {
     /// Adds an ASC MHL generation after the output is published.
     #[serde(default)]
     pub should_write_mhl: bool,
+    /// Refuses an unconfirmed share although `file` is its full ID. For a client that took the ID from a list.
+    #[serde(default)]
+    pub requires_confirmation: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -39,11 +39,13 @@ pub struct RuleStatus<R> {
 /// What a running rule reports about itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RuleDetails {
-    /// What a working rule waits for: keys, or further frames.
+    /// What a working rule waits for: keys, a decision of an admin, or further frames.
     pub waiting_reason: Option<String>,
     /// The member to whom the `sharer` of a subscription is bound.
     pub sharer_id: Option<MemberId>,
     pub missing_keys: Vec<MissingKeys>,
+    /// The matching files that a subscription does not fetch until an admin confirms them.
+    pub unconfirmed_file_count: usize,
 }
 
 /// The matching files of one sharer that a subscription cannot fetch until that member runs `reshare`.
@@ -56,6 +58,7 @@ pub struct MissingKeys {
 
 /// The parts of the daemon that rules use.
 pub(crate) struct Environment {
+    data_directory: DataDirectory,
     control: Control,
     transfers: Transfers,
     /// Locked from the choice of an output path until its job exists, since subscriptions may share a directory.
@@ -77,9 +80,10 @@ impl Automation {
         transfers: Transfers,
         jobs: JobQueue,
     ) -> Result<Self, NodeError> {
-        let environment = Arc::new(Environment { control, transfers, jobs: jobs.into() });
-        let subscriptions = RuleTable::start(directory, subscriptions, environment.clone())?;
-        let watches = RuleTable::start(directory, watches, environment)?;
+        let environment =
+            Arc::new(Environment { data_directory: directory.clone(), control, transfers, jobs: jobs.into() });
+        let subscriptions = RuleTable::start(subscriptions, environment.clone())?;
+        let watches = RuleTable::start(watches, environment)?;
         check_directories(&subscriptions.list_rules(), &watches.list_rules())?;
         Ok(Self { subscriptions, watches })
     }

@@ -80,7 +80,8 @@ impl Rule for Subscription {
         // Subscribing before the scan leaves no gap between the two.
         let mut events = control.subscribe_index_events();
         let state = self.load_state(context).await?;
-        let mut subscriber = Subscriber { rule: self, context, state, keyless_files: BTreeMap::new() };
+        let mut subscriber =
+            Subscriber { rule: self, context, state, keyless_files: BTreeMap::new(), unconfirmed_ids: BTreeSet::new() };
         subscriber.report_status();
         let mut next_event = Some(IndexEvent::Unspecified);
         loop {
@@ -101,7 +102,7 @@ impl Rule for Subscription {
                 file_ids = scan_index(control, move |file| is_fetchable(file.state) && filter(file)).await?;
             }
             if needs_scan || should_check_keyless {
-                file_ids.extend(subscriber.keyless_files.keys());
+                file_ids.extend(subscriber.iter_waiting_files());
             }
             subscriber.resume_restored_jobs(&file_ids).await?;
             subscriber.deliver_files(file_ids).await?;
@@ -194,9 +195,20 @@ struct Subscriber<'a> {
     state: SubscriptionState,
     /// Matching files whose key this device cannot derive yet, with their sharers.
     keyless_files: BTreeMap<FileId, MemberId>,
+    /// Matching files that only an unconfirmed entry would deliver (I13).
+    unconfirmed_ids: BTreeSet<FileId>,
 }
 
 impl Subscriber<'_> {
+    fn iter_waiting_files(&self) -> impl Iterator<Item = FileId> {
+        self.keyless_files.keys().chain(&self.unconfirmed_ids).copied()
+    }
+
+    fn forget_waiting_file(&mut self, file_id: FileId) {
+        self.keyless_files.remove(&file_id);
+        self.unconfirmed_ids.remove(&file_id);
+    }
+
     fn report_status(&self) {
         let mut file_counts = BTreeMap::<MemberId, usize>::new();
         self.keyless_files.values().for_each(|member_id| *file_counts.entry(*member_id).or_default() += 1);
@@ -213,8 +225,11 @@ impl Subscriber<'_> {
             file_count,
         }));
         drop(replica);
+        let unconfirmed_file_count = self.unconfirmed_ids.len();
+        let reasons = [describe_missing_keys(&missing_keys), describe_unconfirmed_files(unconfirmed_file_count)];
         self.context.set_details(RuleDetails {
-            waiting_reason: describe_missing_keys(&missing_keys),
+            waiting_reason: reasons.into_iter().flatten().reduce(|first, second| format!("{first}; {second}")),
+            unconfirmed_file_count,
             sharer_id,
             missing_keys,
         });
@@ -226,15 +241,16 @@ impl Subscriber<'_> {
     }
 
     async fn forget_retracted_files(&mut self) {
-        for file_id in Vec::from_iter(self.keyless_files.keys().copied()) {
+        for file_id in Vec::from_iter(self.iter_waiting_files()) {
             if !self.is_file_fetchable(file_id) {
-                self.keyless_files.remove(&file_id);
+                self.forget_waiting_file(file_id);
             }
             tokio::task::consume_budget().await;
         }
     }
 
-    /// An admin can undo the withdrawal of a file and the removal of this device, either of which fails a job.
+    /// An admin can undo the withdrawal of a file and the removal of this device, either of which fails a job. A job
+    /// whose share became unconfirmed stays queued, and this ends the delay of its retry.
     async fn resume_restored_jobs(&self, file_ids: &BTreeSet<FileId>) -> Result<(), NodeError> {
         if self.state.handled_ids.is_disjoint(file_ids) || self.context.environment.control.is_removed() {
             return Ok(());
@@ -242,10 +258,11 @@ impl Subscriber<'_> {
         let queue = self.context.environment.jobs.lock().await;
         for job in self.list_directory_jobs(&queue).await? {
             if job.should_retry
-                && job.state == JobState::Failed
+                && job.is_failing()
                 && matches!(job.error_kind, Some(ErrorKind::UnknownFile | ErrorKind::NotPermitted))
                 && file_ids.contains(&job.file_id)
                 && self.is_file_fetchable(job.file_id)
+                && self.context.environment.control.require_confirmation(job.file_id).is_ok()
                 && let Err(error) = queue.update_job(job.job_id, JobAction::Resume).await
             {
                 tracing::warn!(job_id = %job.job_id, %error, "cannot resume the job of a restored file");
@@ -291,13 +308,17 @@ impl Subscriber<'_> {
     }
 
     fn select_file(&mut self, file_id: FileId, filter: &impl Fn(&File) -> bool) -> Option<File> {
+        self.forget_waiting_file(file_id);
         let control = &self.context.environment.control;
-        self.keyless_files.remove(&file_id);
         if self.state.handled_ids.contains(&file_id) || file_id.device() == control.device_id() {
             return None;
         }
         let replica = control.lock_replica();
         let file = replica.log().get_file(file_id).filter(|file| is_fetchable(file.state) && filter(file))?;
+        if replica.is_delivery_unconfirmed(file_id) {
+            self.unconfirmed_ids.insert(file_id);
+            return None;
+        }
         if replica.unwrap_file_key(file_id).is_err() {
             self.keyless_files.insert(file_id, file.sharer);
             return None;
@@ -327,12 +348,21 @@ impl Subscriber<'_> {
     }
 }
 
+fn describe_waiting_files(file_count: usize) -> Option<String> {
+    match file_count {
+        0 => None,
+        1 => Some("1 file waits".to_owned()),
+        _ => Some(format!("{file_count} files wait")),
+    }
+}
+
+fn describe_unconfirmed_files(file_count: usize) -> Option<String> {
+    let subject = describe_waiting_files(file_count)?;
+    Some(format!("{subject} for an admin to decide about unconfirmed entries of a removed device"))
+}
+
 fn describe_missing_keys(missing_keys: &[MissingKeys]) -> Option<String> {
-    let subject = match missing_keys.iter().map(|keys| keys.file_count).sum::<usize>() {
-        0 => return None,
-        1 => "1 file waits".to_owned(),
-        file_count => format!("{file_count} files wait"),
-    };
+    let subject = describe_waiting_files(missing_keys.iter().map(|keys| keys.file_count).sum())?;
     let mut sharers = missing_keys.iter().map(|keys| format!("{} from {:?}", keys.file_count, keys.member));
     let mut descriptions = Vec::from_iter(sharers.by_ref().take(MAX_REPORTED_SHARER_COUNT));
     descriptions.extend(sharers.next().map(|_| "the rest from other members".to_owned()));

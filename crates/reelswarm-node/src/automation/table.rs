@@ -22,9 +22,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Environment, RuleDetails, RuleStatus};
 use crate::blocking::run_blocking;
 use crate::control::Freshness;
-use crate::data_directory::{DataDirectory, create_private_directory, describe_io_error, replace_private_file};
+use crate::data_directory::{create_private_directory, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
-use crate::json_record::{decode_json_records, encode_json_record, load_json_record};
+use crate::json_record::{decode_json_records, decode_line, encode_json_record, list_record_paths, load_json_record};
 use crate::local_path::LocalPath;
 use crate::volume::{VOLUME_POLL_INTERVAL, check_volume};
 
@@ -89,9 +89,9 @@ impl RuleContext {
 
     /// Reads the record each time, so that deleting it accepts a directory that has left its volume for good.
     async fn update_volume_record(&self) -> Result<LocalPath, NodeError> {
-        let path = self.state_path.with_extension("volume");
+        let (environment, path) = (self.environment.clone(), self.state_path.with_extension("volume"));
         let expected: Option<LocalPath> =
-            run_blocking(move || if path.exists() { load_json_record(&path) } else { Ok(None) }).await?;
+            run_blocking(move || load_json_record(&environment.data_directory, &path)).await?;
         let actual = check_volume(&self.directory, expected.clone()).await?;
         if expected.as_ref() != Some(&actual) {
             write_record(self.state_path.with_extension("volume"), &actual).await?;
@@ -107,11 +107,13 @@ impl RuleContext {
     pub async fn read_state<T: DeserializeOwned + Send + 'static>(&self) -> Result<Vec<T>, NodeError> {
         let path = self.state_path.clone();
         run_blocking(move || {
-            let records = decode_json_records(&fs::read(&path).map_err(describe_io_error("read", &path))?, &path)?;
-            if records.is_empty() {
+            let content = fs::read(&path).map_err(describe_io_error("read", &path))?;
+            // The first record is written atomically, and the later ones mean nothing without it.
+            let first_line = content.split(|byte| *byte == b'\n').find(|line| !line.is_empty()).unwrap_or_default();
+            if decode_line::<T>(first_line, &path)?.is_err() {
                 return Err(NodeError::other(format!("{path:?} is corrupt; delete it to reset the rule")));
             }
-            Ok(records)
+            decode_json_records(&content, &path)
         })
         .await
     }
@@ -152,21 +154,17 @@ pub(crate) struct RuleTable<R> {
 }
 
 impl<R: Rule> RuleTable<R> {
-    pub(super) fn start(
-        data_directory: &DataDirectory,
-        configured_rules: &[R],
-        environment: Arc<Environment>,
-    ) -> Result<Self, NodeError> {
-        let directory = data_directory.path().join(R::PLURAL_NAME);
+    pub(super) fn start(configured_rules: &[R], environment: Arc<Environment>) -> Result<Self, NodeError> {
+        let directory = environment.data_directory.path().join(R::PLURAL_NAME);
         let table = Self { directory, environment, rules: Arc::default(), update_lock: Arc::default() };
         configured_rules.iter().for_each(|rule| table.start_rule(rule.clone(), true));
-        for path in fs::read_dir(&table.directory).into_iter().flatten().flatten().map(|entry| entry.path()) {
+        for path in list_record_paths(&table.directory)? {
             if path.extension().is_some_and(|extension| extension == "json") {
-                if let Some(rule) = load_json_record(&path)? {
+                if let Some(rule) = load_json_record(&table.environment.data_directory, &path)? {
                     table.start_rule(rule, false);
                 }
             } else if path.extension().is_some_and(|extension| extension == "state" || extension == "volume")
-                && !path.with_extension("json").exists()
+                && matches!(path.with_extension("json").try_exists(), Ok(false))
                 && !table
                     .rules
                     .lock()

@@ -13,7 +13,7 @@ pub(super) const INDEX_EVENT_CAPACITY: usize = 1024;
 /// A change that may affect which files are fetchable.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum IndexEvent {
-    /// An `Offer`, `Share` or `Grant` has arrived.
+    /// An `Offer`, `Share` or `Grant` has arrived, possibly inside a `Preserve`.
     File(FileId),
     /// A key epoch has arrived.
     Epoch,
@@ -42,6 +42,11 @@ impl Control {
                 (EntryKind::Retract | EntryKind::Abandon, _) => send_event(IndexEvent::Retraction),
                 _ => {}
             }
+        }
+        let has_preservation =
+            |change: &&LogChange| change.added.iter().any(|entry| entry.kind() == EntryKind::Preserve);
+        for change in changes.iter().filter(has_preservation) {
+            change.changed_files.iter().for_each(|&file_id| send_event(IndexEvent::File(file_id)));
         }
         if changes.iter().any(|change| change.is_validity_changed) {
             send_event(IndexEvent::Unspecified);

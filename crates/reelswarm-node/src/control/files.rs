@@ -98,7 +98,20 @@ impl Control {
         }
     }
 
-    /// Resolves a full file ID in any state, or the name or ID prefix of one listed or offered file.
+    /// Fails while only a request for the full ID of `file_id` may deliver it. An admin's decision ends that.
+    pub fn require_confirmation(&self, file_id: FileId) -> Result<(), NodeError> {
+        if !self.lock_replica().is_delivery_unconfirmed(file_id) {
+            return Ok(());
+        }
+        let message = format!(
+            "a removed device has shared or reshared this file, and that entry is unconfirmed; ask an admin to run \
+             `reelswarm unconfirmed`, or use the full ID if you trust the removed device: {file_id}"
+        );
+        Err(NodeError::new(ErrorKind::UnknownFile, message).into_transient())
+    }
+
+    /// Resolves a full file ID in any state, or the name or ID prefix of one listed or offered file that no unconfirmed
+    /// entry touches.
     pub fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
         if let Ok(file_id) = selector.parse() {
             return Ok(file_id);

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
-use reelswarm_log::{FileMatch, FileState, FileView, VerifiedEntry};
+use reelswarm_log::{FileMatch, FileSnapshot, FileState, FileView, VerifiedEntry};
 
 use super::{Control, FileSummary};
 
@@ -26,6 +26,7 @@ pub struct FileAttributes<'a> {
 /// One page of a listing. It shares the entries with the log, and stays valid while the log changes.
 pub struct FileSelection {
     files: Vec<(FileState, VerifiedEntry)>,
+    snapshot: FileSnapshot,
     member_names: HashMap<DeviceId, String>,
     /// The number of matches on all pages.
     pub match_count: usize,
@@ -45,6 +46,7 @@ impl FileSelection {
                 size_bytes: file.size_bytes,
                 sharer: self.member_names.get(&entry.author()).cloned().unwrap_or_default(),
                 is_conflicted: state == FileState::Conflicted,
+                is_unconfirmed: self.snapshot.is_file_unconfirmed(file.file_id),
                 is_directory: file.kind == ShareKind::Directory,
                 tags: file.tags.iter().map(|&tag| tag.to_owned()).collect(),
                 shared_at: file.shared_at_unix_seconds,
@@ -98,7 +100,8 @@ impl Control {
             files.map(|file| ((Reverse(get_priority(&file.view)), file.view.name), (file.state, file.entry))).collect();
         let match_count = rows.len();
         let files = select_page(rows, page, |(_, entry)| entry.file_id());
-        FileSelection { files: files.map(|(state, entry)| (state, entry.clone())).collect(), member_names, match_count }
+        let files = files.map(|(state, entry)| (state, entry.clone())).collect();
+        FileSelection { files, snapshot, member_names, match_count }
     }
 
     fn list_held_files(&self) -> HashSet<FileId> {

@@ -63,8 +63,10 @@ pub use self::readiness::Freshness;
 use self::readiness::get_node_state;
 pub(crate) use self::reinstatement::run_reinstatement_polls;
 pub use self::removal::{KeptDevices, RemovalPlan, TargetSelector, execute_removal, plan_removal};
+pub(crate) use self::selector::{CandidateKind, is_candidate, select_candidate};
 pub use self::startup::load_device;
 pub use self::storage::CopyLease;
+pub(crate) use self::survey::{Survey, run_survey};
 pub use self::unconfirmed::{Decision, EffectKind, EffectSummary, decide_effects, list_unconfirmed_effects};
 use self::unsaved_shares::FailedShareTable;
 pub use self::unsaved_shares::UnsavedShare;
@@ -160,6 +162,7 @@ impl Control {
             member_count: log.count_members(),
             device_count: log.current_device_count(),
             file_count: log.count_files(),
+            unconfirmed_file_count: log.iter_unconfirmed_files().count(),
             index_digest: log.compute_index_digest().to_string(),
             stored_bytes: storage.used_bytes,
             pinned_bytes: storage.pinned_bytes,

@@ -9,7 +9,7 @@ use unicode_normalization::UnicodeNormalization;
 use crate::error::{ErrorKind, NodeError};
 
 /// Words the errors about one list of candidates.
-pub(super) struct CandidateKind {
+pub(crate) struct CandidateKind {
     pub noun: &'static str,
     /// The subcommand that lists the candidates.
     pub list_command: &'static str,
@@ -25,8 +25,20 @@ pub(super) fn list_spellings(selector: &str) -> Vec<String> {
     spellings
 }
 
+/// A lower rank is a better match: the `spellings` in order, and then the ID `prefix`.
+fn rank_candidate(id: impl Display, name: Option<&str>, prefix: &str, spellings: &[String]) -> Option<usize> {
+    let has_prefix = || prefix.len() >= MIN_ID_PREFIX_DIGITS && id.to_string().starts_with(prefix);
+    let name_rank = spellings.iter().position(|spelling| name == Some(spelling));
+    name_rank.or_else(|| has_prefix().then_some(spellings.len()))
+}
+
+/// Whether [`select_candidate`] considers the candidate with `id` and `name`.
+pub(crate) fn is_candidate(id: impl Display, name: &str, selector: &str) -> bool {
+    rank_candidate(id, Some(name), &selector.to_ascii_lowercase(), &list_spellings(selector)).is_some()
+}
+
 /// Returns the only candidate with the best spelling of `selector`, or else the only one whose ID starts with it.
-pub(super) fn select_candidate<'a, Id: Copy + Display>(
+pub(crate) fn select_candidate<'a, Id: Copy + Display>(
     candidates: impl IntoIterator<Item = (Id, Option<&'a str>)>,
     selector: &str,
     kind: &CandidateKind,
@@ -34,9 +46,7 @@ pub(super) fn select_candidate<'a, Id: Copy + Display>(
     let (prefix, spellings) = (selector.to_ascii_lowercase(), list_spellings(selector));
     let mut ids_by_rank = BTreeMap::<usize, Vec<Id>>::new();
     for (id, name) in candidates {
-        let has_prefix = prefix.len() >= MIN_ID_PREFIX_DIGITS && id.to_string().starts_with(&prefix);
-        let name_rank = spellings.iter().position(|spelling| name == Some(spelling));
-        if let Some(rank) = name_rank.or(has_prefix.then_some(spellings.len())) {
+        if let Some(rank) = rank_candidate(id, name, &prefix, &spellings) {
             ids_by_rank.entry(rank).or_default().push(id);
         }
     }

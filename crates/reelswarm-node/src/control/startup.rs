@@ -51,9 +51,9 @@ impl Control {
         insert_missing_entries(&database, &mut log, known_entries)?;
 
         let (invitations, scrub_progress) =
-            (InvitationTable::load(&local_records), ScrubProgress::load(&local_records));
+            (InvitationTable::load(&local_records)?, ScrubProgress::load(&local_records)?);
         let signing_key = Arc::new(identity.to_signing_key());
-        let failed_shares = FailedShareTable::load(&local_records, &log, signing_key.device_id(), &database);
+        let failed_shares = FailedShareTable::load(&local_records, &log, signing_key.device_id(), &database)?;
         let describe_copy = |CopySummary { file_id, size_bytes, is_committed, .. }| StoredCopyInfo {
             file_id,
             size_bytes,

@@ -4,17 +4,13 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use reelswarm_crypto::{FileId, FileKey};
+use reelswarm_crypto::FileId;
 use reelswarm_proto::replica::{Command, CommandOutput, Event, SpaceLease, SpacePurpose, VolumeSpace};
 use reelswarm_store::{PieceStore, VolumeUsage};
 
-use super::selector::{CandidateKind, select_candidate};
-use super::{Control, DrainStatus, FileInfo, RecoverableFile};
+use super::{Control, DrainStatus};
 use crate::blocking::run_blocking;
-use crate::error::{ErrorKind, NodeError};
-
-const RECOVERABLE_FILES: CandidateKind =
-    CandidateKind { noun: "recoverable file", list_command: "recover", error_kind: ErrorKind::UnknownFile };
+use crate::error::NodeError;
 
 /// Releases its [`SpaceLease`] when it is dropped.
 pub struct CopyLease {
@@ -140,28 +136,6 @@ impl Control {
     pub async fn wait_until_drained(&self) -> DrainStatus {
         let is_finished = |status: &DrainStatus| status.pinned_file_count == 0 || !status.is_draining;
         self.wait_until(|| Some(self.get_drain_status()).filter(is_finished)).await
-    }
-
-    pub fn list_recoverable_files(&self) -> Vec<RecoverableFile> {
-        let files = self.lock_replica().list_recoverable_files().into_iter();
-        files
-            .map(|file| RecoverableFile {
-                file_id: file.file_id,
-                name: file.name,
-                size_bytes: file.size_bytes,
-                remaining_seconds: file.remaining_grace_period.as_secs(),
-            })
-            .collect()
-    }
-
-    /// Returns what `Transfers::recover_file` needs for the recoverable file with the name or ID prefix `selector`.
-    pub fn prepare_recovery(&self, selector: &str) -> Result<(FileId, FileInfo, FileKey), NodeError> {
-        let files = self.list_recoverable_files();
-        let candidates = files.iter().map(|file| (file.file_id, Some(file.name.as_str())));
-        let file_id = select_candidate(candidates, selector, &RECOVERABLE_FILES)?;
-        let (file, file_key) = self.lock_replica().get_recovery(file_id)?;
-        let manifest = Some((file.manifest_root, file.sealed_digest));
-        Ok((file_id, FileInfo { name: file.name, size_bytes: file.size_bytes, kind: file.kind, manifest }, file_key))
     }
 
     async fn wait_for_deletions(&self) {

@@ -21,7 +21,7 @@ const MAX_PENDING_REQUEST_COUNT: usize = 512;
 /// About 1 ms of work. Gossip and receipts wait while a query holds the replica's lock.
 const ITEMS_PER_LOCK: usize = 256;
 
-pub(super) trait Survey {
+pub(crate) trait Survey {
     type Answer;
 
     fn is_complete(&self) -> bool;
@@ -31,7 +31,7 @@ pub(super) trait Survey {
 }
 
 /// Asks this device first, then those that are most likely to answer.
-pub(super) async fn run_survey(control: &Control, survey: &mut impl Survey, mut device_ids: Vec<DeviceId>) {
+pub(crate) async fn run_survey(control: &Control, survey: &mut impl Survey, mut device_ids: Vec<DeviceId>) {
     device_ids.shuffle(&mut rand::rng());
     {
         let replica = control.lock_replica();

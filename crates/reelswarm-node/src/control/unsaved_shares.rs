@@ -62,10 +62,15 @@ pub(super) struct FailedShareTable(BTreeMap<FileId, ShareSummary>);
 
 impl FailedShareTable {
     /// Also records the offers of `device_id`, whose sealing ended with the previous process.
-    pub fn load(local_records: &[LocalRecord], log: &Log, device_id: DeviceId, database: &EntryDatabase) -> Self {
+    pub fn load(
+        local_records: &[LocalRecord],
+        log: &Log,
+        device_id: DeviceId,
+        database: &EntryDatabase,
+    ) -> Result<Self, NodeError> {
         let records = local_records.iter().filter(|(key, _)| key.starts_with(KEY_PREFIX));
-        let shares = records.filter_map(|(_, value)| ShareSummary::decode(value).ok());
-        let mut table = Self(shares.map(|share| (share.file_id, share)).collect());
+        let shares = records.map(|(_, value)| ShareSummary::decode_stored(value).map(|share| (share.file_id, share)));
+        let mut table = Self(shares.collect::<Result<_, _>>()?);
         let mut batch = DatabaseBatch::default();
         log.list_device_files(device_id).into_iter().for_each(|file_id| table.insert_offer(log, file_id, &mut batch));
         // The daemon has to start on a full disk.
@@ -74,7 +79,7 @@ impl FailedShareTable {
         {
             tracing::warn!(%error, "cannot record the interrupted shares");
         }
-        table
+        Ok(table)
     }
 
     /// Replaces an earlier failure with the same name and size, so that the retries of a watch displace no other file.

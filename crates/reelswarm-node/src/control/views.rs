@@ -35,6 +35,8 @@ pub struct NodeStatus {
     pub member_count: usize,
     pub device_count: usize,
     pub file_count: usize,
+    /// Files that an unconfirmed entry of a removed device lists or hides.
+    pub unconfirmed_file_count: usize,
     pub index_digest: String,
     /// Ciphertext in the piece store, pinned and cached.
     pub stored_bytes: u64,
@@ -53,6 +55,8 @@ pub struct FileSummary {
     /// The name of the member who shared the file.
     pub sharer: String,
     pub is_conflicted: bool,
+    /// A removed device shared the file, and no admin has confirmed that. Only its full ID fetches it.
+    pub is_unconfirmed: bool,
     pub is_directory: bool,
     pub tags: Vec<String>,
     /// The sharer's clock, in seconds since the Unix epoch. It is a label and orders nothing.
@@ -160,13 +164,18 @@ impl From<FileDurability> for AtRiskFile {
     }
 }
 
-/// A retracted file whose pinned copy this device keeps until the grace period ends.
+/// A retracted file whose copy some device keeps until the grace period ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecoverableFile {
     pub file_id: FileId,
     pub name: String,
     pub size_bytes: u64,
+    /// The longest of the holders' remaining grace periods.
     pub remaining_seconds: u64,
+    /// This device is one of the holders.
+    pub is_local: bool,
+    /// Its share or its retraction is not valid, so only its full ID recovers it.
+    pub is_unconfirmed: bool,
 }
 
 /// The device can be retired once `pinned_file_count` is 0.

@@ -1,7 +1,7 @@
 //! What a job needs from the rest of the daemon, and one attempt at a job.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -9,7 +9,7 @@ use reelswarm_crypto::{DeviceId, Digest, FileId};
 use reelswarm_store::{Source, compute_media_fingerprint, sync_parent_directory, write_mhl_manifest};
 use tokio_util::sync::CancellationToken;
 
-use super::{Job, JobState, get_output_directory};
+use super::{Job, get_output_directory};
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
 use crate::control::{Control, FileAvailability, FileLookup, Freshness};
@@ -24,13 +24,8 @@ const HASH_BUFFER_BYTES: usize = 1 << 20;
 pub(crate) trait Fetcher: Send + Sync + 'static {
     type Output: Send;
 
-    /// Downloads and decrypts the file. Dropping the future or its result leaves nothing at `path`.
-    fn prepare_output(
-        &self,
-        file_id: FileId,
-        path: PathBuf,
-        is_offline: bool,
-    ) -> impl Future<Output = Result<Self::Output, NodeError>> + Send;
+    /// Downloads and decrypts the file. Dropping the future or its result leaves nothing at the path of `job`.
+    fn prepare_output(&self, job: &Job) -> impl Future<Output = Result<Self::Output, NodeError>> + Send;
 
     /// Cannot be cancelled: once the future is polled, only its result tells whether the output exists.
     fn publish_output(
@@ -67,14 +62,11 @@ pub(crate) struct SwarmFetcher {
 impl Fetcher for SwarmFetcher {
     type Output = PreparedOutput;
 
-    async fn prepare_output(
-        &self,
-        file_id: FileId,
-        path: PathBuf,
-        is_offline: bool,
-    ) -> Result<PreparedOutput, NodeError> {
-        let freshness = if is_offline { Freshness::Local } else { Freshness::Reconciled };
-        self.transfers.prepare_publication(file_id, path, freshness).await
+    async fn prepare_output(&self, job: &Job) -> Result<PreparedOutput, NodeError> {
+        let freshness = if job.is_offline { Freshness::Local } else { Freshness::Reconciled };
+        self.transfers
+            .prepare_publication(job.file_id, job.path.to_path_buf(), freshness, job.accepts_unconfirmed)
+            .await
     }
 
     async fn publish_output(&self, file_id: FileId, path: &Path, output: PreparedOutput) -> FetchResult {
@@ -134,11 +126,11 @@ pub(crate) fn get_expected_content(control: &Control, file_id: FileId) -> Result
     Ok(Some(FetchOutcome { size_bytes: file.size_bytes, digest }))
 }
 
-/// The step that an attempt has completed. A job records the first before it starts the second, because a manifest
-/// changes a directory, whose digest could then not be verified after a crash.
+/// The step that an attempt has completed. A job records the first before it starts the second, because a manifest or
+/// an mtime changes a directory, whose digest could then not be verified after a crash.
 pub(super) enum CompletedStep {
-    Output { outcome: FetchOutcome, fingerprint: Option<Digest> },
-    Manifest(LocalPath),
+    Output { outcome: FetchOutcome, fingerprint: Option<Digest>, needs_metadata: bool },
+    Metadata { mhl_path: Option<LocalPath> },
 }
 
 pub(super) type AttemptResult = Result<CompletedStep, NodeError>;
@@ -150,8 +142,8 @@ pub(super) async fn run_attempt(
     is_retry: bool,
     cancellation: CancellationToken,
 ) -> Option<AttemptResult> {
-    if job.is_manifest_pending() {
-        return Some(write_job_manifest(&job).await.map(CompletedStep::Manifest));
+    if job.is_finishing() {
+        return Some(write_metadata(&job).await);
     }
     let result = fetch_output(fetcher, &job, is_retry, cancellation).await?;
     let mut fingerprint = None;
@@ -162,12 +154,29 @@ pub(super) async fn run_attempt(
             Err(error) => return Some(Err(error)),
         }
     }
-    Some(result.map(|outcome| CompletedStep::Output { outcome, fingerprint }))
+    let is_directory = tokio::fs::metadata(&*job.path).await.is_ok_and(|metadata| metadata.is_dir());
+    let needs_metadata = job.should_write_mhl || (is_directory && job.modified_at_milliseconds.is_some());
+    if result.is_ok() && !needs_metadata {
+        set_output_time(&job).await;
+    }
+    Some(result.map(|outcome| CompletedStep::Output { outcome, fingerprint, needs_metadata }))
 }
 
-/// Gives the output of `job` its `modified_at_milliseconds`, if the job is completed.
-pub(super) async fn set_output_time(job: &Job) {
-    let (JobState::Completed, Some(milliseconds)) = (job.state, job.modified_at_milliseconds) else { return };
+async fn write_metadata(job: &Job) -> AttemptResult {
+    let mhl_path = if job.should_write_mhl {
+        Some(write_job_manifest(job).await?)
+    } else {
+        // After a restart, the volume can be mounted later than the daemon starts.
+        check_volume(get_output_directory(&job.path), job.mount_point.clone()).await?;
+        None
+    };
+    set_output_time(job).await;
+    Ok(CompletedStep::Metadata { mhl_path })
+}
+
+/// Gives the output of `job` its `modified_at_milliseconds`.
+async fn set_output_time(job: &Job) {
+    let Some(milliseconds) = job.modified_at_milliseconds else { return };
     let (path, time) = (job.path.clone(), SystemTime::UNIX_EPOCH + Duration::from_millis(milliseconds));
     let result = run_blocking(move || {
         File::open(&*path)
@@ -248,7 +257,7 @@ async fn prepare_on_volume<F: Fetcher>(fetcher: &F, job: &Job) -> Result<F::Outp
         }
     };
     let output = tokio::select! {
-        result = fetcher.prepare_output(job.file_id, job.path.to_path_buf(), job.is_offline) => result?,
+        result = fetcher.prepare_output(job) => result?,
         error = wait_for_unmount => return Err(error),
     };
     check_job_volume().await.map(|_| output)

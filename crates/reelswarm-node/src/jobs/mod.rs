@@ -87,6 +87,9 @@ pub struct Job {
     /// The job publishes its output even if the device has not reconciled.
     #[serde(default)]
     pub is_offline: bool,
+    /// The user gave the full file ID, so the job also delivers an unconfirmed share.
+    #[serde(default)]
+    pub accepts_unconfirmed: bool,
     pub mhl_path: Option<LocalPath>,
     /// With `should_write_mhl`, the fingerprint of the output when it was verified.
     pub output_fingerprint: Option<Digest>,
@@ -117,9 +120,9 @@ impl Job {
         self.reason.is_some() && matches!(self.state, JobState::Queued | JobState::Failed)
     }
 
-    /// The output is published and the manifest is not written yet.
-    fn is_manifest_pending(&self) -> bool {
-        self.should_write_mhl && self.digest.is_some() && self.state == JobState::Queued
+    /// The output is published, and its manifest or the mtime of its directory is not written yet.
+    fn is_finishing(&self) -> bool {
+        self.digest.is_some() && self.state == JobState::Queued
     }
 }
 
@@ -130,6 +133,7 @@ pub(crate) struct JobRequest {
     pub priority: i32,
     pub should_write_mhl: bool,
     pub is_offline: bool,
+    pub accepts_unconfirmed: bool,
     pub should_retry: bool,
     pub alternative_path: Option<LocalPath>,
     /// Defaults to the present mount point of the directory of `path`.
@@ -145,6 +149,7 @@ impl JobRequest {
             priority: 0,
             should_write_mhl: false,
             is_offline: false,
+            accepts_unconfirmed: false,
             should_retry: false,
             alternative_path: None,
             mount_point: None,
@@ -159,6 +164,7 @@ impl JobRequest {
             priority,
             should_write_mhl,
             is_offline,
+            accepts_unconfirmed,
             should_retry,
             alternative_path,
             mount_point,
@@ -177,6 +183,7 @@ impl JobRequest {
             is_retracted: false,
             should_write_mhl,
             is_offline,
+            accepts_unconfirmed,
             mhl_path: None,
             output_fingerprint: None,
             should_retry,

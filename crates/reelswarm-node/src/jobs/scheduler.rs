@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::fetcher::{AttemptResult, CompletedStep, Fetcher, run_attempt, set_output_time};
+use super::fetcher::{AttemptResult, CompletedStep, Fetcher, run_attempt};
 use super::selection::{Activity, Candidate, JobSelector};
 use super::storage::JobStorage;
 use super::{Job, JobAction, JobId, JobRequest, JobState};
@@ -149,9 +149,9 @@ impl<F: Fetcher> Scheduler<F> {
                 let state = format!("{state:?}").to_lowercase();
                 return Err(NodeError::other(format!("job {job_id} cannot be changed because its state is {state}")));
             }
-            (JobAction::Pause | JobAction::Cancel, _) if job.is_manifest_pending() => {
+            (JobAction::Pause | JobAction::Cancel, _) if job.is_finishing() => {
                 return Err(NodeError::other(format!(
-                    "job {job_id} cannot be stopped: only its manifest remains to be written"
+                    "job {job_id} cannot be stopped: only its manifest or mtime remains to be written"
                 )));
             }
             (JobAction::Pause | JobAction::Cancel, JobState::Queued) if self.may_have_published(&job).await => {
@@ -195,12 +195,14 @@ impl<F: Fetcher> Scheduler<F> {
         let mut activity = self.activities.remove(&job_id).expect("`start_attempt` creates the activity");
         (job.reason, job.error_kind) = (None, None);
         match (result, alternative_path) {
-            (Ok(CompletedStep::Output { outcome, fingerprint }), _) => {
+            (Ok(CompletedStep::Output { outcome, fingerprint, needs_metadata }), _) => {
                 job.output_fingerprint = fingerprint;
-                job.state = if job.should_write_mhl { JobState::Queued } else { JobState::Completed };
+                job.state = if needs_metadata { JobState::Queued } else { JobState::Completed };
                 (job.size_bytes, job.digest) = (Some(outcome.size_bytes), Some(outcome.digest));
             }
-            (Ok(CompletedStep::Manifest(path)), _) => (job.state, job.mhl_path) = (JobState::Completed, Some(path)),
+            (Ok(CompletedStep::Metadata { mhl_path }), _) => {
+                (job.state, job.mhl_path) = (JobState::Completed, mhl_path)
+            }
             (Err(error), Some(path)) if error.kind == ErrorKind::OutputExists => {
                 (job.path, job.alternative_path) = (path, None);
             }
@@ -216,17 +218,9 @@ impl<F: Fetcher> Scheduler<F> {
             }
         }
 
-        // The digest of a directory covers its mtime, and is verified again after a crash that precedes the record.
-        let is_directory = tokio::fs::metadata(&*job.path).await.is_ok_and(|metadata| metadata.is_dir());
-        if !is_directory {
-            set_output_time(job).await;
-        }
         if let Err(error) = self.storage.write_job(job).await {
             tracing::warn!(%job_id, %error, "cannot record the result of a job");
             self.unrecorded_jobs.insert(job_id);
-        }
-        if is_directory {
-            set_output_time(job).await;
         }
     }
 
@@ -260,8 +254,8 @@ impl<F: Fetcher> Scheduler<F> {
             let completed_bytes = self.fetcher.get_completed_bytes(job.file_id);
             self.activities.entry(job.job_id).and_modify(|activity| activity.record_progress(completed_bytes, now));
         }
-        let (manifest_jobs, fetching_jobs): (Vec<_>, Vec<_>) =
-            list_runnable_jobs(&self.jobs).partition(|job| job.is_manifest_pending());
+        let (finishing_jobs, fetching_jobs): (Vec<_>, Vec<_>) =
+            list_runnable_jobs(&self.jobs).partition(|job| job.is_finishing());
         let candidates = fetching_jobs.into_iter().map(|&Job { job_id, priority, .. }| Candidate {
             job_id,
             priority,
@@ -277,8 +271,13 @@ impl<F: Fetcher> Scheduler<F> {
         self.fetcher.set_classes(classes);
         let mut selected_ids = BTreeSet::from_iter(selected_jobs.into_keys());
         // A manifest needs no bandwidth, so one at a time is written beside the fetches.
+        let due_jobs = finishing_jobs
+            .into_iter()
+            .filter(|job| self.activities.get(&job.job_id).is_none_or(|activity| activity.is_due(now)));
+        let (manifest_jobs, mtime_jobs): (Vec<_>, Vec<_>) = due_jobs.partition(|job| job.should_write_mhl);
         let manifest_ids = manifest_jobs.into_iter().map(|job| job.job_id);
         selected_ids.extend(manifest_ids.min_by_key(|job_id| !self.attempts.contains_key(job_id)));
+        selected_ids.extend(mtime_jobs.into_iter().map(|job| job.job_id));
         let started_ids: BTreeSet<JobId> = self.attempts.keys().copied().collect();
         for &job_id in started_ids.difference(&selected_ids) {
             self.stop_attempt(job_id).await;
@@ -297,7 +296,7 @@ impl<F: Fetcher> Scheduler<F> {
     /// Returns after the attempt has ended. One that had begun to publish its output completes that step. One that
     /// writes a manifest continues, since waiting for it would block the queue.
     async fn stop_attempt(&mut self, job_id: JobId) {
-        if self.jobs.get(&job_id).is_some_and(Job::is_manifest_pending) {
+        if self.jobs.get(&job_id).is_some_and(Job::is_finishing) {
             return;
         }
         let Some(attempt) = self.attempts.remove(&job_id) else { return };

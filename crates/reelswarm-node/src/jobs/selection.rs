@@ -67,6 +67,11 @@ impl Activity {
         self.is_stalled |= now - self.last_progress_time >= STALL_TIMEOUT;
     }
 
+    /// Whether the delay of the last retry has passed.
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.retry_time <= now
+    }
+
     pub fn schedule_retry(&mut self, now: Instant) {
         let first_delay = (now - self.last_start_time).clamp(MIN_RETRY_DELAY, MAX_FIRST_RETRY_DELAY);
         self.retry_time = now + first_delay * (1 << self.failure_count.min(MAX_BACKOFF_EXPONENT));
@@ -107,7 +112,7 @@ impl JobSelector {
         list_holders: impl Fn(JobId) -> Vec<DeviceId>,
         now: Instant,
     ) -> BTreeMap<JobId, TrafficClass> {
-        candidates.retain(|job| job.activity.is_none_or(|activity| activity.retry_time <= now));
+        candidates.retain(|job| job.activity.is_none_or(|activity| activity.is_due(now)));
         candidates.sort_by_key(|job| Reverse(job.priority));
         let (mut stalled_jobs, ready_jobs): (Vec<_>, Vec<_>) = candidates.iter().partition(|job| job.is_stalled());
         let top_priority = ready_jobs.first().map_or(i32::MIN, |job| job.priority);

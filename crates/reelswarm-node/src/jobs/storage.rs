@@ -1,31 +1,28 @@
 //! One JSON file per job, so that the cost of a change does not depend on the length of the queue.
 
 use std::path::PathBuf;
-use std::{fs, io};
 
 use super::{Job, JobId};
 use crate::blocking::run_blocking;
 use crate::data_directory::{DataDirectory, create_private_directory, describe_io_error, replace_private_file};
 use crate::error::NodeError;
-use crate::json_record::{encode_json_record, load_json_record};
+use crate::json_record::{encode_json_record, list_record_paths, load_json_record};
 
 pub(super) struct JobStorage {
+    data_directory: DataDirectory,
     directory: PathBuf,
 }
 
 impl JobStorage {
     pub(super) fn new(data_directory: &DataDirectory) -> Self {
-        Self { directory: data_directory.path().join("jobs") }
+        Self { data_directory: data_directory.clone(), directory: data_directory.path().join("jobs") }
     }
 
     pub(super) fn load_jobs(&self) -> Result<Vec<Job>, NodeError> {
-        let list_paths = || -> io::Result<Vec<PathBuf>> {
-            create_private_directory(&self.directory)?;
-            fs::read_dir(&self.directory)?.map(|entry| Ok(entry?.path())).collect()
-        };
-        let mut paths = list_paths().map_err(describe_io_error("read", &self.directory))?;
+        let mut paths = list_record_paths(&self.directory)?;
+        create_private_directory(&self.directory).map_err(describe_io_error("create", &self.directory))?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
-        paths.iter().filter_map(|path| load_json_record(path).transpose()).collect()
+        paths.iter().filter_map(|path| load_json_record(&self.data_directory, path).transpose()).collect()
     }
 
     pub(super) async fn write_job(&self, job: &Job) -> Result<(), NodeError> {

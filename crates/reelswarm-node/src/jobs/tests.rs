@@ -1,6 +1,6 @@
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -34,7 +34,7 @@ struct MockFetcher(watch::Receiver<FetchMode>);
 impl Fetcher for MockFetcher {
     type Output = ();
 
-    async fn prepare_output(&self, _: FileId, _: PathBuf, _: bool) -> Result<(), NodeError> {
+    async fn prepare_output(&self, _: &Job) -> Result<(), NodeError> {
         let mode = *self.0.borrow();
         match mode {
             FetchMode::Failing { is_transient: true } => {
@@ -168,9 +168,24 @@ async fn states_survive_a_restart_beside_a_damaged_record() {
     fs::write(fixture.directory.path().join("jobs/9.json"), "{").unwrap();
     let fixture = fixture.restart_queue(FetchMode::Completing).await;
     fixture.wait_for_states(&[Paused, Cancelled, Completed]).await;
+    assert_eq!(fs::read(fixture.directory.path().join("damaged/jobs-9.json")).unwrap(), b"{");
     fixture.queue.update_job(JobId(1), JobAction::Resume).await.unwrap();
     fixture.queue.update_job(JobId(2), JobAction::Resume).await.unwrap_err();
     fixture.wait_for_states(&[Completed, Cancelled, Completed]).await;
+}
+
+#[tokio::test]
+async fn mtime_of_a_directory_is_set_after_a_crash_that_follows_the_record_of_its_output() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    let job = fixture.create_job("card", 0).await.unwrap();
+    fixture.wait_for_states(&[Running]).await;
+    fs::create_dir(&*job.path).unwrap();
+    let digest = Some(Digest::from_bytes([1; _]));
+    let record = encode_json_record(&Job { digest, modified_at_milliseconds: Some(5000), ..job.clone() });
+    fs::write(fixture.directory.path().join("jobs/1.json"), record).unwrap();
+    let fixture = fixture.restart_queue(FetchMode::Stalled).await;
+    fixture.wait_for_states(&[Completed]).await;
+    assert_eq!(job.path.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH + Duration::from_secs(5));
 }
 
 #[tokio::test]

@@ -9,23 +9,16 @@
 mod receiver;
 mod uploader;
 
-use std::time::Duration;
-
 use reelswarm_crypto::FileId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::receiver::run_rescue_receiver;
 pub(crate) use self::uploader::run_rescue_uploader;
-use crate::error::NodeError;
 
 /// Bounds the holders that one offer makes the receiver dial.
 const MAX_OFFERED_FILE_COUNT: usize = 64;
 /// Offers that a receiver examines for one uploader.
 const OFFERS_PER_SECOND: u64 = 4;
-/// Pieces are read, sent and verified in batches of at least this size.
-const BATCH_BYTES: usize = 256 << 10;
-/// For one batch or one reply. It ends an upload that is slower than 2 kB/s, or 35 kB/s with the largest pieces.
-const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Serialize, Deserialize)]
 enum OfferReply {
@@ -35,8 +28,4 @@ enum OfferReply {
         file_id: FileId,
         first_index: u32,
     },
-}
-
-async fn run_step<T, E: std::fmt::Display>(step: impl Future<Output = Result<T, E>>) -> Result<T, NodeError> {
-    tokio::time::timeout(STEP_TIMEOUT, step).await.map_err(NodeError::other)?.map_err(NodeError::other)
 }

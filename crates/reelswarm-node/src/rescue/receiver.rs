@@ -7,15 +7,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::FileState;
 use reelswarm_proto::rate_limit::{Rate, TokenBucket};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use super::{BATCH_BYTES, MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply, run_step};
+use super::{MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply};
 use crate::control::Control;
 use crate::error::NodeError;
+use crate::piece_stream::{receive_batch, run_step};
 use crate::transfer::{CopyImport, Transfers};
 use crate::transport::UploadStream;
 
@@ -26,6 +26,9 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// For this long after an uploader began a file and did not finish it, it may only resume that file. Each reservation
 /// can evict cached copies, so it could otherwise empty the cache without sending a piece.
 const ABANDONMENT_DELAY: Duration = Duration::from_mins(10);
+/// The unconfirmed shares of one member that the group takes from removed devices. It covers two files of 80 GB, which
+/// an editor may have shared just before the removal. `confirm` lifts the limit for the shares that it names.
+const MAX_UNCONFIRMED_BYTES: u64 = 200_000_000_000;
 
 /// The file that an uploader has begun and not finished, and when it last did so.
 type UnfinishedUpload = Arc<Mutex<Option<(FileId, Instant)>>>;
@@ -72,27 +75,32 @@ async fn answer_offer(
     let offer = timeout(OFFER_TIMEOUT, stream.read_message::<Vec<FileId>>()).await;
     let mut file_ids = offer.map_err(NodeError::other)?.map_err(NodeError::other)?;
     file_ids.truncate(MAX_OFFERED_FILE_COUNT);
-    let sizes: HashMap<_, _> = file_ids.into_iter().filter_map(|id| Some((id, get_kept_size(control, id)?))).collect();
+    let sizes: HashMap<_, _> =
+        file_ids.into_iter().filter_map(|id| Some((id, get_rescuable_size(control, id)?))).collect();
     let needed_ids = control.list_unavailable_files(sizes.keys().copied().collect(), &Default::default()).await;
     let previous_upload = *unfinished_upload.lock();
     let Some(file_id) = select_file(&needed_ids, previous_upload.map(|(id, time)| (id, time.elapsed())))? else {
         return run_step(stream.write_message(OfferReply::Declined)).await;
     };
 
-    let import = transfers.start_import(file_id, sizes[&file_id]).await?;
+    let mut import = transfers.start_import(file_id, sizes[&file_id]).await?;
     *unfinished_upload.lock() = Some((file_id, Instant::now()));
     run_step(stream.write_message(OfferReply::Accepted { file_id, first_index: import.next_index() })).await?;
-    receive_pieces(&mut stream, import).await?;
+    receive_pieces(&mut stream, &mut import).await?;
+    // An upload can take hours, in which an admin may reject the share or other devices may use up the limit.
+    get_rescuable_size(control, file_id)
+        .ok_or_else(|| NodeError::other(format!("the group no longer takes {file_id}")))?;
+    run_step(import.commit_copy()).await?;
     *unfinished_upload.lock() = None;
     tracing::info!(%file_id, peer = %stream.peer(), "stored a copy that a removed device uploaded");
     run_step(stream.write_message(())).await
 }
 
-/// Returns the size of a file whose copies the group keeps.
-fn get_kept_size(control: &Control, file_id: FileId) -> Option<u64> {
-    let file = control.lock_replica().log().get_file(file_id)?;
-    let is_kept = (file.state == FileState::Live || file.state.is_restorable()) && file.manifest.is_some();
-    is_kept.then_some(file.description.size_bytes)
+/// Returns `None` if the group does not take `file_id` from a removed device.
+fn get_rescuable_size(control: &Control, file_id: FileId) -> Option<u64> {
+    let replica = control.lock_replica();
+    let file = replica.log().get_file(file_id)?;
+    replica.log().is_rescuable(file_id, MAX_UNCONFIRMED_BYTES).then_some(file.description.size_bytes)
 }
 
 /// `unfinished_upload` is a file and the time since the uploader last began it.
@@ -110,26 +118,13 @@ fn select_file(
     }
 }
 
-async fn receive_pieces(stream: &mut UploadStream, mut import: CopyImport) -> Result<(), NodeError> {
+async fn receive_pieces(stream: &mut UploadStream, import: &mut CopyImport) -> Result<(), NodeError> {
     let layout = import.layout();
     while import.next_index() < layout.piece_count() {
-        let indexes = (import.next_index()..layout.piece_count()).take(BATCH_BYTES.div_ceil(layout.piece_bytes()));
-        let read_batch = async {
-            let mut pieces = Vec::new();
-            for index in indexes {
-                let (signature, ciphertext) = stream.read_piece().await.map_err(NodeError::other)?;
-                let (actual, expected) = (ciphertext.len(), layout.ciphertext_len(index));
-                if actual != expected {
-                    return Err(NodeError::other(format!("piece {index} has {actual} bytes, expected {expected}")));
-                }
-                pieces.push((signature, ciphertext));
-            }
-            Ok(pieces)
-        };
-        let pieces = run_step(read_batch).await?;
+        let pieces = receive_batch(stream, layout, import.next_index()).await?;
         import.append_pieces(stream.peer(), pieces).await?;
     }
-    run_step(import.commit_copy()).await
+    Ok(())
 }
 
 #[cfg(test)]

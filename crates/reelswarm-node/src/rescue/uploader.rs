@@ -5,11 +5,12 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId};
 use tokio::time::sleep;
 
-use super::{BATCH_BYTES, MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply, run_step};
+use super::{MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply};
 use crate::blocking::run_blocking;
 use crate::contacts::ContactSelector;
 use crate::control::Control;
 use crate::error::NodeError;
+use crate::piece_stream::{run_step, send_pieces};
 use crate::transport::{Transport, UploadStream};
 
 /// The pause after a round doubles between these values. It is multiplied by the number of offers in the round, so that
@@ -84,7 +85,7 @@ impl Uploader {
                     {
                         (last_position, retry_count) = (Some((file_id, first_index)), 0);
                     }
-                    let Err(error) = self.send_pieces(stream, file_id, first_index).await else {
+                    let Err(error) = self.upload_copy(stream, file_id, first_index).await else {
                         tracing::info!(%file_id, %receiver, "uploaded a pinned copy that the group lacked");
                         file_ids.retain(|other_id| *other_id != file_id);
                         last_position = None;
@@ -128,25 +129,8 @@ impl Uploader {
         }
     }
 
-    async fn send_pieces(&self, mut stream: UploadStream, file_id: FileId, first_index: u32) -> Result<(), NodeError> {
-        let store = self.control.store().clone();
-        let Some(copy) = run_blocking(move || store.open_copy(file_id)).await? else {
-            self.control.report_copy_damaged(file_id);
-            return Err(NodeError::other(format!("the stored copy of {file_id} was lost")));
-        };
-        let layout = copy.layout();
-        let batch_piece_count = BATCH_BYTES.div_ceil(layout.piece_bytes());
-        for batch_index in (first_index..layout.piece_count()).step_by(batch_piece_count) {
-            let (batch_copy, indexes) = (copy.clone(), (batch_index..layout.piece_count()).take(batch_piece_count));
-            let read_batch = move || indexes.map(|index| batch_copy.read_piece(index)).collect::<Result<Vec<_>, _>>();
-            let pieces = run_blocking(read_batch).await;
-            if !copy.is_complete() {
-                self.control.report_copy_damaged(file_id);
-            }
-            for (ciphertext, signed_hash) in pieces? {
-                run_step(stream.write_piece(signed_hash.signature, &ciphertext)).await?;
-            }
-        }
+    async fn upload_copy(&self, mut stream: UploadStream, file_id: FileId, first_index: u32) -> Result<(), NodeError> {
+        send_pieces(&self.control, &mut stream, file_id, first_index).await?;
         run_step(stream.read_message()).await
     }
 }

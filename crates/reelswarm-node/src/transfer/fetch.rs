@@ -23,8 +23,8 @@ const MAX_ATTEMPT_COUNT: usize = 4;
 const PIECES_PER_JOB: usize = 16;
 
 /// A staged output and its space.
-struct LeasedOutput {
-    writer: Arc<PlaintextWriter>,
+pub(super) struct LeasedOutput {
+    pub writer: Arc<PlaintextWriter>,
     /// Dropped before `_output`, because the store counts an output that is no longer staged as other data.
     _lease: CopyLease,
     _output: Arc<StagedOutput>,
@@ -37,7 +37,7 @@ pub struct PreparedOutput {
 }
 
 impl PreparedOutput {
-    fn new(
+    pub(super) fn new(
         output: LeasedOutput,
         info: &FileInfo,
         file_key: &FileKey,
@@ -59,8 +59,8 @@ impl PreparedOutput {
 }
 
 /// A failure to decrypt or commit a stored copy.
-struct CopyError {
-    error: NodeError,
+pub(super) struct CopyError {
+    pub error: NodeError,
     /// A piece was corrupt or missing, so downloading it again may succeed.
     is_damage: bool,
 }
@@ -120,28 +120,6 @@ impl Transfers {
         self.run_until_withdrawn(file_id, self.fetch_ciphertext(file_id, TrafficClass::default())).await
     }
 
-    /// Decrypts the local copy of a file that is no longer in the index.
-    pub async fn recover_file(
-        &self,
-        file_id: FileId,
-        info: FileInfo,
-        file_key: FileKey,
-        output_path: PathBuf,
-    ) -> Result<FetchOutcome, NodeError> {
-        let store = self.context.store.clone();
-        let open_copy = move || store.open_copy(file_id).map(|copy| copy.inspect(|copy| _ = copy.restore_pieces()));
-        let copy = run_blocking(open_copy).await?.filter(|copy| copy.is_complete());
-        let (Some(copy), Some((_, sealed_digest))) = (copy, &info.manifest) else {
-            return Err(NodeError::new(
-                ErrorKind::UnknownFile,
-                format!("this device has no complete copy of {file_id}"),
-            ));
-        };
-        let output = self.stage_output(file_id, output_path, &info, &file_key).await?;
-        decrypt_remaining_pieces(&copy, &output.writer).await.map_err(|failure| failure.error)?;
-        PreparedOutput::new(output, &info, &file_key, sealed_digest)?.publish().await
-    }
-
     /// Cancels `job` if the file is retracted or conflicted, or this device is removed.
     pub(super) async fn run_until_withdrawn<T>(
         &self,
@@ -184,7 +162,7 @@ impl Transfers {
             .await
     }
 
-    async fn stage_output(
+    pub(super) async fn stage_output(
         &self,
         file_id: FileId,
         path: PathBuf,
@@ -285,7 +263,10 @@ async fn download_pieces(session: &Arc<Session>, writer: Option<&Arc<PlaintextWr
 
 /// Writes every piece that `writer` lacks. A directory's listing is accepted only in order, so the concurrent pass may
 /// defer any number of pieces. The sequential pass defers none.
-async fn decrypt_remaining_pieces(copy: &Arc<StoredCopy>, writer: &Arc<PlaintextWriter>) -> Result<(), CopyError> {
+pub(super) async fn decrypt_remaining_pieces(
+    copy: &Arc<StoredCopy>,
+    writer: &Arc<PlaintextWriter>,
+) -> Result<(), CopyError> {
     for worker_count in [*WORKER_COUNT, 1] {
         decrypt_pieces(copy, writer, (0..copy.layout().piece_count()).collect(), worker_count).await?;
     }

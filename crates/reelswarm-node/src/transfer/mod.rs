@@ -14,6 +14,7 @@ mod piece_cache;
 mod piece_io;
 mod plaintext;
 mod publication;
+mod recovery;
 mod seal;
 mod seal_pacer;
 mod serving_slots;

@@ -39,6 +39,15 @@ impl PlaintextWriter {
         }
     }
 
+    pub fn layout(&self) -> PieceLayout {
+        self.layout
+    }
+
+    /// Returns the lowest index that has not been written.
+    pub fn find_missing_piece(&self) -> Option<u32> {
+        self.subtree_hashes.lock().iter().position(Option::is_none).map(|index| index as u32)
+    }
+
     pub fn has_piece(&self, index: u32) -> bool {
         self.subtree_hashes.lock()[index as usize].is_some()
     }

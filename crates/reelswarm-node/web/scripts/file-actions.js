@@ -48,7 +48,9 @@ export function openFetchDialog(file) {
 
   async function createJob() {
     const path = joinPath(picker.input.value, nameInput.value);
-    await postJson("jobs", { file: file.file_id, path, should_write_mhl: manifestInput.checked });
+    // The user chose a name in a list, so the ID is no request for an unconfirmed share.
+    const request = { file: file.file_id, path, should_write_mhl: manifestInput.checked, requires_confirmation: true };
+    await postJson("jobs", request);
     showNotification(`Fetching to ${path}. Transfers shows the progress.`);
     followTransfer();
   }

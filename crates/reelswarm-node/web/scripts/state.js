@@ -87,7 +87,7 @@ function recordStatus(status, timeMs) {
   const isDue = timeMs - lastIndexRefresh.timeMs >= MIN_INDEX_REFRESH_INTERVAL_MS;
   if (
     state.error ||
-    ["state", "file_count", "device_count"].some(hasChanged) ||
+    ["state", "file_count", "unconfirmed_file_count", "device_count"].some(hasChanged) ||
     (isDue && hasChanged("index_digest"))
   ) {
     lastIndexRefresh = { ...status, timeMs };

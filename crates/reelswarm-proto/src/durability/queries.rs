@@ -1,13 +1,14 @@
 //! Read-only views of the local copies and of the group's pins.
 
-use reelswarm_crypto::{DeviceId, FileId, FileKey};
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{EntryKind, File, FileState, Log, VerifiedEntry};
 
 use super::policy::get_required_copy_count;
 use super::{
     Context, CopyLocation, Durability, FileDurability, LocalCopy, RecoverableFile, StorageStatus, is_replicated,
 };
-use crate::error::ReplicaError;
 
 impl Durability {
     /// A damaged copy is still served: two damaged holders may have every piece between them.
@@ -104,15 +105,7 @@ impl Durability {
             .collect()
     }
 
-    pub fn get_recovery(&self, file_id: FileId, context: Context) -> Result<(RecoverableFile, FileKey), ReplicaError> {
-        let (file, entries) =
-            self.find_recoverable_file(file_id, context).ok_or(ReplicaError::NotRecoverable(file_id))?;
-        let file_key =
-            context.keyring.recover_file_key(context.log, &entries).ok_or(ReplicaError::NoFileKey(file_id))?;
-        Ok((file, file_key))
-    }
-
-    fn find_recoverable_file(
+    pub fn find_recoverable_file(
         &self,
         file_id: FileId,
         context: Context,
@@ -122,17 +115,25 @@ impl Durability {
         // A sibling's retraction leaves the entries in the log.
         let mut entries = context.log.list_file_entries(file_id);
         entries.extend(self.copies.iter_retained_entries(file_id));
-        let (description, manifest) = entries.iter().find(|entry| entry.kind() == EntryKind::Share)?.describe_file()?;
+        let remaining_grace_period = self.copies.get_remaining_grace_period(retention, context.now);
+        Some((RecoverableFile::from_entries(&entries, remaining_grace_period)?, entries))
+    }
+}
+
+impl RecoverableFile {
+    /// Describes the first `Share` among `entries`.
+    pub fn from_entries(entries: &[VerifiedEntry], remaining_grace_period: Duration) -> Option<Self> {
+        let share = entries.iter().find(|entry| entry.kind() == EntryKind::Share)?;
+        let (description, manifest) = share.describe_file()?;
         let manifest = manifest?;
-        let file = RecoverableFile {
-            file_id,
+        Some(Self {
+            file_id: share.file_id()?,
             name: description.name,
             size_bytes: description.size_bytes,
             kind: description.kind,
             manifest_root: manifest.root,
             sealed_digest: manifest.sealed_digest,
-            remaining_grace_period: self.copies.get_remaining_grace_period(retention, context.now),
-        };
-        Some((file, entries))
+            remaining_grace_period,
+        })
     }
 }

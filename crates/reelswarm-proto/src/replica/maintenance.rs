@@ -30,10 +30,18 @@ pub(super) struct Maintenance {
     reissue_delay: Duration,
     /// When to look for pinned files whose retraction is not valid.
     preservation_time: Option<Duration>,
+    /// The same for cached files. Hundreds of devices can cache one, so they take turns as for a `Rekey`.
+    cache_preservation_time: Option<Duration>,
     rekey_time: Option<Duration>,
     /// This device authored the removal. Others skip the rekey if clean epochs already cover every device.
     is_rekey_required: bool,
     retry_time: Duration,
+}
+
+/// The number of devices whose delay has passed doubles with each [`REKEY_INTERVAL`].
+fn draw_turn_delay(core: &Core, rng: &mut StdRng) -> Duration {
+    let rank = rng.random_range(1.0..=core.log.current_device_count().max(2) as f64);
+    REKEY_INTERVAL.mul_f64(1.0 + rank.log2())
 }
 
 impl Maintenance {
@@ -43,6 +51,7 @@ impl Maintenance {
             reissues: VecDeque::new(),
             reissue_delay: MAX_REISSUE_DELAY.min(grace_period / 2),
             preservation_time: Some(core.now + PRESERVATION_DELAY),
+            cache_preservation_time: None,
             rekey_time: None,
             is_rekey_required: false,
             retry_time: Duration::ZERO,
@@ -57,12 +66,11 @@ impl Maintenance {
         let is_late_retraction =
             |entry: &VerifiedEntry| entry.kind() == EntryKind::Retract && !core.log.is_current(entry.author());
         if change.is_validity_changed || change.added.iter().any(is_late_retraction) {
-            self.preservation_time = Some(core.now + PRESERVATION_DELAY);
+            (self.preservation_time, self.cache_preservation_time) = (Some(core.now + PRESERVATION_DELAY), None);
         }
         if change.is_validity_changed {
-            let rank = rng.random_range(1.0..=core.log.current_device_count().max(2) as f64);
             self.is_rekey_required |= is_local;
-            let delay = if self.is_rekey_required { Duration::ZERO } else { REKEY_INTERVAL.mul_f64(1.0 + rank.log2()) };
+            let delay = if self.is_rekey_required { Duration::ZERO } else { draw_turn_delay(core, rng) };
             self.rekey_time = Some(core.now + delay);
         }
     }
@@ -78,7 +86,12 @@ impl Maintenance {
 
     /// Waits for reconciliation: the log may lack the `Share` of an offer, or a removal that voids a retraction.
     pub fn is_due(&self, core: &Core) -> bool {
-        let deadlines = [self.rekey_time, self.preservation_time, self.reissues.front().map(|(time, _)| *time)];
+        let deadlines = [
+            self.rekey_time,
+            self.preservation_time,
+            self.cache_preservation_time,
+            self.reissues.front().map(|(time, _)| *time),
+        ];
         core.synchronizer.get_state() == SyncState::Ready
             && !core.synchronizer.is_resuming()
             && core.now >= self.retry_time
@@ -97,8 +110,15 @@ impl Maintenance {
         {
             entries.extend(author.rotate_epoch(rng).unwrap_or_default());
         }
-        if self.preservation_time.take_if(|time| core.now >= *time).is_some() {
-            for file_id in durability.copies.iter_file_ids() {
+        let includes_cache = self.cache_preservation_time.take_if(|time| core.now >= *time).is_some();
+        let includes_pins = self.preservation_time.take_if(|time| core.now >= *time).is_some();
+        if includes_pins {
+            self.cache_preservation_time = Some(core.now + draw_turn_delay(core, rng));
+        }
+        if includes_pins || includes_cache {
+            let copies = durability.list_local_copies().into_iter();
+            let due_copies = copies.filter(|copy| if copy.is_pinned { includes_pins } else { includes_cache });
+            for file_id in due_copies.map(|copy| copy.file_id) {
                 let retained_entries = Vec::from_iter(durability.copies.iter_retained_entries(file_id));
                 entries.extend(author.preserve_file(file_id, &retained_entries).unwrap_or_default());
             }

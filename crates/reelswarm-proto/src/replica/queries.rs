@@ -1,7 +1,7 @@
 //! Read-only access to a replica's state.
 
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
-use reelswarm_log::{Author, Log};
+use reelswarm_log::{Author, Log, VerifiedEntry};
 
 use super::{Backlog, FileDurability, LocalCopy, RecoverableFile, Replica, ReplicaError, ShareStatus, StorageStatus};
 use crate::sync::{SyncState, Synchronizer};
@@ -60,6 +60,24 @@ impl Replica {
         self.core.keyring.unwrap_file_key(&self.core.log, file_id).ok_or(ReplicaError::NoFileKey(file_id))
     }
 
+    /// Whether `file_id` is listed, or this device has its key, only through an unconfirmed entry. Only a request that
+    /// names its full ID may then deliver it (I13).
+    pub fn is_delivery_unconfirmed(&self, file_id: FileId) -> bool {
+        let log = &self.core.log;
+        log.get_file_state(file_id).is_listed()
+            && (log.is_file_unconfirmed(file_id) || self.core.keyring.is_file_key_unconfirmed(log, file_id))
+    }
+
+    /// Unwraps the key of a retracted file from the `entries` that a holder has kept.
+    pub fn recover_file_key(&self, entries: &[VerifiedEntry]) -> Option<FileKey> {
+        self.core.keyring.recover_file_key(&self.core.log, entries)
+    }
+
+    /// Returns the `Share` and `Grant` entries of `file_id`, if its local copy is in the grace period.
+    pub fn list_recovery_entries(&self, file_id: FileId) -> Option<Vec<VerifiedEntry>> {
+        self.durability.find_recoverable_file(file_id, self.core.get_context()).map(|(_, entries)| entries)
+    }
+
     /// Whether the local copy may be served: this device is sealing the file, or seeds or pins it while it is live.
     pub fn may_serve(&self, file_id: FileId) -> bool {
         self.durability.may_serve(file_id, &self.core.log)
@@ -106,10 +124,5 @@ impl Replica {
 
     pub fn list_recoverable_files(&self) -> Vec<RecoverableFile> {
         self.durability.list_recoverable_files(self.core.get_context())
-    }
-
-    /// Returns what is needed to decrypt the local copy of a retracted file during its grace period.
-    pub fn get_recovery(&self, file_id: FileId) -> Result<(RecoverableFile, FileKey), ReplicaError> {
-        self.durability.get_recovery(file_id, self.core.get_context())
     }
 }

@@ -127,7 +127,12 @@ fn sharing_device_reissues_the_retraction_of_its_sibling() {
     cluster.advance_clock(Duration::from_secs(20));
     assert!(!cluster.get_replica(replica).log().is_permanently_retracted(file_id));
     cluster.wait_until(|cluster| cluster.get_replica(replica).log().is_permanently_retracted(file_id));
-    assert!(cluster.get_replica(replica).get_recovery(file_id).is_ok());
+    assert!(
+        cluster
+            .get_replica(replica)
+            .recover_file_key(&cluster.get_replica(replica).list_recovery_entries(file_id).unwrap())
+            .is_some()
+    );
 }
 
 #[test]
@@ -176,7 +181,12 @@ fn retracted_copy_stays_recoverable_after_a_read_error() {
     cluster.run_command(0, Command::Retract(file_id)).unwrap();
     cluster.send_event(0, Event::CopyDamaged(file_id));
     cluster.run_step();
-    assert!(cluster.get_replica(0).get_recovery(file_id).is_ok());
+    assert!(
+        cluster
+            .get_replica(0)
+            .recover_file_key(&cluster.get_replica(0).list_recovery_entries(file_id).unwrap())
+            .is_some()
+    );
 }
 
 #[test]

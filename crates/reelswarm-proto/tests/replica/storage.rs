@@ -82,7 +82,9 @@ fn retraction_frees_cached_copies_at_once_and_pinned_ones_after_the_grace_period
     cluster.start_node(2);
     cluster.advance_clock(grace_period / 2 - Duration::from_secs(5));
     cluster.run_command(2, Command::CollectGarbage).unwrap();
-    let (file, file_key) = cluster.get_replica(2).get_recovery(file_id).unwrap();
+    let replica = cluster.get_replica(2);
+    let file = replica.list_recoverable_files().remove(0);
+    let file_key = replica.recover_file_key(&replica.list_recovery_entries(file_id).unwrap()).unwrap();
     assert_eq!((file.name.as_str(), file_key.verify_commitment(file_id)), ("cut.mov", Ok(())));
     assert!(cluster.nodes[2].disk.has_intact_copy(file_id));
 

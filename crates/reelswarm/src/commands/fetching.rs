@@ -23,7 +23,8 @@ const LIVENESS_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> CommandResult {
     let FetchArguments { selector, output: path, timeout, no_wait, priority, mhl } = arguments;
     if no_wait {
-        let request = CreateJob { file: selector.file, path, priority, should_write_mhl: mhl };
+        let request =
+            CreateJob { file: selector.file, path, priority, should_write_mhl: mhl, requires_confirmation: false };
         return session.print_reply(request, render_job).await;
     }
     // If the ticket cannot be created, as on a full disk, the command waits for the daemon's reply.

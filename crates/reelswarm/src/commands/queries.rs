@@ -69,7 +69,7 @@ pub fn render_files(files: &[FileSummary], empty_text: &str) -> String {
             abbreviate_id(file.file_id),
             file.name.clone() + if file.is_directory { "/" } else { "" },
             if file.is_conflicted { "conflicted".to_owned() } else { format_size(file.size_bytes) },
-            file.sharer.clone(),
+            file.sharer.clone() + if file.is_unconfirmed { " (removed device, unconfirmed)" } else { "" },
             format_timestamp(file.shared_at),
             file.tags.join(", "),
         ]

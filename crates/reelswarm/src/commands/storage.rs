@@ -95,14 +95,20 @@ pub async fn list_recoverable_files(session: &Session) -> CommandResult {
     session.format.print_result(&reply, |reply| {
         let rows = reply.files.iter().map(|file| {
             let remaining_time = format_duration(file.remaining_seconds);
-            [abbreviate_id(file.file_id), file.name.clone(), format_size(file.size_bytes), remaining_time]
+            let mark = if file.is_unconfirmed { "unconfirmed" } else { "" }.to_owned();
+            [abbreviate_id(file.file_id), file.name.clone(), format_size(file.size_bytes), remaining_time, mark]
         });
-        render_table(["ID", "NAME", "SIZE", "DELETED IN"], rows, "This device holds no retracted file.")
+        render_table(
+            ["ID", "NAME", "SIZE", "DELETED IN", ""],
+            rows,
+            "No reachable device holds a retracted file that this one can read.",
+        )
     })
 }
 
 pub async fn recover_file(session: &Session, file: String, path: LocalPath) -> CommandResult {
-    let sample_progress = async || Some(Progress::Waiting { reason: "decrypting the stored copy".to_owned() });
+    let sample_progress =
+        async || Some(Progress::Waiting { reason: "finding and decrypting a stored copy".to_owned() });
     let file = session.send_with_progress(RecoverFile { file, path }, sample_progress).await?;
     session.format.print_result(&file, render_fetched_file)
 }

@@ -120,7 +120,7 @@ fn damaged_copy_of_a_removed_device_is_never_seeded() {
 }
 
 #[test]
-fn hidden_share_that_can_be_restored_is_uploaded_too() {
+fn void_share_is_uploaded_only_after_it_is_restored() {
     let workspace = Workspace::new();
     let [mut admin, mut sharer, mut witness] = workspace.start_group(["admin", "sharer", "witness"]);
     witness.run_json(&["drain"]);
@@ -141,10 +141,14 @@ fn hidden_share_that_can_be_restored_is_uploaded_too() {
     admin.run_json(&["reject", "sharer"]);
 
     sharer.start_daemon();
-    admin.wait_for_json(&["status"], |status| status["pinned_bytes"] == 51_000);
-    sharer.stop_daemon();
+    sharer.wait_for_json(&["status"], |status| status["is_removed"] == true);
+    // The first two rounds of offers.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!([&admin, &witness].map(|node| node.run_json(&["status"])["stored_bytes"].clone()), [1000, 0]);
     assert_eq!(admin.run_json(&["list"])["match_count"], 1);
     admin.run_json(&["restore", "cut.mov"]);
+    admin.wait_for_json(&["status"], |status| status["pinned_bytes"] == 51_000);
+    sharer.stop_daemon();
     admin.fetch_file("cut.mov", "output").expect_json();
     workspace.assert_equal_files("output", "cut.mov");
 }

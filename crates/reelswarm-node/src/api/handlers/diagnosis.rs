@@ -15,6 +15,7 @@ use crate::api::messages::{Check, Diagnosis, GetDiagnosis, Severity};
 use crate::blocking::run_blocking;
 use crate::config::Config;
 use crate::control::{Control, NodeState, NodeStatus, list_unconfirmed_effects};
+use crate::damaged_records::describe_damaged_records;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::text::fold_text;
@@ -47,6 +48,8 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
     checks.extend(check_space(control, &status).await);
     checks
         .extend(services.automation.list_errors().into_iter().map(|error| Check::new("rules", Severity::Error, error)));
+    let damage = describe_damaged_records(&services.data_directory).await;
+    checks.extend(damage.map(|message| Check::new("records", Severity::Error, message)));
     let failed_count = services.jobs.list_jobs().await?.iter().filter(|job| job.is_failing()).count();
     if failed_count > 0 {
         let message = format!("failing jobs: {failed_count}; `reelswarm jobs` shows the reasons");

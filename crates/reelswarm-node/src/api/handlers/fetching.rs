@@ -1,5 +1,6 @@
 //! Foreground fetches and the job queue.
 
+use reelswarm_crypto::FileId;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
@@ -19,7 +20,8 @@ pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result
         check_output_path(&request.path).await?;
     }
     let fetcher = SwarmFetcher { control: services.control.clone(), transfers: services.transfers.clone() };
-    let preparation = services.transfers.prepare_publication(file_id, request.path.to_path_buf(), services.freshness);
+    let (path, accepts_unconfirmed) = (request.path.to_path_buf(), is_full_id(&request.file));
+    let preparation = services.transfers.prepare_publication(file_id, path, services.freshness, accepts_unconfirmed);
     let output = services.run_transfer(file_id, services.deadline, preparation).await?;
     if let Some(Err(error)) = ticket.as_ref().map(PublicationTicket::claim) {
         let message = format!("cannot claim the request's ticket: {error}; nothing was written");
@@ -36,12 +38,26 @@ pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result
     let file_id = services.control.resolve_file(&request.file)?;
     // A retraction or a missing key is reported to the caller instead of as a failed job.
     get_expected_content(&services.control, file_id)?;
+    let accepts_unconfirmed = is_full_id(&request.file) && !request.requires_confirmation;
+    if !accepts_unconfirmed {
+        services.control.require_confirmation(file_id)?;
+    }
     let CreateJob { path, priority, should_write_mhl, .. } = request;
     let is_offline = services.freshness == Freshness::Local;
     services
         .jobs
-        .create_job(JobRequest { priority, should_write_mhl, is_offline, ..JobRequest::new(file_id, path) })
+        .create_job(JobRequest {
+            priority,
+            should_write_mhl,
+            is_offline,
+            accepts_unconfirmed,
+            ..JobRequest::new(file_id, path)
+        })
         .await
+}
+
+fn is_full_id(selector: &str) -> bool {
+    selector.parse::<FileId>().is_ok()
 }
 
 pub async fn list_jobs(services: &Services, _: ListJobs) -> Result<JobList, NodeError> {

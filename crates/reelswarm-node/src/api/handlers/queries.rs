@@ -9,11 +9,22 @@ use crate::api::messages::{
 };
 use crate::api::search::FileFilter;
 use crate::control::{FileLookup, FileSelection, NodeStatus};
+use crate::damaged_records::describe_damaged_records;
 use crate::error::NodeError;
 use crate::transfer::TransferProgress;
 
 pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus, NodeError> {
-    Ok(services.control.get_status())
+    let mut status = services.control.get_status();
+    // `doctor` has checks of its own for these conditions.
+    if status.is_admin && status.unconfirmed_file_count > 0 {
+        status.warnings.push(format!(
+            "unconfirmed entries of removed devices list or hide {} of the group's files; review them with `reelswarm \
+             unconfirmed`",
+            status.unconfirmed_file_count
+        ));
+    }
+    status.warnings.extend(describe_damaged_records(&services.data_directory).await);
+    Ok(status)
 }
 
 pub async fn list_files(services: &Services, request: ListFiles) -> Result<FileSelection, NodeError> {

@@ -7,8 +7,9 @@ use crate::api::messages::{
     ListRecoverable, RecoverFile, ScrubStore, SeedFile, SetDraining, UnseedFile,
 };
 use crate::audit::AuditAction;
-use crate::control::{AtRiskFile, DrainStatus, FileLookup, RecoverableFile, ScrubReport};
+use crate::control::{AtRiskFile, DrainStatus, FileLookup, Freshness, RecoverableFile, ScrubReport};
 use crate::error::{ErrorKind, NodeError};
+use crate::recovery::RecoverySearch;
 
 pub async fn seed_file(services: &RequestContext, request: SeedFile) -> Result<FileReference, NodeError> {
     let file_id = services.resolve_file(&request.file).await?;
@@ -68,15 +69,20 @@ async fn wait_until_pins_known(services: &Services, deadline: Deadline) -> Resul
 }
 
 pub async fn list_recoverable_files(
-    services: &Services,
+    services: &RequestContext,
     _: ListRecoverable,
 ) -> Result<FileList<RecoverableFile>, NodeError> {
-    Ok(FileList { files: services.control.list_recoverable_files() })
+    Ok(FileList { files: create_search(services).list_files().await })
 }
 
-pub async fn recover_file(services: &Services, request: RecoverFile) -> Result<FetchedFile, NodeError> {
-    let (file_id, file, file_key) = services.control.prepare_recovery(&request.file)?;
-    let outcome = services.transfers.recover_file(file_id, file, file_key, request.path.to_path_buf()).await?;
+fn create_search(services: &RequestContext) -> RecoverySearch {
+    RecoverySearch::new(services.control.clone(), services.transport.clone(), services.freshness == Freshness::Local)
+}
+
+pub async fn recover_file(services: &RequestContext, request: RecoverFile) -> Result<FetchedFile, NodeError> {
+    let recovery = create_search(services).find_file(&request.file).await?;
+    let file_id = recovery.file.file_id;
+    let outcome = services.transfers.recover_file(recovery, request.path.to_path_buf()).await?;
     services.control.audit_log().record_action(AuditAction::Recover, Some(file_id), request.path.display().to_string());
     Ok(FetchedFile {
         file_id,

@@ -37,12 +37,12 @@ impl Record for InvitationRecord {
 pub(in crate::control) struct InvitationTable(HashMap<TokenId, InvitationRecord>);
 
 impl InvitationTable {
-    pub fn load(local_records: &[LocalRecord]) -> Self {
+    pub fn load(local_records: &[LocalRecord]) -> Result<Self, NodeError> {
         let decode_record = |(key, value): &LocalRecord| {
             let token_id = TokenId::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
-            Some((token_id, InvitationRecord::decode(value).ok()?))
+            Some(InvitationRecord::decode_stored(value).map(|record| (token_id, record)))
         };
-        Self(local_records.iter().filter_map(decode_record).collect())
+        local_records.iter().filter_map(decode_record).collect::<Result<_, _>>().map(Self)
     }
 
     /// Returns the spent token that `record` replaces in a full table.
@@ -130,7 +130,7 @@ mod tests {
         table.add_token(token_id, build_record(100), 0).unwrap();
         table.check_token(token_id, joiner, Some(MARKER_TIME), 50).unwrap().redeemed_by = Some(joiner);
         let (key, value) = table.build_batch([token_id]).local_records.remove(0);
-        let mut table = InvitationTable::load(&[(key, value.unwrap())]);
+        let mut table = InvitationTable::load(&[(key, value.unwrap())]).unwrap();
         assert!(table.check_token(token_id, other_device, None, 60).unwrap_err().message.contains("already used"));
         assert!(table.check_token(token_id, joiner, None, 60).is_ok());
         assert!(table.check_token(token_id, joiner, None, 101).unwrap_err().message.contains("expired"));

@@ -41,9 +41,9 @@ impl Record for ScrubProgress {
 
 impl ScrubProgress {
     /// Without a record a pass starts at once: the database is new, so any stored copies are of unknown age.
-    pub fn load(local_records: &[LocalRecord]) -> Self {
+    pub fn load(local_records: &[LocalRecord]) -> Result<Self, NodeError> {
         let record = local_records.iter().find(|(key, _)| key == PROGRESS_KEY);
-        record.and_then(|(_, value)| Self::decode(value).ok()).unwrap_or(Self::Running { last_file_id: None })
+        record.map_or(Ok(Self::Running { last_file_id: None }), |(_, value)| Self::decode_stored(value))
     }
 
     async fn save(self, control: &Control) {

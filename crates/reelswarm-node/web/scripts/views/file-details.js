@@ -18,6 +18,10 @@ import {
 /** `GET /v1/delivery` queries other devices, so only the sharer's page sends it, and not at every poll. */
 const MIN_DELIVERY_INTERVAL_MS = 2000;
 
+const UNCONFIRMED_HINT =
+  "A removed device shared this file, and no admin has confirmed it. " +
+  "If you trust that device, copy the file ID and run “reelswarm fetch” with it.";
+
 export const detailsElement = createElement("aside.details", { "aria-label": "File details" });
 
 /** `durability` and `delivery` are undefined while they load, and then a reply or an error. */
@@ -102,7 +106,7 @@ function renderSummary(file) {
     createButton("Fetch…", () => openFetchDialog(file), {
       variant: "primary",
       icon: "download",
-      disabled: file.is_conflicted,
+      disabled: file.is_conflicted || file.is_unconfirmed,
     }),
     isOwnFile(file) && [
       createButton("Reshare", () => openReshareDialog(file)),
@@ -113,6 +117,7 @@ function renderSummary(file) {
     "section",
     {},
     createElement("h2", {}, file.name),
+    file.is_unconfirmed && [createBadge("unconfirmed"), createHint(UNCONFIRMED_HINT)],
     createElement("div.inline.file-commands", {}, buttons),
     createElement("dl.properties", {}, properties.map(renderProperty)),
   );

@@ -67,7 +67,7 @@ const list = new VirtualList({
   onSelect: (index) => selectFile(getFile(index)),
   onActivate: () => {
     const isQueryLoaded = results.queryKey === JSON.stringify(getQuery());
-    if (selectedFile && isQueryLoaded) openFetchDialog(selectedFile);
+    if (selectedFile && !selectedFile.is_unconfirmed && isQueryLoaded) openFetchDialog(selectedFile);
   },
   onScroll: () => {
     const { start, end } = list.getRenderedRange();
@@ -127,6 +127,7 @@ function renderFile(file) {
       createIcon(file.is_directory ? "directory" : "file"),
       createElement("span.truncated", {}, file.name),
       file.is_conflicted && createBadge("conflicted"),
+      file.is_unconfirmed && createBadge("unconfirmed"),
       createElement("span.file-tags", {}, createTags(file.tags)),
     ),
     createElement("span", {}, formatSize(file.size_bytes)),

@@ -1,0 +1,91 @@
+//! I13: an unconfirmed entry resolves no name, and makes the group take only a bounded amount of data.
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::*;
+
+use crate::support::{ADMIN, Group, PINNED};
+
+/// The size of each file of a [`Group`].
+const FILE_BYTES: u64 = 1000;
+
+fn resolve_file(group: &mut Group, query: &str) -> Result<FileId, ResolveError> {
+    group.fold_history().snapshot_files().resolve_file(query)
+}
+
+fn build_refusal(query: &str, valid_ids: &[FileId], unconfirmed_ids: &[FileId]) -> Result<FileId, ResolveError> {
+    Err(ResolveError::Unconfirmed {
+        query: query.into(),
+        valid_ids: valid_ids.into(),
+        unconfirmed_ids: unconfirmed_ids.into(),
+    })
+}
+
+fn reject_member(group: &mut Group, index: usize) {
+    group.sync_all();
+    let target = RemovalTarget::Member(group.get_member_id(index));
+    group.publish(ADMIN, |author, _| author.reject_entries(target, &[])).unwrap();
+}
+
+#[test]
+fn late_share_is_marked_and_blocks_its_name_and_its_prefix_until_it_is_rejected() {
+    let mut group = Group::new(1, 1);
+    let valid_id = group.share_file(1);
+    group.sync_all();
+    group.remove_member(ADMIN, 1).unwrap();
+    let late_id = group.share_file(1);
+    assert_eq!(Vec::from_iter(group.fold_history().iter_unconfirmed_files()), [late_id]);
+    assert_eq!(resolve_file(&mut group, "cut.mov"), build_refusal("cut.mov", &[valid_id], &[late_id]));
+    let [valid_prefix, late_prefix] = [valid_id, late_id].map(|file_id| file_id.to_string()[..12].to_owned());
+    assert_eq!(resolve_file(&mut group, &late_prefix), build_refusal(&late_prefix, &[], &[late_id]));
+    assert_eq!(resolve_file(&mut group, &valid_prefix), Ok(valid_id));
+
+    reject_member(&mut group, 1);
+    assert_eq!(resolve_file(&mut group, "cut.mov"), Ok(valid_id));
+}
+
+#[test]
+fn late_retraction_does_not_pass_a_name_to_another_file() {
+    let mut group = Group::new(2, 2);
+    let [hidden_id, other_id] = [1, 2].map(|index| group.share_file(index));
+    group.sync_all();
+    group.remove_member(ADMIN, 1).unwrap();
+    group.retract_file(1, hidden_id).unwrap();
+    group.sync_all();
+    group.preserve_file(2, hidden_id).unwrap();
+    assert_eq!(resolve_file(&mut group, "cut.mov"), build_refusal("cut.mov", &[other_id], &[]));
+}
+
+#[test]
+fn key_from_a_late_grant_is_unconfirmed_only_for_those_who_lacked_it() {
+    let mut group = Group::new(3, 2);
+    let file_id = group.share_file(1);
+    let joiner = group.add_member(ADMIN, Role::Regular).unwrap();
+    group.sync_all();
+    group.remove_member(ADMIN, 1).unwrap();
+    group.publish(1, |author, rng| author.grant_file(file_id, rng)).unwrap();
+    group.sync_all();
+    let nodes = [2, joiner].map(|index| &group.nodes[index]);
+    assert_eq!(nodes.map(|node| node.keyring.is_file_key_unconfirmed(&node.log, file_id)), [false, true]);
+}
+
+#[test]
+fn rescue_takes_unconfirmed_shares_up_to_the_limit_of_their_member_and_no_void_one() {
+    let mut group = Group::new(4, 3);
+    let sibling = group.add_sibling(1).unwrap();
+    let valid_id = group.share_file(1);
+    group.sync_all();
+    [1, 2].into_iter().for_each(|index| _ = group.remove_member(ADMIN, index).unwrap());
+    let mut late_ids = [1, 1, sibling, sibling].map(|index| group.share_file(index));
+    late_ids.sort();
+    let other_id = group.share_file(2);
+    let list_results = |group: &mut Group| {
+        let log = group.fold_history();
+        assert!([valid_id, other_id].iter().all(|&file_id| log.is_rescuable(file_id, 2 * FILE_BYTES)));
+        late_ids.map(|file_id| log.is_rescuable(file_id, 2 * FILE_BYTES))
+    };
+    assert_eq!(list_results(&mut group), [true, true, false, false]);
+    group.set_holding(3, late_ids[3], PINNED).unwrap();
+    assert_eq!(list_results(&mut group), [true, false, false, true]);
+    reject_member(&mut group, 1);
+    assert_eq!(list_results(&mut group), [false; 4]);
+}

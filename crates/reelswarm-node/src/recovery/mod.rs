@@ -1,0 +1,85 @@
+//! Recovery: a device that has the key of a retracted file reads it from the devices that keep it for its grace period.
+//!
+//! The log has dropped the entries of such a file and no longer lists its holders, so the `search` asks every device.
+//! The `server` answers with the entries that it has kept, and later with the pieces. Each connection carries one
+//! [`Request`], outside any link. Release 3583b36 closes it without an answer.
+//!
+//! Invariant: the swarm never serves a retracted file, and a recovering device stores none of its pieces.
+
+mod search;
+mod server;
+
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use serde::{Deserialize, Serialize};
+use serde_bytes::{ByteBuf, Bytes};
+
+pub(crate) use self::search::{Recovery, RecoverySearch};
+pub(crate) use self::server::run_recovery_server;
+use crate::contacts::EntryList;
+use crate::error::NodeError;
+use crate::piece_stream::run_step;
+use crate::transport::{Transport, UploadStream};
+
+/// Fits into one message of an [`UploadStream`].
+const CHUNK_BYTES: usize = 8000;
+/// The entries of one file that a holder sends: at least 15 of the largest size, and all of an ordinary size.
+const MAX_ENTRY_LIST_BYTES: usize = 4_000_000;
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Asks for the copies that match a selector, or else for all pinned ones. The reply is a [`HeldFile`] for each, and
+    /// then `None`.
+    Find(Option<String>),
+    /// The reply is the pieces from `first_index` on.
+    Read { file_id: FileId, first_index: u32 },
+}
+
+struct HeldFile {
+    remaining_grace_period: Duration,
+    entries: EntryList,
+}
+
+impl HeldFile {
+    /// Sends the grace period and the length of the encoded entries, and then those in chunks.
+    async fn write_to(&self, stream: &mut UploadStream) -> Result<(), NodeError> {
+        let encoding = postcard::to_stdvec(&self.entries).map_err(NodeError::other)?;
+        run_step(stream.write_message(Some((self.remaining_grace_period, encoding.len())))).await?;
+        for chunk in encoding.chunks(CHUNK_BYTES) {
+            run_step(stream.write_message(Bytes::new(chunk))).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` at the end of the reply.
+    async fn read_from(stream: &mut UploadStream) -> Result<Option<Self>, NodeError> {
+        let header: Option<(Duration, usize)> = run_step(stream.read_message()).await?;
+        let Some((remaining_grace_period, length)) = header else { return Ok(None) };
+        let max_length = MAX_ENTRY_LIST_BYTES + CHUNK_BYTES;
+        if length > max_length {
+            return Err(NodeError::other(format!("entry list has {length} bytes, expected at most {max_length}")));
+        }
+        let mut encoding = Vec::new();
+        for _ in 0..length.div_ceil(CHUNK_BYTES) {
+            encoding.extend(run_step(stream.read_message::<ByteBuf>()).await?);
+        }
+        Ok(Some(Self { remaining_grace_period, entries: postcard::from_bytes(&encoding).map_err(NodeError::other)? }))
+    }
+}
+
+async fn send_request(transport: &Transport, holder: DeviceId, request: Request) -> Result<UploadStream, NodeError> {
+    let mut stream = run_step(transport.open_upload(holder)).await?;
+    run_step(stream.write_message(request)).await?;
+    Ok(stream)
+}
+
+/// Returns a stream on which `holder` sends the pieces of the retracted `file_id`, from `first_index` on.
+pub(crate) async fn request_pieces(
+    transport: &Transport,
+    holder: DeviceId,
+    file_id: FileId,
+    first_index: u32,
+) -> Result<UploadStream, NodeError> {
+    send_request(transport, holder, Request::Read { file_id, first_index }).await
+}

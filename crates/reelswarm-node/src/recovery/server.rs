@@ -1,0 +1,83 @@
+//! A holder's side of a recovery. Any current device may read the entries and the ciphertext, as it could before the
+//! retraction.
+
+use reelswarm_log::VerifiedEntry;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::{HeldFile, MAX_ENTRY_LIST_BYTES, Request};
+use crate::blocking::run_blocking;
+use crate::control::{Control, is_candidate};
+use crate::error::NodeError;
+use crate::piece_stream::{run_step, send_pieces};
+use crate::transport::{PeerDirectory, UploadStream};
+
+/// Each takes a descriptor and one batch of pieces. A further connection is closed.
+const MAX_REQUEST_COUNT: usize = 32;
+
+/// Answers the `streams` of current devices, and passes the others to `rescue_streams`.
+pub(crate) async fn run_recovery_server(
+    control: Control,
+    mut streams: mpsc::Receiver<UploadStream>,
+    rescue_streams: mpsc::Sender<UploadStream>,
+) {
+    let mut tasks = JoinSet::new();
+    while let Some(stream) = streams.recv().await {
+        while tasks.try_join_next().is_some() {}
+        let (control, peer) = (control.clone(), stream.peer());
+        if !control.is_current(peer) {
+            // The receiver is gone only when the daemon is stopping.
+            let _ = rescue_streams.send(stream).await;
+        } else if tasks.len() < MAX_REQUEST_COUNT && !control.is_removed() {
+            tasks.spawn(async move {
+                tokio::select! {
+                    result = answer_request(&control, stream) => tracing::debug!(%peer, ?result, "ended a recovery"),
+                    () = control.wait_until(|| (!control.is_current(peer)).then_some(())) => {}
+                }
+            });
+        }
+    }
+}
+
+async fn answer_request(control: &Control, mut stream: UploadStream) -> Result<(), NodeError> {
+    match run_step(stream.read_message()).await? {
+        Request::Find(selector) => {
+            for file in list_held_files(control, selector).await? {
+                file.write_to(&mut stream).await?;
+            }
+            run_step(stream.write_message(None::<()>)).await
+        }
+        Request::Read { file_id, first_index } => {
+            if control.lock_replica().list_recovery_entries(file_id).is_none() {
+                return Err(NodeError::other(format!("this device has no copy of {file_id} in its grace period")));
+            }
+            send_pieces(control, &mut stream, file_id, first_index).await
+        }
+    }
+}
+
+/// Without a `selector` it omits the cache: hundreds of devices can cache each file, and its pins list it already.
+async fn list_held_files(control: &Control, selector: Option<String>) -> Result<Vec<HeldFile>, NodeError> {
+    let control = control.clone();
+    run_blocking(move || {
+        let mut files = control.lock_replica().list_recoverable_files();
+        files.retain(|file| match &selector {
+            Some(selector) => is_candidate(file.file_id, &file.name, selector),
+            None => control.lock_replica().get_local_copy(file.file_id).is_some_and(|copy| copy.is_pinned),
+        });
+        let held_files = files.into_iter().filter_map(|file| {
+            let (mut entries, mut total_bytes) = (control.lock_replica().list_recovery_entries(file.file_id)?, 0);
+            entries.sort_by_key(VerifiedEntry::kind);
+            entries.retain(|entry| {
+                total_bytes += entry.as_bytes().len();
+                total_bytes <= MAX_ENTRY_LIST_BYTES
+            });
+            Some(HeldFile {
+                remaining_grace_period: file.remaining_grace_period,
+                entries: entries.into_iter().collect(),
+            })
+        });
+        Ok::<_, NodeError>(held_files.collect())
+    })
+    .await
+}
