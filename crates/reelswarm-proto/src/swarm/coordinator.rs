@@ -181,6 +181,10 @@ impl Coordinator {
         devices.into_iter().for_each(|device| self.send_assignment(device, None, context));
 
         let table @ Some(_) = self.build_table() else { return };
+        // A site without a fetcher that can relay only answers the others.
+        if context.directory.has_log_backlog() || self.fetchers.values().all(|fetcher| fetcher.import_weight == 0) {
+            return;
+        }
         let (is_due, fetcher_count) = (context.now >= self.next_table_time, self.fetcher_count());
         if is_due {
             self.next_table_time = context.now + TABLE_INTERVAL;
@@ -191,6 +195,7 @@ impl Coordinator {
             sites.map(|devices| Rendezvous::new(self.swarm_id, devices)).collect()
         });
         for rendezvous in remote_sites {
+            rendezvous.back_off_if_unanswered(context.now);
             for device in rendezvous.poll_recipients(is_due, context.now) {
                 let table = table.clone();
                 context.send(

@@ -16,6 +16,7 @@ use super::meter::RateMeter;
 use super::peer::Peer;
 use super::piece_set::Stripes;
 use super::rendezvous::Rendezvous;
+use super::traffic_class::TrafficClass;
 
 /// Each fetcher dials this many neighbours and is dialed by as many on average.
 const INITIAL_NEIGHBOUR_COUNT: usize = 8;
@@ -118,7 +119,10 @@ impl Discovery {
         exchange.import_stripes = assignment.stripes;
         exchange.demand.crowd_exponent = exchange.demand.crowd_exponent.max(assignment.crowd_size.max(1).ilog2() as u8);
         for peer in assignment.peers.into_iter().take(MAX_ASSIGNED_PEER_COUNT) {
-            exchange.open_peer(peer, false, context);
+            // The coordinator repeats the importers of other sites.
+            if !exchange.is_yielding || context.directory.is_same_site(peer) {
+                exchange.open_peer(peer, false, context);
+            }
         }
         self.advance(exchange, context);
     }
@@ -149,7 +153,7 @@ impl Discovery {
             }
             _ => Stripes::ALL,
         };
-        if exchange.import_stripes != Stripes::NONE && now >= self.next_holder_dial_time {
+        if exchange.import_stripes != Stripes::NONE && !exchange.is_yielding && now >= self.next_holder_dial_time {
             self.dial_holders(exchange, context);
         }
         self.announce(exchange, neighbour_count, context);
@@ -198,6 +202,7 @@ impl Discovery {
     }
 
     /// Returns how well this device keeps up with its site. A slow link, a slow disk and other transfers all lower it.
+    /// It is 0 if the device would relay nothing worth a dial to another site.
     fn measure_import_weight(&mut self, exchange: &Exchange, context: &Context<'_>) -> u8 {
         let (now, own_count) = (context.now, exchange.stored_pieces.len());
         let fetchers = exchange.peers.iter().filter(|peer| !peer.is_source);
@@ -213,6 +218,8 @@ impl Discovery {
         self.relative_rate += RELATIVE_RATE_GAIN * (sample - self.relative_rate);
         match self.relative_rate {
             _ if exchange.has_slow_uplink || is_partial(exchange) => 0,
+            _ if exchange.layout.piece_count() == 1 => 0,
+            _ if exchange.demand.class == TrafficClass::Repair && self.fetcher_count == 1 => 0,
             ratio if ratio < MIN_RELATIVE_RATE => (f64::from(MAX_IMPORT_WEIGHT) * ratio.powi(4)).max(5.0) as u8,
             _ => MAX_IMPORT_WEIGHT,
         }

@@ -65,6 +65,8 @@ pub struct Exchange {
     pub is_mesh_stalled: bool,
     /// The uploads of such a fetcher add little to its site, and their queue delays the claims that drive its download.
     pub has_slow_uplink: bool,
+    /// Whether it neither offers nor claims pieces, because the log has a backlog.
+    pub is_yielding: bool,
     /// This file's share of `MAX_BUFFERED_BYTES`, in pieces.
     pub max_buffered_count: usize,
     /// The fraction of recent ticks at which the uplink was saturated at a low rate.
@@ -90,6 +92,7 @@ impl Exchange {
             import_stripes: Stripes::NONE,
             is_mesh_stalled: false,
             has_slow_uplink: false,
+            is_yielding: false,
             max_buffered_count: MIN_BUFFERED_COUNT,
             slow_fraction: MovingAverage::default(),
 
@@ -247,8 +250,9 @@ impl Exchange {
         self.max_buffered_count =
             (MAX_BUFFERED_BYTES / self.layout.piece_bytes() / download_count.max(1)).max(MIN_BUFFERED_COUNT);
         self.ban_end_times.retain(|_, end_time| now < *end_time);
-        // A download that yields to another file is not stalled.
-        if context.downlink.is_paused(self.swarm_id, now) {
+        self.update_yielding(context);
+        // A download that yields to the log or to another file is not stalled.
+        if self.is_yielding || context.downlink.is_paused(self.swarm_id, now) {
             self.last_progress_time = now;
         }
         self.detect_slow_uplink(context);

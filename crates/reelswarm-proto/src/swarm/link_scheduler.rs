@@ -172,6 +172,11 @@ impl LinkScheduler {
         self.site_delay.value() > SITE_DELAY_FRACTION * self.compute_max_delay_seconds(piece_bytes, now)
     }
 
+    /// Returns the queueing delay that transfers may cause on this link and its site's. Without a rate, it is infinite.
+    pub fn estimate_delay_seconds(&self, piece_bytes: f64, now: Duration) -> f64 {
+        self.compute_max_delay_seconds(piece_bytes, now) + self.site_delay.value()
+    }
+
     fn compute_max_delay_seconds(&self, piece_bytes: f64, now: Duration) -> f64 {
         MAX_QUEUE_DELAY_SECONDS
             .max(MAX_QUEUED_BYTES.max(MAX_QUEUED_PIECES * piece_bytes) / self.rate.get_peak_rate(now))

@@ -11,6 +11,7 @@ mod discovery;
 mod download;
 mod exchange;
 mod link_scheduler;
+mod log_precedence;
 mod message;
 mod meter;
 mod open_requests;
@@ -61,6 +62,10 @@ pub trait SwarmDirectory {
     fn list_holders(&self, file_id: FileId) -> Vec<DeviceId>;
     /// Returns the current devices of each site.
     fn list_site_devices(&self) -> Vec<Vec<DeviceId>>;
+    /// See [`crate::sync::Synchronizer::has_backlog`].
+    fn has_log_backlog(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Debug)]

@@ -16,6 +16,10 @@ const LIKELY_COORDINATOR_COUNT: usize = 6;
 const RACE_INTERVAL: Duration = Duration::from_millis(800);
 /// Exceeds the round-trip time of a saturated link.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// If no device of another site answers, it is probably cut off, and every dial would connect at once when it returns.
+/// The race then starts again with this many candidates, which double at the longer interval.
+const RETRY_CANDIDATE_COUNT: usize = 2;
+const RETRY_RACE_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct Rendezvous {
     /// Best rank first.
@@ -23,6 +27,7 @@ pub struct Rendezvous {
     /// Requests go to this many of the best candidates. After an answer, the last of them is the coordinator.
     contacted_count: usize,
     has_answer: bool,
+    is_retrying: bool,
     deadline: Option<Duration>,
 }
 
@@ -33,7 +38,13 @@ impl Rendezvous {
         });
         site_devices.truncate(CANDIDATE_COUNT);
         site_devices.shrink_to_fit();
-        Self { contacted_count: site_devices.len().min(1), candidates: site_devices, has_answer: false, deadline: None }
+        Self {
+            contacted_count: site_devices.len().min(1),
+            candidates: site_devices,
+            has_answer: false,
+            is_retrying: false,
+            deadline: None,
+        }
     }
 
     pub fn list_likely_coordinators(mut self) -> Vec<DeviceId> {
@@ -69,15 +80,26 @@ impl Rendezvous {
         &self.candidates[start..self.contacted_count]
     }
 
+    /// Ends a race that has reached every candidate without an answer. Call it before [`Self::poll_recipients`].
+    pub fn back_off_if_unanswered(&mut self, now: Duration) {
+        let has_timed_out = self.deadline.is_some_and(|deadline| now >= deadline);
+        if has_timed_out && (self.is_retrying || (!self.has_answer && self.contacted_count == self.candidates.len())) {
+            let is_exhausted = self.contacted_count == self.candidates.len();
+            let count = if is_exhausted { RETRY_CANDIDATE_COUNT } else { 2 * self.contacted_count };
+            self.contacted_count = count.min(self.candidates.len());
+            (self.is_retrying, self.deadline) = (true, Some(now + RETRY_RACE_INTERVAL));
+        }
+    }
+
     /// Returns whether `device` is now the coordinator.
     pub fn handle_answer(&mut self, device: DeviceId) -> bool {
         let Some(rank) = self.recipients().iter().position(|candidate| *candidate == device) else { return false };
-        (self.contacted_count, self.has_answer, self.deadline) = (rank + 1, true, None);
+        (self.contacted_count, self.has_answer, self.is_retrying, self.deadline) = (rank + 1, true, false, None);
         true
     }
 
     pub fn handle_disconnect(&mut self, device: DeviceId, now: Duration) {
-        if self.recipients().last() == Some(&device) {
+        if !self.is_retrying && self.recipients().last() == Some(&device) {
             self.deadline = Some(now);
         }
     }

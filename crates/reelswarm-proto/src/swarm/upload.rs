@@ -141,7 +141,7 @@ impl Exchange {
     /// Returns the free slots by route.
     fn count_free_slots(&self, context: &Context<'_>) -> [usize; 2] {
         let now = context.now;
-        if context.uplink.is_paused(self.swarm_id, now) {
+        if self.is_yielding || context.uplink.is_paused(self.swarm_id, now) {
             return [0; 2];
         }
         let [export_count, mesh_count] = self.count_by_route(|peer| peer.count_timely_slots(now));

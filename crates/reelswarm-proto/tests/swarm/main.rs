@@ -5,3 +5,4 @@ mod fuzz;
 mod limits;
 mod network;
 mod requested_pieces;
+mod site_links;

@@ -1,13 +1,15 @@
 //! Drives one `Swarm` per node for one file, with a simulated clock and an upload rate per sender.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareNumber};
 use reelswarm_proto::swarm::{
-    PieceHeader, PieceRequest, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage, TICK_INTERVAL,
+    PieceHeader, PieceRequest, Role, Swarm, SwarmAction, SwarmDirectory, SwarmMessage, TICK_INTERVAL, TrafficClass,
 };
 
 pub const UPLOAD_BYTES_PER_SECOND: u64 = 1_000_000;
@@ -22,6 +24,7 @@ struct StaticDirectory {
     own_site: usize,
     site_devices: Vec<Vec<DeviceId>>,
     seeder_count: usize,
+    has_log_backlog: Rc<Cell<bool>>,
 }
 
 impl SwarmDirectory for StaticDirectory {
@@ -40,6 +43,10 @@ impl SwarmDirectory for StaticDirectory {
 
     fn list_site_devices(&self) -> Vec<Vec<DeviceId>> {
         self.site_devices.clone()
+    }
+
+    fn has_log_backlog(&self) -> bool {
+        self.has_log_backlog.get()
     }
 }
 
@@ -62,6 +69,7 @@ pub struct Node {
     /// A frozen node handles no event, and its peers get no disconnect.
     pub is_frozen: bool,
     pub sends_invalid_pieces: bool,
+    pub has_log_backlog: Rc<Cell<bool>>,
     /// The times at which this node queued a piece for upload.
     pub upload_times: Vec<Duration>,
     /// The times at which a received piece failed verification.
@@ -93,13 +101,20 @@ impl Network {
         let mut site_devices = vec![Vec::new(); node_sites.iter().max().unwrap() + 1];
         node_sites.iter().enumerate().for_each(|(index, site)| site_devices[*site].push(to_device_id(index)));
         let create_node = |(index, &own_site)| {
-            let directory = StaticDirectory { own_site, site_devices: site_devices.clone(), seeder_count };
+            let has_log_backlog = Rc::new(Cell::new(false));
+            let directory = StaticDirectory {
+                own_site,
+                site_devices: site_devices.clone(),
+                seeder_count,
+                has_log_backlog: has_log_backlog.clone(),
+            };
             Node {
                 swarm: Swarm::new(to_device_id(index), directory, StdRng::from_rng(&mut rng)),
                 upload_end_time: Duration::ZERO,
                 upload_bytes_per_second: UPLOAD_BYTES_PER_SECOND,
                 is_frozen: false,
                 sends_invalid_pieces: false,
+                has_log_backlog,
                 upload_times: Vec::new(),
                 rejection_times: Vec::new(),
                 stored_indexes: Vec::new(),
@@ -119,7 +134,11 @@ impl Network {
     }
 
     pub fn start_fetch(&mut self, fetcher: usize) {
-        self.nodes[fetcher].swarm.add_file(self.file_id, self.layout, &[], Role::Fetcher(Default::default()), self.now);
+        self.start_fetch_in_class(fetcher, TrafficClass::default());
+    }
+
+    pub fn start_fetch_in_class(&mut self, fetcher: usize, class: TrafficClass) {
+        self.nodes[fetcher].swarm.add_file(self.file_id, self.layout, &[], Role::Fetcher(class), self.now);
         self.drain_actions(fetcher);
     }
 
