@@ -41,6 +41,8 @@ pub(crate) enum GuestMessage {
     QueryReinstatement,
     /// Only for current devices. The reply is the admission chain of the device that used the token, or empty.
     FindRedeemer(TokenId),
+    /// The reply has the receiver's wire version and, for an admin's device, the state of its store.
+    QueryHealth,
 }
 
 impl Record for GuestMessage {

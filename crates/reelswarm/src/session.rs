@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal};
 use reelswarm_node::NodeError;
 use reelswarm_node::api::messages::{Change, GetProgress, Phase, TransferProgress};
 use reelswarm_node::api::{ApiRequest, Client};
+use reelswarm_node::control::fleet::name_devices;
 use serde::Serialize;
 
 use crate::output::progress::{Progress, ProgressDisplay};
@@ -26,7 +27,7 @@ impl Session {
         self.format.print_result(&self.client.send_request(request).await?, render_text)
     }
 
-    /// Prints `change`, and says so if no other device has it.
+    /// Prints `change`, and says so if no other device has it. Fails if some devices cannot receive it.
     pub fn print_change<T: Serialize>(
         &self,
         change: &Change<T>,
@@ -34,8 +35,13 @@ impl Session {
     ) -> Result<(), Failure> {
         let notice = "\nThis applies only on this device so far: the group does not know yet. \
                       Keep the daemon running until it reaches another device.";
-        self.format
-            .print_result(change, |_| render_text(&change.result) + if change.is_propagated { "" } else { notice })
+        let render_change = |_: &_| render_text(&change.result) + if change.is_propagated { "" } else { notice };
+        if change.unreached_devices.is_empty() {
+            return self.format.print_result(change, render_change);
+        }
+        let names = name_devices(change.unreached_devices.iter());
+        let error = NodeError::other(format!("the change is stored, but has no effect on {names} until an upgrade"));
+        self.format.fail_with_result(error, change, render_change)
     }
 
     /// Sends `request` and displays the results of `sample_progress` until the reply arrives.

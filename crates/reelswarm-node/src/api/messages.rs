@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::AuditRecord;
 use crate::automation::RuleStatus;
+use crate::control::fleet::NamedDevice;
 use crate::control::{EffectSummary, FileSummary, Invitee, MemberSummary, SeederSummary, UnsavedShare};
 use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
@@ -393,6 +394,9 @@ pub struct Change<T> {
     pub result: T,
     /// Another device has stored the change, or the group has no other device.
     pub is_propagated: bool,
+    /// For a removal, the current devices that cannot receive it until they are upgraded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreached_devices: Vec<NamedDevice>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

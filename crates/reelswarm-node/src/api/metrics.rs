@@ -10,6 +10,8 @@ use axum::routing::get;
 use tokio::net::TcpListener;
 
 use super::Services;
+use super::handlers::queries::get_status;
+use super::messages::GetStatus;
 use super::tcp_server::serve_router;
 use crate::blocking::run_blocking;
 use crate::control::NodeState;
@@ -37,7 +39,7 @@ pub(super) async fn serve_metrics(address: Option<SocketAddr>, services: Arc<Ser
 pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeError> {
     let store = services.control.store().clone();
     let (jobs, free_bytes) = (services.jobs.list_jobs().await?, run_blocking(move || store.get_free_bytes()).await);
-    let (status, transfers) = (services.control.get_status(), services.transfers.list_progress());
+    let (status, transfers) = (get_status(services, GetStatus {}).await?, services.transfers.list_progress());
     let traffic = services.transport.get_statistics();
     let (entry_count, pending_count) = {
         let replica = services.control.lock_replica();

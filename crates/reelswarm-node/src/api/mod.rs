@@ -6,6 +6,7 @@
 mod client;
 mod context;
 mod file_stream;
+pub mod fleet_messages;
 mod handlers;
 pub mod messages;
 mod metrics;
@@ -25,6 +26,7 @@ pub use self::ticket::PublicationTicket;
 use crate::automation::Automation;
 use crate::config::Config;
 use crate::control::Control;
+use crate::control::fleet::Fleet;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
 use crate::jobs::{JobQueue, SwarmFetcher};
@@ -48,6 +50,7 @@ pub(crate) struct Services {
     automation: Automation,
     control: Control,
     transfers: Transfers,
+    fleet: Fleet,
     jobs: JobQueue,
     web_page: web::WebPage,
 }
@@ -70,6 +73,7 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
     let (web_page, web_server) = web::WebPage::new(data_directory.clone());
     let services = Arc::new(Services {
         data_directory: data_directory.clone(),
+        fleet: Fleet::new(control.clone(), transport.clone()),
         config,
         transport,
         automation,

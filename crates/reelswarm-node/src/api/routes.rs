@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Services;
 use super::context::RequestContext;
-use super::handlers::{automation, diagnosis, fetching, membership, queries, reports, sharing, storage, web_page};
+use super::fleet_messages::{FleetReport, GetFleet};
+use super::handlers::{
+    automation, diagnosis, fetching, fleet, membership, queries, reports, sharing, storage, web_page,
+};
 use super::messages::*;
 use super::version::{BUILD_VERSION, VERSION_PATH, get_version};
 use crate::automation::{RuleStatus, Subscription, Watch};
@@ -127,6 +130,7 @@ define_routes! {
     GET  "/v1/delivery"      GetDelivery      => Delivery,                  reports::get_delivery;
     GET  "/v1/audit"         ListAuditRecords => AuditPage,                 reports::list_audit_records, Local;
     GET  "/v1/metrics"       GetMetrics       => Metrics,                   reports::get_metrics, Local;
+    GET  "/v1/fleet"         GetFleet         => FleetReport,               fleet::get_fleet, Local;
     GET  "/v1/diagnosis"     GetDiagnosis     => Diagnosis,                 diagnosis::get_diagnosis, Local;
 
     GET  "/v1/subscriptions"        ListSubscriptions  => RuleList<Subscription>,   automation::list_subscriptions, Local;

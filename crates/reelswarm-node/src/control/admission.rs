@@ -16,6 +16,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
 
 use super::Control;
+use super::fleet::report_health;
 use crate::blocking::run_blocking;
 use crate::contacts::{ContactSelector, EntryList, list_credentials};
 use crate::error::{ErrorKind, NodeError};
@@ -52,6 +53,7 @@ pub(super) async fn serve_guests(control: Control, mut requests: mpsc::Receiver<
                 Ok(GuestMessage::QueryCopies(file_ids)) if control.is_current(peer) && !control.is_removed() => {
                     return drop(reply.send(control.check_held_copies(file_ids).await.encode()));
                 }
+                Ok(GuestMessage::QueryHealth) => return drop(reply.send(report_health(&control, peer).await.encode())),
                 Ok(message) => control.answer_guest(peer, message).await,
                 Err(error) => Err(NodeError::other(format!("the other device cannot decode the request: {error}"))),
             };
@@ -76,6 +78,7 @@ impl Control {
             GuestMessage::Present(entries) => self.accept_credentials(peer, entries).await,
             GuestMessage::Ping => Ok(EntryList::default()),
             GuestMessage::QueryCopies(_) => Err(refuse_guest("only current devices exchange their holdings")),
+            GuestMessage::QueryHealth => unreachable!("`serve_guests` answers it with another type of reply"),
             GuestMessage::QueryReinstatement => {
                 let replica = self.lock_replica();
                 let proof = replica.log().is_current(peer).then(|| replica.log().list_removal_proof(peer));

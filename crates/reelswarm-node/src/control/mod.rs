@@ -11,6 +11,7 @@ mod copy_survey;
 mod driver;
 mod events;
 mod files;
+pub mod fleet;
 mod group_view;
 mod integrity;
 mod invitations;

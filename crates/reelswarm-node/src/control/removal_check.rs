@@ -145,7 +145,7 @@ fn name_files(log: &Log, file_ids: &[FileId]) -> String {
     )
 }
 
-fn join_names(names: impl IntoIterator<Item = String>, name_count: usize) -> String {
+pub(super) fn join_names(names: impl IntoIterator<Item = String>, name_count: usize) -> String {
     let text = Vec::from_iter(names.into_iter().take(MAX_NAMED_COUNT)).join(", ");
     match name_count.saturating_sub(MAX_NAMED_COUNT) {
         0 => text,

@@ -10,6 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::Log;
+use reelswarm_proto::replica::Replica;
 use tokio::time::sleep;
 
 use super::Control;
@@ -58,10 +59,15 @@ pub(crate) async fn run_survey(control: &Control, survey: &mut impl Survey, mut 
 
 /// Calls `visit` for each of `items`, and releases the replica's lock in between.
 pub(super) async fn visit_with_log<T: Copy>(control: &Control, items: &[T], mut visit: impl FnMut(&Log, T)) {
+    visit_with_replica(control, items, |replica, item| visit(replica.log(), item)).await
+}
+
+/// As [`visit_with_log`], for queries that also need the state of durability.
+pub(super) async fn visit_with_replica<T: Copy>(control: &Control, items: &[T], mut visit: impl FnMut(&Replica, T)) {
     for items in items.chunks(ITEMS_PER_LOCK) {
         {
             let replica = control.lock_replica();
-            items.iter().for_each(|item| visit(replica.log(), *item));
+            items.iter().for_each(|item| visit(&replica, *item));
             parking_lot::MutexGuard::unlock_fair(replica);
         }
         tokio::task::yield_now().await;

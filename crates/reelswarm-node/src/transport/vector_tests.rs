@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::frame::{FRAME_HEADER_BYTES, FrameKind, encode_frame_header};
 use super::handshake::{Hello, HelloReply};
+use crate::control::fleet::HealthReply;
 use crate::guest::{GuestMessage, GuestReply, Token};
 use crate::record::Record;
 
@@ -51,6 +52,7 @@ fn messages_match_the_specification_vectors() {
             Token::TYPE_NAME => vector.check_record::<Token>(),
             GuestMessage::TYPE_NAME => vector.check_record::<GuestMessage>(),
             GuestReply::TYPE_NAME => vector.check_record::<GuestReply>(),
+            "health-reply" => vector.check_record::<HealthReply>(),
             other => panic!("vector has the unknown type {other:?}"),
         }
     }

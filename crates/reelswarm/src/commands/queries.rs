@@ -1,9 +1,11 @@
 //! `status`, `list` and `seeders`.
 
+use reelswarm_node::api::fleet_messages::{FleetReport, GetFleet};
 use reelswarm_node::api::messages::{FileOrder, GetStatus, ListFiles, ListSeeders, Seconds};
 use reelswarm_node::control::{FileSummary, NodeStatus};
 use reelswarm_node::get_unix_seconds;
 use reelswarm_node::text::abbreviate_id;
+use serde::Serialize;
 
 use super::CommandResult;
 use crate::arguments::ListArguments;
@@ -12,11 +14,21 @@ use crate::output::text::{format_count, format_size, format_timestamp, format_va
 use crate::output::{Format, print_encoded_json};
 use crate::session::Session;
 
-pub async fn print_status(session: &Session) -> CommandResult {
-    session.print_reply(GetStatus {}, render_status).await
+#[derive(Serialize)]
+struct StatusReport {
+    #[serde(flatten)]
+    status: NodeStatus,
+    fleet: FleetReport,
 }
 
-fn render_status(status: &NodeStatus) -> String {
+pub async fn print_status(session: &Session) -> CommandResult {
+    // This request renews the observations from which the next one takes the group's warnings.
+    let fleet = session.client.send_request(GetFleet {}).await?;
+    let status = session.client.send_request(GetStatus {}).await?;
+    session.format.print_result(&StatusReport { status, fleet }, render_status)
+}
+
+fn render_status(StatusReport { status, fleet }: &StatusReport) -> String {
     let quota = status.quota_bytes.map_or("no quota".to_owned(), |quota| format!("quota {}", format_size(quota)));
     let fields = [
         ("State", format_variant(status.state) + if status.is_draining { ", draining" } else { "" }),
@@ -31,7 +43,10 @@ fn render_status(status: &NodeStatus) -> String {
         ),
         ("Index", abbreviate_id(&status.index_digest)),
     ];
-    render_fields(fields.into_iter().chain(status.warnings.iter().map(|warning| ("Warning", warning.clone()))))
+    let findings = fleet.checks.iter().map(|check| &check.message).filter(|text| !status.warnings.contains(text));
+    let notes = findings.map(|text| ("Note", text.clone()));
+    let warnings = status.warnings.iter().map(|warning| ("Warning", warning.clone()));
+    render_fields(fields.into_iter().chain(notes).chain(warnings))
 }
 
 pub async fn list_files(session: &Session, arguments: ListArguments) -> CommandResult {

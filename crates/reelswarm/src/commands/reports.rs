@@ -12,13 +12,13 @@ use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{DataDirectory, NodeError, get_unix_seconds};
 
 use super::CommandResult;
+use crate::output::Format;
 use crate::output::csv::render_csv;
 use crate::output::table::render_table;
 use crate::output::text::{format_count, format_timestamp, format_variant};
-use crate::output::{Failure, Format};
 use crate::session::Session;
 
-/// Many times the duration of the daemon's network probes.
+/// Twice the duration of the daemon's network probes, if 2,000 devices sleep.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn print_delivery(session: &Session, file: String) -> CommandResult {
@@ -87,11 +87,8 @@ pub async fn run_doctor(directory: DataDirectory, format: Format) -> CommandResu
     if error_count == 0 {
         return format.print_result(&diagnosis, render_diagnosis);
     }
-    if format == Format::Text {
-        format.print_result(&diagnosis, render_diagnosis)?;
-    }
     let error = NodeError::other(format!("{} failed", format_count(error_count, "check")));
-    Err(Failure::with_partial_result(error, &diagnosis))
+    format.fail_with_result(error, &diagnosis, render_diagnosis)
 }
 
 fn check_config(directory: &DataDirectory) -> Result<(), NodeError> {

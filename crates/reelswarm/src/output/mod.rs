@@ -45,6 +45,19 @@ impl Format {
         }
     }
 
+    /// Returns `error`. `result` is printed as text now, or later as a part of the failure's JSON document.
+    pub fn fail_with_result<T: Serialize>(
+        self,
+        error: NodeError,
+        result: &T,
+        render_text: impl FnOnce(&T) -> String,
+    ) -> Result<(), Failure> {
+        if self == Self::Text {
+            print_line(render_text(result))?;
+        }
+        Err(Failure::with_partial_result(error, result))
+    }
+
     pub fn print_failure(self, failure: &Failure) {
         if self == Self::Json {
             drop(print_json(failure));

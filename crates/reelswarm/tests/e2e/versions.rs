@@ -1,6 +1,4 @@
-//! Builds of different versions in one group, and on one data directory (I15).
-//!
-//! A test that runs an earlier build takes its path from an environment variable. `docs/testing.md` has the commands.
+//! A command line and a daemon of different versions. `mixed_builds.rs` has the tests with real earlier builds.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixListener;

@@ -5,15 +5,17 @@ use std::net::SocketAddr;
 
 use bytesize::ByteSize;
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, stream};
 use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
 use reelswarm_proto::durability::MIN_SAVING_MEMBER_COUNT;
 
+use super::fleet::list_fleet_checks;
 use crate::api::Services;
 use crate::api::messages::{Check, Diagnosis, GetDiagnosis, Severity};
 use crate::blocking::run_blocking;
 use crate::config::Config;
+use crate::control::fleet::check_store;
 use crate::control::{Control, NodeState, NodeStatus, list_unconfirmed_effects};
 use crate::damaged_records::describe_damaged_records;
 use crate::data_directory::DataDirectory;
@@ -38,14 +40,16 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
     let site_devices = control.get_group_view().list_site_devices();
     checks.extend(check_site_names(site_devices.keys()));
     let probes = stream::iter(site_devices).map(|(site, devices)| probe_site(control, site, devices));
-    let (address_check, site_checks, key_check) = tokio::join!(
+    let (address_check, site_checks, key_check, fleet_status) = tokio::join!(
         check_address(services),
         probes.buffered(CONCURRENT_SITE_COUNT).collect::<Vec<_>>(),
-        check_key_holders(control)
+        check_key_holders(control),
+        services.fleet.survey_devices()
     );
     checks.push(address_check?);
     checks.extend(site_checks.into_iter().flatten().chain(key_check));
     checks.extend(check_space(control, &status).await);
+    checks.extend(list_fleet_checks(&fleet_status));
     checks
         .extend(services.automation.list_errors().into_iter().map(|error| Check::new("rules", Severity::Error, error)));
     let damage = describe_damaged_records(&services.data_directory).await;
@@ -150,7 +154,7 @@ async fn check_space(control: &Control, status: &NodeStatus) -> Vec<Check> {
         Check::new(subject, Severity::Ok, summary)
     };
     let store = control.store().clone();
-    let disk_check = match run_blocking(move || store.get_free_bytes()).await {
+    let disk_check = match check_store(control).and_then(|()| run_blocking(move || store.get_free_bytes())).await {
         Ok(bytes) => check_amount("disk", bytes, "free on the store's volume", "free space or set `store_directory`"),
         Err(error) => Check::new("disk", Severity::Error, error.message),
     };

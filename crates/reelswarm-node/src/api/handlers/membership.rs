@@ -1,5 +1,6 @@
 //! Members, invitations, removals and the shares that a removal voided.
 
+use super::fleet::report_removal;
 use crate::api::Services;
 use crate::api::messages::{
     Change, ConfirmEntries, CreateInvitation, EffectList, FileList, FileReference, ListMembers, ListUnconfirmed,
@@ -29,7 +30,7 @@ pub async fn preview_removal(services: &Services, request: PreviewRemoval) -> Re
 pub async fn remove_member(services: &Services, request: RemoveMember) -> Result<Change<RemovalPlan>, NodeError> {
     let plan = preview_removal(services, PreviewRemoval(request.clone())).await?;
     execute_removal(&services.control, &plan, request.is_forced, request.root_key_path.as_deref()).await?;
-    Ok(services.report_change(plan).await)
+    Ok(report_removal(services, plan).await)
 }
 
 pub async fn list_unconfirmed(services: &Services, _: ListUnconfirmed) -> Result<EffectList, NodeError> {

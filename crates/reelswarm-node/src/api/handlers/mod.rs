@@ -3,6 +3,7 @@
 pub(super) mod automation;
 pub(super) mod diagnosis;
 pub(super) mod fetching;
+pub(super) mod fleet;
 pub(super) mod membership;
 pub(super) mod queries;
 pub(super) mod reports;
@@ -25,7 +26,7 @@ use crate::transfer::{Phase, TransferProgress};
 impl Services {
     /// Call it once the change is on disk.
     async fn report_change<T>(&self, result: T) -> Change<T> {
-        Change { result, is_propagated: self.control.confirm_propagation().await }
+        Change { result, is_propagated: self.control.confirm_propagation().await, unreached_devices: Vec::new() }
     }
 
     /// Also covers a fetch that has no transfer yet, because the file's entry has not arrived.

@@ -2,6 +2,7 @@
 
 use reelswarm_log::FileView;
 
+use super::fleet::list_fleet_warnings;
 use crate::api::Services;
 use crate::api::messages::{
     FileOrder, FileProgress, GetProgress, GetStatus, ListFiles, ListSeeders, ListTransfers, SeederList, TransferList,
@@ -24,6 +25,7 @@ pub async fn get_status(services: &Services, _: GetStatus) -> Result<NodeStatus,
         ));
     }
     status.warnings.extend(describe_damaged_records(&services.data_directory).await);
+    status.warnings.extend(list_fleet_warnings(services, status.is_admin));
     Ok(status)
 }
 

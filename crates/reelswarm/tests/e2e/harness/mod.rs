@@ -50,6 +50,12 @@ impl Workspace {
     /// Starts one member per name, all at one site. The first is the admin and has the root key.
     pub fn start_group<const N: usize>(&self, names: [&str; N]) -> [Node; N] {
         let mut nodes = names.map(|name| self.create_node(name));
+        Self::start_nodes(&mut nodes);
+        nodes
+    }
+
+    /// As [`Self::start_group`], for nodes that exist already.
+    pub fn start_nodes<const N: usize>(nodes: &mut [Node; N]) {
         let (admin, others) = nodes.split_first_mut().unwrap();
         admin.init_group();
         admin.start_daemon();
@@ -57,10 +63,9 @@ impl Workspace {
             node.join_group(&admin.create_token(&[&node.name])).expect_json();
             node.start_daemon();
         }
-        for node in &nodes {
+        for node in nodes {
             node.wait_for_json(&["status"], |status| status["state"] == "ready" && status["member_count"] == N);
         }
-        nodes
     }
 
     /// Admits and starts a node. `invite_arguments` follow `invite` on `inviter`.

@@ -1,0 +1,18 @@
+//! The messages about the other devices of the group.
+
+use serde::{Deserialize, Serialize};
+
+use super::messages::Check;
+use crate::control::fleet::FleetStatus;
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetFleet {}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FleetReport {
+    #[serde(flatten)]
+    pub status: FleetStatus,
+    /// The same facts as sentences, as `doctor` prints them.
+    pub checks: Vec<Check>,
+}

@@ -1,0 +1,135 @@
+//! Groups that mix this build with earlier ones (I15). `docs/testing.md` says how to supply their binaries.
+
+use std::path::PathBuf;
+
+use serde_json::json;
+
+use crate::fleet::wait_for_check;
+use crate::harness::{Node, Workspace, collect_field, wait_for_equal_indexes};
+
+const STABLE_BINARY_VARIABLE: &str = "REELSWARM_3583B36_BINARY";
+const FIRST_BINARY_VARIABLE: &str = "REELSWARM_06ACCBC_BINARY";
+
+/// Starts a group in which each member runs the binary in its environment variable, or else this build.
+fn start_mixed_group<const N: usize>(workspace: &Workspace, members: [(&str, Option<&str>); N]) -> [Node; N] {
+    let mut nodes = members.map(|(name, variable)| {
+        let mut node = workspace.create_node(name);
+        if let Some(variable) = variable {
+            node.binary_path = PathBuf::from(std::env::var_os(variable).expect(variable));
+        }
+        node
+    });
+    Workspace::start_nodes(&mut nodes);
+    nodes
+}
+
+fn upgrade_node(node: &mut Node) {
+    node.stop_daemon();
+    node.binary_path = env!("CARGO_BIN_EXE_reelswarm").into();
+    node.start_daemon();
+}
+
+fn share_source(workspace: &Workspace, sharer: &Node, name: &str) -> String {
+    workspace.write_source(name, 3_000_000);
+    sharer.save_file(name)
+}
+
+#[track_caller]
+fn assert_fetches(workspace: &Workspace, fetcher: &Node, file_id: &str, name: &str) {
+    let output_path = format!("{}-{name}", fetcher.name);
+    fetcher.wait_until_listed(file_id);
+    fetcher.fetch_file(file_id, &output_path).expect_json();
+    workspace.assert_equal_files(&output_path, name);
+}
+
+#[test]
+#[ignore = "needs the binary of 3583b36"]
+fn group_with_the_stable_protocol_keeps_one_index_saves_fetches_and_removes() {
+    let stable = Some(STABLE_BINARY_VARIABLE);
+    for (first, second) in [(None, stable), (stable, None)] {
+        let workspace = Workspace::new();
+        let members = [("ana", first), ("ben", second), ("cleo", second), ("dev", second), ("eve", first)];
+        let [ana, ben, cleo, dev, mut eve] = start_mixed_group(&workspace, members);
+        // Only the other build can confirm and store this share.
+        eve.stop_daemon();
+        let ana_file_id = share_source(&workspace, &ana, "ana.mov");
+        eve.start_daemon();
+        let ben_file_id = share_source(&workspace, &ben, "ben.mov");
+        assert_fetches(&workspace, &cleo, &ana_file_id, "ana.mov");
+        assert_fetches(&workspace, &ana, &ben_file_id, "ben.mov");
+        assert_eq!(wait_for_equal_indexes(&[&ana, &ben, &cleo, &dev, &eve])["file_count"], 2);
+
+        // A removal reaches the sharers of both builds, whichever build its target runs.
+        for (target, member_count) in [(&dev, 4), (&eve, 3)] {
+            ana.run_json(&["remove", &target.name]);
+            target.wait_for_json(&["status"], |status| status["is_removed"] == true);
+            ben.wait_for_json(&["status"], |status| status["member_count"] == member_count);
+        }
+        let file_id = share_source(&workspace, &ben, "later.mov");
+        assert_fetches(&workspace, &ana, &file_id, "later.mov");
+        for target in [&dev, &eve] {
+            assert_ne!(target.run_command(&["fetch", &file_id, "--output", "x", "--timeout", "1"]).exit_code, Some(0));
+        }
+        ben.run_json(&["retract", &ben_file_id]);
+        ana.run_json(&["retract", &ana_file_id]);
+        cleo.wait_for_json(&["status"], |status| status["file_count"] == 1);
+        assert_eq!(wait_for_equal_indexes(&[&ana, &ben, &cleo])["member_count"], 3);
+    }
+}
+
+#[test]
+#[ignore = "needs the binary of 3583b36"]
+fn rolling_upgrade_keeps_files_and_names_the_remaining_devices() {
+    let workspace = Workspace::new();
+    let members = ["ana", "ben", "cleo"].map(|name| (name, Some(STABLE_BINARY_VARIABLE)));
+    let [mut ana, mut ben, mut cleo] = start_mixed_group(&workspace, members);
+    let file_id = share_source(&workspace, &ben, "cut.mov");
+    upgrade_node(&mut ana);
+    assert_eq!(wait_for_check(&ana, "warning", &["upgrade \"ben\"", "\"cleo\""]), Some(0));
+    upgrade_node(&mut ben);
+    ana.wait_for_json(&["status"], |status| collect_field(&status["fleet"]["outdated_devices"], "member") == ["cleo"]);
+    assert_fetches(&workspace, &cleo, &file_id, "cut.mov");
+    upgrade_node(&mut cleo);
+    ana.wait_for_json(&["status"], |status| status["warnings"] == json!([]));
+    assert_eq!(ben.run_json(&["status", &file_id])["state"], "saved");
+    assert_fetches(&workspace, &ana, &file_id, "cut.mov");
+    assert_eq!(wait_for_equal_indexes(&[&ana, &ben, &cleo])["file_count"], 1);
+}
+
+#[test]
+#[ignore = "needs the binary of 06accbc"]
+fn removal_names_the_devices_of_the_first_release_and_reaches_them_after_their_upgrade() {
+    let workspace = Workspace::new();
+    let members = ["ana", "ben", "cleo", "dev", "eve"].map(|name| (name, Some(FIRST_BINARY_VARIABLE)));
+    let [mut ana, mut ben, mut cleo, mut dev, _eve] = start_mixed_group(&workspace, members);
+    let file_id = share_source(&workspace, &cleo, "cut.mov");
+    ana.wait_until_listed(&file_id);
+    ana.wait_for_json(&["members"], |reply| reply.to_string().matches("127.0.0.1").count() == 5);
+    dev.stop_daemon();
+    [&mut ana, &mut ben].into_iter().for_each(upgrade_node);
+    assert_eq!(wait_for_check(&ana, "error", &["release 0.1.0", "\"cleo\"", "\"dev\"", "\"eve\""]), Some(1));
+    ben.wait_for_json(&["status"], |status| status["warnings"].to_string().contains("release 0.1.0"));
+
+    let reply = ana.run_command(&["remove", "eve", "--force"]).expect_failure(1, "\"cleo\"");
+    assert_eq!(collect_field(&reply["unreached_devices"], "member"), ["cleo", "dev"]);
+    dev.start_daemon();
+    [&mut cleo, &mut dev].into_iter().for_each(upgrade_node);
+    assert_eq!(wait_for_equal_indexes(&[&ana, &ben, &cleo, &dev])["member_count"], 4);
+    assert_fetches(&workspace, &dev, &file_id, "cut.mov");
+    ana.run_json(&["remove", "ben", "--force"]);
+}
+
+#[test]
+#[ignore = "needs the binaries of 06accbc and 3583b36"]
+fn share_through_an_earlier_daemon_is_refused_and_publishes_nothing() {
+    for variable in [FIRST_BINARY_VARIABLE, STABLE_BINARY_VARIABLE] {
+        let workspace = Workspace::new();
+        let [mut ana] = start_mixed_group(&workspace, [("ana", Some(variable))]);
+        workspace.write_source("cut.mov", 1000);
+        ana.binary_path = env!("CARGO_BIN_EXE_reelswarm").into();
+        ana.run_command(&["share", "--no-wait", "cut.mov"]).expect_failure(1, "restart the daemon");
+        upgrade_node(&mut ana);
+        assert_eq!(ana.run_json(&["status"])["file_count"], 0);
+        assert_eq!(ana.run_json(&["shares"])["shares"].to_string(), "[]");
+    }
+}
