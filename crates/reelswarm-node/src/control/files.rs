@@ -41,6 +41,9 @@ pub enum FileLookup {
     Unknown,
     /// Retracted, voided by a removal, or abandoned during sealing.
     Withdrawn,
+    /// The log has the offer and the removal of its device, but neither a `Share` nor a holder. Entries arrive in any
+    /// order, so the file may be saved nevertheless.
+    Interrupted,
     Conflicted,
     Offered(FileInfo),
     Shared(FileInfo),
@@ -83,8 +86,27 @@ impl Control {
                 info.map_or(FileLookup::Withdrawn, FileLookup::Shared)
             }
             FileState::Conflicted => FileLookup::Conflicted,
+            // An `Abandon` would have compacted the offer. A device announces a copy only once it has the `Share`.
+            FileState::Abandoned if info.is_some() => {
+                if replica.log().list_holders(file_id).is_empty() {
+                    FileLookup::Interrupted
+                } else {
+                    FileLookup::Unknown
+                }
+            }
             FileState::Abandoned | FileState::Retracted | FileState::Voided | FileState::Withdrawn => {
                 FileLookup::Withdrawn
+            }
+        }
+    }
+
+    /// Returns once `file_id` has been [`FileLookup::Interrupted`] for `duration`.
+    pub async fn wait_for_lasting_interruption(&self, file_id: FileId, duration: Duration) {
+        let is_interrupted = || matches!(self.get_file(file_id), FileLookup::Interrupted);
+        loop {
+            self.wait_until(|| is_interrupted().then_some(())).await;
+            if timeout(duration, self.wait_until(|| (!is_interrupted()).then_some(()))).await.is_err() {
+                return;
             }
         }
     }

@@ -26,6 +26,7 @@ use crate::transport::{RateLimits, Transport};
 /// An admin that exists only as a log and its keys.
 pub struct Admin {
     log: Log,
+    root_key: SigningKey,
     signing_key: SigningKey,
     keyring: Keyring,
     rng: StdRng,
@@ -37,7 +38,7 @@ impl Admin {
         let [root_key, signing_key] = [(); 2].map(|()| SigningKey::generate(&mut rng));
         let keyring = Keyring::new(signing_key.device_id(), AgreementKey::generate(&mut rng));
         let (group_id, entries) = create_group(&root_key, &signing_key, &keyring, "group", "admin", &mut rng).unwrap();
-        Self { log: Log::load(group_id, entries), signing_key, keyring, rng }
+        Self { log: Log::load(group_id, entries), root_key, signing_key, keyring, rng }
     }
 
     fn author_entries(&mut self, sign: impl FnOnce(Author, &mut StdRng) -> Vec<VerifiedEntry>) -> Vec<VerifiedEntry> {
@@ -141,6 +142,35 @@ async fn fetch_from_an_offer_fails_if_the_share_has_another_size_or_kind() {
             assert!(!output_path.exists());
         }
     }
+}
+
+#[tokio::test]
+async fn fetch_awaits_the_share_of_a_removed_device_for_a_limited_time() {
+    let mut admin = Admin::new();
+    let (_root, control) = admin.admit_member();
+    let (transfers, _stop_sender) = start_transfers(&control).await;
+    let file_id = admin.deliver_offers(&control, 1)[0];
+    let file_key = control.unwrap_file_key(file_id).unwrap().unwrap();
+    let root = blake3::hash(b"x").into();
+    let (description, manifest) =
+        (describe_file(1, ShareKind::File), Manifest { root, sealed_digest: file_key.seal_digest(root) });
+    let share =
+        admin.author_entries(|author, rng| author.share_file(file_id, &file_key, description, manifest, rng).unwrap());
+    let author = Author::new(&admin.log, &admin.signing_key, &admin.keyring).with_root_key(&admin.root_key);
+    let removal = author.remove_target(RemovalTarget::Device(file_id.device())).unwrap();
+    control.receive_entries(removal.into_iter().collect());
+
+    let arrival = control.wait_until(|| matches!(control.get_file(file_id), FileLookup::Shared(_)).then_some(Ok(())));
+    let mut fetch = pin!(transfers.run_until_withdrawn(file_id, arrival));
+    let duration = Duration::from_millis(50);
+    assert!(fetch.as_mut().now_or_never().is_none());
+    control.wait_for_lasting_interruption(file_id, duration).await;
+
+    let mut interruption = pin!(control.wait_for_lasting_interruption(file_id, 10 * duration));
+    assert!(interruption.as_mut().now_or_never().is_none());
+    control.receive_entries(share.into_iter().collect());
+    fetch.await.unwrap();
+    assert!(tokio::time::timeout(12 * duration, interruption).await.is_err());
 }
 
 #[tokio::test]

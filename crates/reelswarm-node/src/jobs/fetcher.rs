@@ -77,7 +77,8 @@ impl Fetcher for SwarmFetcher {
     }
 
     async fn wait_for_expected_content(&self, file_id: FileId) -> FetchResult {
-        self.control.wait_until(|| get_expected_content(&self.control, file_id).transpose()).await
+        let content = self.control.wait_until(|| get_expected_content(&self.control, file_id).transpose());
+        self.transfers.run_until_withdrawn(file_id, content).await
     }
 
     async fn may_have_fetched(&self, file_id: FileId) -> bool {
@@ -115,7 +116,7 @@ impl Fetcher for SwarmFetcher {
 pub(crate) fn get_expected_content(control: &Control, file_id: FileId) -> Result<Option<FetchOutcome>, NodeError> {
     let reject_file = |state| Err(NodeError::new(ErrorKind::UnknownFile, format!("file {file_id} is {state}")));
     let file = match control.get_file(file_id) {
-        FileLookup::Unknown => return Ok(None),
+        FileLookup::Unknown | FileLookup::Interrupted => return Ok(None),
         FileLookup::Withdrawn => return reject_file("retracted or voided; ask its sharer to share it again"),
         FileLookup::Conflicted => return reject_file("conflicted; ask its sharer to share it again"),
         FileLookup::Offered(file) | FileLookup::Shared(file) => file,

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -21,6 +22,8 @@ use crate::error::{ErrorKind, NodeError};
 const MAX_ATTEMPT_COUNT: usize = 4;
 /// Stored pieces are decrypted in jobs of this size, between which a fetch can be cancelled.
 const PIECES_PER_JOB: usize = 16;
+/// How long a fetch waits for the `Share` of a removed device's offer: the time in which the group converges (P1).
+const MISSING_SHARE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A staged output and its space.
 pub(super) struct LeasedOutput {
@@ -121,7 +124,7 @@ impl Transfers {
     }
 
     /// Cancels `job` if the file is retracted or conflicted, or this device is removed.
-    pub(super) async fn run_until_withdrawn<T>(
+    pub(crate) async fn run_until_withdrawn<T>(
         &self,
         file_id: FileId,
         job: impl Future<Output = Result<T, NodeError>>,
@@ -136,18 +139,22 @@ impl Transfers {
         job: impl Future<Output = Result<T, NodeError>>,
     ) -> Result<T, NodeError> {
         let control = &self.context.control;
-        let withdrawal = self.context.control.wait_until(|| {
+        let build_error = |kind, reason| NodeError::new(kind, format!("file {file_id} is not available: {reason}"));
+        let withdrawal = control.wait_until(|| {
             let (kind, reason) = match look_up_file(control, file_id) {
                 _ if control.is_removed() => (ErrorKind::NotPermitted, "this device was removed from the group"),
                 FileLookup::Withdrawn => (ErrorKind::UnknownFile, "it was retracted, or its share failed"),
                 FileLookup::Conflicted => (ErrorKind::UnknownFile, "its sharer signed two different contents for it"),
                 _ => return None,
             };
-            Some(NodeError::new(kind, format!("file {file_id} is not available: {reason}")))
+            Some(build_error(kind, reason))
         });
         tokio::select! {
             biased;
             error = withdrawal => Err(error),
+            () = control.wait_for_lasting_interruption(file_id, MISSING_SHARE_TIMEOUT) => {
+                Err(build_error(ErrorKind::UnknownFile, "its sharing device was removed before it completed the share"))
+            }
             result = job => result,
         }
     }
