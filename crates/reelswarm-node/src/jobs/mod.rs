@@ -122,7 +122,9 @@ impl Job {
 
     /// The output is published, and its manifest or the mtime of its directory is not written yet.
     fn is_finishing(&self) -> bool {
-        self.digest.is_some() && self.state == JobState::Queued
+        (self.should_write_mhl || self.modified_at_milliseconds.is_some())
+            && self.digest.is_some()
+            && self.state == JobState::Queued
     }
 }
 

@@ -226,7 +226,7 @@ fn pinned_copy_is_deleted_when_the_grace_period_ends() {
         [_marker_file] => Ok(()),
         paths => Err(format!("the store holds {paths:?}")),
     });
-    holder.run_command(&["recover", &file_id, "--output", "output"]).expect_failure(6, "recoverable");
+    holder.run_command(&["--offline", "recover", &file_id, "--output", "output"]).expect_failure(6, "recoverable");
     assert_eq!(collect_field(&sharer.run_json(&["recover"])["files"], "name"), ["cut.mov"]);
 }
 
