@@ -214,6 +214,33 @@ def test_invite_reshare_and_remove(group: Group, page: Page, tmp_path: Path) -> 
     assert alice.run_json("status")["member_count"] == 1
 
 
+def test_unconfirmed_share_is_marked_and_fetchable_only_after_its_confirmation(group: Group, page: Page) -> None:
+    alice, bob, carol = (group.start_node(name) for name in ("alice", "bob", "carol"))
+    group.share_file(alice, "earlier.mov")
+    wait_until(lambda: bob.list_file_names() == carol.list_file_names() == ["earlier.mov"])
+    alice.kill_daemon()
+    group.share_file(bob, "cut.mov")
+    wait_until(lambda: "cut.mov" in carol.list_file_names())
+    bob.kill_daemon()
+    carol.kill_daemon()
+    alice.start_daemon()
+    wait_until(alice.get_state)
+    alice.run_json("remove", "bob", "--force")
+    carol.start_daemon()
+    wait_until(lambda: alice.run_json("status")["unconfirmed_file_count"] == 1)
+
+    open_page(page, alice)
+    row = get_file_rows(page).filter(has_text="cut.mov")
+    expect(row).to_contain_text("Unconfirmed")
+    expect(page.locator("#banners")).to_contain_text("removed devices")
+    row.click()
+    fetch_button = page.get_by_role("complementary").get_by_role("button", name="Fetch…")
+    expect(fetch_button).to_be_disabled()
+    alice.run_json("confirm", "bob")
+    expect(row).not_to_contain_text("Unconfirmed")
+    expect(fetch_button).to_be_enabled()
+
+
 def test_watched_export_arrives_through_a_subscription(group: Group, page: Page, tmp_path: Path) -> None:
     alice = group.start_node("alice")
     bob = group.start_node("bob")

@@ -34,8 +34,7 @@ impl ShardCache {
 
 impl Log {
     /// Hashes the listed files and the current devices with their `DeviceInfo` and holdings. Logs with equal digests
-    /// show identical member, file and seeder lists, apart from the marks of unconfirmed shares, which release
-    /// 3583b36 lacks.
+    /// show identical member, file and seeder lists.
     pub fn compute_index_digest(&self) -> Digest {
         let mut input: Vec<u8> =
             (0..=u8::MAX).flat_map(|shard| *self.get_shard(shard).listed_hash.as_bytes()).collect();
@@ -83,7 +82,8 @@ impl Log {
             for (state, share) in files.iter().filter(|(state, _)| state.is_listed()) {
                 listed_count += 1;
                 input.extend(share.id().as_bytes());
-                input.push(u8::from(*state == FileState::Conflicted));
+                let is_unconfirmed = self.is_state_unconfirmed(*state, share);
+                input.push(u8::from(*state == FileState::Conflicted) | u8::from(is_unconfirmed) << 1);
                 // The list shows the member of a removed device too, which the rest of the digest omits.
                 if !self.is_current(share.author())
                     && let Some(member_id) = self.get_member_id(share.author())

@@ -44,6 +44,21 @@ fn late_share_is_marked_and_blocks_its_name_and_its_prefix_until_it_is_rejected(
 }
 
 #[test]
+fn index_digest_covers_the_mark() {
+    let mut group = Group::new(5, 1);
+    group.share_file(1);
+    let mut informed_log = group.nodes[1].log.clone();
+    group.remove_member(ADMIN, 1).unwrap();
+    let unconfirmed_log = group.fold_history();
+    let target = RemovalTarget::Member(group.get_member_id(1));
+    let admin = &group.nodes[ADMIN];
+    let removal = Author::new(&informed_log, &admin.signing_key, &admin.keyring).remove_target(target).unwrap();
+    removal.into_iter().for_each(|entry| _ = informed_log.insert(entry));
+    assert_eq!(informed_log.list_files(), unconfirmed_log.list_files());
+    assert_ne!(informed_log.compute_index_digest(), unconfirmed_log.compute_index_digest());
+}
+
+#[test]
 fn late_retraction_does_not_pass_a_name_to_another_file() {
     let mut group = Group::new(2, 2);
     let [hidden_id, other_id] = [1, 2].map(|index| group.share_file(index));
