@@ -29,6 +29,14 @@ pub enum ReplicaError {
     )]
     VolumeFull { needed_bytes: u64, available_bytes: u64, margin_bytes: u64 },
     #[error(
+        "not enough space on the store's volume: {needed_bytes} bytes needed, and the file system has not freed the \
+         {pending_bytes} bytes of copies that were already deleted; delete a snapshot of the volume, or free other space"
+    )]
+    SpaceNotFreed { needed_bytes: u64, pending_bytes: u64 },
+    /// The driver repeats the reservation after the next measurement of the volume.
+    #[error("the file system has yet to free the space of evicted copies; try again")]
+    EvictionPending,
+    #[error(
         "not enough space on the output's volume: {needed_bytes} bytes needed, {available_bytes} bytes available; \
          free some space and retry"
     )]
@@ -62,6 +70,7 @@ impl ReplicaError {
             | Self::NotRecoverable(_) => ErrorClass::UnknownFile,
             Self::QuotaExceeded { .. }
             | Self::VolumeFull { .. }
+            | Self::SpaceNotFreed { .. }
             | Self::OutputVolumeFull { .. }
             | Self::WriteFailed { is_out_of_space: true, .. } => ErrorClass::NoSpace,
             _ => ErrorClass::Other,

@@ -16,6 +16,13 @@ pub const STABLE_WIRE_VERSION: u16 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Appended<T>(pub Option<T>);
 
+impl<T> Appended<T> {
+    /// For `skip_serializing_if`, so that an absent field is also absent from the JSON of the wire vectors.
+    pub fn is_absent(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
 impl<T> Default for Appended<T> {
     fn default() -> Self {
         Self(None)

@@ -12,7 +12,6 @@ use futures_util::future::BoxFuture;
 use reelswarm_crypto::FileId;
 use reelswarm_proto::replica::Event;
 use reelswarm_proto::swarm::TrafficClass;
-use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -21,8 +20,6 @@ use crate::blocking::run_blocking;
 use crate::error::{ErrorKind, NodeError};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
-/// Copies that are read at once for receipts. More than one, so that a small file does not wait behind a large one.
-const MAX_RUNNING_VERIFICATION_COUNT: usize = 4;
 
 /// What the control plane needs from the data path.
 pub(crate) trait CopyFetcher: Send + Sync {
@@ -44,13 +41,11 @@ pub(super) struct CopyTasks {
     fetcher: Arc<dyn CopyFetcher>,
     tasks: JoinSet<(TaskKey, Option<Event>)>,
     current_tasks: HashMap<TaskKey, AbortHandle>,
-    verification_permits: Arc<Semaphore>,
 }
 
 impl CopyTasks {
     pub fn new(control: Control, fetcher: Arc<dyn CopyFetcher>) -> Self {
-        let verification_permits = Arc::new(Semaphore::new(MAX_RUNNING_VERIFICATION_COUNT));
-        Self { control, fetcher, tasks: JoinSet::new(), current_tasks: HashMap::new(), verification_permits }
+        Self { control, fetcher, tasks: JoinSet::new(), current_tasks: HashMap::new() }
     }
 
     pub fn start_fetch(&mut self, file_id: FileId) {
@@ -74,11 +69,8 @@ impl CopyTasks {
     }
 
     pub fn start_verification(&mut self, file_id: FileId) {
-        let (control, permits) = (self.control.clone(), self.verification_permits.clone());
-        self.start_task(TaskKey::Verification(file_id), async move {
-            let _permit = permits.acquire().await;
-            Some(control.check_copy_content(file_id).await)
-        });
+        let control = self.control.clone();
+        self.start_task(TaskKey::Verification(file_id), async move { Some(control.check_copy_content(file_id).await) });
     }
 
     pub fn start_presence_check(&mut self, file_id: FileId) {
@@ -92,7 +84,7 @@ impl CopyTasks {
     pub fn start_deletion(&mut self, file_id: FileId) {
         self.cancel_task(TaskKey::PresenceCheck(file_id));
         self.cancel_task(TaskKey::Verification(file_id));
-        self.control.0.verified_change_times.lock().remove(&file_id);
+        self.control.0.verified_change_times.lock().remove_time(file_id);
         self.control.0.pending_deletions.send_modify(|deletions| deletions.push_back(file_id));
     }
 

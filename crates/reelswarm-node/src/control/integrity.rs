@@ -11,6 +11,7 @@ use reelswarm_store::{PieceStore, StoreError, StoredCopy};
 use tokio::time::{Instant, sleep_until};
 
 use super::Control;
+use super::change_times::ChangeTime;
 use crate::blocking::run_blocking;
 use crate::error::NodeError;
 
@@ -34,14 +35,14 @@ impl Control {
         let (Ok(CopyCondition::Intact), Some(change_time)) = (result, change_time) else {
             return Event::CopyDamaged(file_id);
         };
-        self.0.verified_change_times.lock().insert(file_id, change_time);
+        self.0.verified_change_times.lock().set_time(file_id, change_time);
         Event::CopyVerified(file_id)
     }
 
     pub(super) async fn check_copy_presence(&self, file_id: FileId) -> Event {
         match self.read_change_time(file_id).await {
             None => Event::CopyDamaged(file_id),
-            Some(time) if self.0.verified_change_times.lock().get(&file_id) == Some(&time) => {
+            Some(time) if self.0.verified_change_times.lock().get_time(file_id) == Some(time) => {
                 Event::CopyPresent(file_id)
             }
             Some(_) => Event::CopyModified(file_id),
@@ -51,16 +52,19 @@ impl Control {
     /// Keeps an earlier value, because only the seal or fetch that created a copy has hashed all of its pieces.
     pub(super) async fn record_first_commit(&self, file_id: FileId) {
         if let Some(change_time) = self.read_change_time(file_id).await {
-            self.0.verified_change_times.lock().entry(file_id).or_insert(change_time);
+            let mut times = self.0.verified_change_times.lock();
+            if times.get_time(file_id).is_none() {
+                times.set_time(file_id, change_time);
+            }
         }
     }
 
     /// Returns `None` unless the store has the committed copy.
-    async fn read_change_time(&self, file_id: FileId) -> Option<(i64, i64)> {
+    async fn read_change_time(&self, file_id: FileId) -> Option<ChangeTime> {
         let store = self.store().clone();
         let result = run_blocking(move || store.get_copy_summary(file_id)).await;
         let summary = result.inspect_err(|error| tracing::warn!(%file_id, %error, "cannot inspect a copy")).ok()??;
-        summary.is_committed.then_some(summary.change_time)
+        summary.is_committed.then_some(ChangeTime(summary.change_time))
     }
 }
 

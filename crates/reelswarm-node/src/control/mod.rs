@@ -5,6 +5,7 @@
 
 mod admission;
 mod audit_writer;
+mod change_times;
 mod clock;
 mod copies;
 mod copy_survey;
@@ -110,7 +111,7 @@ struct Shared {
     /// Copies that the replica has dropped and the store still has. The number of copies bounds it.
     pending_deletions: watch::Sender<VecDeque<FileId>>,
     /// The ctime of each copy when this process last hashed all of its pieces.
-    verified_change_times: Mutex<HashMap<FileId, (i64, i64)>>,
+    verified_change_times: Mutex<change_times::ChangeTimes>,
     invitations: Mutex<InvitationTable>,
     /// Held from the last check of a token until its admission is in the log.
     admission_lock: tokio::sync::Mutex<()>,
@@ -216,11 +217,16 @@ impl Control {
 
     /// The command takes effect even if the returned future is dropped.
     fn run_command(&self, command: Command) -> impl Future<Output = Result<CommandOutput, NodeError>> + use<> {
+        let result = self.submit_command(command);
+        async { Ok(result.await.map_err(NodeError::other)??) }
+    }
+
+    fn submit_command(&self, command: Command) -> oneshot::Receiver<Result<CommandOutput, ReplicaError>> {
         let command_id = CommandId(self.0.next_command_id.fetch_add(1, Ordering::Relaxed));
         let (reply, result) = oneshot::channel();
         self.0.pending_commands.lock().insert(command_id, reply);
         self.update_replica(|replica, now| replica.handle_command(command_id, command, now));
-        async { Ok(result.await.map_err(NodeError::other)??) }
+        result
     }
 
     /// Calls `poll` after every change, until it returns a value.

@@ -11,6 +11,7 @@ use reelswarm_proto::replica::{Command, Identity, Replica, Settings, StoredCopyI
 use reelswarm_store::{CopySummary, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord, PieceStore};
 use tokio::sync::{Notify, broadcast, watch};
 
+use super::change_times::ChangeTimes;
 use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
 use super::maintenance::ScrubProgress;
@@ -59,7 +60,8 @@ impl Control {
             size_bytes,
             is_committed,
         };
-        let copies = store.list_copies()?.into_iter().map(describe_copy).collect();
+        let copies: Vec<_> = store.list_copies()?.into_iter().map(describe_copy).collect();
+        let change_times = ChangeTimes::load(&local_records, &copies);
         let stored_state = StoredState { log, local_records, copies, volume: convert_usage(store.measure_volume()?) };
         let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
         let mut replica = Replica::new(
@@ -90,7 +92,7 @@ impl Control {
             next_command_id: 0.into(),
             pending_commands: Mutex::default(),
             pending_deletions: watch::Sender::default(),
-            verified_change_times: Mutex::default(),
+            verified_change_times: Mutex::new(change_times),
             invitations: Mutex::new(invitations),
             admission_lock: tokio::sync::Mutex::default(),
             failed_shares: Mutex::new(failed_shares),

@@ -3,14 +3,20 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reelswarm_crypto::FileId;
-use reelswarm_proto::replica::{Command, CommandOutput, Event, SpaceLease, SpacePurpose, VolumeSpace};
+use reelswarm_proto::replica::{Command, CommandOutput, Event, ReplicaError, SpaceLease, SpacePurpose, VolumeSpace};
 use reelswarm_store::{PieceStore, VolumeUsage};
+use tokio::time::sleep;
 
 use super::{Control, DrainStatus};
 use crate::blocking::run_blocking;
 use crate::error::NodeError;
+
+/// Bounds of the pause between the attempts of a reservation that waits for the file system to free blocks.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Releases its [`SpaceLease`] when it is dropped.
 pub struct CopyLease {
@@ -25,8 +31,10 @@ impl Drop for CopyLease {
     }
 }
 
-pub(super) fn convert_usage(VolumeUsage { total_bytes, free_bytes, allocated_bytes }: VolumeUsage) -> VolumeSpace {
-    VolumeSpace { total_bytes, free_bytes, allocated_bytes }
+pub(super) fn convert_usage(usage: VolumeUsage) -> VolumeSpace {
+    let VolumeUsage { total_bytes, free_bytes, allocated_bytes, unfreed_bytes, may_delay_frees, free_inode_count } =
+        usage;
+    VolumeSpace { total_bytes, free_bytes, allocated_bytes, unfreed_bytes, may_delay_frees, free_inode_count }
 }
 
 impl Control {
@@ -41,19 +49,29 @@ impl Control {
         size_bytes: u64,
         purpose: SpacePurpose,
     ) -> Result<CopyLease, NodeError> {
-        self.report_free_space().await?;
-        // In a task of its own, the lease is created and released even if the caller stops waiting.
-        let (control, reservation) =
-            (self.clone(), self.run_command(Command::ReserveSpace { file_id, size_bytes, purpose }));
-        let task = tokio::spawn(async move {
-            reservation.await.map(|output| match output {
-                CommandOutput::SpaceReserved(lease) => CopyLease { control, lease: Some(lease) },
-                output => unreachable!("ReserveSpace returned {output:?}"),
-            })
-        });
-        let lease = task.await.map_err(NodeError::other)??;
-        self.wait_for_deletions().await;
-        Ok(lease)
+        let mut retry_delay = Duration::ZERO;
+        loop {
+            self.report_free_space().await?;
+            // In a task of its own, the lease is created and released even if the caller stops waiting.
+            let (control, reservation) =
+                (self.clone(), self.submit_command(Command::ReserveSpace { file_id, size_bytes, purpose }));
+            let task = tokio::spawn(async move {
+                let create_lease = |output| match output {
+                    CommandOutput::SpaceReserved(lease) => CopyLease { control, lease: Some(lease) },
+                    output => unreachable!("ReserveSpace returned {output:?}"),
+                };
+                reservation.await.map(|result| result.map(create_lease))
+            });
+            let result = task.await.map_err(NodeError::other)?.map_err(NodeError::other)?;
+            self.wait_for_deletions().await;
+            if !matches!(result, Err(ReplicaError::EvictionPending)) {
+                return Ok(result?);
+            }
+            let store = self.store().clone();
+            run_blocking(move || store.expedite_frees()).await?;
+            sleep(retry_delay).await;
+            retry_delay = (2 * retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        }
     }
 
     /// Reserves the copy together with its plaintext at `output_path`. Evicts nothing if `output_path` exists.

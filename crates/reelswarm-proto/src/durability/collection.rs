@@ -13,7 +13,11 @@ use reelswarm_log::MemberId;
 use super::contact::Contact;
 use super::round::{Decision, ReceiptRound};
 use super::search::Search;
-use super::{Claim, Context, DurabilityMessage, HolderStatus, Nonce, Operation, Output, Receipt, ReceiptScope};
+use super::{Claim, Context, DurabilityMessage, HolderStatus, Nonce, Output, Receipt, ReceiptScope};
+use crate::version::Appended;
+
+/// A repair asks for space in the reserves only after it has searched for this long. Such a pin is soon handed over.
+const RESERVE_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -207,11 +211,15 @@ impl Collection {
 
     pub fn send_requests(&mut self, outputs: &mut Vec<Output>, now: Duration) {
         let (file_id, size_bytes, purpose, nonce) = (self.file_id, self.size_bytes, self.purpose, self.round.nonce());
+        let may_use_reserve = purpose == Purpose::Repair && self.search.get_age(now) >= RESERVE_DELAY;
         for (&peer, contact) in &mut self.contacts {
             if contact.poll_request(now) {
-                let needs_reread = purpose.is_release() && !contact.is_replica() && !contact.has_confirmed_pin;
-                let operation = if needs_reread { Operation::Reread } else { contact.operation };
-                outputs.push(Output::Send(peer, DurabilityMessage::Request { file_id, nonce, size_bytes, operation }));
+                contact.options.verification_level = purpose.get_verification_level();
+                contact.options.may_use_reserve |= may_use_reserve;
+                contact.options.is_rebalance = purpose == Purpose::Rebalance;
+                let (operation, options) = (contact.operation, Appended(Some(contact.options)));
+                let request = DurabilityMessage::Request { file_id, nonce, size_bytes, operation, options };
+                outputs.push(Output::Send(peer, request));
             }
         }
     }

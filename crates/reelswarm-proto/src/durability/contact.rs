@@ -5,7 +5,7 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 
 use super::planner::Candidate;
-use super::{HolderStatus, Nonce, Operation, Receipt, Refusal};
+use super::{HolderStatus, Nonce, Operation, Receipt, Refusal, RequestOptions, VerificationLevel};
 
 /// Interval between repetitions of a request that is unanswered or in progress.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -18,6 +18,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_PROGRESS_BYTES: u64 = 256 << 10;
 /// The slowest disk for which a verification or a final sync is not taken for a stall.
 const MIN_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
+/// How long a release waits for its turn in a holder's queue of rereads.
+const REREAD_QUEUE_TIMEOUT: Duration = Duration::from_mins(15);
+/// Replaces `POLL_INTERVAL` while that queue is full.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_secs(20);
 
 pub(super) struct Contact {
     /// An operation that requests a pin makes the device a replica of this collection.
@@ -37,6 +41,10 @@ pub(super) struct Contact {
     pub selection_count: u32,
     /// The last receipt with a valid signature, which each poll of a transfer repeats.
     pub verified_receipt: Option<(Nonce, Receipt)>,
+    /// When the device confirmed its pin after a reread that this collection had caused.
+    pub reread_time: Option<Duration>,
+    /// The options of the last request.
+    pub options: RequestOptions,
     last_progress_time: Duration,
 }
 
@@ -55,6 +63,8 @@ impl Contact {
             completed_bytes: 0,
             selection_count: 0,
             verified_receipt: None,
+            reread_time: None,
+            options: RequestOptions::default(),
             last_progress_time: now,
         }
     }
@@ -93,8 +103,34 @@ impl Contact {
 
     /// Whether a holder's receipt for its pin can be expected without a new placement.
     pub fn is_awaited_holder(&self, size_bytes: u64, now: Duration) -> bool {
-        let is_verifying = self.status == Some(HolderStatus::Verifying) && !self.is_stalled(size_bytes, now);
+        let is_verifying = self.is_verifying() && !self.is_stalled(size_bytes, now);
         self.is_holder && !self.is_replica() && !self.has_pin() && (is_verifying || self.is_awaiting_reply())
+    }
+
+    /// Whether the last request needs a reread that no user waits for, and that may therefore be queued for long.
+    fn has_background_reread(&self) -> bool {
+        match self.operation {
+            Operation::Query => self.options.verification_level != VerificationLevel::Recent,
+            Operation::Store => false,
+            Operation::Takeover | Operation::Reread => true,
+        }
+    }
+
+    fn is_queue_full(&self) -> bool {
+        self.is_holder && self.status == Some(HolderStatus::Refused(Refusal::Busy)) && self.has_background_reread()
+    }
+
+    fn is_verifying(&self) -> bool {
+        self.status == Some(HolderStatus::Verifying) || self.is_queue_full()
+    }
+
+    pub fn request_reread(&mut self, now: Duration) {
+        (self.operation, self.status, self.needs_request) = (Operation::Reread, None, true);
+        self.last_progress_time = now;
+    }
+
+    pub fn is_reread_expected(&self, size_bytes: u64, now: Duration) -> bool {
+        self.operation == Operation::Reread && self.is_awaited_holder(size_bytes, now)
     }
 
     pub fn has_every_piece(&self, size_bytes: u64, now: Duration) -> bool {
@@ -108,7 +144,9 @@ impl Contact {
     pub fn get_idle_time(&self, size_bytes: u64, now: Duration) -> Duration {
         let is_disk_bound = self.is_disk_bound(size_bytes);
         let disk_time = Duration::from_secs(if is_disk_bound { size_bytes / MIN_DISK_BYTES_PER_SECOND } else { 0 });
-        now.saturating_sub(self.last_progress_time + disk_time)
+        let is_queued = self.is_verifying() && self.has_background_reread();
+        let queue_time = if is_queued { REREAD_QUEUE_TIMEOUT } else { Duration::ZERO };
+        now.saturating_sub(self.last_progress_time + disk_time + queue_time)
     }
 
     pub fn is_stalled(&self, size_bytes: u64, now: Duration) -> bool {
@@ -133,13 +171,18 @@ impl Contact {
         } else if !self.is_replica() && self.status != Some(status) {
             self.last_progress_time = now;
         }
+        let is_first_read = self.status == Some(HolderStatus::Verifying)
+            && self.options.verification_level == VerificationLevel::ReadFromDrive;
+        if has_pin_receipt && (is_first_read || matches!(self.operation, Operation::Takeover | Operation::Reread)) {
+            self.reread_time = Some(now);
+        }
         self.status = Some(status);
         (self.is_unreachable, self.unanswered_since, self.last_reply_time) = (false, None, now);
         self.has_confirmed_pin |= has_pin_receipt;
         self.is_holder |= has_pin_receipt;
         // A replica that restarts is syncing for a moment, and then resumes with the pieces that it has.
         let is_refused = matches!(status, HolderStatus::Refused(refusal) if refusal != Refusal::Syncing);
-        if is_refused || has_pin_receipt {
+        if (is_refused && (self.is_replica() || !self.is_queue_full())) || has_pin_receipt {
             self.operation = Operation::Query;
         }
     }
@@ -155,13 +198,15 @@ impl Contact {
     }
 
     pub fn is_polled(&self) -> bool {
-        self.is_replica() || self.is_awaiting_reply() || self.status == Some(HolderStatus::Verifying)
+        self.is_replica() || self.is_awaiting_reply() || self.is_verifying()
     }
 
     /// Returns whether a request is due, and records it as sent.
     pub fn poll_request(&mut self, now: Duration) -> bool {
-        let is_due = std::mem::take(&mut self.needs_request)
-            || (self.is_polled() && now >= self.last_request_time + POLL_INTERVAL);
+        let interval =
+            if self.is_queue_full() && !self.is_awaiting_reply() { BUSY_POLL_INTERVAL } else { POLL_INTERVAL };
+        let is_due =
+            std::mem::take(&mut self.needs_request) || (self.is_polled() && now >= self.last_request_time + interval);
         if is_due {
             self.last_request_time = now;
             self.unanswered_since.get_or_insert(now);

@@ -7,9 +7,10 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::FileState;
 
+use super::copies::Requirement;
 use super::{
     Claim, Context, Durability, DurabilityMessage, HolderStatus, Nonce, Operation, Output, Receipt, ReceiptScope,
-    Refusal, is_replicated,
+    Refusal, RequestOptions, SpacePurpose, is_replicated,
 };
 
 /// Open requests of one peer. Further ones are refused as `Busy`.
@@ -30,6 +31,7 @@ pub(super) struct OpenRequest {
     /// The requester's statement, used only until the file's entry arrives.
     size_bytes: u64,
     operation: Operation,
+    options: RequestOptions,
     /// Space is allocated, and the copy will be pinned when it is complete.
     is_accepted: bool,
     /// When the peer first asked for `operation`.
@@ -41,9 +43,17 @@ pub(super) struct OpenRequest {
 }
 
 impl OpenRequest {
-    /// Returns the earliest start of a reread that supports a receipt, or `None` if any valid verification does.
-    fn get_min_reread_time(&self) -> Option<Duration> {
-        self.operation.requires_reread().then_some(self.arrival_time)
+    fn get_requirement(&self) -> Requirement {
+        match self.operation {
+            Operation::Query => Requirement::Level(self.options.verification_level),
+            Operation::Store => Requirement::RECENT,
+            // The sender may delete an intact copy on the receipt. No user waits for it, so it can await a reread.
+            Operation::Takeover | Operation::Reread => Requirement::RereadSince(self.arrival_time),
+        }
+    }
+
+    fn get_space_purpose(&self) -> SpacePurpose {
+        if self.options.may_use_reserve { SpacePurpose::Rescue } else { SpacePurpose::Store }
     }
 
     fn get_expiry_time(&self) -> Duration {
@@ -65,7 +75,7 @@ impl RequestTable {
         peer: DeviceId,
         nonce: Nonce,
         size_bytes: u64,
-        operation: Operation,
+        (operation, options): (Operation, RequestOptions),
         now: Duration,
     ) -> bool {
         let previous = self.remove_request(file_id, peer);
@@ -79,6 +89,7 @@ impl RequestTable {
                 nonce,
                 size_bytes,
                 operation,
+                options,
                 is_accepted,
                 arrival_time,
                 renewal_time: now,
@@ -136,7 +147,7 @@ impl Durability {
         peer: DeviceId,
         nonce: Nonce,
         size_bytes: u64,
-        operation: Operation,
+        (operation, options): (Operation, RequestOptions),
         now: Duration,
     ) {
         let previous = self.requests.requests.get(&file_id).and_then(|requests| requests.get(&peer));
@@ -144,7 +155,7 @@ impl Durability {
             // A requester that has restarted probes its replica before it repeats the request.
             self.copies.defer_cancellation(file_id, now + REQUEST_LIFETIME);
         }
-        if self.requests.insert_request(file_id, peer, nonce, size_bytes, operation, now) {
+        if self.requests.insert_request(file_id, peer, nonce, size_bytes, (operation, options), now) {
             self.mark_file(file_id);
         } else {
             self.refuse_request(file_id, peer, nonce, Refusal::Busy);
@@ -182,11 +193,11 @@ impl Durability {
             }
             if !self.copies.has_copy(file_id) {
                 let size_bytes = self.copies.get_size(file_id, context.log).unwrap_or(request.size_bytes);
-                self.copies.allocate_replica(file_id, size_bytes, context.now);
+                self.copies.allocate_replica(file_id, size_bytes, request.get_space_purpose(), context.now);
             }
             let is_takeover = request.operation == Operation::Takeover;
             if context.log.has_dependencies(file_id)
-                && self.copies.ensure_verified(file_id, request.get_min_reread_time(), context.now)
+                && self.copies.ensure_verified(file_id, request.get_requirement(), context.now)
             {
                 self.copies.create_pin(file_id, is_takeover.then_some((peer, request.nonce)));
             }
@@ -204,9 +215,16 @@ impl Durability {
             Some(Refusal::Releasing)
         } else if !self.copies.has_copy(file_id) && self.copies.fetch_count() >= MAX_REPLICA_FETCHES {
             Some(Refusal::Busy)
+        } else if request.operation == Operation::Takeover
+            && !request.is_accepted
+            && self.copies.is_reread_refused(file_id)
+        {
+            // A transfer would only add to the copies that wait for their rereads.
+            Some(Refusal::Busy)
         } else {
             let size_bytes = self.copies.get_size(file_id, context.log).unwrap_or(request.size_bytes);
-            (!self.copies.has_replica_space(file_id, size_bytes)).then_some(Refusal::NoSpace)
+            (!self.copies.has_replica_space(file_id, size_bytes, request.get_space_purpose()))
+                .then_some(Refusal::NoSpace)
         }
     }
 
@@ -281,8 +299,13 @@ impl Durability {
         } else if self.should_withhold_pin(file_id, peer) {
             HolderStatus::Refused(Refusal::Releasing)
         } else if copy.is_some_and(|copy| copy.get_complete_pin_id().is_some()) {
-            if self.copies.ensure_verified(file_id, request.get_min_reread_time(), context.now) {
+            if self.copies.ensure_verified(file_id, request.get_requirement(), context.now) {
                 HolderStatus::Pinned
+            } else if !request.operation.requests_pin()
+                && self.copies.is_reread_refused(file_id)
+                && self.copies.get_copy(file_id).is_some_and(|copy| !copy.is_checking_presence())
+            {
+                HolderStatus::Refused(Refusal::Busy)
             } else {
                 HolderStatus::Verifying
             }

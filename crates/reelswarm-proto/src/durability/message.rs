@@ -5,6 +5,7 @@ use reelswarm_log::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::records::encode_value;
+use crate::version::Appended;
 
 const RECEIPT_CONTEXT: &str = "reelswarm v1 receipt";
 
@@ -24,6 +25,8 @@ pub enum DurabilityMessage {
         nonce: Nonce,
         size_bytes: u64,
         operation: Operation,
+        #[serde(skip_serializing_if = "Appended::is_absent")]
+        options: Appended<RequestOptions>,
     },
     Reply {
         file_id: FileId,
@@ -83,11 +86,28 @@ impl Operation {
     pub(super) fn requests_pin(self) -> bool {
         matches!(self, Self::Store | Self::Takeover)
     }
+}
 
-    /// Whether the sender may delete an intact copy on the receipt. No user waits for it, so it can await a reread.
-    pub(super) fn requires_reread(self) -> bool {
-        matches!(self, Self::Takeover | Self::Reread)
-    }
+/// The default applies to a request without options.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestOptions {
+    /// What the receipt for a pin needs in answer to a `Query`.
+    pub verification_level: VerificationLevel,
+    /// The sender repairs the file and has found no other room, so the receiver may use half of its reserve.
+    pub may_use_reserve: bool,
+    /// The file has its required pins, so the transfer can wait for spare capacity.
+    pub is_rebalance: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VerificationLevel {
+    /// Every piece was checked in the last minutes.
+    #[default]
+    Recent,
+    /// Every piece was checked at some time, and the copy's file has not changed since.
+    Recorded,
+    /// Like `Recorded`, and that check read the drive.
+    ReadFromDrive,
 }
 
 /// Guides placement. Unlike a [`Receipt`], it never counts toward durability.
@@ -103,7 +123,7 @@ pub enum HolderStatus {
     Fetching {
         completed_bytes: u64,
     },
-    /// The sender is rereading its copy before it issues a receipt for it.
+    /// The sender is rereading its copy, or has queued the reread, before it issues a receipt for it.
     Verifying,
     Pinned,
     Refused(Refusal),
@@ -129,7 +149,7 @@ impl Refusal {
             Self::Cloned => "running a cloned data directory",
             Self::WriteFailure => "unable to write to disk",
             Self::NoSpace => "without enough space",
-            Self::Busy => "busy with other replicas",
+            Self::Busy => "busy with other copies",
             Self::Releasing => "draining or releasing the file",
             Self::FetchFailure => "unable to fetch the file",
         }

@@ -27,6 +27,7 @@ mod queue;
 mod reachability;
 mod records;
 mod release;
+mod release_check;
 mod risk;
 mod round;
 mod search;
@@ -52,7 +53,7 @@ use self::holder::RequestTable;
 pub use self::inputs::{Settings, StoredCopyInfo, StoredState};
 pub use self::message::{
     Claim, DevicePrefix, DurabilityMessage, HolderStatus, Nonce, Operation, PinId, Receipt, ReceiptScope, Refusal,
-    Silence,
+    RequestOptions, Silence, VerificationLevel,
 };
 use self::persistence::MIN_CHECKPOINT_INTERVAL;
 use self::planner::Location;
@@ -286,8 +287,9 @@ impl Durability {
 
     pub fn handle_message(&mut self, peer: DeviceId, message: DurabilityMessage, context: Context) {
         match message {
-            DurabilityMessage::Request { file_id, nonce, size_bytes, operation } => {
-                self.handle_request(file_id, peer, nonce, size_bytes, operation, context.now);
+            DurabilityMessage::Request { file_id, nonce, size_bytes, operation, options } => {
+                let options = options.0.unwrap_or_default();
+                self.handle_request(file_id, peer, nonce, size_bytes, (operation, options), context.now);
             }
             DurabilityMessage::Reply { file_id, nonce, status, receipt } => {
                 if let Some(collection) = self.plans.get_mut(&file_id).and_then(|plan| plan.collection.as_mut()) {
@@ -380,6 +382,7 @@ impl Durability {
             self.mark_file(file_id);
         }
         self.evaluate_marked_files(context);
+        self.copies.start_rereads(context.now);
         self.copies.enforce_limits(context);
         self.evaluate_marked_files(context);
     }

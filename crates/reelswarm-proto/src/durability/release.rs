@@ -79,7 +79,7 @@ impl Durability {
     ) -> bool {
         let (file_id, required_count) = (collection.file_id, collection.required_copy_count);
         let mut holders = self.list_present_pinners(file_id, context);
-        // A query makes a holder reread its copy, so none is asked while the release lacks a successor.
+        // A query can make a holder reread its copy, so none is asked while the release lacks a successor.
         let has_successor =
             collection.contacts.values().any(|contact| contact.selection_count > 0 || contact.is_holder);
         let mut awaited_count = self.count_reachable_holders(&holders, collection, search, context.now);
@@ -155,7 +155,6 @@ impl Durability {
             if collection.has_replicas() || collection.contacts.values().any(Contact::is_awaiting_reply) {
                 return false;
             }
-            // A query makes a holder reread its copy, so none is asked unless the release can succeed.
             if !is_surplus(&holders) {
                 return !collection.search.is_running() || collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
             }
@@ -173,7 +172,7 @@ impl Durability {
         is_sufficient: impl Fn(&Tally) -> bool,
         context: Context,
     ) -> bool {
-        let is_confirmed = collection.confirm_receipts(is_sufficient, &mut self.rng, context).is_some();
+        let is_confirmed = collection.confirm_release(is_sufficient, &mut self.rng, context);
         if is_confirmed {
             self.copies.end_pin(collection.file_id);
         }

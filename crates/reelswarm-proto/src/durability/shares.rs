@@ -7,6 +7,7 @@ use reelswarm_log::{FileState, Holding, Log};
 
 use super::collection::{Collection, Tally};
 use super::contact::Contact;
+use super::copies::Requirement;
 use super::holder::REQUEST_LIFETIME;
 use super::records::{RecordKey, ShareRecord};
 use super::search::Demand;
@@ -186,7 +187,7 @@ impl Durability {
             && context.refusal != Some(Refusal::WriteFailure)
             && let Some(confirmed) = collection.confirm_receipts(is_sufficient, &mut self.rng, context)
             && (!confirmed.pinning_devices.contains(&self.device_id)
-                || self.copies.ensure_verified(file_id, None, context.now))
+                || self.copies.ensure_verified(file_id, Requirement::RECENT, context.now))
         {
             self.set_share_record(file_id, ShareRecord::Saved);
             self.record_unannounced_pins(file_id, confirmed.pinning_devices, context.now);

@@ -179,7 +179,7 @@ impl Replica {
             Event::CopyPresent(file_id) => self.durability.copies.handle_copy_present(file_id, now),
             Event::CopyModified(file_id) => self.durability.copies.handle_copy_modified(file_id),
             Event::CopiesServed(file_ids) => self.durability.copies.set_served_copies(file_ids),
-            Event::VolumeMeasured(space) => self.durability.copies.handle_measurement(space),
+            Event::VolumeMeasured(space) => self.durability.copies.handle_measurement(space, now),
         }
         self.advance_state();
     }

@@ -183,7 +183,8 @@ fn successor_rereads_a_copy_that_was_corrupted_during_or_just_after_its_fetch() 
 
 /// Returns the arrival of a request from node 0.
 pub fn build_request(cluster: &Cluster, file_id: FileId, operation: Operation) -> Event {
-    let request = DurabilityMessage::Request { file_id, nonce: Nonce([0; 16]), size_bytes: FILE_BYTES, operation };
+    let (nonce, options) = (Nonce([0; 16]), Default::default());
+    let request = DurabilityMessage::Request { file_id, nonce, size_bytes: FILE_BYTES, operation, options };
     Event::Message { peer: cluster.get_device_id(0), bytes: ControlMessage::Durability(request).to_bytes() }
 }
 

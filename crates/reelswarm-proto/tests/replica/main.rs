@@ -2,6 +2,7 @@
 
 mod absence;
 mod cluster;
+mod delayed_frees;
 mod flood;
 mod fuzz;
 mod handover;
@@ -10,6 +11,7 @@ mod node;
 mod rebalancing;
 mod removal;
 mod repair;
+mod rereads;
 mod saving;
 mod space;
 mod storage;

@@ -14,7 +14,7 @@ use crate::node::{DiskMode, StoredCopy};
 pub fn set_capacity(cluster: &mut Cluster, index: usize, capacity_file_count: u64) {
     let allocated_bytes = cluster.nodes[index].disk.copies.values().map(|copy| copy.size_bytes).sum();
     let free_bytes = capacity_file_count * FILE_BYTES - allocated_bytes;
-    let space = VolumeSpace { total_bytes: 100 * FILE_BYTES, free_bytes, allocated_bytes };
+    let space = VolumeSpace { free_bytes, allocated_bytes, ..VolumeSpace::new_empty(100 * FILE_BYTES) };
     cluster.send_event(index, Event::VolumeMeasured(space));
     cluster.advance_clock(STEP * 2);
 }
@@ -213,4 +213,24 @@ fn device_with_pins_in_its_reserve_refuses_an_empty_replica() {
     cluster.send_event(1, build_request(&cluster, file_id, Operation::Store));
     cluster.advance_clock(STEP * 10);
     assert_eq!(list_presence(&cluster, 1, [file_id]), [false]);
+}
+
+#[test]
+fn repair_uses_the_reserve_only_if_no_device_has_other_room() {
+    for (other_capacity_file_count, expected) in [(1, [0, 1]), (100, [0, 3])] {
+        let mut cluster = Cluster::new("abca", 14);
+        cluster.stop_node(1);
+        let (file_id, replica) = cluster.save_file(0);
+        assert_eq!(replica, 2);
+        cluster.start_node(1);
+        // Node 1 is in the better site. Its reserve is 3 files, and its own shares take the rest.
+        (0..3).for_each(|_| _ = cluster.save_file(1));
+        set_capacity(&mut cluster, 1, 6);
+        let stored_count = cluster.nodes[3].disk.copies.len() as u64;
+        set_capacity(&mut cluster, 3, stored_count.max(other_capacity_file_count));
+        cluster.remove_device(replica);
+        cluster.stop_node(replica);
+        cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 2);
+        assert_eq!(cluster.list_pinners(file_id), expected);
+    }
 }

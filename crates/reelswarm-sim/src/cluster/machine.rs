@@ -169,7 +169,7 @@ impl<S: Scenario> Machine<S> {
     pub fn measure_volume(&self) -> VolumeSpace {
         let allocated_bytes = self.disk.copies.values().map(|copy| copy.layout.size_bytes()).sum();
         let total_bytes = if self.is_disk_full { 0 } else { self.volume_bytes };
-        VolumeSpace { total_bytes, free_bytes: self.get_free_bytes(), allocated_bytes }
+        VolumeSpace { free_bytes: self.get_free_bytes(), allocated_bytes, ..VolumeSpace::new_empty(total_bytes) }
     }
 
     pub fn load_stored_state(&self, group_id: GroupId) -> StoredState {

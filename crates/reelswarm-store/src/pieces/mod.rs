@@ -179,12 +179,14 @@ impl PieceStore {
         let mut shard = self.lock_shard(file_id);
         let open_copy = shard.remove(&file_id).and_then(|copy| copy.upgrade()).inspect(|copy| copy.revoke_handle());
         let (path, mut allocations) = (self.get_copy_path(file_id), self.allocations.lock());
-        allocations.remove_copy(file_id);
-        self.check_available()?;
-        allow_missing(fs::remove_file(&path)).add_context("delete", &path)?;
-        if let Some(copy) = open_copy {
-            copy.free_blocks();
-        }
+        allocations.track_deletion(file_id, &path, || {
+            self.check_available()?;
+            allow_missing(fs::remove_file(&path)).add_context("delete", &path)?;
+            if let Some(copy) = open_copy {
+                copy.free_blocks();
+            }
+            Ok(())
+        })?;
         drop((allocations, shard));
         platform::sync_directory(&self.directory)
     }
@@ -193,6 +195,12 @@ impl PieceStore {
     pub fn check_writable(&self) -> Result<()> {
         self.check_available()?;
         tempfile::tempfile_in(&self.directory).map(drop).add_context("write to", &self.directory)
+    }
+
+    /// Makes Btrfs free the blocks of deleted copies now, instead of at its next commit. Syncs the whole volume.
+    pub fn expedite_frees(&self) -> Result<()> {
+        let directory = File::open(&self.directory).add_context("open directory", &self.directory)?;
+        platform::allow_unsupported(platform::sync_volume(&directory)).map(drop).add_context("sync", &self.directory)
     }
 
     pub fn get_free_bytes(&self) -> Result<u64> {

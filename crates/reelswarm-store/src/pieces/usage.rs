@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -17,6 +18,12 @@ pub struct VolumeUsage {
     pub free_bytes: u64,
     /// The blocks of the copies and staged outputs, each up to its plaintext size. Their metadata counts as other data.
     pub allocated_bytes: u64,
+    /// The total, since the store was opened, of the bytes that deletions of copies have not freed at once.
+    pub unfreed_bytes: u64,
+    /// The file system has snapshots, or frees blocks some time after a deletion.
+    pub may_delay_frees: bool,
+    /// `u64::MAX` if the file system has no such limit.
+    pub free_inode_count: u64,
 }
 
 /// The files on one volume. Its lock is held while one is created or deleted, so a measurement counts each block once.
@@ -25,6 +32,7 @@ pub(super) struct Allocations {
     /// The plaintext size and the allocated bytes of each copy.
     copies: HashMap<FileId, (u64, u64)>,
     outputs: Vec<Weak<StagedOutput>>,
+    unfreed_bytes: u64,
 }
 
 impl Allocations {
@@ -34,6 +42,23 @@ impl Allocations {
 
     pub fn remove_copy(&mut self, file_id: FileId) {
         self.copies.remove(&file_id);
+    }
+
+    /// Runs `delete`, which deletes the copy at `path`, and records its blocks if they do not become free.
+    pub fn track_deletion(&mut self, file_id: FileId, path: &Path, delete: impl FnOnce() -> Result<()>) -> Result<()> {
+        let (size_bytes, _) = self.copies.remove(&file_id).unwrap_or_default();
+        let (metadata, directory) = (fs::metadata(path), path.parent().unwrap_or(path));
+        let has_other_link = metadata.as_ref().is_ok_and(|metadata| metadata.nlink() > 1);
+        let copy_bytes = platform::get_allocated_bytes(metadata).min(size_bytes);
+        let read_free_bytes = || platform::read_volume_size(directory).map_or(0, |(_, free_bytes)| free_bytes);
+        let initial_free_bytes = read_free_bytes();
+        delete()?;
+        // Other writers disturb the difference, so it only decides between all of the copy and none of it.
+        let is_freed = || read_free_bytes() >= initial_free_bytes.saturating_add(copy_bytes / 2);
+        if has_other_link || (platform::may_delay_frees(directory) && !is_freed()) {
+            self.unfreed_bytes += copy_bytes;
+        }
+        Ok(())
     }
 
     pub fn register_output(&mut self, output: &Arc<StagedOutput>) {
@@ -57,6 +82,13 @@ impl Allocations {
         let outputs: Vec<_> = self.outputs.iter().filter_map(Weak::upgrade).collect();
         allocated_bytes += outputs.iter().map(|output| output.count_allocated_bytes()).sum::<u64>();
         let (total_bytes, free_bytes) = platform::read_volume_size(directory)?;
-        Ok(VolumeUsage { total_bytes, free_bytes, allocated_bytes })
+        Ok(VolumeUsage {
+            total_bytes,
+            free_bytes,
+            allocated_bytes,
+            unfreed_bytes: self.unfreed_bytes,
+            may_delay_frees: platform::may_delay_frees(directory),
+            free_inode_count: platform::read_free_inode_count(directory),
+        })
     }
 }

@@ -37,6 +37,11 @@ pub(super) fn sync_volume(file: &File) -> io::Result<()> {
     }
 }
 
+/// Whether the volume of `path` may keep the blocks of a deleted file, until its next commit or in a snapshot.
+pub(crate) fn may_delay_frees(path: &Path) -> bool {
+    !rustix::fs::statfs(path).is_ok_and(|volume| matches!(volume.f_type as u32, EXT4_MAGIC | TMPFS_MAGIC | XFS_MAGIC))
+}
+
 /// On tmpfs, `fallocate` allocates every page, which would delay the first piece in proportion to the size.
 pub(super) fn should_preallocate(file: &File) -> io::Result<bool> {
     get_file_system_type(file).map(is_local_disk)

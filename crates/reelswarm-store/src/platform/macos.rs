@@ -27,6 +27,11 @@ pub(super) fn sync_volume(_file: &File) -> io::Result<()> {
     Err(Errno::NOTSUP.into())
 }
 
+/// Time Machine takes hourly snapshots of APFS volumes, and a file server may take its own.
+pub(crate) fn may_delay_frees(_path: &Path) -> bool {
+    true
+}
+
 /// `rustix::fs::fallocate` is `F_PREALLOCATE` followed by `ftruncate`.
 pub(super) fn should_preallocate(_file: &File) -> io::Result<bool> {
     Ok(true)

@@ -17,8 +17,8 @@ use rustix::io::Errno;
 
 use crate::error::{IoContext, Result};
 pub(crate) use system::{
-    advise_cache, evict_cached_pages, has_visible_writer, link_unnamed_file, probe_lease, protect_dirty_pages,
-    start_mapping_search,
+    advise_cache, evict_cached_pages, has_visible_writer, link_unnamed_file, may_delay_frees, probe_lease,
+    protect_dirty_pages, start_mapping_search,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,6 +144,11 @@ pub fn read_volume_size(path: &Path) -> Result<(u64, u64)> {
     }
     let block_count = volume.f_blocks.saturating_sub(volume.f_bfree).saturating_add(volume.f_bavail);
     Ok((block_count.saturating_mul(block_bytes), volume.f_bavail.saturating_mul(block_bytes)))
+}
+
+/// Returns `u64::MAX` for a volume that allocates inodes on demand, or does not report them.
+pub(crate) fn read_free_inode_count(path: &Path) -> u64 {
+    rustix::fs::statvfs(path).ok().filter(|volume| volume.f_files > 0).map_or(u64::MAX, |volume| volume.f_ffree)
 }
 
 /// Returns 0 for a file that cannot be inspected.

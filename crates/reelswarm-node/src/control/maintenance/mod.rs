@@ -13,6 +13,7 @@ use crate::blocking::run_blocking;
 use crate::config::Config;
 use crate::contacts::{ContactSelector, EntryList, save_contacts};
 use crate::control::Control;
+use crate::control::change_times::run_change_time_writes;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 
@@ -34,6 +35,7 @@ pub(crate) fn start_maintenance(
     scrub_progress: ScrubProgress,
 ) {
     tokio::spawn(run_free_space_reports(control.clone()));
+    tokio::spawn(run_change_time_writes(control.clone()));
     tokio::spawn(run_presence_checks(control.clone(), config.clone()));
     tokio::spawn(scrub::run_background_scrub(control.clone(), config.clone(), scrub_progress));
     tokio::spawn(run_contact_updates(control.clone(), directory.clone()));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 
-use super::ledger::Candidate;
+use super::ledger::{Candidate, EvictionPlan};
 use super::state::EvictionClass;
 use super::{Context, CopyState, CopyTable, SpaceLease, SpacePurpose, VolumeSpace};
 use crate::error::ReplicaError;
@@ -16,8 +16,8 @@ impl CopyTable {
         self.ledger.copy_bytes()
     }
 
-    pub fn handle_measurement(&mut self, space: VolumeSpace) {
-        self.ledger.record_measurement(space);
+    pub fn handle_measurement(&mut self, space: VolumeSpace, now: Duration) {
+        self.ledger.record_measurement(space, now);
         self.needs_limit_check = true;
     }
 
@@ -49,23 +49,27 @@ impl CopyTable {
     }
 
     /// Whether this device has room to pin `file_id` for another device, or to go on fetching it for that.
-    pub fn has_replica_space(&self, file_id: FileId, size_bytes: u64) -> bool {
+    pub fn has_replica_space(&self, file_id: FileId, size_bytes: u64, purpose: SpacePurpose) -> bool {
+        let (admission_limit, copy_limit) = match purpose {
+            SpacePurpose::Rescue => (self.ledger.get_rescue_limit(), self.ledger.get_rescue_limit()),
+            _ => (self.ledger.get_admission_limit(), self.ledger.get_copy_limit()),
+        };
         let is_within = |limit, bytes| self.used_bytes() <= limit || self.count_pinned_bytes() + bytes <= limit;
         match self.get_copy(file_id) {
             // The limit is that of an existing copy, so that allocating the copy cannot reverse the answer.
             None => {
-                is_within(self.ledger.get_admission_limit(), size_bytes)
-                    && self.plan_reservation(file_id, size_bytes, SpacePurpose::Store, Duration::ZERO).is_ok()
+                is_within(admission_limit, size_bytes)
+                    && self.plan_reservation(file_id, size_bytes, purpose, Duration::ZERO).is_ok()
             }
             Some(copy) if copy.is_pinned() => true,
-            Some(copy) if copy.is_requested => is_within(self.ledger.get_copy_limit(), 0),
-            Some(copy) => is_within(self.ledger.get_admission_limit(), copy.size_bytes()),
+            Some(copy) if copy.is_requested => is_within(copy_limit, 0),
+            Some(copy) => is_within(admission_limit, copy.size_bytes()),
         }
     }
 
     /// Creates the copy for another device's request. [`Self::has_replica_space`] must have returned `true`.
-    pub fn allocate_replica(&mut self, file_id: FileId, size_bytes: u64, now: Duration) {
-        let copy = self.allocate_copy(file_id, size_bytes, SpacePurpose::Store, now);
+    pub fn allocate_replica(&mut self, file_id: FileId, size_bytes: u64, purpose: SpacePurpose, now: Duration) {
+        let copy = self.allocate_copy(file_id, size_bytes, purpose, now);
         copy.expect("the caller has checked the space").is_provisional = true;
     }
 
@@ -138,22 +142,24 @@ impl CopyTable {
         purpose: SpacePurpose,
         now: Duration,
     ) -> Result<&mut CopyState, ReplicaError> {
-        for evicted_id in self.plan_reservation(file_id, size_bytes, purpose, now)? {
-            self.evict_copy(evicted_id);
+        let plan = self.plan_reservation(file_id, size_bytes, purpose, now)?;
+        plan.file_ids.into_iter().for_each(|evicted_id| self.evict_copy(evicted_id));
+        if plan.is_partial {
+            return Err(ReplicaError::EvictionPending);
         }
         Ok(self.register_copy(file_id, size_bytes, now))
     }
 
-    /// `now` affects which copies are chosen, but not whether the reservation fits.
+    /// `now` affects which copies are chosen, but not whether a replica fits.
     fn plan_reservation(
         &self,
         file_id: FileId,
         size_bytes: u64,
         purpose: SpacePurpose,
         now: Duration,
-    ) -> Result<Vec<FileId>, ReplicaError> {
+    ) -> Result<EvictionPlan, ReplicaError> {
         let list_candidates = || self.list_candidates(Some(file_id), now);
-        self.ledger.plan_reservation(size_bytes, !self.has_copy(file_id), purpose, list_candidates)
+        self.ledger.plan_reservation(size_bytes, !self.has_copy(file_id), purpose, list_candidates, now)
     }
 
     /// Returns the copies that may be deleted, by class, and in each class the least recently used first.

@@ -5,9 +5,11 @@
 //! so a preallocation, a transfer or a deletion between two measurements is neither missed nor counted twice.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use reelswarm_crypto::{FileId, MAX_FILE_BYTES};
 
+use super::pending_frees::PendingFrees;
 use crate::error::ReplicaError;
 
 /// The reserve is half of the capacity, within these percentages of the volume. A fixed percentage would either leave
@@ -19,6 +21,10 @@ const MAX_STORAGE_RESERVE_PERCENT: u64 = 5;
 const MAX_FLOOR_BYTES: u64 = 256 << 20;
 /// A new replica leaves this fraction of the reserve in addition, so that a small write does not start its handover.
 const HYSTERESIS_DIVISOR: u64 = 8;
+/// Where a deletion may free nothing, a reservation evicts at most this fraction of its bytes between two measurements.
+const EVICTION_STEP_DIVISOR: u64 = 4;
+/// The files that a fetch creates: the copy, the output and its record, and one for the entry database.
+const RESERVATION_INODE_COUNT: u64 = 4;
 
 /// One measurement of a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,11 +33,29 @@ pub struct VolumeSpace {
     pub free_bytes: u64,
     /// The part of the sizes of this device's copies and staged outputs that is already missing from `free_bytes`.
     pub allocated_bytes: u64,
+    /// The total, since the start of the process, of the bytes that deletions of copies have not freed at once.
+    pub unfreed_bytes: u64,
+    /// The file system has snapshots, or frees blocks some time after a deletion.
+    pub may_delay_frees: bool,
+    /// `u64::MAX` if the file system has no such limit.
+    pub free_inode_count: u64,
 }
 
 impl VolumeSpace {
     pub const fn new_empty(total_bytes: u64) -> Self {
-        Self { total_bytes, free_bytes: total_bytes, allocated_bytes: 0 }
+        let (unfreed_bytes, may_delay_frees, free_inode_count) = (0, false, u64::MAX);
+        Self {
+            total_bytes,
+            free_bytes: total_bytes,
+            allocated_bytes: 0,
+            unfreed_bytes,
+            may_delay_frees,
+            free_inode_count,
+        }
+    }
+
+    pub(super) fn get_capacity(self) -> u64 {
+        self.free_bytes.saturating_add(self.allocated_bytes)
     }
 }
 
@@ -40,7 +64,7 @@ impl VolumeSpace {
 pub enum SpacePurpose {
     /// Nothing: a replica or a `seed`. Only this purpose must leave the whole reserve.
     Store,
-    /// Nothing: the upload of a file that no current device has. It must leave half of the reserve.
+    /// Nothing: a removed device's upload, or a repair that has found no other room. It must leave half of the reserve.
     Rescue,
     /// Nothing: the user's share.
     Share,
@@ -48,6 +72,12 @@ pub enum SpacePurpose {
     Fetch,
     /// The plaintext, on another volume.
     FetchToVolume { volume_id: u64, space: VolumeSpace },
+}
+
+impl SpacePurpose {
+    fn is_own_work(self) -> bool {
+        !matches!(self, Self::Store | Self::Rescue)
+    }
 }
 
 /// Protects a copy from eviction, and holds the space of its plaintext, until it is given to `Replica::release_lease`.
@@ -65,8 +95,17 @@ pub(super) struct Candidate {
     pub size_bytes: u64,
     /// It is retracted or rescued, and cannot be fetched again, so it goes only to restore the smallest reserve.
     pub is_retained: bool,
-    /// Peers are downloading it. It stays in the reserve until they finish, or they would need a more distant source.
+    /// Peers are downloading it. If a fetch or share has pushed it into the reserve, it stays until they finish,
+    /// or they would need a more distant source.
     pub is_served: bool,
+}
+
+/// The copies to delete for a reservation.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct EvictionPlan {
+    pub file_ids: Vec<FileId>,
+    /// The reservation has to be repeated after the next measurement, which shows whether the deletions freed space.
+    pub is_partial: bool,
 }
 
 /// The total size of copies above which a candidate of each kind is deleted.
@@ -85,7 +124,7 @@ struct Volume {
 
 impl Volume {
     fn new(space: VolumeSpace, output_bytes: u64) -> Self {
-        let capacity_bytes = i128::from(space.free_bytes) + i128::from(space.allocated_bytes);
+        let capacity_bytes = i128::from(space.get_capacity());
         Self { total_bytes: space.total_bytes, copy_capacity_bytes: capacity_bytes - i128::from(output_bytes) }
     }
 
@@ -106,15 +145,27 @@ impl Volume {
 pub(super) struct SpaceLedger {
     quota_bytes: u64,
     max_reserve_percent: u64,
+    /// Its capacity includes the pending frees.
     volume: Volume,
+    pending_frees: PendingFrees,
+    may_delay_frees: bool,
+    free_inode_count: u64,
+    /// The capacity for copies after the last reservation of a fetch or share. Other data has taken any loss since.
+    leased_capacity_bytes: Option<i128>,
     copy_bytes: u64,
     /// The reserved plaintext by volume ID. `None` is the store's volume.
     output_bytes: BTreeMap<Option<u64>, u64>,
 }
 
 impl SpaceLedger {
-    pub fn new(quota_bytes: Option<u64>, space: VolumeSpace, copy_bytes: u64) -> Self {
+    pub fn new(quota_bytes: Option<u64>, space: VolumeSpace, copy_bytes: u64, now: Duration) -> Self {
+        let mut pending_frees = PendingFrees::default();
+        pending_frees.record_measurement(space, now);
         Self {
+            pending_frees,
+            may_delay_frees: space.may_delay_frees,
+            free_inode_count: space.free_inode_count,
+            leased_capacity_bytes: None,
             quota_bytes: quota_bytes.unwrap_or(u64::MAX),
             max_reserve_percent: MAX_RESERVE_PERCENT,
             volume: Volume::new(space, 0),
@@ -135,8 +186,11 @@ impl SpaceLedger {
         self.max_reserve_percent = if is_storage { MAX_STORAGE_RESERVE_PERCENT } else { MAX_RESERVE_PERCENT };
     }
 
-    pub fn record_measurement(&mut self, space: VolumeSpace) {
+    pub fn record_measurement(&mut self, space: VolumeSpace, now: Duration) {
+        self.pending_frees.record_measurement(space, now);
         self.volume = Volume::new(space, self.get_output_bytes(None));
+        self.volume.copy_capacity_bytes += i128::from(self.pending_frees.get_pending_bytes());
+        (self.may_delay_frees, self.free_inode_count) = (space.may_delay_frees, space.free_inode_count);
     }
 
     pub fn add_copy(&mut self, size_bytes: u64) {
@@ -145,6 +199,7 @@ impl SpaceLedger {
 
     pub fn remove_copy(&mut self, size_bytes: u64) {
         self.copy_bytes -= size_bytes;
+        self.free_inode_count = self.free_inode_count.saturating_add(1);
     }
 
     /// [`Self::plan_reservation`] must have accepted the same arguments.
@@ -153,6 +208,9 @@ impl SpaceLedger {
             *output_bytes += size_bytes;
         }
         self.volume = self.project_volume(size_bytes, purpose);
+        if purpose.is_own_work() {
+            self.leased_capacity_bytes = Some(self.volume.copy_capacity_bytes);
+        }
         SpaceLease { file_id, size_bytes, purpose }
     }
 
@@ -173,6 +231,11 @@ impl SpaceLedger {
         self.volume.get_limit(self.get_admission_margin(self.volume)).min(self.quota_bytes)
     }
 
+    /// Returns the total size of copies up to which [`SpacePurpose::Rescue`] is accepted.
+    pub fn get_rescue_limit(&self) -> u64 {
+        self.volume.get_limit(self.get_rescue_margin(self.volume)).min(self.quota_bytes)
+    }
+
     /// Returns the copies to delete for a reservation, which includes the ciphertext if `is_new_copy`. Nothing is
     /// evicted for a reservation that cannot fit. `list_candidates` returns the least valuable copy first.
     pub fn plan_reservation(
@@ -180,8 +243,9 @@ impl SpaceLedger {
         size_bytes: u64,
         is_new_copy: bool,
         purpose: SpacePurpose,
-        list_candidates: impl FnOnce() -> Vec<Candidate>,
-    ) -> Result<Vec<FileId>, ReplicaError> {
+        list_candidates: impl Fn() -> Vec<Candidate>,
+        now: Duration,
+    ) -> Result<EvictionPlan, ReplicaError> {
         if size_bytes > MAX_FILE_BYTES {
             return Err(ReplicaError::FileTooLarge { size_bytes });
         }
@@ -193,24 +257,23 @@ impl SpaceLedger {
             }
         }
         if !is_new_copy && purpose != SpacePurpose::Fetch {
-            return Ok(Vec::new());
+            return Ok(EvictionPlan::default());
         }
-        let (volume, is_own_work) =
-            (self.project_volume(size_bytes, purpose), !matches!(purpose, SpacePurpose::Store | SpacePurpose::Rescue));
+        let (volume, is_own_work) = (self.project_volume(size_bytes, purpose), purpose.is_own_work());
         let (new_bytes, margin_bytes) = (if is_new_copy { size_bytes } else { 0 }, self.get_admission_margin(volume));
         let mut limits = self.get_eviction_limits(volume, margin_bytes);
         if !is_own_work {
             // Another member must not be able to end a grace period by sharing large files.
             (limits.served_bytes, limits.retained_bytes) = (limits.cached_bytes, u64::MAX);
         }
-        let (evictions, copy_bytes) = select_evictions(self.copy_bytes + new_bytes, limits, list_candidates);
+        let (mut evictions, copy_bytes) = select_evictions(self.copy_bytes + new_bytes, limits, &list_candidates);
         if is_new_copy && copy_bytes > self.quota_bytes {
             let (missing_bytes, quota_bytes) = (copy_bytes - self.quota_bytes, self.quota_bytes);
             return Err(ReplicaError::QuotaExceeded { size_bytes, missing_bytes, quota_bytes });
         }
         let margin_bytes = match purpose {
             SpacePurpose::Store => margin_bytes,
-            SpacePurpose::Rescue => (self.get_reserve(volume) / 2).max(volume.get_min_reserve()),
+            SpacePurpose::Rescue => self.get_rescue_margin(volume),
             _ => volume.get_floor(),
         };
         let kept_bytes = copy_bytes - new_bytes;
@@ -219,13 +282,63 @@ impl SpaceLedger {
         if needed_bytes > available_bytes {
             return Err(ReplicaError::VolumeFull { needed_bytes, available_bytes, margin_bytes });
         }
-        Ok(evictions)
+        self.add_inode_evictions(&mut evictions, list_candidates);
+        let margin_bytes = if is_own_work { margin_bytes } else { self.get_rescue_margin(volume) };
+        self.limit_evictions(evictions, needed_bytes, margin_bytes, is_own_work, now)
+    }
+
+    fn add_inode_evictions(&self, evictions: &mut Vec<Candidate>, list_candidates: impl Fn() -> Vec<Candidate>) {
+        let missing_count = RESERVATION_INODE_COUNT.saturating_sub(self.free_inode_count) as usize;
+        if evictions.len() < missing_count {
+            let mut candidates = list_candidates();
+            candidates.retain(|candidate| {
+                !candidate.is_retained && evictions.iter().all(|other| other.file_id != candidate.file_id)
+            });
+            evictions.extend(candidates.into_iter().take(missing_count - evictions.len()));
+        }
+    }
+
+    /// If `needed_bytes` fit only into the space of `evictions`, takes those in steps, and stops once a step has freed
+    /// nothing. Otherwise a fetch under a snapshot would evict all cache and then fail.
+    fn limit_evictions(
+        &self,
+        mut evictions: Vec<Candidate>,
+        needed_bytes: u64,
+        margin_bytes: u64,
+        is_own_work: bool,
+        now: Duration,
+    ) -> Result<EvictionPlan, ReplicaError> {
+        let pending_bytes = self.pending_frees.get_pending_bytes();
+        let available_bytes = self.volume.get_limit(margin_bytes + pending_bytes);
+        let missing_bytes = (self.copy_bytes + needed_bytes).saturating_sub(available_bytes).min(needed_bytes);
+        let step_bytes = missing_bytes.min(needed_bytes.div_ceil(EVICTION_STEP_DIVISOR));
+        if missing_bytes > 0 && pending_bytes >= step_bytes {
+            return Err(match is_own_work && self.pending_frees.is_free_expected(now) {
+                true => ReplicaError::EvictionPending,
+                false => ReplicaError::SpaceNotFreed { needed_bytes, pending_bytes },
+            });
+        }
+        let is_partial = missing_bytes > 0 && is_own_work && self.may_delay_frees && !evictions.is_empty();
+        if is_partial {
+            let mut deleted_bytes = pending_bytes;
+            evictions.retain(|candidate| {
+                deleted_bytes += candidate.size_bytes;
+                deleted_bytes - candidate.size_bytes < step_bytes
+            });
+        }
+        Ok(EvictionPlan { file_ids: evictions.iter().map(|candidate| candidate.file_id).collect(), is_partial })
     }
 
     /// Returns the copies to delete because the quota was lowered or other data has grown.
     pub fn plan_evictions(&self, list_candidates: impl FnOnce() -> Vec<Candidate>) -> Vec<FileId> {
-        let limits = self.get_eviction_limits(self.volume, self.get_reserve(self.volume));
-        select_evictions(self.copy_bytes, limits, list_candidates).0
+        let reserve_bytes = self.get_reserve(self.volume);
+        let mut limits = self.get_eviction_limits(self.volume, reserve_bytes);
+        // Another program that writes into the reserve does not wait for uploads to end.
+        let tolerated_bytes = self.volume.copy_capacity_bytes + i128::from(reserve_bytes / HYSTERESIS_DIVISOR);
+        if self.leased_capacity_bytes.is_none_or(|leased_bytes| tolerated_bytes < leased_bytes) {
+            limits.served_bytes = limits.cached_bytes;
+        }
+        select_evictions(self.copy_bytes, limits, list_candidates).0.iter().map(|candidate| candidate.file_id).collect()
     }
 
     fn get_eviction_limits(&self, volume: Volume, margin_bytes: u64) -> EvictionLimits {
@@ -236,6 +349,10 @@ impl SpaceLedger {
 
     fn get_reserve(&self, volume: Volume) -> u64 {
         (volume.get_limit(0) / 2).clamp(volume.get_min_reserve(), volume.total_bytes / 100 * self.max_reserve_percent)
+    }
+
+    fn get_rescue_margin(&self, volume: Volume) -> u64 {
+        (self.get_reserve(volume) / 2).max(volume.get_min_reserve())
     }
 
     fn get_admission_margin(&self, volume: Volume) -> u64 {
@@ -268,7 +385,7 @@ fn select_evictions(
     mut copy_bytes: u64,
     limits: EvictionLimits,
     list_candidates: impl FnOnce() -> Vec<Candidate>,
-) -> (Vec<FileId>, u64) {
+) -> (Vec<Candidate>, u64) {
     // A deferred eviction counts as done, so that no more valuable copy is deleted instead.
     let (mut evictions, mut deferred_bytes) = (Vec::new(), 0);
     for candidate in (copy_bytes > limits.cached_bytes).then(list_candidates).unwrap_or_default() {
@@ -280,7 +397,7 @@ fn select_evictions(
             deferred_bytes += candidate.size_bytes;
         } else {
             copy_bytes -= candidate.size_bytes;
-            evictions.push(candidate.file_id);
+            evictions.push(candidate);
         }
     }
     (evictions, copy_bytes)
@@ -291,6 +408,16 @@ mod tests {
     use super::*;
 
     const FILE_ID: FileId = FileId::from_bytes([1; FileId::LENGTH]);
+    const NOW: Duration = Duration::ZERO;
+
+    fn plan_reservation(
+        ledger: &SpaceLedger,
+        size_bytes: u64,
+        purpose: SpacePurpose,
+        list_candidates: impl Fn() -> Vec<Candidate>,
+    ) -> Result<Vec<FileId>, ReplicaError> {
+        Ok(ledger.plan_reservation(size_bytes, true, purpose, list_candidates, NOW)?.file_ids)
+    }
 
     #[test]
     fn reserve_is_proportional_from_small_volumes_to_large_ones() {
@@ -300,54 +427,59 @@ mod tests {
             {
                 let space =
                     VolumeSpace { free_bytes: free_percent * unit_bytes, ..VolumeSpace::new_empty(100 * unit_bytes) };
-                let mut ledger = SpaceLedger::new(None, space, 0);
+                let mut ledger = SpaceLedger::new(None, space, 0, NOW);
                 ledger.set_storage_role(is_storage);
                 assert_eq!(ledger.get_copy_limit(), expected_percent * unit_bytes, "{space:?}");
             }
         }
-        let unlimited = VolumeSpace { total_bytes: 0, free_bytes: u64::MAX, allocated_bytes: 1 };
-        assert_eq!(SpaceLedger::new(None, unlimited, 1).get_admission_limit(), u64::MAX);
+        let unlimited = VolumeSpace { free_bytes: u64::MAX, allocated_bytes: 1, ..VolumeSpace::new_empty(0) };
+        assert_eq!(SpaceLedger::new(None, unlimited, 1, NOW).get_admission_limit(), u64::MAX);
     }
 
     #[test]
     fn reserved_bytes_count_once_whether_or_not_they_are_allocated() {
         for allocated_bytes in [0, 250, 600] {
-            let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 300);
+            let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 300, NOW);
             let _lease = ledger.create_lease(FILE_ID, 300, SpacePurpose::Fetch);
-            ledger.record_measurement(VolumeSpace {
-                total_bytes: 1000,
-                free_bytes: 1000 - allocated_bytes,
-                allocated_bytes,
-            });
+            let free_bytes = 1000 - allocated_bytes;
+            ledger.record_measurement(VolumeSpace { free_bytes, allocated_bytes, ..VolumeSpace::new_empty(1000) }, NOW);
             let expected = ReplicaError::VolumeFull { needed_bytes: 382, available_bytes: 380, margin_bytes: 20 };
-            assert_eq!(ledger.plan_reservation(191, true, SpacePurpose::Fetch, Vec::new), Err(expected));
-            assert_eq!(ledger.plan_reservation(190, true, SpacePurpose::Fetch, Vec::new), Ok(Vec::new()));
+            assert_eq!(plan_reservation(&ledger, 191, SpacePurpose::Fetch, Vec::new), Err(expected));
+            assert_eq!(plan_reservation(&ledger, 190, SpacePurpose::Fetch, Vec::new), Ok(Vec::new()));
         }
     }
 
     #[test]
-    fn served_copy_is_evicted_only_for_a_replica_or_the_smallest_reserve() {
+    fn served_copy_is_evicted_only_for_a_replica_other_data_or_the_smallest_reserve() {
         let list_candidates = || {
             let candidate = Candidate { file_id: FILE_ID, size_bytes: 500, is_retained: false, is_served: true };
             let file_id = FileId::from_bytes([2; FileId::LENGTH]);
             let other_candidate = Candidate { file_id, size_bytes: 400, is_served: false, ..candidate };
             vec![candidate, other_candidate]
         };
-        let ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 900);
+        let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 900, NOW);
+        let _lease = ledger.create_lease(FILE_ID, 400, SpacePurpose::Share);
         assert_eq!(ledger.plan_evictions(list_candidates), []);
-        assert_eq!(ledger.plan_reservation(40, true, SpacePurpose::Fetch, list_candidates), Ok(Vec::new()));
-        assert_eq!(ledger.plan_reservation(41, true, SpacePurpose::Fetch, list_candidates), Ok(vec![FILE_ID]));
-        assert_eq!(ledger.plan_reservation(1, true, SpacePurpose::Store, list_candidates), Ok(vec![FILE_ID]));
+        assert_eq!(plan_reservation(&ledger, 40, SpacePurpose::Fetch, list_candidates), Ok(Vec::new()));
+        assert_eq!(plan_reservation(&ledger, 41, SpacePurpose::Fetch, list_candidates), Ok(vec![FILE_ID]));
+        assert_eq!(plan_reservation(&ledger, 1, SpacePurpose::Store, list_candidates), Ok(vec![FILE_ID]));
+        for (free_bytes, expected) in [(90, &[][..]), (30, &[FILE_ID])] {
+            ledger.record_measurement(
+                VolumeSpace { free_bytes, allocated_bytes: 900, ..VolumeSpace::new_empty(1000) },
+                NOW,
+            );
+            assert_eq!(ledger.plan_evictions(list_candidates), expected);
+        }
     }
 
     #[test]
     fn concurrent_outputs_share_another_volume() {
-        let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1 << 40), 0);
+        let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1 << 40), 0, NOW);
         let purpose = SpacePurpose::FetchToVolume { volume_id: 7, space: VolumeSpace::new_empty(1000) };
         let lease = ledger.create_lease(FILE_ID, 600, purpose);
         let expected = ReplicaError::OutputVolumeFull { needed_bytes: 600, available_bytes: 380 };
-        assert_eq!(ledger.plan_reservation(600, true, purpose, Vec::new), Err(expected));
+        assert_eq!(plan_reservation(&ledger, 600, purpose, Vec::new), Err(expected));
         ledger.release_lease(lease);
-        assert_eq!(ledger.plan_reservation(600, true, purpose, Vec::new), Ok(Vec::new()));
+        assert_eq!(plan_reservation(&ledger, 600, purpose, Vec::new), Ok(Vec::new()));
     }
 }

@@ -2,8 +2,10 @@
 
 mod eviction;
 mod ledger;
+mod pending_frees;
 mod state;
 mod verification;
+mod verification_queue;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,8 +18,10 @@ use reelswarm_log::{EntryKind, FileState, Holding, Log, VerifiedEntry};
 use self::ledger::SpaceLedger;
 pub use self::ledger::{SpaceLease, SpacePurpose, VolumeSpace};
 pub(crate) use self::state::{CopyRecord, SeedIntent};
-use self::state::{CopyState, Pin, Retention};
+use self::state::{CopyState, Pin, RecordedVerification, Retention};
+pub(crate) use self::verification::Requirement;
 use self::verification::{Verification, compute_max_fetch_duration};
+use self::verification_queue::VerificationQueue;
 use super::timers::{TimerSet, UptimeClock};
 use super::{Context, Nonce, Output, PinId, Settings, StoredState};
 use crate::error::ReplicaError;
@@ -36,6 +40,7 @@ pub(crate) struct CopyTable {
     /// The copies that have an outstanding [`Output::FetchCopy`].
     fetch_count: usize,
     ledger: SpaceLedger,
+    verification_queue: VerificationQueue,
     needs_limit_check: bool,
     /// The pins that exceeded the ledger's limit at the last check. It is never stored.
     excess_pins: BTreeSet<FileId>,
@@ -71,7 +76,8 @@ impl CopyTable {
             clock,
             rng,
             fetch_count: 0,
-            ledger: SpaceLedger::new(settings.quota_bytes, stored.volume, copy_bytes),
+            ledger: SpaceLedger::new(settings.quota_bytes, stored.volume, copy_bytes, clock.start_time),
+            verification_queue: VerificationQueue::default(),
             needs_limit_check: true,
             excess_pins: BTreeSet::new(),
             served_ids: BTreeSet::new(),
@@ -228,7 +234,7 @@ impl CopyTable {
         if self.register_copy(file_id, size_bytes, now).has_damage_report {
             // Replicas read pieces during sealing, so the report of a damaged one can precede this call.
             self.set_integrity(file_id, true, None);
-            self.ensure_verified(file_id, None, now);
+            self.ensure_verified(file_id, Requirement::RECENT, now);
         } else {
             self.set_integrity(file_id, true, Some(Verification::new(None, size_bytes, now)));
         }
@@ -311,7 +317,7 @@ impl CopyTable {
         }
         if is_repaired_pin {
             // The fetch replaced only the pieces that were known to be damaged.
-            self.ensure_verified(file_id, None, context.now);
+            self.ensure_verified(file_id, Requirement::RECENT, context.now);
         }
         if should_seed {
             self.announce_copy(file_id);
@@ -324,9 +330,9 @@ impl CopyTable {
     }
 
     pub fn handle_copy_verified(&mut self, file_id: FileId, now: Duration) {
-        if let Some(copy) = self.copies.get(&file_id).filter(|copy| copy.reread_start_time.is_some()) {
+        if let Some(copy) = self.copies.get(&file_id).filter(|copy| copy.is_being_reread) {
             let mut verification = Verification::new(copy.verification, copy.record.size_bytes, now);
-            verification.reread_start_time = copy.reread_start_time;
+            verification.reread_start_time = self.verification_queue.get_start_time(file_id);
             self.set_integrity(file_id, true, Some(verification));
         }
     }
@@ -345,9 +351,12 @@ impl CopyTable {
             self.has_visible_change |= copy.is_complete != is_complete;
             copy.is_complete = is_complete;
             copy.verification = verification;
-            (copy.reread_start_time, copy.is_checking_presence) = (None, false);
+            (copy.is_being_reread, copy.is_checking_presence) = (false, false);
             (copy.first_fetch_deadline, copy.presence_time) = (None, None);
             copy.is_provisional &= !is_complete;
+            self.verification_queue.remove_read(file_id);
+            let recorded = verification.map(Verification::to_record).unwrap_or_default();
+            self.update_record(file_id, |record| record.verification = recorded);
             self.mark_file(file_id);
         }
     }
@@ -368,30 +377,34 @@ impl CopyTable {
         stored_size.or_else(|| Some(log.get_file(file_id)?.description.size_bytes))
     }
 
-    /// Returns whether the copy was verified recently and is in the store now. If not, starts the missing check.
-    /// With `min_reread_time`, only a reread that began at or after that time counts.
-    pub(super) fn ensure_verified(
-        &mut self,
-        file_id: FileId,
-        min_reread_time: Option<Duration>,
-        now: Duration,
-    ) -> bool {
+    /// Returns whether the copy meets `requirement` and is in the store now. If not, requests the missing check.
+    pub(super) fn ensure_verified(&mut self, file_id: FileId, requirement: Requirement, now: Duration) -> bool {
         let Some(copy) = self.copies.get_mut(&file_id).filter(|copy| copy.is_complete) else { return false };
-        let verification = copy.verification.filter(|verification| verification.is_valid(now));
-        if verification.is_some_and(|verification| verification.reread_start_time >= min_reread_time) {
+        if requirement.is_met(copy, now) {
             let is_present = copy.presence_time == Some(now);
             if !is_present && !std::mem::replace(&mut copy.is_checking_presence, true) {
                 self.outputs.push(Output::CheckCopyPresence(file_id));
             }
             return is_present;
         }
-        if let Some(time) = verification.and_then(Verification::get_next_reread_time).filter(|&time| now < time) {
-            self.timers.schedule_timer(file_id, time);
-        } else if copy.reread_start_time.is_none() {
-            copy.reread_start_time = Some(now);
-            self.outputs.push(Output::VerifyCopy(file_id));
+        match copy.verification.and_then(Verification::get_next_reread_time).filter(|&time| now < time) {
+            Some(time) => self.timers.schedule_timer(file_id, time),
+            None => self.verification_queue.request_read(file_id, copy.size_bytes(), requirement.is_urgent(), now),
         }
         false
+    }
+
+    /// Whether a reread of `file_id` would find no room in the queue.
+    pub(super) fn is_reread_refused(&self, file_id: FileId) -> bool {
+        self.verification_queue.is_full() && !self.verification_queue.has_read(file_id)
+    }
+
+    /// Starts the queued rereads for which the disk has capacity.
+    pub(super) fn start_rereads(&mut self, now: Duration) {
+        while let Some(file_id) = self.verification_queue.start_next_read(now) {
+            self.copies.entry(file_id).and_modify(|copy| copy.is_being_reread = true);
+            self.outputs.push(Output::VerifyCopy(file_id));
+        }
     }
 
     pub fn handle_copy_present(&mut self, file_id: FileId, now: Duration) {
@@ -403,6 +416,7 @@ impl CopyTable {
 
     pub fn handle_copy_modified(&mut self, file_id: FileId) {
         self.copies.entry(file_id).and_modify(|copy| (copy.is_checking_presence, copy.verification) = (false, None));
+        self.update_record(file_id, |record| record.verification = RecordedVerification::None);
         self.mark_file(file_id);
     }
 
@@ -541,6 +555,7 @@ impl CopyTable {
         let copy = self.copies.remove(&file_id).expect("callers delete only stored copies");
         assert!(!copy.is_pinned(), "copy of {file_id} is deleted while it is pinned");
         self.ledger.remove_copy(copy.size_bytes());
+        self.verification_queue.remove_read(file_id);
         self.mark_record(file_id);
         self.outputs.push(Output::DeleteCopy(file_id));
         copy.record.size_bytes

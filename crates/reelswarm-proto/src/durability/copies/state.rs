@@ -28,12 +28,23 @@ pub struct CopyRecord {
     pub is_kept: bool,
     /// The file is no longer retracted, so `retention` only keeps its entries.
     pub is_retraction_undone: bool,
+    /// The strongest check of every piece since the copy was last changed. The scrub finds later decay.
+    pub verification: RecordedVerification,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordedVerification {
+    #[default]
+    None,
+    /// A seal or a fetch hashed the pieces before they reached the disk.
+    Hashed,
+    ReadFromDrive,
 }
 
 impl CopyRecord {
-    /// A record of release 0.1.0 ends before the last two fields, which then are `false`.
+    /// A record of an earlier release ends before the last fields, which then have their default values.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ReplicaError> {
-        decode_record(&[bytes, &[0, 0]].concat())
+        decode_record(&[bytes, &[0; 3]].concat())
     }
 }
 
@@ -79,8 +90,7 @@ pub struct CopyState {
     pub(super) is_complete: bool,
     /// The completed bytes of the outstanding `Output::FetchCopy`.
     pub(super) fetched_bytes: Option<u64>,
-    /// When the running reread began.
-    pub(super) reread_start_time: Option<Duration>,
+    pub(super) is_being_reread: bool,
     pub(super) lease_count: u32,
     /// The copy was found without a record. The log tells after reconciliation whether it was pinned.
     pub(super) is_unrecorded: bool,
@@ -188,7 +198,7 @@ impl CopyState {
 
     fn is_in_use(&self) -> bool {
         self.is_unrecorded
-            || self.reread_start_time.is_some()
+            || self.is_being_reread
             || self.lease_count > 0
             || self.fetched_bytes.is_some()
             || self.is_requested

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use super::state::{CopyState, RecordedVerification};
+use crate::durability::VerificationLevel;
+
 const MIN_VALIDITY: Duration = Duration::from_secs(5);
 /// Caps the validity for a large copy. Only [`Verification::new`] after a recent expiry and
 /// [`Verification::extend_validity`] exceed it.
@@ -11,6 +14,35 @@ const REVERIFICATION_BYTES_PER_SECOND: u64 = 10_000_000;
 /// Separates the rereads of one copy that requests demand despite a valid verification. It is below the poll interval,
 /// because a releaser that waits withholds its own pin from some other releasers.
 const MIN_REREAD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a receipt needs to know about a copy, besides its presence.
+#[derive(Clone, Copy)]
+pub(crate) enum Requirement {
+    Level(VerificationLevel),
+    /// A valid reread that began at or after this time.
+    RereadSince(Duration),
+}
+
+impl Requirement {
+    pub const RECENT: Self = Self::Level(VerificationLevel::Recent);
+
+    pub(super) fn is_met(self, copy: &CopyState, now: Duration) -> bool {
+        let verification = copy.verification.filter(|verification| verification.is_valid(now));
+        match self {
+            Self::Level(VerificationLevel::Recorded) => copy.record.verification != RecordedVerification::None,
+            Self::Level(VerificationLevel::ReadFromDrive) => {
+                copy.record.verification == RecordedVerification::ReadFromDrive
+            }
+            Self::Level(VerificationLevel::Recent) => verification.is_some(),
+            Self::RereadSince(time) => verification.is_some_and(|other| other.reread_start_time >= Some(time)),
+        }
+    }
+
+    /// Whether a save or a new pin waits for the verification.
+    pub(super) fn is_urgent(self) -> bool {
+        matches!(self, Self::Level(VerificationLevel::Recent))
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Verification {
@@ -28,6 +60,10 @@ impl Verification {
         let recent = previous.filter(|previous| now <= previous.end_time + 2 * max_validity);
         let validity = recent.map_or(VALIDITY_CAP, |recent| 2 * recent.validity).min(max_validity);
         Self { reread_start_time: None, end_time: now, validity }
+    }
+
+    pub fn to_record(self) -> RecordedVerification {
+        self.reread_start_time.map_or(RecordedVerification::Hashed, |_| RecordedVerification::ReadFromDrive)
     }
 
     /// Returns `None` unless this verification was a reread.

@@ -1,0 +1,77 @@
+//! The ctime that each copy had at its last verification. It survives restarts, or each would cause a reread of
+//! every copy for which a receipt is requested. A lost write costs one reread, so the writes are batched.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+use reelswarm_proto::replica::StoredCopyInfo;
+use reelswarm_store::{DatabaseBatch, LocalRecord};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::Control;
+use crate::record::Record;
+
+/// Followed by the file ID.
+const KEY_PREFIX: &[u8] = b"verified/";
+const WRITE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Seconds and nanoseconds.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ChangeTime(pub (i64, i64));
+
+impl Record for ChangeTime {
+    const TYPE_NAME: &'static str = "verified-change-time";
+}
+
+#[derive(Default)]
+pub(super) struct ChangeTimes {
+    times: HashMap<FileId, ChangeTime>,
+    dirty_ids: BTreeSet<FileId>,
+}
+
+impl ChangeTimes {
+    /// Schedules the deletion of the records whose files are not among `copies`.
+    pub fn load(local_records: &[LocalRecord], copies: &[StoredCopyInfo]) -> Self {
+        let decode_record = |(key, value): &LocalRecord| {
+            Some((FileId::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?), ChangeTime::decode(value).ok()?))
+        };
+        let mut times: HashMap<_, _> = local_records.iter().filter_map(decode_record).collect();
+        let stored_ids: BTreeSet<_> = copies.iter().map(|copy| copy.file_id).collect();
+        let dirty_ids = times.extract_if(|file_id, _| !stored_ids.contains(file_id)).map(|(id, _)| id).collect();
+        Self { times, dirty_ids }
+    }
+
+    pub fn get_time(&self, file_id: FileId) -> Option<ChangeTime> {
+        self.times.get(&file_id).copied()
+    }
+
+    pub fn set_time(&mut self, file_id: FileId, time: ChangeTime) {
+        self.times.insert(file_id, time);
+        self.dirty_ids.insert(file_id);
+    }
+
+    pub fn remove_time(&mut self, file_id: FileId) {
+        self.dirty_ids.extend(self.times.remove(&file_id).map(|_| file_id));
+    }
+
+    fn take_changes(&mut self) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+        let encode_record = |file_id: FileId| {
+            ([KEY_PREFIX, file_id.as_bytes()].concat(), self.times.get(&file_id).map(ChangeTime::encode))
+        };
+        std::mem::take(&mut self.dirty_ids).into_iter().map(encode_record).collect()
+    }
+}
+
+pub(super) async fn run_change_time_writes(control: Control) {
+    loop {
+        sleep(WRITE_INTERVAL).await;
+        let local_records = control.0.verified_change_times.lock().take_changes();
+        if !local_records.is_empty()
+            && let Err(error) = control.commit_batch(DatabaseBatch { local_records, ..DatabaseBatch::default() }).await
+        {
+            tracing::debug!(%error, "cannot record the ctimes of verified copies");
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Tracks the bytes of deleted copies that the file system has yet to free.
+//!
+//! Btrfs and ZFS free blocks seconds after a deletion, and no file system frees those that a snapshot holds. Each
+//! measurement would then show the same shortage, and cause another deletion. The ledger therefore counts these bytes
+//! as capacity, and deletes no more than it would on a volume that frees at once.
+//!
+//! A measurement does not show whose blocks were freed. A gain of capacity therefore offsets the pending bytes, but
+//! ends them only once it covers half of them. Temporary files of other programs thus cause no further deletions.
+
+use std::time::Duration;
+
+use super::VolumeSpace;
+
+/// The commit interval of Btrfs, with slack. Blocks that are not free by then are probably in a snapshot.
+const MAX_FREE_DELAY: Duration = Duration::from_secs(45);
+/// Concurrent writes can hide a gain, so pending bytes expire. Time Machine keeps a local snapshot for 24 hours.
+const MAX_PENDING_DURATION: Duration = Duration::from_hours(25);
+
+#[derive(Default)]
+pub(super) struct PendingFrees {
+    /// The highest [`VolumeSpace::unfreed_bytes`] so far.
+    reported_bytes: u64,
+    /// The deletions since the volume last freed blocks.
+    deleted_bytes: u64,
+    first_deletion_time: Duration,
+    last_deletion_time: Duration,
+    /// The capacity that the volume would have if it had freed none of `deleted_bytes`.
+    base_capacity_bytes: u64,
+    /// The measured capacity above `base_capacity_bytes`.
+    gained_bytes: u64,
+    /// What was still pending when the volume began to free blocks. It counts until `remainder_expiry_time`.
+    remainder_bytes: u64,
+    remainder_expiry_time: Duration,
+}
+
+impl PendingFrees {
+    pub fn record_measurement(&mut self, space: VolumeSpace, now: Duration) {
+        let new_bytes = space.unfreed_bytes.saturating_sub(self.reported_bytes);
+        self.reported_bytes += new_bytes;
+        if now >= self.first_deletion_time + MAX_PENDING_DURATION {
+            self.deleted_bytes = 0;
+        }
+        if self.deleted_bytes == 0 {
+            self.first_deletion_time = now;
+        }
+        if new_bytes > 0 {
+            self.deleted_bytes += new_bytes;
+            self.last_deletion_time = now;
+        }
+        let capacity_bytes = space.get_capacity();
+        self.base_capacity_bytes = self.base_capacity_bytes.saturating_sub(new_bytes).min(capacity_bytes);
+        self.gained_bytes = capacity_bytes - self.base_capacity_bytes;
+        if now >= self.remainder_expiry_time {
+            self.remainder_bytes = 0;
+        }
+        if self.gained_bytes >= self.deleted_bytes / 2 {
+            if self.deleted_bytes > 0 {
+                self.remainder_expiry_time = now + MAX_FREE_DELAY;
+            }
+            self.remainder_bytes = self.get_pending_bytes();
+            (self.deleted_bytes, self.gained_bytes, self.base_capacity_bytes) = (0, 0, capacity_bytes);
+        }
+    }
+
+    pub fn get_pending_bytes(&self) -> u64 {
+        (self.deleted_bytes + self.remainder_bytes).saturating_sub(self.gained_bytes)
+    }
+
+    /// Whether the pending bytes may still be freed within seconds.
+    pub fn is_free_expected(&self, now: Duration) -> bool {
+        now < self.last_deletion_time + MAX_FREE_DELAY || self.remainder_bytes > 0
+    }
+}

@@ -1,0 +1,61 @@
+//! Decides which verification each request demands of the receiver's copy.
+//!
+//! A release deletes an intact copy, so one remaining copy must have just been read from its drive. The others need
+//! only a recorded verification. That reread is requested last, when nothing else can make the release fail.
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use reelswarm_crypto::DeviceId;
+
+use super::collection::{Collection, Purpose, Tally};
+use super::planner::compute_affinity;
+use super::{Context, VerificationLevel};
+
+/// For how long after its end a reread supports a release.
+const REREAD_VALIDITY: Duration = Duration::from_mins(20);
+
+impl Purpose {
+    pub fn get_verification_level(self) -> VerificationLevel {
+        match self {
+            Self::Save => VerificationLevel::Recent,
+            Self::Release => VerificationLevel::ReadFromDrive,
+            Self::Repair | Self::Rebalance => VerificationLevel::Recorded,
+        }
+    }
+}
+
+impl Collection {
+    /// Returns whether confirmed receipts satisfy `is_sufficient`, and one of their copies has just been reread.
+    pub fn confirm_release(
+        &mut self,
+        is_sufficient: impl Fn(&Tally) -> bool,
+        rng: &mut StdRng,
+        context: Context,
+    ) -> bool {
+        let is_reread = |time: Duration| context.now < time + REREAD_VALIDITY;
+        let contacts = self.contacts.iter().filter(|(_, contact)| contact.reread_time.is_some_and(is_reread));
+        let reread_ids: Vec<DeviceId> = contacts.map(|(&device_id, _)| device_id).collect();
+        let has_reread = |tally: &Tally| tally.pinning_devices.iter().any(|device_id| reread_ids.contains(device_id));
+        let tally = self.tally_receipts(context);
+        if is_sufficient(&tally) && !has_reread(&tally) {
+            self.request_reread(&tally.pinning_devices, rng, context.now);
+            return false;
+        }
+        self.confirm_receipts(|tally| is_sufficient(tally) && has_reread(tally), rng, context).is_some()
+    }
+
+    /// Asks one of `holders` for a reread, unless one can be expected already.
+    fn request_reread(&mut self, holders: &[DeviceId], rng: &mut StdRng, now: Duration) {
+        let (file_id, size_bytes) = (self.file_id, self.size_bytes);
+        if self.contacts.values().any(|contact| contact.is_reread_expected(size_bytes, now)) {
+            return;
+        }
+        let holder = holders.iter().min_by_key(|&&device_id| compute_affinity(file_id, device_id));
+        if let Some(contact) = holder.and_then(|device_id| self.contacts.get_mut(device_id)) {
+            contact.request_reread(now);
+            // A late answer to an earlier query must not pass for the result of the reread.
+            self.start_round(rng, now);
+        }
+    }
+}
