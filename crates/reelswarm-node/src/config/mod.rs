@@ -1,6 +1,7 @@
 //! The `config.toml` of a data directory. `docs/configuration.md` describes every key.
 
 mod address;
+mod scrub_rate;
 
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use reelswarm_proto::replica::Settings;
 use serde::{Deserialize, Deserializer};
 
 pub use self::address::AdvertisedAddress;
+pub use self::scrub_rate::ScrubRate;
 use crate::automation::{Subscription, Watch, check_directories, check_distinct_rules};
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
@@ -65,9 +67,8 @@ pub struct Config {
     pub storage_repair_delay: Duration,
     #[serde(default = "get_default_grace_period", deserialize_with = "quantity::deserialize_duration")]
     pub grace_period: Duration,
-    #[serde(default = "get_default_scrub_rate", rename = "scrub_rate")]
-    #[serde(deserialize_with = "quantity::deserialize_rate_limit")]
-    pub scrub_bytes_per_second: Option<u64>,
+    #[serde(default)]
+    pub scrub_rate: ScrubRate,
     #[serde(default = "get_default_scrub_interval", deserialize_with = "quantity::deserialize_interval")]
     pub scrub_interval: Duration,
     #[serde(default, deserialize_with = "deserialize_metrics_address")]
@@ -88,11 +89,6 @@ fn get_default_storage_repair_delay() -> Duration {
 
 fn get_default_grace_period() -> Duration {
     Settings::default().grace_period
-}
-
-/// Covers 50 TB within the default interval, with a tenth of one hard disk's throughput.
-fn get_default_scrub_rate() -> Option<u64> {
-    Some(20_000_000)
 }
 
 fn get_default_scrub_interval() -> Duration {

@@ -132,7 +132,7 @@ fn mutated_files_give_an_error_or_valid_values() {
         let index = rng.random_range(0..text.len());
         text.splice(index..=index, (0..rng.random_range(0..6)).map(|_| *alphabet.choose(&mut rng).unwrap()));
         if let Ok(config) = parse_config(&String::from_iter(text)) {
-            assert!(!config.scrub_interval.is_zero() && config.scrub_bytes_per_second != Some(0));
+            assert!(!config.scrub_interval.is_zero() && config.scrub_rate != ScrubRate::Fixed(Some(0)));
             valid_count += 1;
         }
     }

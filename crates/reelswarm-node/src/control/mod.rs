@@ -77,6 +77,7 @@ use crate::audit::AuditLog;
 use crate::blocking::run_blocking;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
+use crate::machine::MachineIdentity;
 use crate::transport::{PeerDirectory, PeerLocation};
 use crate::wall_clock::get_unix_time;
 
@@ -112,6 +113,7 @@ struct Shared {
     pending_deletions: watch::Sender<VecDeque<FileId>>,
     /// The ctime of each copy when this process last hashed all of its pieces.
     verified_change_times: Mutex<change_times::ChangeTimes>,
+    machine: Mutex<MachineIdentity>,
     invitations: Mutex<InvitationTable>,
     /// Held from the last check of a token until its admission is in the log.
     admission_lock: tokio::sync::Mutex<()>,
@@ -205,6 +207,9 @@ impl Control {
         let mut replica = self.lock_replica();
         let now = self.0.clock.lock().read_time();
         replica.set_wall_time(get_unix_time(), now);
+        if let Some(machine_id) = self.0.machine.lock().poll_id(now) {
+            replica.set_machine_id(machine_id, now);
+        }
         let result = update(&mut replica, now);
         drop(replica);
         self.0.has_actions.notify_one();

@@ -24,7 +24,7 @@ use crate::contacts::load_contacts;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
 use crate::identity::DeviceIdentity;
-use crate::machine::derive_machine_id;
+use crate::machine::MachineIdentity;
 use crate::store_volume::record_store_volume;
 
 struct LoadedDatabase {
@@ -62,15 +62,11 @@ impl Control {
         };
         let copies: Vec<_> = store.list_copies()?.into_iter().map(describe_copy).collect();
         let change_times = ChangeTimes::load(&local_records, &copies);
+        let machine = MachineIdentity::new(config.machine_name.as_deref(), identity.group_id);
         let stored_state = StoredState { log, local_records, copies, volume: convert_usage(store.measure_volume()?) };
         let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
-        let mut replica = Replica::new(
-            keys,
-            build_settings(config, identity.group_id),
-            stored_state,
-            rand::make_rng(),
-            Duration::ZERO,
-        )?;
+        let mut replica =
+            Replica::new(keys, build_settings(config, &machine), stored_state, rand::make_rng(), Duration::ZERO)?;
         if is_database_empty {
             replica.record_empty_start();
         }
@@ -84,6 +80,7 @@ impl Control {
             database,
             store: Arc::new(store),
             clock: Mutex::default(),
+            machine: Mutex::new(machine),
             replica: Mutex::new(replica),
             has_actions: Notify::new(),
             changes: watch::Sender::default(),
@@ -111,13 +108,13 @@ pub fn load_device(directory: &DataDirectory) -> Result<(SigningKey, Log), NodeE
     Ok((identity.to_signing_key(), load_database(directory, identity.group_id)?.log))
 }
 
-fn build_settings(config: &Config, group_id: GroupId) -> Settings {
+fn build_settings(config: &Config, machine: &MachineIdentity) -> Settings {
     Settings {
         quota_bytes: config.quota_bytes,
         grace_period: config.grace_period,
         absence_delay: config.repair_delay,
         storage_absence_delay: config.storage_repair_delay,
-        machine_id: Some(derive_machine_id(config.machine_name.as_deref(), group_id)),
+        machine_id: Some(machine.derive_id()),
     }
 }
 

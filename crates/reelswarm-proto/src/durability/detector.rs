@@ -7,6 +7,7 @@
 //! - Reports carry durations, not clock readings, so the offset between two clocks has no effect.
 //! - A device becomes absent only after this device has merged a report since it last slept or was offline, and has
 //!   pinged it without an answer. A wall clock that steps forward looks like sleep, so the next report corrects it.
+//! - A silence that the lag of the reports can explain is shown to users only after unanswered pings.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +18,10 @@ use rand::seq::IndexedRandom;
 use reelswarm_crypto::DeviceId;
 use serde::{Deserialize, Serialize};
 
+use super::availability::{AvailabilityRecord, AvailabilityTable};
 use super::message::{DevicePrefix, Silence};
 use super::{Context, DurabilityMessage, Output, Settings};
+use crate::version::Appended;
 
 /// The first reading of the detector's clock, so that it can represent times before the start of the process.
 const CLOCK_ORIGIN: Duration = Duration::from_hours(100 * 365 * 24);
@@ -38,7 +41,10 @@ const MAX_CONFIRMATION_INTERVAL: Duration = Duration::from_mins(1);
 const INITIAL_REPORT_COUNT: usize = 3;
 const REPORT_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A shorter silence can be the time that reports take to cross a large group.
-const MAX_UNREPORTED_SILENCE: Duration = Duration::from_hours(2);
+const MAX_REPORT_LAG: Duration = Duration::from_hours(2);
+/// The delay of a machine that is normally on is this fraction of the absence delay, and at least the minimum.
+const NORMALLY_ON_DELAY_DIVISOR: u32 = 12;
+const MIN_NORMALLY_ON_DELAY: Duration = Duration::from_hours(6);
 
 /// The state that survives a restart. Durations are milliseconds before the write.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -49,7 +55,7 @@ pub(super) struct DetectorRecord {
     silences: Vec<Silence>,
 }
 
-/// This device's own attempts to reach a monitored or overdue device, since its last message.
+/// This device's own attempts to reach a monitored, suspected or overdue device, since its last message.
 #[derive(Default)]
 struct Probe {
     is_monitored: bool,
@@ -58,6 +64,9 @@ struct Probe {
     contact_time: Option<Duration>,
     next_ping_time: Duration,
     confirming_ping_count: u32,
+    /// The pings since the silence became long enough to report.
+    suspicion_ping_count: u32,
+    is_unreachable: bool,
     /// The sum of the intervals of the unanswered pings.
     unanswered_duration: Duration,
 }
@@ -76,6 +85,7 @@ pub(super) struct FailureDetector {
     is_informed: bool,
     /// The last time at which `is_informed` was true. Silence after it says nothing about another device.
     informed_time: Duration,
+    availability: AvailabilityTable,
     probes: BTreeMap<DeviceId, Probe>,
     recent_senders: Vec<DeviceId>,
     next_request_time: Duration,
@@ -83,7 +93,7 @@ pub(super) struct FailureDetector {
 }
 
 impl FailureDetector {
-    pub fn new(settings: &Settings, record: DetectorRecord, now: Duration) -> Self {
+    pub fn new(settings: &Settings, record: DetectorRecord, availability: AvailabilityRecord, now: Duration) -> Self {
         let convert_age = |age_ms| (now + CLOCK_ORIGIN).saturating_sub(Duration::from_millis(age_ms));
         let silences = record.silences.into_iter();
         Self {
@@ -95,6 +105,7 @@ impl FailureDetector {
             observation_start_time: convert_age(record.observation_ms),
             is_informed: false,
             informed_time: convert_age(record.uninformed_ms),
+            availability: AvailabilityTable::new(availability, now + CLOCK_ORIGIN),
             probes: BTreeMap::new(),
             recent_senders: Vec::new(),
             next_request_time: Duration::ZERO,
@@ -111,6 +122,10 @@ impl FailureDetector {
         }
     }
 
+    pub fn to_availability_record(&self, now: Duration) -> AvailabilityRecord {
+        self.availability.to_record(now + self.clock_offset)
+    }
+
     pub fn get_unix_time(&self, now: Duration) -> Option<Duration> {
         self.wall_clock.map(|(unix_time, reading_time)| unix_time + now.saturating_sub(reading_time))
     }
@@ -123,6 +138,7 @@ impl FailureDetector {
             self.require_report();
         } else if unix_time + MAX_BACKWARD_STEP < expected_time {
             self.last_seen_times.clear();
+            self.availability = AvailabilityTable::new(AvailabilityRecord::default(), now + self.clock_offset);
             self.observation_start_time = now + self.clock_offset;
             self.require_report();
         }
@@ -133,15 +149,16 @@ impl FailureDetector {
         self.probes.get(&device_id).is_some_and(|probe| probe.is_absent)
     }
 
-    /// Whether a user can rely on the pins of `device_id`. Unlike a repair, a count does not wait for pings.
+    /// Whether a user can rely on the pins of `device_id`. After a long silence, a count does not wait for pings.
     pub fn is_counted(&self, device_id: DeviceId, context: Context) -> bool {
-        !self.is_absent(device_id) && self.get_silence(device_id, context) < self.get_delay(device_id, context)
+        let is_overdue = |silence| silence >= self.get_delay(device_id, context);
+        !self.is_absent(device_id) && !self.get_outage_duration(device_id, context).is_some_and(is_overdue)
     }
 
     /// Returns for how long nobody has heard from `device_id`, if that is too long for a running device.
     pub fn get_outage_duration(&self, device_id: DeviceId, context: Context) -> Option<Duration> {
-        let min_duration = (self.get_delay(device_id, context) / 2).min(MAX_UNREPORTED_SILENCE);
-        Some(self.get_silence(device_id, context)).filter(|&silence| silence >= min_duration)
+        let is_unreachable = self.probes.get(&device_id).is_some_and(|probe| probe.is_unreachable);
+        Some(self.get_silence(device_id, context)).filter(|&silence| is_unreachable || silence >= MAX_REPORT_LAG)
     }
 
     /// Whether the monitored device `device_id` has sent this device a message since the replica's `time`.
@@ -163,17 +180,30 @@ impl FailureDetector {
 
     pub fn build_report(&self, request_time_ms: u64, now: Duration) -> DurabilityMessage {
         let (unix_time_ms, silences) = (self.get_unix_time(now).map(convert_to_ms), self.list_silences(now));
-        DurabilityMessage::Report { request_time_ms, unix_time_ms, silences }
+        let declarations = Appended(Some(self.availability.list_declarations(now + self.clock_offset)));
+        DurabilityMessage::Report { request_time_ms, unix_time_ms, silences, declarations }
     }
 
     /// Dates `silences` from the request, so a report that was delayed makes no device seem more recent than it is.
-    pub fn merge_report(&mut self, request_time_ms: u64, silences: &[Silence], context: Context) {
+    pub fn merge_report(
+        &mut self,
+        request_time_ms: u64,
+        silences: &[Silence],
+        declarations: &[Silence],
+        context: Context,
+    ) {
         let time = context.now + self.clock_offset;
         let request_time = Duration::from_millis(request_time_ms).min(time);
         for device_id in context.log.iter_current_device_ids() {
             let device = DevicePrefix::new(device_id);
-            if let Ok(index) = silences.binary_search_by_key(&device, |silence| silence.device) {
-                let reported_time = request_time.saturating_sub(Duration::from_millis(silences[index].duration_ms));
+            let find_time = |silences: &[Silence]| {
+                let index = silences.binary_search_by_key(&device, |silence| silence.device).ok()?;
+                Some(silences[index].get_start_time(request_time))
+            };
+            if let Some(declaration_time) = find_time(declarations) {
+                self.availability.record_declaration(device, declaration_time);
+            }
+            if let Some(reported_time) = find_time(silences) {
                 let last_seen_time = self.last_seen_times.entry(device).or_default();
                 *last_seen_time = reported_time.max(*last_seen_time);
             }
@@ -210,6 +240,7 @@ impl FailureDetector {
             }
         }
         if self.is_informed {
+            self.availability.extend_run(DevicePrefix::new(context.device_id), self.informed_time, time);
             self.informed_time = time;
             if time >= self.next_review_time {
                 self.next_review_time = time + self.get_report_interval() / 2;
@@ -230,8 +261,12 @@ impl FailureDetector {
         context: Context,
     ) -> bool {
         let (time, delay) = (self.informed_time, self.get_delay(device_id, context));
-        let is_overdue = self.get_silence(device_id, context) >= delay;
-        if !is_overdue && !self.probes.contains_key(&device_id) {
+        let silence = self.get_silence(device_id, context);
+        let (is_overdue, is_probed) = (silence >= delay, self.probes.contains_key(&device_id));
+        // A long silence needs no ping, or every device would dial every sleeping laptop.
+        let is_suspected = is_overdue
+            || (silence >= delay / 2 && delay / 2 < MAX_REPORT_LAG && (is_probed || context.is_storage(device_id)));
+        if !is_suspected && !is_probed {
             return false;
         }
         let confirmation_interval = (self.get_report_interval() / 4).clamp(MIN_INTERVAL, MAX_CONFIRMATION_INTERVAL);
@@ -240,9 +275,14 @@ impl FailureDetector {
         if !is_overdue {
             probe.confirming_ping_count = 0;
         }
+        if !is_suspected {
+            probe.suspicion_ping_count = 0;
+        }
+        probe.is_unreachable = probe.suspicion_ping_count >= CONFIRMING_PING_COUNT;
         let is_absent = probe.confirming_ping_count >= CONFIRMING_PING_COUNT || probe.unanswered_duration / 2 > delay;
-        if is_overdue && !is_absent {
-            probe.confirming_ping_count += 1;
+        if (is_overdue && !is_absent) || (is_suspected && !probe.is_unreachable) {
+            probe.confirming_ping_count += u32::from(is_overdue);
+            probe.suspicion_ping_count += 1;
             self.next_review_time = time + confirmation_interval;
             outputs.push(Output::Send(device_id, DurabilityMessage::Ping));
         } else if probe.is_monitored && time >= probe.next_ping_time {
@@ -262,14 +302,17 @@ impl FailureDetector {
         if device_id == context.device_id {
             return Duration::ZERO;
         }
-        let last_seen_time = self.last_seen_times.get(&DevicePrefix::new(device_id));
-        self.informed_time.saturating_sub(*last_seen_time.unwrap_or(&self.observation_start_time))
+        self.informed_time.saturating_sub(self.get_last_seen_time(DevicePrefix::new(device_id)))
+    }
+
+    fn get_last_seen_time(&self, device: DevicePrefix) -> Duration {
+        self.last_seen_times.get(&device).copied().unwrap_or(self.observation_start_time)
     }
 
     /// Sorted by device.
     fn list_silences(&self, now: Duration) -> Vec<Silence> {
         let times = self.last_seen_times.iter();
-        times.map(|(&device, &time)| Silence { device, duration_ms: self.get_age_ms(time, now) }).collect()
+        times.map(|(&device, &time)| Silence::new(device, time, now + self.clock_offset)).collect()
     }
 
     fn get_age_ms(&self, time: Duration, now: Duration) -> u64 {
@@ -277,7 +320,14 @@ impl FailureDetector {
     }
 
     fn get_delay(&self, device_id: DeviceId, context: Context) -> Duration {
-        if context.is_storage(device_id) { self.storage_absence_delay } else { self.absence_delay }
+        let device = DevicePrefix::new(device_id);
+        if context.is_storage(device_id) {
+            self.storage_absence_delay
+        } else if self.availability.is_normally_on(device, self.get_last_seen_time(device)) {
+            (self.absence_delay / NORMALLY_ON_DELAY_DIVISOR).max(MIN_NORMALLY_ON_DELAY).min(self.absence_delay)
+        } else {
+            self.absence_delay
+        }
     }
 
     fn get_ping_interval(&self, device_id: DeviceId, context: Context) -> Duration {

@@ -1,5 +1,7 @@
 //! Wire messages of the durability protocol.
 
+use std::time::Duration;
+
 use reelswarm_crypto::{DeviceId, FileId, Signature, SigningKey, verify_signature};
 use reelswarm_log::GroupId;
 use serde::{Deserialize, Serialize};
@@ -50,6 +52,9 @@ pub enum DurabilityMessage {
         unix_time_ms: Option<u64>,
         /// Sorted by device.
         silences: Vec<Silence>,
+        /// For how long no device has heard each device declare that it is normally on. Sorted by device.
+        #[serde(skip_serializing_if = "Appended::is_absent")]
+        declarations: Appended<Vec<Silence>>,
     },
 }
 
@@ -68,6 +73,16 @@ impl DevicePrefix {
 pub struct Silence {
     pub device: DevicePrefix,
     pub duration_ms: u64,
+}
+
+impl Silence {
+    pub(super) fn new(device: DevicePrefix, start_time: Duration, now: Duration) -> Self {
+        Self { device, duration_ms: now.saturating_sub(start_time).as_millis().try_into().unwrap_or(u64::MAX) }
+    }
+
+    pub(super) fn get_start_time(self, now: Duration) -> Duration {
+        now.saturating_sub(Duration::from_millis(self.duration_ms))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@
 //! - The pin of a complete copy ends only against receipts, in `release`, or after a retraction.
 //! - A release counts only receipts for a nonce that was drawn after this device last confirmed its own pin.
 
+mod availability;
 mod collection;
 mod contact;
 mod copies;
@@ -201,7 +202,12 @@ impl Durability {
         Ok(Self {
             device_id,
             run_id,
-            detector: FailureDetector::new(&settings, presence.detector, now),
+            detector: FailureDetector::new(
+                &settings,
+                presence.detector,
+                presence.availability.0.unwrap_or_default(),
+                now,
+            ),
             settings,
             rng,
             outputs: Vec::new(),
@@ -309,8 +315,8 @@ impl Durability {
                     self.outputs.push(Output::Send(peer, self.detector.build_report(request_time_ms, context.now)));
                 }
             }
-            DurabilityMessage::Report { request_time_ms, unix_time_ms, silences } => {
-                self.detector.merge_report(request_time_ms, &silences, context);
+            DurabilityMessage::Report { request_time_ms, unix_time_ms, silences, declarations } => {
+                self.detector.merge_report(request_time_ms, &silences, &declarations.0.unwrap_or_default(), context);
                 self.credit_downtime(peer, unix_time_ms.map(Duration::from_millis), context);
             }
         }

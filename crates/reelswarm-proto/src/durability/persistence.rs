@@ -7,6 +7,7 @@ use reelswarm_crypto::DeviceId;
 
 use super::records::{ClockReading, DeviceRecord, PresenceRecord, RecordKey, encode_value};
 use super::{Context, Durability};
+use crate::version::Appended;
 
 /// Bounds on the interval between writes of the uptime. A restart extends the timers by at most one interval.
 pub(super) const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -26,7 +27,7 @@ impl Durability {
             return;
         };
         let machine_id = context.log.get_machine_id(peer);
-        let has_common_clock = machine_id.is_some() && machine_id == self.settings.machine_id;
+        let has_common_clock = machine_id.is_some() && machine_id == context.log.get_machine_id(self.device_id);
         if has_common_clock || unix_time.abs_diff(peer_unix_time) > MAX_CLOCK_DIFFERENCE {
             return;
         }
@@ -90,6 +91,7 @@ impl Durability {
             RecordKey::Presence => Some(encode_value(&PresenceRecord {
                 detector: self.detector.to_record(now),
                 confirmed_reading: self.confirmed_reading,
+                availability: Appended(Some(self.detector.to_availability_record(now))),
             })),
         };
         self.writing_keys.iter().map(|&key| (key.encode_key(), encode_record(key))).collect()

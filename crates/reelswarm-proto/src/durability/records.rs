@@ -6,8 +6,10 @@ use reelswarm_crypto::{DeviceId, FileId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::availability::AvailabilityRecord;
 use super::detector::DetectorRecord;
 use crate::error::ReplicaError;
+use crate::version::Appended;
 
 const KEY_PREFIX: &[u8] = b"replica/";
 
@@ -44,6 +46,7 @@ pub(super) struct DeviceRecord {
 pub(super) struct PresenceRecord {
     pub detector: DetectorRecord,
     pub confirmed_reading: Option<ClockReading>,
+    pub availability: Appended<AvailabilityRecord>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

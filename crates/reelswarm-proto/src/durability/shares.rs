@@ -184,7 +184,7 @@ impl Durability {
         let is_sufficient =
             |tally: &Tally| compute_shortfall(tally, required_copy_count, context) == Shortfall::default();
         if !is_offered
-            && context.refusal != Some(Refusal::WriteFailure)
+            && !matches!(context.refusal, Some(Refusal::WriteFailure | Refusal::Syncing))
             && let Some(confirmed) = collection.confirm_receipts(is_sufficient, &mut self.rng, context)
             && (!confirmed.pinning_devices.contains(&self.device_id)
                 || self.copies.ensure_verified(file_id, Requirement::RECENT, context.now))

@@ -22,7 +22,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use reelswarm_crypto::{DeviceId, ShareNumber, SigningKey};
-use reelswarm_log::{Author, Keyring, Log, LogChange};
+use reelswarm_log::{Author, Keyring, Log, LogChange, MachineId};
 pub use reelswarm_log::{MAX_COPY_COUNT, MIN_COPY_COUNT};
 
 pub use self::api::{Action, Command, CommandId, CommandOutput, Event, Identity, WriteBatch};
@@ -190,6 +190,11 @@ impl Replica {
         self.durability.set_wall_time(unix_time, now);
     }
 
+    /// Replaces [`Settings::machine_id`]. A change takes effect with the next input.
+    pub fn set_machine_id(&mut self, machine_id: MachineId, now: Duration) {
+        self.registers.set_machine_id(machine_id, now);
+    }
+
     /// Must be called at [`Self::get_next_deadline`] or soon after. Further calls are harmless.
     pub fn handle_tick(&mut self, now: Duration) {
         self.advance_clock(now);
@@ -293,13 +298,16 @@ impl Replica {
         let readiness = (self.get_sync_state(), self.core.synchronizer.is_propagated());
         self.is_notification_pending |= std::mem::replace(&mut self.reported_readiness, readiness) != readiness;
         self.registers.expire_conflicts(self.core.now);
+        let is_machine_changing = self.registers.poll_machine_change(&self.core);
         let refusal =
             if !self.core.has_reconciled || !self.core.log.is_current(self.core.device_id) || self.is_removed() {
                 Some(Refusal::Syncing)
             } else if self.writer.get_error().is_some() {
                 Some(Refusal::WriteFailure)
+            } else if self.is_clone_detected() {
+                Some(Refusal::Cloned)
             } else {
-                self.is_clone_detected().then_some(Refusal::Cloned)
+                is_machine_changing.then_some(Refusal::Syncing)
             };
         if (sync_state, refusal) != (self.reported_sync_state, self.core.refusal) {
             (self.reported_sync_state, self.core.refusal) = (sync_state, refusal);

@@ -26,6 +26,8 @@ const MAX_DELAYING_DEVICE_COUNT: usize = 2000;
 const CLONE_CONFLICT_COUNT: u32 = 4;
 /// Conflicts are forgotten after this time without one, so a device resumes once its clone is gone.
 const CONFLICT_LIFETIME: Duration = Duration::from_secs(20);
+/// The time that the other daemons of this machine need to see and publish a change of its ID.
+const MACHINE_CHANGE_DURATION: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum RegisterKey {
@@ -37,6 +39,8 @@ enum RegisterKey {
 pub(super) struct RegisterPublisher {
     device_info: Option<DeviceInfo>,
     machine_id: Option<MachineId>,
+    /// When the log last had another machine ID for this device.
+    machine_change_time: Option<Duration>,
     changed_files: BTreeSet<FileId>,
     /// The files of the outstanding write.
     published_files: BTreeSet<FileId>,
@@ -55,6 +59,7 @@ impl RegisterPublisher {
     pub fn new(machine_id: Option<MachineId>) -> Self {
         Self {
             machine_id,
+            machine_change_time: None,
             device_info: None,
             changed_files: BTreeSet::new(),
             published_files: BTreeSet::new(),
@@ -70,6 +75,20 @@ impl RegisterPublisher {
 
     pub fn set_device_info(&mut self, info: DeviceInfo) {
         self.device_info = Some(info);
+    }
+
+    pub fn set_machine_id(&mut self, machine_id: MachineId, now: Duration) {
+        if self.machine_id.replace(machine_id) != Some(machine_id) {
+            self.schedule_full_publication(now);
+        }
+    }
+
+    /// Returns whether another daemon on this machine may still have its previous ID, and so count as a second copy.
+    pub fn poll_machine_change(&mut self, core: &Core) -> bool {
+        if core.log.get_machine_id(core.device_id).zip(self.machine_id).is_some_and(|(listed, own)| listed != own) {
+            self.machine_change_time = Some(core.now);
+        }
+        self.machine_change_time.is_some_and(|time| core.now < time + MACHINE_CHANGE_DURATION)
     }
 
     pub fn schedule_holding(&mut self, file_id: FileId, is_urgent: bool, core: &Core, rng: &mut StdRng) {

@@ -109,7 +109,8 @@ fn false_reports_only_postpone_a_repair() {
     cluster.reconfigure_nodes([0], |node| node.settings.absence_delay = TIMEOUT);
     cluster.stop_node(3);
     let silences = vec![Silence { device: DevicePrefix::new(cluster.get_device_id(3)), duration_ms: 0 }];
-    let report = DurabilityMessage::Report { request_time_ms: u64::MAX, unix_time_ms: None, silences };
+    let declarations = Default::default();
+    let report = DurabilityMessage::Report { request_time_ms: u64::MAX, unix_time_ms: None, silences, declarations };
     let event = Event::Message { peer: cluster.get_device_id(2), bytes: ControlMessage::Durability(report).to_bytes() };
     for _ in 0..4 * TIMEOUT.as_secs() {
         cluster.send_event(0, event.clone());

@@ -1,6 +1,7 @@
 //! Deterministic tests of several replicas on a simulated network, clock and disk.
 
 mod absence;
+mod availability;
 mod cluster;
 mod delayed_frees;
 mod flood;

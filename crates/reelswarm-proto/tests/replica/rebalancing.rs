@@ -37,7 +37,7 @@ fn assert_no_further_requests(cluster: &mut Cluster) {
     assert_eq!(count_requests(cluster), 0);
 }
 
-fn assign_machines(cluster: &mut Cluster, machine_numbers: &[u8]) {
+pub fn assign_machines(cluster: &mut Cluster, machine_numbers: &[u8]) {
     for (node, &number) in cluster.nodes.iter_mut().zip(machine_numbers) {
         node.settings.machine_id = Some(MachineId::from_bytes([number; 32]));
     }

@@ -18,6 +18,8 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use reelswarm_crypto::{FileId, PieceLayout, ShareKind};
@@ -35,6 +37,10 @@ const MARKER_FILE_NAME: &str = "reelswarm-store";
 const COPY_SUFFIX: &str = ".copy";
 /// Loading a copy holds the lock of its shard, so it delays the lookup of only 1 in 64 other copies.
 const SHARD_COUNT: usize = 64;
+/// With fewer free inodes, a deletion waits for the transfers of the copy to close it.
+const LOW_INODE_COUNT: u64 = 16;
+const HANDLE_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDLE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The device and inode numbers.
 type FileIdentity = (u64, u64);
@@ -179,6 +185,7 @@ impl PieceStore {
         let mut shard = self.lock_shard(file_id);
         let open_copy = shard.remove(&file_id).and_then(|copy| copy.upgrade()).inspect(|copy| copy.revoke_handle());
         let (path, mut allocations) = (self.get_copy_path(file_id), self.allocations.lock());
+        let handle = open_copy.as_ref().map(Arc::downgrade).unwrap_or_default();
         allocations.track_deletion(file_id, &path, || {
             self.check_available()?;
             allow_missing(fs::remove_file(&path)).add_context("delete", &path)?;
@@ -188,6 +195,14 @@ impl PieceStore {
             Ok(())
         })?;
         drop((allocations, shard));
+        let deadline = Instant::now() + HANDLE_CLOSE_TIMEOUT;
+        // Unlike the blocks, the inode stays allocated until the last handle closes.
+        while handle.strong_count() > 0
+            && platform::read_free_inode_count(&self.directory) < LOW_INODE_COUNT
+            && Instant::now() < deadline
+        {
+            thread::sleep(HANDLE_POLL_INTERVAL);
+        }
         platform::sync_directory(&self.directory)
     }
 

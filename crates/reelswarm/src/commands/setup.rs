@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use reelswarm_node::DataDirectory;
-use reelswarm_node::config::Config;
+use reelswarm_node::config::{Config, ScrubRate};
 use reelswarm_node::setup::{self, Enrollment, NetworkOptions};
 use reelswarm_node::text::abbreviate_id;
 use serde_json::{Map, Value, json};
@@ -97,6 +97,8 @@ pub fn print_config(directory: &DataDirectory, format: Format) -> CommandResult 
     let describe_duration =
         |value: Duration| (json!(value.as_secs_f64()), humantime::format_duration(value).to_string());
     let metrics_address = config.metrics_listen.map(|address| address.to_string());
+    let (scrub_rate, scrub_rate_text) = describe_limit(config.scrub_rate.get_bytes_per_second(0), "/s");
+    let scrub_rate_suffix = if config.scrub_rate == ScrubRate::Automatic { ", or more for a large store" } else { "" };
     let settings = [
         ("site", describe_text(config.site.clone())),
         ("listen", describe_text(config.listen.to_string())),
@@ -110,7 +112,7 @@ pub fn print_config(directory: &DataDirectory, format: Format) -> CommandResult 
         ("repair_delay", describe_duration(config.repair_delay)),
         ("storage_repair_delay", describe_duration(config.storage_repair_delay)),
         ("grace_period", describe_duration(config.grace_period)),
-        ("scrub_rate", describe_limit(config.scrub_bytes_per_second, "/s")),
+        ("scrub_rate", (scrub_rate, scrub_rate_text + scrub_rate_suffix)),
         ("scrub_interval", describe_duration(config.scrub_interval)),
         ("metrics_listen", (json!(metrics_address), metrics_address.unwrap_or("off".to_owned()))),
         ("subscription", describe_rules(&config.subscriptions, describe_subscription)),

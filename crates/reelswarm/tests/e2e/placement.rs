@@ -92,6 +92,27 @@ fn daemons_on_one_machine_are_one_copy_unless_the_group_has_no_other_machine() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+#[ignore = "needs unprivileged user namespaces"]
+fn daemons_on_one_machine_stay_one_copy_when_its_host_name_changes() {
+    let workspace = Workspace::new();
+    let [mut alice, mut bob, mut carol] = workspace.start_group(["alice", "bob", "carol"]);
+    carol.set_config("machine = 'second'\nquota = '1 kB'");
+    alice.stop_daemon();
+    bob.stop_daemon();
+    alice.start_daemon_after(&["unshare", "--map-root-user", "--uts"], "true");
+    let daemon_id = alice.get_daemon_id().as_raw_nonzero().to_string();
+    let launcher = ["nsenter", "--target", &daemon_id, "--user", "--uts", "--preserve-credentials"];
+    bob.start_daemon_after(&launcher, "hostname renamed");
+    workspace.write_source("cut.mov", 10_000);
+    let file_id = alice.publish_file(&["cut.mov"]);
+    alice.wait_for_json(&["status", &file_id], |status| {
+        assert_eq!(status["state"], "pending");
+        status["reason"].as_str().is_some_and(|reason| reason.contains("1 on a machine that has a copy"))
+    });
+}
+
+#[test]
 fn pending_share_fails_and_its_replica_frees_the_space_when_the_only_source_is_lost() {
     let workspace = Workspace::new();
     let mut transfer = SlowTransfer::new(&workspace);

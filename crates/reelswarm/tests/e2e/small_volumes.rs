@@ -1,8 +1,11 @@
-//! Default settings never fill a volume (I14). Each test puts one store on a tmpfs of 100 MiB.
+//! Default settings never fill a volume (I14). Each test puts one store on a small volume.
 
 #![cfg(target_os = "linux")]
 
 use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
 use crate::harness::{MOUNT_NAMESPACE_LAUNCHER, Node, Workspace, wait_until};
 
@@ -10,12 +13,16 @@ const MIB: usize = 1 << 20;
 
 /// Restarts `node` with its store on a tmpfs at `volume` that only its daemon sees. Returns a path for other processes.
 pub fn move_to_small_volume(workspace: &Workspace, node: &mut Node) -> String {
+    move_to_volume(workspace, node, MOUNT_NAMESPACE_LAUNCHER, "-t tmpfs -o size=100m tmpfs")
+}
+
+fn move_to_volume(workspace: &Workspace, node: &mut Node, launcher: &[&str], mount_arguments: &str) -> String {
     workspace.create_directory("volume");
     let (mount_point, store_path) = (workspace.get_path("volume"), node.data_directory.join("store"));
     node.stop_daemon();
     node.set_config(&format!("store_directory = {:?}", mount_point.join("store")));
-    let script = format!("mount -t tmpfs -o size=100m tmpfs {mount_point:?} && cp -a {store_path:?} {mount_point:?}");
-    node.start_daemon_after(MOUNT_NAMESPACE_LAUNCHER, &script);
+    let script = format!("mount {mount_arguments} {mount_point:?} && cp -a {store_path:?} {mount_point:?}");
+    node.start_daemon_after(launcher, &script);
     node.wait_for_json(&["status"], |status| status["state"] == "ready");
     format!("/proc/{}/root{}", node.get_daemon_id().as_raw_nonzero(), mount_point.display())
 }
@@ -85,4 +92,70 @@ fn only_workstation_of_a_site_keeps_its_reserve_and_hands_pins_over() {
             status["copies_by_site"].as_object().unwrap().values().filter_map(|count| count.as_u64()).sum::<u64>() >= 2
         });
     }
+}
+
+#[test]
+#[ignore = "needs unprivileged user namespaces"]
+fn cache_gives_way_on_a_volume_without_a_free_inode() {
+    let workspace = Workspace::new();
+    let [alice, _bob, _carol, mut dave] = workspace.start_group(["alice", "bob", "carol", "dave"]);
+    dave.run_json(&["drain"]);
+    let file_ids: Vec<_> =
+        (0..6).map(|index| save_new_file(&workspace, &alice, &format!("{index}.mov"), MIB)).collect();
+    let volume =
+        move_to_volume(&workspace, &mut dave, MOUNT_NAMESPACE_LAUNCHER, "-t tmpfs -o size=100m,nr_inodes=50 tmpfs");
+    for (index, file_id) in file_ids.iter().enumerate().skip(1) {
+        dave.fetch_file(file_id, &format!("output-{index}")).expect_json();
+    }
+    assert!((0..50).any(|index| fs::write(format!("{volume}/empty-{index}"), "").is_err()));
+    dave.fetch_file(&file_ids[0], "volume/output").expect_json();
+    workspace.assert_equal_files(&format!("{volume}/output"), "0.mov");
+}
+
+#[test]
+#[ignore = "needs root, loop devices and btrfs-progs"]
+fn btrfs_loses_no_more_cache_than_the_missing_space_even_under_a_snapshot() {
+    let workspace = Workspace::new();
+    let [alice, _bob, _carol, mut dave] = workspace.start_group(["alice", "bob", "carol", "dave"]);
+    dave.run_json(&["drain"]);
+    let file_ids: Vec<_> =
+        (0..16).map(|index| save_new_file(&workspace, &alice, &format!("{index}.mov"), 5 * MIB)).collect();
+    let large_ids = ["first.mov", "second.mov"].map(|name| save_new_file(&workspace, &alice, name, 60 * MIB));
+    let image_path = workspace.get_path("btrfs.img");
+    fs::File::create(&image_path).unwrap().set_len(300 << 20).unwrap();
+    assert!(Command::new("mkfs.btrfs").arg("--mixed").arg(&image_path).output().unwrap().status.success());
+    let volume = move_to_volume(&workspace, &mut dave, &["unshare", "--mount"], &format!("-o loop {image_path:?}"));
+    let count_stored_mib = || dave.run_json(&["status"])["stored_bytes"].as_u64().unwrap() as usize / MIB;
+    // Btrfs reports allocations and frees only at a commit.
+    let commit_volume = || rustix::fs::syncfs(fs::File::open(&volume).unwrap()).unwrap();
+    let daemon_id = dave.get_daemon_id().as_raw_nonzero().to_string();
+    let run_in_volume = |script: &str| {
+        let script = format!("cd {:?} && {script}", workspace.get_path("volume"));
+        let output = Command::new("nsenter").args(["--target", &daemon_id, "--mount", "sh", "-c", &script]).output();
+        assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+    };
+    for (index, file_id) in file_ids.iter().enumerate() {
+        dave.fetch_file(file_id, &format!("output-{index}")).expect_json();
+    }
+    assert_eq!(count_stored_mib(), 80);
+
+    // The reserve is about 60 MiB, so 2 or 3 copies are missing. Further measurements precede the next commit.
+    commit_volume();
+    let (filler, filler_bytes) =
+        (fs::File::create(format!("{volume}/filler")).unwrap(), get_free_bytes(&volume) - 50 * MIB);
+    rustix::fs::fallocate(filler, rustix::fs::FallocateFlags::empty(), 0, filler_bytes as u64).unwrap();
+    commit_volume();
+    sleep(Duration::from_secs(9));
+    let stored_mib = count_stored_mib();
+    assert!((65..=70).contains(&stored_mib), "stored_mib={stored_mib}, free_bytes={}", get_free_bytes(&volume));
+
+    // The fetch fits only into the space of the cache, which the snapshot keeps.
+    run_in_volume("btrfs subvolume snapshot -r . snapshot");
+    dave.fetch_file(&large_ids[0], "first-output").expect_failure(7, "snapshot");
+    let remaining_mib = count_stored_mib();
+    assert!(remaining_mib >= stored_mib - 20, "remaining_mib={remaining_mib}");
+
+    run_in_volume("btrfs subvolume delete snapshot && btrfs subvolume sync . && sync --file-system .");
+    dave.fetch_file(&large_ids[1], "second-output").expect_json();
+    workspace.assert_equal_files("second-output", "second.mov");
 }

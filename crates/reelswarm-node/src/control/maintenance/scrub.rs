@@ -74,7 +74,8 @@ pub(super) async fn run_background_scrub(control: Control, config: Config, mut p
                 None
             }
         };
-        run_pass(&control, last_file_id, config.scrub_bytes_per_second).await;
+        let stored_bytes = control.lock_replica().get_storage_status().used_bytes;
+        run_pass(&control, last_file_id, config.scrub_rate.get_bytes_per_second(stored_bytes)).await;
         progress = ScrubProgress::Finished { unix_seconds: get_unix_seconds() };
         progress.save(&control).await;
     }

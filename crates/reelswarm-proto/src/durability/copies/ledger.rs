@@ -158,11 +158,9 @@ pub(super) struct SpaceLedger {
 }
 
 impl SpaceLedger {
-    pub fn new(quota_bytes: Option<u64>, space: VolumeSpace, copy_bytes: u64, now: Duration) -> Self {
-        let mut pending_frees = PendingFrees::default();
-        pending_frees.record_measurement(space, now);
+    pub fn new(quota_bytes: Option<u64>, space: VolumeSpace, copy_bytes: u64) -> Self {
         Self {
-            pending_frees,
+            pending_frees: PendingFrees::new(space),
             may_delay_frees: space.may_delay_frees,
             free_inode_count: space.free_inode_count,
             leased_capacity_bytes: None,
@@ -427,19 +425,19 @@ mod tests {
             {
                 let space =
                     VolumeSpace { free_bytes: free_percent * unit_bytes, ..VolumeSpace::new_empty(100 * unit_bytes) };
-                let mut ledger = SpaceLedger::new(None, space, 0, NOW);
+                let mut ledger = SpaceLedger::new(None, space, 0);
                 ledger.set_storage_role(is_storage);
                 assert_eq!(ledger.get_copy_limit(), expected_percent * unit_bytes, "{space:?}");
             }
         }
         let unlimited = VolumeSpace { free_bytes: u64::MAX, allocated_bytes: 1, ..VolumeSpace::new_empty(0) };
-        assert_eq!(SpaceLedger::new(None, unlimited, 1, NOW).get_admission_limit(), u64::MAX);
+        assert_eq!(SpaceLedger::new(None, unlimited, 1).get_admission_limit(), u64::MAX);
     }
 
     #[test]
     fn reserved_bytes_count_once_whether_or_not_they_are_allocated() {
         for allocated_bytes in [0, 250, 600] {
-            let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 300, NOW);
+            let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 300);
             let _lease = ledger.create_lease(FILE_ID, 300, SpacePurpose::Fetch);
             let free_bytes = 1000 - allocated_bytes;
             ledger.record_measurement(VolumeSpace { free_bytes, allocated_bytes, ..VolumeSpace::new_empty(1000) }, NOW);
@@ -457,7 +455,7 @@ mod tests {
             let other_candidate = Candidate { file_id, size_bytes: 400, is_served: false, ..candidate };
             vec![candidate, other_candidate]
         };
-        let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 900, NOW);
+        let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 900);
         let _lease = ledger.create_lease(FILE_ID, 400, SpacePurpose::Share);
         assert_eq!(ledger.plan_evictions(list_candidates), []);
         assert_eq!(plan_reservation(&ledger, 40, SpacePurpose::Fetch, list_candidates), Ok(Vec::new()));
@@ -474,7 +472,7 @@ mod tests {
 
     #[test]
     fn concurrent_outputs_share_another_volume() {
-        let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1 << 40), 0, NOW);
+        let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1 << 40), 0);
         let purpose = SpacePurpose::FetchToVolume { volume_id: 7, space: VolumeSpace::new_empty(1000) };
         let lease = ledger.create_lease(FILE_ID, 600, purpose);
         let expected = ReplicaError::OutputVolumeFull { needed_bytes: 600, available_bytes: 380 };

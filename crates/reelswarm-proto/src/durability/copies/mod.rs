@@ -76,7 +76,7 @@ impl CopyTable {
             clock,
             rng,
             fetch_count: 0,
-            ledger: SpaceLedger::new(settings.quota_bytes, stored.volume, copy_bytes, clock.start_time),
+            ledger: SpaceLedger::new(settings.quota_bytes, stored.volume, copy_bytes),
             verification_queue: VerificationQueue::default(),
             needs_limit_check: true,
             excess_pins: BTreeSet::new(),

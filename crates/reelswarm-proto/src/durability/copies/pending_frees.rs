@@ -31,9 +31,17 @@ pub(super) struct PendingFrees {
     /// What was still pending when the volume began to free blocks. It counts until `remainder_expiry_time`.
     remainder_bytes: u64,
     remainder_expiry_time: Duration,
+    allocated_bytes: u64,
+    /// The growth of `allocated_bytes` in the present and the previous period of `MAX_FREE_DELAY`.
+    growth_bytes: [u64; 2],
+    period_start_time: Duration,
 }
 
 impl PendingFrees {
+    pub fn new(space: VolumeSpace) -> Self {
+        Self { base_capacity_bytes: space.get_capacity(), allocated_bytes: space.allocated_bytes, ..Self::default() }
+    }
+
     pub fn record_measurement(&mut self, space: VolumeSpace, now: Duration) {
         let new_bytes = space.unfreed_bytes.saturating_sub(self.reported_bytes);
         self.reported_bytes += new_bytes;
@@ -53,13 +61,25 @@ impl PendingFrees {
         if now >= self.remainder_expiry_time {
             self.remainder_bytes = 0;
         }
-        if self.gained_bytes >= self.deleted_bytes / 2 {
+        // Btrfs also reports allocations late, so a new copy looks like a gain until the next commit.
+        let growth_bytes = self.record_growth(space.allocated_bytes, new_bytes, now);
+        if self.gained_bytes.saturating_sub(growth_bytes) >= self.deleted_bytes / 2 {
             if self.deleted_bytes > 0 {
                 self.remainder_expiry_time = now + MAX_FREE_DELAY;
             }
             self.remainder_bytes = self.get_pending_bytes();
             (self.deleted_bytes, self.gained_bytes, self.base_capacity_bytes) = (0, 0, capacity_bytes);
         }
+    }
+
+    /// Returns the bytes that were allocated in at least the last `MAX_FREE_DELAY`.
+    fn record_growth(&mut self, allocated_bytes: u64, deleted_bytes: u64, now: Duration) -> u64 {
+        if now >= self.period_start_time + MAX_FREE_DELAY {
+            (self.growth_bytes, self.period_start_time) = ([0, self.growth_bytes[0]], now);
+        }
+        let previous_bytes = std::mem::replace(&mut self.allocated_bytes, allocated_bytes);
+        self.growth_bytes[0] += (allocated_bytes + deleted_bytes).saturating_sub(previous_bytes);
+        self.growth_bytes.iter().sum()
     }
 
     pub fn get_pending_bytes(&self) -> u64 {
@@ -69,5 +89,24 @@ impl PendingFrees {
     /// Whether the pending bytes may still be freed within seconds.
     pub fn is_free_expected(&self, now: Duration) -> bool {
         now < self.last_deletion_time + MAX_FREE_DELAY || self.remainder_bytes > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn allocation_that_is_reported_late_ends_no_pending_bytes() {
+        let space = VolumeSpace { free_bytes: 500, allocated_bytes: 100, ..VolumeSpace::new_empty(1000) };
+        let mut pending_frees = PendingFrees::new(space);
+        // A snapshot keeps a deleted copy of 20 bytes. A new copy of 50 bytes lowers the free bytes after 30 s.
+        for (seconds, free_bytes, allocated_bytes) in
+            [(2, 500, 80), (30, 500, 130), (58, 500, 130), (60, 450, 130), (300, 450, 130)]
+        {
+            let space = VolumeSpace { free_bytes, allocated_bytes, unfreed_bytes: 20, ..space };
+            pending_frees.record_measurement(space, Duration::from_secs(seconds));
+        }
+        assert_eq!(pending_frees.get_pending_bytes(), 20);
     }
 }
