@@ -172,6 +172,11 @@ impl Collection {
         let claim = receipt.map(|receipt| receipt.claim);
         // Only a device that was asked to take over can succeed the requester.
         let claim = claim.map(|claim| Claim { is_takeover: claim.is_takeover && contact.selection_count > 0, ..claim });
+        if let Some(pin_id) = claim.and_then(|claim| claim.pin_id)
+            && contact.pin_id.replace(pin_id) != Some(pin_id)
+        {
+            contact.reread_time = None;
+        }
         contact.record_reply(status, claim.is_some_and(|claim| claim.pin_id.is_some()), self.size_bytes, context.now);
         self.round.record_claim(peer, claim);
     }

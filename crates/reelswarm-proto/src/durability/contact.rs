@@ -5,7 +5,7 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 
 use super::planner::Candidate;
-use super::{HolderStatus, Nonce, Operation, Receipt, Refusal, RequestOptions, VerificationLevel};
+use super::{HolderStatus, Nonce, Operation, PinId, Receipt, Refusal, RequestOptions, VerificationLevel};
 
 /// Interval between repetitions of a request that is unanswered or in progress.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -43,6 +43,8 @@ pub(super) struct Contact {
     pub verified_receipt: Option<(Nonce, Receipt)>,
     /// When the device confirmed its pin after a reread that this collection had caused.
     pub reread_time: Option<Duration>,
+    /// The pin to which `reread_time` applies.
+    pub pin_id: Option<PinId>,
     /// The options of the last request.
     pub options: RequestOptions,
     last_progress_time: Duration,
@@ -64,6 +66,7 @@ impl Contact {
             selection_count: 0,
             verified_receipt: None,
             reread_time: None,
+            pin_id: None,
             options: RequestOptions::default(),
             last_progress_time: now,
         }

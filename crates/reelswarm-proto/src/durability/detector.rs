@@ -39,6 +39,8 @@ const CONFIRMING_PING_COUNT: u32 = 2;
 const MAX_CONFIRMATION_INTERVAL: Duration = Duration::from_mins(1);
 /// Neighbours that are asked after a reconnection, since one of them may have been away too.
 const INITIAL_REPORT_COUNT: usize = 3;
+/// Neighbours are in one site, so in each report interval about this many devices also ask a device of another site.
+const REMOTE_REPORT_COUNT: usize = 100;
 const REPORT_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A shorter silence can be the time that reports take to cross a large group.
 const MAX_REPORT_LAG: Duration = Duration::from_hours(2);
@@ -88,6 +90,8 @@ pub(super) struct FailureDetector {
     availability: AvailabilityTable,
     probes: BTreeMap<DeviceId, Probe>,
     recent_senders: Vec<DeviceId>,
+    /// The latest sender in another site, unless it has been asked for a report since.
+    remote_sender: Option<DeviceId>,
     next_request_time: Duration,
     next_review_time: Duration,
 }
@@ -108,6 +112,7 @@ impl FailureDetector {
             availability: AvailabilityTable::new(availability, now + CLOCK_ORIGIN),
             probes: BTreeMap::new(),
             recent_senders: Vec::new(),
+            remote_sender: None,
             next_request_time: Duration::ZERO,
             next_review_time: Duration::ZERO,
         }
@@ -222,6 +227,9 @@ impl FailureDetector {
         }
         for peer in self.recent_senders.drain(..) {
             self.last_seen_times.insert(DevicePrefix::new(peer), time);
+            if context.get_site(peer) != context.get_site(context.device_id) {
+                self.remote_sender = Some(peer);
+            }
             if let Some(probe) = self.probes.get_mut(&peer) {
                 changed_ids.extend(probe.is_absent.then_some(peer));
                 let &mut Probe { is_monitored, next_ping_time, .. } = probe;
@@ -237,6 +245,12 @@ impl FailureDetector {
             for &peer in context.synchronizer.list_neighbours().sample(rng, report_count) {
                 outputs.push(Output::Send(peer, request.clone()));
                 self.next_request_time = time + interval;
+            }
+            if self.is_informed
+                && let Some(peer) = self.remote_sender.take()
+                && rng.random_range(0..context.log.current_device_count().max(1)) < REMOTE_REPORT_COUNT
+            {
+                outputs.push(Output::Send(peer, request));
             }
         }
         if self.is_informed {

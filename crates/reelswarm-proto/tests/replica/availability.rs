@@ -87,3 +87,17 @@ fn daemon_that_sees_a_new_host_name_first_does_not_count_as_a_second_machine() {
         cluster.assert_pending(0, file_id, "1 of 2 devices");
     }
 }
+
+#[test]
+fn declaration_reaches_a_site_without_a_neighbour_in_the_declaring_one() {
+    let mut cluster = Cluster::new("aaaabbbb", 4);
+    let (file_id, holder) = cluster.save_file(0);
+    assert!(holder >= 4);
+    advance_hours(&mut cluster, 167);
+    cluster.now += Duration::from_mins(48);
+    // After a jump of the clock, nodes have neighbours in any site. The week ends once those have been replaced.
+    cluster.advance_clock(Duration::from_mins(15));
+    cluster.stop_node(holder);
+    advance_hours(&mut cluster, 8);
+    assert!((0..4).all(|observer| !is_counted(&cluster, observer, holder, file_id)));
+}

@@ -54,7 +54,7 @@ impl CopyTable {
             SpacePurpose::Rescue => (self.ledger.get_rescue_limit(), self.ledger.get_rescue_limit()),
             _ => (self.ledger.get_admission_limit(), self.ledger.get_copy_limit()),
         };
-        let is_within = |limit, bytes| self.used_bytes() <= limit || self.count_pinned_bytes() + bytes <= limit;
+        let is_within = |limit, bytes| self.used_bytes() <= limit || self.totals.pinned_bytes() + bytes <= limit;
         match self.get_copy(file_id) {
             // The limit is that of an existing copy, so that allocating the copy cannot reverse the answer.
             None => {
@@ -75,7 +75,7 @@ impl CopyTable {
 
     /// Returns the room for further pins, including what the cache occupies.
     pub fn get_available_bytes(&self) -> u64 {
-        self.ledger.get_admission_limit().saturating_sub(self.count_pinned_bytes())
+        self.ledger.get_admission_limit().saturating_sub(self.totals.pinned_bytes())
     }
 
     /// Deletes the cached copies that are neither kept with `seed` nor rescued, and returns their total size.
@@ -111,7 +111,7 @@ impl CopyTable {
     fn select_excess_pins(&self) -> BTreeSet<FileId> {
         let (mut excess_pins, limit) = (BTreeSet::new(), self.ledger.get_copy_limit());
         let mut excess_bytes =
-            if self.used_bytes() > limit { self.count_pinned_bytes().saturating_sub(limit) } else { 0 };
+            if self.used_bytes() > limit { self.totals.pinned_bytes().saturating_sub(limit) } else { 0 };
         if excess_bytes == 0 {
             return excess_pins;
         }
@@ -127,11 +127,6 @@ impl CopyTable {
             }
         }
         excess_pins
-    }
-
-    /// Includes the replicas that are still being fetched.
-    fn count_pinned_bytes(&self) -> u64 {
-        self.copies.values().filter(|copy| copy.is_pinned() || copy.is_requested).map(CopyState::size_bytes).sum()
     }
 
     /// Returns the copy of `file_id`, after the evictions that make room for it and for the plaintext of `purpose`.

@@ -4,6 +4,7 @@ mod eviction;
 mod ledger;
 mod pending_frees;
 mod state;
+mod totals;
 mod verification;
 mod verification_queue;
 
@@ -19,6 +20,7 @@ use self::ledger::SpaceLedger;
 pub use self::ledger::{SpaceLease, SpacePurpose, VolumeSpace};
 pub(crate) use self::state::{CopyRecord, SeedIntent};
 use self::state::{CopyState, Pin, RecordedVerification, Retention};
+use self::totals::CopyTotals;
 pub(crate) use self::verification::Requirement;
 use self::verification::{Verification, compute_max_fetch_duration};
 use self::verification_queue::VerificationQueue;
@@ -39,6 +41,8 @@ pub(crate) struct CopyTable {
     copies: BTreeMap<FileId, CopyState>,
     /// The copies that have an outstanding [`Output::FetchCopy`].
     fetch_count: usize,
+    /// Updated when a copy is marked, and again when it is evaluated.
+    totals: CopyTotals,
     ledger: SpaceLedger,
     verification_queue: VerificationQueue,
     needs_limit_check: bool,
@@ -70,12 +74,15 @@ impl CopyTable {
             copies.entry(info.file_id).or_insert_with(create_copy).is_complete = info.is_committed;
         }
         let copy_bytes = copies.values().map(CopyState::size_bytes).sum();
+        let mut totals = CopyTotals::default();
+        copies.iter().for_each(|(&file_id, copy)| totals.update_copy(file_id, Some(copy)));
         Self {
             device_id,
             grace_period: settings.grace_period,
             clock,
             rng,
             fetch_count: 0,
+            totals,
             ledger: SpaceLedger::new(settings.quota_bytes, stored.volume, copy_bytes),
             verification_queue: VerificationQueue::default(),
             needs_limit_check: true,
@@ -156,8 +163,7 @@ impl CopyTable {
 
     /// Counts the copies that are being fetched or sealed, for the user or for another device.
     pub(super) fn count_transfers(&self) -> usize {
-        let is_active = |copy: &&CopyState| copy.lease_count > 0 || copy.fetched_bytes.is_some();
-        self.copies.values().filter(|copy| !copy.is_complete).filter(is_active).count()
+        self.totals.transfer_count()
     }
 
     pub(super) fn get_fetched_bytes(&self, file_id: FileId) -> u64 {
@@ -171,6 +177,7 @@ impl CopyTable {
     }
 
     fn mark_file(&mut self, file_id: FileId) {
+        self.totals.update_copy(file_id, self.copies.get(&file_id));
         self.marked_files.insert(file_id);
     }
 
@@ -536,6 +543,7 @@ impl CopyTable {
         if copy.lease_count == 0 && copy.fetched_bytes.is_none() {
             copy.first_fetch_deadline = None;
         }
+        self.totals.update_copy(file_id, Some(copy));
     }
 
     pub(super) fn delete_obsolete_copy(&mut self, file_id: FileId, state: FileState) {
