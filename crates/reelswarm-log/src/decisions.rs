@@ -4,9 +4,9 @@
 
 use std::collections::{HashMap, HashSet};
 
-use reelswarm_crypto::DeviceId;
+use reelswarm_crypto::{DeviceId, ShareNumber};
 
-use crate::payload::{RemovalTarget, Remove, Retract};
+use crate::payload::{RemovalTarget, Remove, Retract, Revoke};
 use crate::{EntryId, EntryKind, ShareRanges, VerifiedEntry};
 
 /// How far an entry counts, in ascending order.
@@ -18,11 +18,38 @@ pub(crate) enum Validity {
     Valid,
 }
 
+/// A refinement of [`Validity`] that the entries of a device inherit from its admission, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum TrustLevel {
+    Void,
+    /// A `Reject` or `Revoke` covers the entry, but it or the removal that it cites is unconfirmed.
+    Disputed,
+    Unconfirmed,
+    /// A restriction does not name the entry. It is valid, but a device that it admits gets no keys, and it frees no copy.
+    Restricted,
+    Valid,
+}
+
+impl TrustLevel {
+    pub fn get_validity(self, kind: EntryKind) -> Validity {
+        match self {
+            Self::Void => Validity::Void,
+            // A dispute may hide a file. Voiding any other entry could list a file or reinstate a device.
+            Self::Disputed if kind == EntryKind::Share => Validity::Void,
+            Self::Disputed | Self::Unconfirmed => Validity::Unconfirmed,
+            Self::Restricted if matches!(kind, EntryKind::Retract | EntryKind::PersistentRetract) => {
+                Validity::Unconfirmed
+            }
+            Self::Restricted | Self::Valid => Validity::Valid,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Removal {
     pub entry: VerifiedEntry,
     pub payload: Remove,
-    /// An unconfirmed removal only suspends its target.
+    /// An unconfirmed removal only suspends or restricts its target.
     pub is_valid: bool,
 }
 
@@ -39,24 +66,31 @@ pub(crate) struct Rejection {
     suspension_ids: HashSet<EntryId>,
 }
 
-impl Rejection {
-    pub fn covers_entry(&self, entry: &VerifiedEntry) -> bool {
-        entry.kind() != EntryKind::Remove || self.suspension_ids.contains(&entry.id())
-    }
+/// One `Revoke`.
+#[derive(Clone)]
+pub(crate) struct Revocation {
+    pub entry: VerifiedEntry,
+    pub is_valid: bool,
+    entry_ids: HashSet<EntryId>,
+    ranges: ShareRanges,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct DecisionTable {
     removals: HashMap<RemovalTarget, Vec<Removal>>,
-    /// By cited removal and device.
+    /// The unconfirmed removals by rejected admins. They only withhold keys.
+    restrictions: HashMap<RemovalTarget, Vec<Removal>>,
+    /// The valid `Reject`s. This and the following tables are by cited removal and device.
     rejections: HashMap<(EntryId, DeviceId), Rejection>,
-    /// By cited removal and sharing device.
+    unconfirmed_rejections: HashSet<(EntryId, DeviceId)>,
+    revocations: HashMap<(EntryId, DeviceId), Vec<Revocation>>,
     confirmed_ranges: HashMap<(EntryId, DeviceId), ShareRanges>,
 }
 
 impl DecisionTable {
-    pub fn add_removal(&mut self, removal: Removal) {
-        self.removals.entry(removal.payload.target).or_default().push(removal);
+    pub fn add_removal(&mut self, removal: Removal, is_restriction: bool) {
+        let table = if is_restriction { &mut self.restrictions } else { &mut self.removals };
+        table.entry(removal.payload.target).or_default().push(removal);
     }
 
     pub fn add_rejection(
@@ -71,25 +105,128 @@ impl DecisionTable {
         rejection.suspension_ids.extend(suspension_ids);
     }
 
+    pub fn add_unconfirmed_rejection(&mut self, removal_id: EntryId, device_id: DeviceId) {
+        self.unconfirmed_rejections.insert((removal_id, device_id));
+    }
+
+    pub fn add_revocation(&mut self, revoke: Revoke, entry: &VerifiedEntry, is_valid: bool) {
+        let Revoke { removal_id, device_id, entry_ids, ranges } = revoke;
+        let revocation =
+            Revocation { entry: entry.clone(), is_valid, entry_ids: entry_ids.into_iter().collect(), ranges };
+        self.revocations.entry((removal_id, device_id)).or_default().push(revocation);
+    }
+
     pub fn confirm_retractions(&mut self, removal_id: EntryId, retract: &Retract) {
         let ranges = self.confirmed_ranges.entry((removal_id, retract.device_id)).or_default();
         *ranges = ranges.union(&retract.ranges);
     }
 
+    /// Restrictions are not included.
     pub fn get_removals(&self, target: RemovalTarget) -> &[Removal] {
         self.removals.get(&target).map_or(&[], Vec::as_slice)
     }
 
-    /// The order is unspecified.
-    pub fn iter_removals(&self) -> impl Iterator<Item = &Removal> {
-        self.removals.values().flatten()
+    pub fn get_restrictions(&self, target: RemovalTarget) -> &[Removal] {
+        self.restrictions.get(&target).map_or(&[], Vec::as_slice)
     }
 
+    /// Iterates over the removals and the restrictions. The order is unspecified.
+    pub fn iter_removals(&self) -> impl Iterator<Item = &Removal> {
+        self.removals.values().chain(self.restrictions.values()).flatten()
+    }
+
+    /// Returns the valid `Reject`s of `device_id` that cite `removal`, if that is valid too.
     pub fn get_rejection(&self, removal: &Removal, device_id: DeviceId) -> Option<&Rejection> {
         self.rejections.get(&(removal.entry.id(), device_id)).filter(|_| removal.is_valid)
     }
 
-    pub fn get_confirmed_ranges(&self, removal: &Removal, device_id: DeviceId) -> Option<&ShareRanges> {
-        self.confirmed_ranges.get(&(removal.entry.id(), device_id)).filter(|_| removal.is_valid)
+    /// Like `get_rejection`, but `removal` may be unconfirmed.
+    pub fn has_valid_reject(&self, removal: &Removal, device_id: DeviceId) -> bool {
+        self.rejections.contains_key(&(removal.entry.id(), device_id))
+    }
+
+    pub fn get_revocations(&self, removal: &Removal, device_id: DeviceId) -> &[Revocation] {
+        self.revocations.get(&(removal.entry.id(), device_id)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the verdict of `removal` on `entry`, whose author it covers. `None` if an unconfirmed removal names it.
+    /// `Revoke`s are not considered.
+    pub fn evaluate_entry(&self, removal: &Removal, entry: &VerifiedEntry) -> Option<TrustLevel> {
+        if removal.has_survivor(entry.id()) {
+            return removal.is_valid.then_some(TrustLevel::Valid);
+        }
+        let is_covered =
+            |rejection: &Rejection| entry.kind() != EntryKind::Remove || rejection.suspension_ids.contains(&entry.id());
+        let is_strict = removal.is_valid && !removal.has_survivor(Remove::UNCONFIRMED_MARKER);
+        Some(if is_strict || self.get_rejection(removal, entry.author()).is_some_and(is_covered) {
+            TrustLevel::Void
+        } else if self.has_valid_reject(removal, entry.author())
+            || self.unconfirmed_rejections.contains(&(removal.entry.id(), entry.author()))
+        {
+            TrustLevel::Disputed
+        } else {
+            TrustLevel::Unconfirmed
+        })
+    }
+
+    /// Returns the highest trust level that the `Revoke`s permit for `entry`. `removals` are those of its author.
+    pub fn limit_entry<'a>(
+        &self,
+        removals: impl Iterator<Item = &'a Removal> + Clone,
+        entry: &VerifiedEntry,
+    ) -> TrustLevel {
+        let is_revocable = matches!(entry.kind(), EntryKind::Share | EntryKind::Retract | EntryKind::PersistentRetract);
+        let is_listed = |revocation: &Revocation| is_revocable && revocation.entry_ids.contains(&entry.id());
+        self.evaluate_revocations(removals, entry.author(), is_listed, |removal| removal.has_survivor(entry.id()))
+    }
+
+    /// Returns the validity of the retraction of `number` by the sharing device, which has `removals` or is restricted.
+    pub fn evaluate_own_retraction<'a>(
+        &self,
+        removals: impl Iterator<Item = &'a Removal> + Clone,
+        number: ShareNumber,
+    ) -> Validity {
+        let is_kept = |removal: &Removal| {
+            let ranges = self.confirmed_ranges.get(&(removal.entry.id(), number.device)).filter(|_| removal.is_valid);
+            ranges.is_some_and(|ranges| ranges.contains_range(number.into()))
+        };
+        let validity = if removals.clone().any(is_kept) {
+            Validity::Valid
+        } else if removals.clone().any(|removal| self.get_rejection(removal, number.device).is_some()) {
+            Validity::Void
+        } else {
+            Validity::Unconfirmed
+        };
+        let is_listed = |revocation: &Revocation| revocation.ranges.contains_range(number.into());
+        validity.min(
+            self.evaluate_revocations(removals, number.device, is_listed, is_kept).get_validity(EntryKind::Retract),
+        )
+    }
+
+    /// A `Revoke` overrides every removal, except a valid one that has seen it and keeps the subject nevertheless. It has
+    /// its full effect only if both it and the removal that it cites are valid.
+    fn evaluate_revocations<'a>(
+        &self,
+        removals: impl Iterator<Item = &'a Removal> + Clone,
+        device_id: DeviceId,
+        is_listed: impl Fn(&Revocation) -> bool,
+        is_kept: impl Fn(&Removal) -> bool,
+    ) -> TrustLevel {
+        let mut trust_level = TrustLevel::Valid;
+        for cited in removals.clone() {
+            for revocation in self.get_revocations(cited, device_id).iter().filter(|revocation| is_listed(revocation)) {
+                let is_restored = |removal: &Removal| {
+                    removal.is_valid && removal.has_survivor(revocation.entry.id()) && is_kept(removal)
+                };
+                if !removals.clone().any(is_restored) {
+                    trust_level = trust_level.min(if revocation.is_valid && cited.is_valid {
+                        TrustLevel::Void
+                    } else {
+                        TrustLevel::Disputed
+                    });
+                }
+            }
+        }
+        trust_level
     }
 }

@@ -54,6 +54,8 @@ pub enum EntryKind {
     Reject,
     Preserve,
     PersistentRetract,
+    Revoke,
+    Withhold,
     /// An entry of a later release.
     Unknown,
 }
@@ -80,6 +82,8 @@ impl EntryKind {
             Reject,
             Preserve,
             PersistentRetract,
+            Revoke,
+            Withhold,
         ];
         kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
     }
@@ -89,7 +93,7 @@ impl EntryKind {
     }
 
     pub fn is_membership(self) -> bool {
-        self <= Self::Rekey || matches!(self, Self::ConfirmRetractions | Self::Reject)
+        self <= Self::Rekey || matches!(self, Self::ConfirmRetractions | Self::Reject | Self::Revoke)
     }
 }
 

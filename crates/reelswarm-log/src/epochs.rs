@@ -176,9 +176,18 @@ impl EpochGraph {
     }
 
     /// Covers the current devices greedily with the clean head epochs that pass `has_key`, largest first. An epoch
-    /// is used only if it covers at least `min_gain` further devices.
-    pub fn compute_cover(&self, membership: &Membership, has_key: impl Fn(EntryId) -> bool, min_gain: usize) -> Cover {
-        let current_flags: Vec<bool> = self.interner.device_ids().iter().map(|id| membership.is_current(*id)).collect();
+    /// is used only if it covers at least `min_gain` further devices. A restricted device counts as not current, unless
+    /// it is `author_id`, which knows the key that it wraps.
+    pub fn compute_cover(
+        &self,
+        membership: &Membership,
+        author_id: DeviceId,
+        has_key: impl Fn(EntryId) -> bool,
+        min_gain: usize,
+    ) -> Cover {
+        let is_recipient =
+            |&id: &DeviceId| membership.may_receive_keys(id) || (id == author_id && membership.is_current(id));
+        let current_flags: Vec<bool> = self.interner.device_ids().iter().map(is_recipient).collect();
         let is_current = |device_index: DeviceIndex| current_flags[device_index as usize];
         let get_id = |index: usize| self.nodes[index].entry.as_ref().expect("a clean epoch is resolved").id();
         let is_clean = self.mark_clean_epochs(membership, is_current);

@@ -52,6 +52,10 @@ pub enum AuthorError {
     UnknownTarget(RemovalTarget),
     #[error("{0} is not removed; `reelswarm unconfirmed` lists the removed devices with undecided entries")]
     TargetNotRemoved(RemovalTarget),
+    #[error(
+        "no current device has republished the share of file {0}, or they differ in content; `reelswarm recover` on a holder decrypts its copy"
+    )]
+    NoRestorableShare(FileId),
     #[error("the join request was signed for another inviting device or member")]
     WrongInviter,
     #[error("every holdings slot of this device is full; unseed some files")]
@@ -85,11 +89,11 @@ pub enum ResolveError {
     Unknown(String),
     #[error("{query:?} matches {} files; use one of their IDs: {}", file_ids.len(), format_candidates(file_ids))]
     Ambiguous { query: String, file_ids: Vec<FileId> },
-    /// `unconfirmed_ids` is empty if the only unconfirmed entries are retractions.
+    /// `unconfirmed_ids` is empty if the unconfirmed entries only hide files.
     #[error(
         "{query:?} matches a file that a removed device has {}, and that entry is unconfirmed; ask an admin to run \
          `reelswarm unconfirmed`{}{}",
-        if unconfirmed_ids.is_empty() { "retracted" } else { "shared" },
+        if unconfirmed_ids.is_empty() { "retracted or hidden" } else { "shared" },
         format_alternative("use the full ID of a valid share", valid_ids),
         format_alternative("use the full ID if you trust the removed device", unconfirmed_ids)
     )]

@@ -6,7 +6,7 @@ use crate::decisions::Validity;
 use crate::{EntryKind, FileState, Keyring, Log, VerifiedEntry};
 
 impl Log {
-    /// Whether an unconfirmed `Share` lists `file_id`, or an unconfirmed retraction hides it.
+    /// Whether an unconfirmed `Share` lists `file_id`, or an unconfirmed retraction or decision hides it.
     pub fn is_file_unconfirmed(&self, file_id: FileId) -> bool {
         let (state, entry) = self.files.get_state(file_id, &self.membership);
         entry.is_some_and(|entry| self.is_state_unconfirmed(state, entry))
@@ -14,7 +14,9 @@ impl Log {
 
     /// `entry` describes the file that has `state`.
     pub(crate) fn is_state_unconfirmed(&self, state: FileState, entry: &VerifiedEntry) -> bool {
-        state == FileState::Withdrawn || (state.is_listed() && self.membership.get_validity(entry) != Validity::Valid)
+        state == FileState::Withdrawn
+            || (state == FileState::Voided && entry.file_id().is_some_and(|file_id| self.is_share_disputed(file_id)))
+            || (state.is_listed() && self.membership.get_validity(entry) != Validity::Valid)
     }
 
     /// Whether the retraction of `file_id` is not valid, or the log has a `Share` of it and none that is valid.
@@ -27,7 +29,8 @@ impl Log {
     /// shares of one member that the group holds or takes total at most `max_unconfirmed_bytes`, unless current devices
     /// held more before.
     pub fn is_rescuable(&self, file_id: FileId, max_unconfirmed_bytes: u64) -> bool {
-        matches!(self.get_file_state(file_id), FileState::Live | FileState::Withdrawn)
+        (matches!(self.get_file_state(file_id), FileState::Live | FileState::Withdrawn)
+            || self.is_share_disputed(file_id))
             && match self.get_share_validity(file_id) {
                 Some(Validity::Valid) => true,
                 Some(Validity::Unconfirmed) => self.fits_unconfirmed_limit(file_id, max_unconfirmed_bytes),
@@ -60,7 +63,11 @@ impl Log {
         false
     }
 
+    /// A disputed share counts as unconfirmed, because a thief may have hidden it.
     fn get_share_validity(&self, file_id: FileId) -> Option<Validity> {
+        if self.is_share_disputed(file_id) {
+            return Some(Validity::Unconfirmed);
+        }
         self.iter_shares(file_id).map(|share| self.membership.get_validity(share)).max()
     }
 

@@ -14,7 +14,7 @@ use crate::decisions::Validity;
 use crate::membership::Membership;
 use crate::payload::Retract;
 use crate::retractions::{DeviceRetractions, Retraction};
-use crate::{EntryKind, FileRef, LogChange, ShareRanges, VerifiedEntry};
+use crate::{EntryId, EntryKind, FileRef, LogChange, ShareRanges, VerifiedEntry};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FileState {
@@ -91,6 +91,8 @@ pub(crate) struct FileTable {
     /// Each bucket is sorted by file ID, kind and entry ID. It has several files only if their references collide.
     buckets: BTreeMap<FileRef, Vec<VerifiedEntry>>,
     devices: HashMap<DeviceId, DeviceFiles>,
+    /// The authors of the `Preserve`s of each preserved entry.
+    preservers: HashMap<EntryId, Vec<DeviceId>>,
 }
 
 impl FileTable {
@@ -130,8 +132,9 @@ impl FileTable {
         change.changed_files.push(file_id);
     }
 
-    /// Adds the `Share` or `Grant` from inside a `Preserve`.
-    pub fn preserve_entry(&mut self, entry: VerifiedEntry, change: &mut LogChange) {
+    /// Adds the `Share` or `Grant` from inside a `Preserve` that `author` has signed.
+    pub fn preserve_entry(&mut self, entry: VerifiedEntry, author: DeviceId, change: &mut LogChange) {
+        self.preservers.entry(entry.id()).or_default().push(author);
         let number = get_file_id(&entry).share_number();
         let device = self.devices.entry(number.device).or_default();
         let initial =
@@ -166,6 +169,7 @@ impl FileTable {
             retractions.voidable.add_retraction(retraction, device_id, membership);
             change.changed_files.extend(self.list_files_in_ranges(device_id, &ranges));
         }
+        change.changed_files.extend(self.list_files_in_ranges(device_id, &ranges.get_guard_ranges()));
         true
     }
 
@@ -186,6 +190,9 @@ impl FileTable {
     pub fn finalize_retraction(&mut self, entry: &VerifiedEntry, retract: &Retract, change: &mut LogChange) {
         if self.devices.entry(retract.device_id).or_default().retractions.finalize_entry(entry, &mut change.dropped) {
             self.compact_files(retract.device_id, &retract.ranges, change);
+            change
+                .changed_files
+                .extend(self.list_files_in_ranges(retract.device_id, &retract.ranges.get_guard_ranges()));
         }
     }
 
@@ -217,6 +224,10 @@ impl FileTable {
             }
         }
         entries.into_iter().for_each(|entry| self.insert_into_bucket(entry, change));
+    }
+
+    pub fn get_preservers(&self, entry_id: EntryId) -> &[DeviceId] {
+        self.preservers.get(&entry_id).map_or(&[], Vec::as_slice)
     }
 
     pub fn get_retractions(&self, device_id: DeviceId) -> Option<&DeviceRetractions> {
@@ -352,7 +363,7 @@ fn split_bucket(mut bucket: &[VerifiedEntry]) -> impl Iterator<Item = (FileId, &
     })
 }
 
-fn have_equal_content(left: &VerifiedEntry, right: &VerifiedEntry) -> bool {
+pub(crate) fn have_equal_content(left: &VerifiedEntry, right: &VerifiedEntry) -> bool {
     let get_content = |share: &VerifiedEntry| {
         share.describe_file().map(|(description, manifest)| (description.size_bytes, description.kind, manifest))
     };

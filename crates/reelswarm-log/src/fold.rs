@@ -18,6 +18,7 @@ use crate::postponed::{Delivery, PostponedPool};
 use crate::register::{Register, WriteOutcome, write_register};
 use crate::shards::ShardCache;
 use crate::usage::{Account, Charge, UsageTable};
+use crate::withholding::WithholdingTable;
 use crate::{EntryId, EntryKind, FileRef, GroupId, MachineId, VerifiedEntry};
 
 #[derive(Clone, Debug)]
@@ -72,6 +73,7 @@ pub struct Log {
     pub(crate) machine_ids: BTreeMap<DeviceId, Register<MachineId>>,
     pub(crate) finalizations: Finalizations,
     pub(crate) invites: InviteTable,
+    pub(crate) withholdings: WithholdingTable,
     pub(crate) usage: UsageTable,
     pub(crate) shards: ShardCache,
 }
@@ -94,6 +96,7 @@ impl Log {
             machine_ids: BTreeMap::new(),
             finalizations: Finalizations::default(),
             invites: InviteTable::default(),
+            withholdings: WithholdingTable::default(),
             usage: UsageTable::default(),
             shards: ShardCache::default(),
         }
@@ -225,7 +228,7 @@ impl Log {
                     worklist.extend(self.postponed.take_entries(device_id));
                 }
             }
-            Payload::Remove(_) | Payload::ConfirmRetractions { .. } | Payload::Reject { .. } => {
+            Payload::Remove(_) | Payload::ConfirmRetractions { .. } | Payload::Reject { .. } | Payload::Revoke(_) => {
                 change.is_validity_changed |= self.membership.add_decision(entry)
             }
             Payload::Rekey(epoch) => self.epochs.add_epoch(entry, entry.author(), &epoch),
@@ -257,9 +260,13 @@ impl Log {
                 self.files.add_persistent_retraction(entry, retract, &self.membership, change);
                 return true;
             }
+            Payload::Withhold(withhold) => {
+                self.withholdings.entry(entry.author()).or_default().push((entry.clone(), withhold));
+                return true;
+            }
             Payload::Preserve(encoding) => {
                 let preserved = VerifiedEntry::from_trusted_bytes(&encoding).expect("`decode_payload` has verified it");
-                self.files.preserve_entry(preserved, change);
+                self.files.preserve_entry(preserved, entry.author(), change);
                 return true;
             }
             Payload::Offer { file_id, .. }

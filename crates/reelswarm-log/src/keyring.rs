@@ -30,14 +30,14 @@ pub(crate) struct DerivedKeys {
 }
 
 impl DerivedKeys {
-    pub fn compute_cover(&self, log: &Log, min_gain: usize) -> Cover {
-        log.epochs.compute_cover(&log.membership, |epoch_id| self.epochs.contains_key(&epoch_id), min_gain)
+    pub fn compute_cover(&self, log: &Log, author_id: DeviceId, min_gain: usize) -> Cover {
+        log.epochs.compute_cover(&log.membership, author_id, |epoch_id| self.epochs.contains_key(&epoch_id), min_gain)
     }
 
     /// Returns the cover with the fewest direct wraps.
-    pub fn get_cover(&mut self, log: &Log) -> Cover {
+    pub fn get_cover(&mut self, log: &Log, author_id: DeviceId) -> Cover {
         let cached = self.cached_cover.take().filter(|(version, _)| *version == log.membership_version);
-        let current = cached.unwrap_or_else(|| (log.membership_version, self.compute_cover(log, 1)));
+        let current = cached.unwrap_or_else(|| (log.membership_version, self.compute_cover(log, author_id, 1)));
         self.cached_cover.insert(current).1.clone()
     }
 }
@@ -72,7 +72,7 @@ impl Keyring {
 
     /// Returns how many current devices would need a direct wrap in a share by this device. A `Rekey` makes it zero.
     pub fn count_uncovered_devices(&self, log: &Log) -> usize {
-        self.derive_keys(log).get_cover(log).uncovered_devices.len()
+        self.derive_keys(log).get_cover(log, self.device_id).uncovered_devices.len()
     }
 
     /// Returns the epochs whose keys this device can derive, sorted. For tests of the key cover.

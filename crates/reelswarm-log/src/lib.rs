@@ -34,6 +34,7 @@ mod snapshot;
 mod unconfirmed;
 mod usage;
 mod validation;
+mod withholding;
 
 pub use author::{Author, create_group};
 pub use entry::{
@@ -48,10 +49,10 @@ pub use keyring::Keyring;
 pub use limits::*;
 pub use payload::{
     Admit, DeviceInfo, Epoch, FileDescription, FileView, Finalize, Genesis, Holding, Holdings, Invitation, Invite,
-    JoinRequest, Manifest, Payload, RemovalTarget, Remove, Retract, Role, Wraps,
+    JoinRequest, Manifest, Payload, RemovalTarget, Remove, Retract, Revoke, Role, Withhold, Wraps,
 };
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};
 pub use snapshot::{FileMatch, FileSnapshot};
-pub use unconfirmed::{Effect, UnconfirmedEffect};
+pub use unconfirmed::{Effect, FileChange, UnconfirmedEffect};
 pub use usage::{Account, Charge};

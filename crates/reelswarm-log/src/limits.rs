@@ -46,8 +46,11 @@ pub const MAX_SURVIVORS: usize = 4096;
 /// Ranges in one `Retract`. Retracting one more file republishes at most this many, about 1.4 kB.
 pub const MAX_RETRACT_RANGES: usize = 128;
 
-/// Ranges in one `ConfirmRetractions`. A longer list is split over several entries.
+/// Ranges in one `ConfirmRetractions` or `Revoke`. A longer list is split over several entries.
 pub const MAX_CONFIRMED_RANGES: usize = 4096;
+
+/// Members in one `Withhold`. A longer list is split over several entries.
+pub const MAX_WITHHELD_MEMBERS: usize = 4096;
 
 /// Devices, and likewise entries, named by one `Finalize`.
 pub const MAX_FINALIZED_IDS: usize = 2048;

@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use reelswarm_crypto::{AgreementPublicKey, DeviceId, ShareNumber};
 
-use crate::decisions::{DecisionTable, Removal, Validity};
+use crate::decisions::{DecisionTable, Removal, TrustLevel, Validity};
 use crate::payload::{Invitation, JoinRequest, Payload, RemovalTarget, Remove, Role};
 use crate::{EntryId, EntryKind, MemberId, VerifiedEntry};
 
@@ -30,12 +30,16 @@ pub(crate) struct Admission {
     pub role: Role,
     pub agreement_key: AgreementPublicKey,
     is_authorized: bool,
-    validity: Validity,
+    trust_level: TrustLevel,
 }
 
 impl Admission {
     pub fn get_targets(&self) -> [RemovalTarget; 2] {
         [RemovalTarget::Device(self.device_id), RemovalTarget::Member(self.member_id)]
+    }
+
+    pub fn get_validity(&self) -> Validity {
+        self.trust_level.get_validity(EntryKind::Admit)
     }
 
     pub fn is_covered_by(&self, target: RemovalTarget) -> bool {
@@ -53,7 +57,9 @@ pub(crate) struct Membership {
     /// The keys of `devices`, for iteration.
     sorted_devices: BTreeSet<DeviceId>,
     current_devices: HashSet<DeviceId>,
-    /// Every `Remove`, `ConfirmRetractions` and `Reject`, with or without authority.
+    /// The current devices that get no keys.
+    restricted_devices: HashSet<DeviceId>,
+    /// Every `Remove`, `ConfirmRetractions`, `Reject` and `Revoke`, with or without authority.
     decision_entries: Vec<VerifiedEntry>,
     decisions: DecisionTable,
     /// The `Finalize` with the lowest ID that names each finalized entry, which may not have arrived.
@@ -90,7 +96,7 @@ impl Membership {
             role,
             agreement_key: request.agreement_key,
             is_authorized: false,
-            validity: Validity::Void,
+            trust_level: TrustLevel::Void,
         });
 
         let mut new_devices = Vec::new();
@@ -114,7 +120,7 @@ impl Membership {
         new_devices
     }
 
-    /// Adds a `Remove`, `ConfirmRetractions` or `Reject`, and returns whether it is in effect. Any member can sign one
+    /// Adds a `Remove`, `ConfirmRetractions`, `Reject` or `Revoke`, and returns whether it is in effect. Any member can sign one
     /// that is not, so that must cost little.
     ///
     /// The usual removal, which names all of its target's admissions as survivors, needs no revalidation.
@@ -129,7 +135,8 @@ impl Membership {
             self.admissions.iter().filter(|admission| admission.is_authorized && admission.is_covered_by(target));
         for device_id in covered.map(|admission| admission.device_id).collect::<Vec<_>>() {
             let mut authored = self.admissions_by_author.get(&device_id).into_iter().flatten();
-            let has_cascade = authored.any(|index| self.compute_validity(*index) != self.admissions[*index].validity);
+            let has_cascade =
+                authored.any(|index| self.compute_trust_level(*index) != self.admissions[*index].trust_level);
             // An admin's removal also affects its decisions, and repeated admissions can form a cycle.
             self.needs_revalidation |= has_cascade || self.is_admin(device_id) || self.devices[&device_id].len() > 1;
             self.update_device(device_id);
@@ -169,7 +176,7 @@ impl Membership {
             return false;
         }
         self.rebuild_decisions();
-        self.admissions.iter_mut().for_each(|admission| admission.validity = Validity::Void);
+        self.admissions.iter_mut().for_each(|admission| admission.trust_level = TrustLevel::Void);
         let mut worklist: VecDeque<usize> = (0..self.admissions.len()).collect();
         while let Some(index) = worklist.pop_front() {
             if self.validate_admission(index) {
@@ -182,27 +189,40 @@ impl Membership {
         true
     }
 
-    /// The root's decisions determine which decisions of admins are valid, and their rejections which removals are void.
+    /// The root's decisions determine which citations of admins are valid, and the valid `Reject`s which of their other
+    /// decisions are void or restrictions.
     fn rebuild_decisions(&mut self) {
         self.decisions = DecisionTable::default();
-        let mut entries = self.decision_entries.clone();
-        entries.sort_by_key(|entry| (!self.is_signed_by_root(entry), entry.kind() == EntryKind::Remove));
+        let (root_entries, mut entries): (Vec<_>, Vec<_>) =
+            self.decision_entries.iter().cloned().partition(|entry| self.is_signed_by_root(entry));
+        root_entries.iter().for_each(|entry| _ = self.apply_decision(entry));
+        entries.sort_by_cached_key(|entry| {
+            entry.kind() == EntryKind::Remove || self.get_decision_validity(entry) != Validity::Valid
+        });
         entries.iter().for_each(|entry| _ = self.apply_decision(entry));
+    }
+
+    /// Returns `Void` unless the root key or an admin has signed `entry`.
+    pub fn get_decision_validity(&self, entry: &VerifiedEntry) -> Validity {
+        match self.iter_admissions(entry.author()).find(|admission| admission.role == Role::Admin) {
+            _ if self.is_signed_by_root(entry) => Validity::Valid,
+            None => Validity::Void,
+            Some(_) if entry.kind() == EntryKind::Remove && self.is_finalized(entry.id()) => Validity::Valid,
+            Some(admission) => self.evaluate_entry(entry, admission).get_validity(entry.kind()),
+        }
     }
 
     /// Adds `entry` to the decision table if its author has the authority, and returns whether it has.
     fn apply_decision(&mut self, entry: &VerifiedEntry) -> bool {
-        let validity = match self.iter_admissions(entry.author()).find(|admission| admission.role == Role::Admin) {
-            _ if self.is_signed_by_root(entry) => Validity::Valid,
-            None => return false,
-            Some(_) if entry.kind() == EntryKind::Remove && self.is_finalized(entry.id()) => Validity::Valid,
-            Some(admission) => self.compute_entry_validity(entry, admission),
+        let is_valid = match self.get_decision_validity(entry) {
+            Validity::Void => return false,
+            validity => validity == Validity::Valid,
         };
-        let is_valid = validity == Validity::Valid;
         let may_remove = |target| self.is_signed_by_root(entry) || !self.requires_root(target);
         match entry.decode_payload() {
-            Some(Payload::Remove(payload)) if validity != Validity::Void && may_remove(payload.target) => {
-                self.decisions.add_removal(Removal { entry: entry.clone(), payload, is_valid })
+            Some(Payload::Remove(payload)) if may_remove(payload.target) => {
+                let is_restriction = !is_valid && self.is_rejected(entry.author());
+                self.decisions.add_removal(Removal { entry: entry.clone(), payload, is_valid }, is_restriction)
             }
             Some(Payload::ConfirmRetractions { removal_id, retract }) if is_valid => {
                 self.decisions.confirm_retractions(removal_id, &retract)
@@ -210,47 +230,49 @@ impl Membership {
             Some(Payload::Reject { removal_id, device_id, suspension_ids }) if is_valid => {
                 self.decisions.add_rejection(removal_id, device_id, suspension_ids, entry)
             }
+            Some(Payload::Reject { removal_id, device_id, .. }) => {
+                self.decisions.add_unconfirmed_rejection(removal_id, device_id)
+            }
+            Some(Payload::Revoke(revoke)) if may_remove(RemovalTarget::Device(revoke.device_id)) => {
+                self.decisions.add_revocation(revoke, entry, is_valid)
+            }
             _ => return false,
         }
         true
     }
 
-    /// Returns whether the validity of the admission has risen.
+    /// Returns whether the trust level of the admission has risen.
     fn validate_admission(&mut self, index: usize) -> bool {
-        let (previous, validity) = (self.admissions[index].validity, self.compute_validity(index));
-        self.admissions[index].validity = previous.max(validity);
-        validity > previous
+        let (previous, trust_level) = (self.admissions[index].trust_level, self.compute_trust_level(index));
+        self.admissions[index].trust_level = previous.max(trust_level);
+        trust_level > previous
     }
 
-    fn compute_validity(&self, index: usize) -> Validity {
+    fn compute_trust_level(&self, index: usize) -> TrustLevel {
         let admission = &self.admissions[index];
         if admission.is_authorized && self.is_signed_by_root(&admission.entry) {
-            return Validity::Valid;
+            return TrustLevel::Valid;
         }
         let parents = self.iter_parents(admission).filter(|_| admission.is_authorized);
-        let validities = parents.map(|parent| self.compute_entry_validity(&admission.entry, parent));
-        validities.max().unwrap_or(Validity::Void)
+        parents.map(|parent| self.evaluate_entry(&admission.entry, parent)).max().unwrap_or(TrustLevel::Void)
     }
 
-    /// The removal rule. Returns the validity of `entry` by virtue of one `admission` of its author.
-    fn compute_entry_validity(&self, entry: &VerifiedEntry, admission: &Admission) -> Validity {
-        let mut validity = admission.validity;
-        for removal in admission.get_targets().into_iter().flat_map(|target| self.decisions.get_removals(target)) {
-            let is_strict = || {
-                !removal.has_survivor(Remove::UNCONFIRMED_MARKER)
-                    || self
-                        .decisions
-                        .get_rejection(removal, admission.device_id)
-                        .is_some_and(|rejection| rejection.covers_entry(entry))
-            };
-            match (removal.is_valid, removal.has_survivor(entry.id())) {
-                (true, true) => return Validity::Valid,
-                (true, false) if is_strict() => validity = Validity::Void,
-                (_, false) => validity = validity.min(Validity::Unconfirmed),
-                (false, true) => {}
+    /// The removal rule. Returns the trust level of `entry` by virtue of one `admission` of its author.
+    fn evaluate_entry(&self, entry: &VerifiedEntry, admission: &Admission) -> TrustLevel {
+        let mut trust_level = admission.trust_level;
+        for target in admission.get_targets() {
+            let removals = self.decisions.get_removals(target).iter();
+            for verdict in removals.filter_map(|removal| self.decisions.evaluate_entry(removal, entry)) {
+                if verdict == TrustLevel::Valid {
+                    return verdict;
+                }
+                trust_level = trust_level.min(verdict);
+            }
+            if self.decisions.get_restrictions(target).iter().any(|restriction| !restriction.has_survivor(entry.id())) {
+                trust_level = trust_level.min(TrustLevel::Restricted);
             }
         }
-        validity
+        trust_level
     }
 
     fn has_authority(&self, admission: &Admission) -> bool {
@@ -275,15 +297,18 @@ impl Membership {
             let admission = &self.admissions[*index];
             (
                 !self.is_active(admission),
-                Reverse(admission.validity),
+                Reverse(admission.get_validity()),
                 admission.role != Role::Admin,
                 admission.entry.id(),
             )
         });
-        if self.is_active(&self.admissions[admission_indexes[0]]) {
-            self.current_devices.insert(device_id);
-        } else {
-            self.current_devices.remove(&device_id);
+        let is_current = self.is_active(&self.admissions[admission_indexes[0]]);
+        let is_restricted =
+            is_current && !admission_indexes.iter().any(|index| self.is_unrestricted(&self.admissions[*index]));
+        for (devices, is_element) in
+            [(&mut self.current_devices, is_current), (&mut self.restricted_devices, is_restricted)]
+        {
+            _ = if is_element { devices.insert(device_id) } else { devices.remove(&device_id) };
         }
         self.devices.insert(device_id, admission_indexes);
         self.updated_devices.push(device_id);
@@ -298,8 +323,14 @@ impl Membership {
     }
 
     fn is_active(&self, admission: &Admission) -> bool {
-        admission.validity == Validity::Valid
+        admission.get_validity() == Validity::Valid
             && admission.get_targets().into_iter().all(|target| self.decisions.get_removals(target).is_empty())
+    }
+
+    fn is_unrestricted(&self, admission: &Admission) -> bool {
+        admission.trust_level == TrustLevel::Valid
+            && self.is_active(admission)
+            && admission.get_targets().into_iter().all(|target| self.decisions.get_restrictions(target).is_empty())
     }
 
     pub fn decisions(&self) -> &DecisionTable {
@@ -327,13 +358,21 @@ impl Membership {
         self.current_devices.contains(&device_id)
     }
 
+    pub fn may_receive_keys(&self, device_id: DeviceId) -> bool {
+        self.is_current(device_id) && !self.restricted_devices.contains(&device_id)
+    }
+
     pub fn get_validity(&self, entry: &VerifiedEntry) -> Validity {
-        if self.is_current(entry.author()) {
+        if self.may_receive_keys(entry.author()) {
             return Validity::Valid;
         }
-        let validities =
-            self.iter_admissions(entry.author()).map(|admission| self.compute_entry_validity(entry, admission));
-        validities.max().unwrap_or(Validity::Void)
+        self.get_trust_level(entry).get_validity(entry.kind())
+    }
+
+    pub fn get_trust_level(&self, entry: &VerifiedEntry) -> TrustLevel {
+        let levels = self.iter_admissions(entry.author()).map(|admission| self.evaluate_entry(entry, admission));
+        let limit = self.decisions.limit_entry(self.iter_removals(entry.author()), entry);
+        levels.max().unwrap_or(TrustLevel::Void).min(limit)
     }
 
     /// Like `get_validity`, but `Void` unless the author of `entry` belongs to the same member as `device_id`.
@@ -343,21 +382,15 @@ impl Membership {
     }
 
     pub fn get_admission_validity(&self, device_id: DeviceId) -> Validity {
-        self.iter_admissions(device_id).next().map_or(Validity::Void, |admission| admission.validity)
+        self.iter_admissions(device_id).next().map_or(Validity::Void, Admission::get_validity)
     }
 
     /// Returns how far a retraction of `number` by the sharing device counts.
     pub fn get_own_retraction_validity(&self, number: ShareNumber) -> Validity {
-        let iter_removals = || self.iter_removals(number.device);
-        let mut ranges =
-            iter_removals().filter_map(|removal| self.decisions.get_confirmed_ranges(removal, number.device));
-        if self.is_current(number.device) || ranges.any(|ranges| ranges.contains_range(number.into())) {
-            Validity::Valid
-        } else if iter_removals().any(|removal| self.decisions.get_rejection(removal, number.device).is_some()) {
-            Validity::Void
-        } else {
-            Validity::Unconfirmed
+        if self.may_receive_keys(number.device) {
+            return Validity::Valid;
         }
+        self.decisions.evaluate_own_retraction(self.iter_removals(number.device), number)
     }
 
     /// Unlike a comparison of `get_member_id`, this only ever becomes true.
@@ -377,7 +410,11 @@ impl Membership {
     pub fn get_member_name(&self, member_id: MemberId) -> Option<&str> {
         let admission = self.get_founding_admission(member_id)?;
         let name = admission.suffixed_name.as_deref()?;
-        if admission.validity == Validity::Unconfirmed { Some(name) } else { name.strip_suffix(UNCONFIRMED_SUFFIX) }
+        if admission.get_validity() == Validity::Unconfirmed {
+            Some(name)
+        } else {
+            name.strip_suffix(UNCONFIRMED_SUFFIX)
+        }
     }
 
     pub fn get_founding_admission(&self, member_id: MemberId) -> Option<&Admission> {
@@ -385,7 +422,7 @@ impl Membership {
     }
 
     /// Iterates over the authorized admissions of `device_id`. The first defines its member, role and agreement key.
-    pub fn iter_admissions(&self, device_id: DeviceId) -> impl Iterator<Item = &Admission> {
+    pub fn iter_admissions(&self, device_id: DeviceId) -> impl Iterator<Item = &Admission> + Clone {
         let indexes = self.devices.get(&device_id).into_iter().flatten();
         indexes.map(|index| &self.admissions[*index])
     }
@@ -396,7 +433,7 @@ impl Membership {
     }
 
     /// Iterates over the valid and unconfirmed removals that cover `device_id`.
-    pub fn iter_removals(&self, device_id: DeviceId) -> impl Iterator<Item = &Removal> {
+    pub fn iter_removals(&self, device_id: DeviceId) -> impl Iterator<Item = &Removal> + Clone {
         self.iter_admissions(device_id)
             .map(|admission| RemovalTarget::Member(admission.member_id))
             .chain([RemovalTarget::Device(device_id)])
@@ -410,9 +447,12 @@ impl Membership {
     /// Iterates over the admins whose removal has been followed by a `Reject`.
     pub fn iter_rejected_admins(&self) -> impl Iterator<Item = DeviceId> {
         let indexes = self.root_id.and_then(|root_id| self.admissions_by_author.get(&root_id)).into_iter().flatten();
-        indexes.map(|index| self.admissions[*index].device_id).filter(|&device_id| {
-            self.iter_removals(device_id).any(|removal| self.decisions.get_rejection(removal, device_id).is_some())
-        })
+        indexes.map(|index| self.admissions[*index].device_id).filter(|&device_id| self.is_rejected(device_id))
+    }
+
+    /// Whether a valid `Reject` of `device_id` cites a valid removal.
+    pub fn is_rejected(&self, device_id: DeviceId) -> bool {
+        self.iter_removals(device_id).any(|removal| self.decisions.get_rejection(removal, device_id).is_some())
     }
 
     /// The order is unspecified.

@@ -63,14 +63,16 @@ pub enum Payload {
     Reject {
         removal_id: EntryId,
         device_id: DeviceId,
-        /// Of the device's `Remove`s, only these become void. One that the admin has not seen may be honest, and voiding
-        /// it would give its target new keys.
+        /// Of the device's `Remove`s, only these become void. One that the admin has not seen may be honest, so it
+        /// still withholds new keys from its target.
         suspension_ids: Vec<EntryId>,
     },
     /// The encoding of a `Share` or `Grant` that a retraction by the sharing device has compacted.
     Preserve(Vec<u8>),
     /// A sibling's retraction that is never compacted, and counts for preserved files.
     PersistentRetract(Retract),
+    Revoke(Revoke),
+    Withhold(Withhold),
 }
 
 impl Payload {
@@ -231,6 +233,27 @@ pub struct Retract {
     /// The device whose share numbers `ranges` lists.
     pub device_id: DeviceId,
     pub ranges: ShareRanges,
+}
+
+/// Voids single shares and retractions of a removed device, even if a removal keeps them. Only a removal that
+/// also names this entry as a survivor overrides it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revoke {
+    pub removal_id: EntryId,
+    pub device_id: DeviceId,
+    /// `Share`s, and retractions of its siblings' files.
+    pub entry_ids: Vec<EntryId>,
+    /// The share numbers that it has retracted itself.
+    pub ranges: ShareRanges,
+}
+
+/// A sharer's statement that `member_ids` were members when it wrapped the keys of the files in `ranges`, although it
+/// left out some of their devices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withhold {
+    /// The author's own share numbers. A stolen sibling could otherwise have keys passed on that it never had.
+    pub ranges: ShareRanges,
+    pub member_ids: Vec<MemberId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,6 +24,12 @@ impl From<ShareNumber> for ShareRange {
     }
 }
 
+/// Returns a number that no file has. A sibling retracts it together with `number`, so that an ordinary retraction by the
+/// sharing device, which may be rejected later, does not compact the sibling's entry.
+pub(crate) fn get_guard_number(number: ShareNumber) -> ShareNumber {
+    ShareNumber { run_id: !number.run_id, ..number }
+}
+
 /// Ascending ranges that neither overlap nor touch, so that each set has one encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShareRanges(Vec<ShareRange>);
@@ -44,6 +50,28 @@ impl ShareRanges {
 
     pub fn union(&self, other: &Self) -> Self {
         self.0.iter().chain(&other.0).copied().collect()
+    }
+
+    pub fn subtract(&self, other: &Self) -> Self {
+        let mut remainders = Vec::new();
+        for &range in &self.0 {
+            let start = other.0.partition_point(|other| (other.run_id, other.last) < (range.run_id, range.first));
+            let overlaps =
+                other.0[start..].iter().take_while(|other| (other.run_id, other.first) <= (range.run_id, range.last));
+            let mut next_counter = Some(range.first);
+            for overlap in overlaps {
+                let first = next_counter.filter(|first| *first < overlap.first);
+                remainders.extend(first.map(|first| ShareRange { first, last: overlap.first - 1, ..range }));
+                next_counter = overlap.last.checked_add(1).filter(|first| *first <= range.last);
+            }
+            remainders.extend(next_counter.map(|first| ShareRange { first, ..range }));
+        }
+        Self(remainders)
+    }
+
+    /// Maps each number to its [guard number](get_guard_number).
+    pub(crate) fn get_guard_ranges(&self) -> Self {
+        self.0.iter().map(|range| ShareRange { run_id: !range.run_id, ..*range }).collect()
     }
 
     /// Checks the type's invariant, which deserialization does not establish.
@@ -95,6 +123,9 @@ mod tests {
             let (right, right_numbers) = generate_ranges(&mut rng);
             assert!(left.is_canonical(), "{left:?}");
             assert_eq!(left.is_superset(&right), left_numbers.is_superset(&right_numbers), "{left:?} {right:?}");
+            let difference = left_numbers.difference(&right_numbers);
+            let expected = difference.map(|&(run_id, counter)| ShareRange { run_id, first: counter, last: counter });
+            assert_eq!(left.subtract(&right), expected.collect(), "{left:?} {right:?}");
             assert_eq!(left == right, left_numbers == right_numbers, "{left:?} {right:?}");
         }
     }

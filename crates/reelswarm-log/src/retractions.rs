@@ -6,6 +6,7 @@ use reelswarm_crypto::{DeviceId, ShareNumber};
 
 use crate::decisions::Validity;
 use crate::membership::Membership;
+use crate::ranges::get_guard_number;
 use crate::{ShareRanges, VerifiedEntry};
 
 #[derive(Clone)]
@@ -120,10 +121,23 @@ impl DeviceRetractions {
 
     /// Returns the validity of the best retraction of `number`, which is `Void` if there is none.
     pub fn get_validity(&self, number: ShareNumber, membership: &Membership) -> Validity {
-        // An own retraction drops the siblings' `Retract`s, so none of them may count beside it (I2).
-        if self.has_own(number) {
-            membership.get_own_retraction_validity(number).max(self.persistent.get_validity(number, membership))
-        } else if is_covered(&self.finalized, number) {
+        if !self.has_own(number) {
+            return self.get_sibling_validity(number, membership);
+        }
+        // An own retraction drops the siblings' `Retract`s that it covers, so none of those may count beside it (I2).
+        let guard_number = get_guard_number(number);
+        let guard_validity = if self.has_own(guard_number) {
+            Validity::Void
+        } else {
+            self.get_sibling_validity(guard_number, membership)
+        };
+        let persistent_validity = self.persistent.get_validity(number, membership);
+        membership.get_own_retraction_validity(number).max(persistent_validity).max(guard_validity)
+    }
+
+    /// Ignores the `PersistentRetract`s and the sharing device's own retractions.
+    pub fn get_sibling_validity(&self, number: ShareNumber, membership: &Membership) -> Validity {
+        if is_covered(&self.finalized, number) {
             Validity::Valid
         } else {
             self.get_uncompacted_validity(number, membership)
@@ -133,6 +147,11 @@ impl DeviceRetractions {
     /// Like `get_validity`, for a caller that knows that `number` is not compacted.
     pub fn get_uncompacted_validity(&self, number: ShareNumber, membership: &Membership) -> Validity {
         self.voidable.get_validity(number, membership)
+    }
+
+    /// Iterates over the retractions by other devices that a removal of their author can affect.
+    pub fn iter_voidable(&self) -> impl Iterator<Item = &Retraction> {
+        self.voidable.retractions.iter().chain(&self.persistent.retractions)
     }
 
     /// Returns the share numbers that siblings of `device_id` have validly retracted.

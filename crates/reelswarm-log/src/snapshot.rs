@@ -42,9 +42,10 @@ impl FileSnapshot {
     /// between two files of one name by retracting the other.
     pub fn resolve_file(&self, query: &str) -> Result<FileId, ResolveError> {
         let (mut named_files, mut prefixed_files) = (Vec::new(), Vec::new());
-        let is_candidate =
-            |state: FileState| state.is_listed() || matches!(state, FileState::Offered | FileState::Withdrawn);
-        for file in self.iter_file_views(is_candidate) {
+        let files =
+            self.iter_file_views(|state| state.is_listed() || state.is_restorable() || state == FileState::Offered);
+        for file in files.filter(|file| file.state != FileState::Voided || self.is_file_unconfirmed(file.view.file_id))
+        {
             if file.view.name == query {
                 named_files.push((file.view.file_id, file.state));
             } else if has_hex_prefix(&file.view.file_id, query) {

@@ -1,79 +1,235 @@
 //! Queries for the admins who remove devices and decide about what those have signed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::{DeviceId, FileId};
 
-use crate::decisions::Validity;
-use crate::payload::{Payload, RemovalTarget};
-use crate::{EntryId, FileState, Log, VerifiedEntry};
+use crate::decisions::{TrustLevel, Validity};
+use crate::files::have_equal_content;
+use crate::payload::{Payload, RemovalTarget, Remove};
+use crate::ranges::get_guard_number;
+use crate::{EntryKind, FileState, Log, VerifiedEntry};
 
 /// What an unconfirmed entry does to the index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Effect {
+    /// The target gets no keys. It has no links either, unless the author is rejected.
     Suspension(RemovalTarget),
     /// The device is not current, but would be if the entry were confirmed.
     Admission(DeviceId),
     Share(FileId),
     Withdrawal(FileId),
+    /// The unconfirmed shares of the device are hidden.
+    Rejection(DeviceId),
+    /// The share is hidden, although a removal may keep it.
+    Revocation(FileId),
 }
 
+/// Identifies an effect across changes of the log. Several entries can have the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct UnconfirmedEffect {
     pub author: DeviceId,
     pub effect: Effect,
-    pub entry_id: EntryId,
+}
+
+/// A share or a retraction of one file by one device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileChange {
+    pub author: DeviceId,
+    pub file_id: FileId,
+    pub is_retraction: bool,
 }
 
 impl Log {
-    /// Returns the effects of the unconfirmed entries of validly removed devices, sorted. The entries of a device that
-    /// is suspended, or whose admission is unconfirmed, follow the decision about that effect.
+    /// Returns the sorted effects of the unconfirmed entries of validly removed devices, and of the devices that those
+    /// have admitted without a confirmation. The entries of a suspended device follow the decision about its suspension.
     pub fn list_unconfirmed_effects(&self) -> Vec<UnconfirmedEffect> {
-        let entries = self.entries.iter().filter(|entry| self.has_valid_removal(entry.author()));
-        let effects = entries.flat_map(|entry| {
-            let (author, entry_id) = (entry.author(), entry.id());
-            self.list_entry_effects(entry).into_iter().map(move |effect| UnconfirmedEffect { author, effect, entry_id })
+        self.list_device_effects(&self.add_dependent_devices(self.list_removed_devices()))
+    }
+
+    /// Returns the devices that have a valid removal.
+    pub fn list_removed_devices(&self) -> BTreeSet<DeviceId> {
+        let device_ids = self.membership.iter_devices().filter(|(_, is_current)| !is_current);
+        device_ids.map(|(admission, _)| admission.device_id).filter(|&id| self.has_valid_removal(id)).collect()
+    }
+
+    /// Returns the part of [`Log::list_unconfirmed_effects`] that a decision about `target` covers.
+    pub fn list_target_effects(&self, target: RemovalTarget) -> Vec<UnconfirmedEffect> {
+        self.list_device_effects(&self.list_decided_devices(target))
+    }
+
+    /// Returns the devices that a decision about `target` covers: its validly removed devices, and transitively those that
+    /// they have admitted and that are removed siblings or lack a valid admission.
+    pub fn list_decided_devices(&self, target: RemovalTarget) -> BTreeSet<DeviceId> {
+        let mut device_ids = self.list_covered_devices(target);
+        device_ids.retain(|&device_id| self.has_valid_removal(device_id));
+        self.add_dependent_devices(device_ids)
+    }
+
+    fn add_dependent_devices(&self, mut device_ids: BTreeSet<DeviceId>) -> BTreeSet<DeviceId> {
+        let mut dependents = BTreeMap::<DeviceId, Vec<DeviceId>>::new();
+        for (admission, _) in self.membership.iter_devices().filter(|(_, is_current)| !is_current) {
+            let is_sibling = self.get_member_id(admission.inviter) == Some(admission.member_id);
+            if admission.get_validity() != Validity::Valid
+                || (is_sibling && self.has_valid_removal(admission.device_id))
+            {
+                dependents.entry(admission.inviter).or_default().push(admission.device_id);
+            }
+        }
+        let mut worklist = Vec::from_iter(device_ids.iter().copied());
+        while let Some(device_id) = worklist.pop() {
+            worklist.extend(dependents.remove(&device_id).into_iter().flatten().filter(|id| device_ids.insert(*id)));
+        }
+        device_ids
+    }
+
+    fn list_device_effects(&self, device_ids: &BTreeSet<DeviceId>) -> Vec<UnconfirmedEffect> {
+        let effects = self.list_effective_entries(device_ids).into_iter().flat_map(|(entry, effects)| {
+            effects.into_iter().map(|effect| UnconfirmedEffect { author: entry.author(), effect })
         });
         BTreeSet::from_iter(effects).into_iter().collect()
     }
 
+    /// Returns the unconfirmed entries of `device_ids` that have effects, with those. The order is unspecified.
+    pub(crate) fn list_effective_entries(&self, device_ids: &BTreeSet<DeviceId>) -> Vec<(&VerifiedEntry, Vec<Effect>)> {
+        let entries = self.entries.iter().filter(|entry| device_ids.contains(&entry.author()));
+        // Only the file table has the shares inside `Preserve`s.
+        let file_ids = device_ids.iter().flat_map(|&device_id| self.files.list_device_files(device_id));
+        let shares = file_ids.filter_map(|file_id| self.files.get_state(file_id, &self.membership).1);
+        (entries.filter(|entry| entry.kind() != EntryKind::Share).chain(shares))
+            .map(|entry| (entry, self.list_entry_effects(entry)))
+            .filter(|(_, effects)| !effects.is_empty())
+            .collect()
+    }
+
     fn list_entry_effects(&self, entry: &VerifiedEntry) -> Vec<Effect> {
+        let (membership, decisions) = (&self.membership, self.membership.decisions());
         // The validity of an own retraction depends on its ranges, not on its entry.
-        if !entry.is_own_retraction() && self.membership.get_validity(entry) != Validity::Unconfirmed {
+        if !entry.is_own_retraction() && membership.get_validity(entry) != Validity::Unconfirmed {
             return Vec::new();
         }
+        let is_decision = || membership.get_decision_validity(entry) == Validity::Unconfirmed;
+        let is_cited =
+            |device_id, removal_id| membership.iter_removals(device_id).any(|removal| removal.entry.id() == removal_id);
         let effect = match entry.decode_payload() {
-            Some(Payload::Remove(removal)) => {
-                let removals = self.membership.decisions().get_removals(removal.target);
-                let is_suspension = removals.iter().all(|other| !other.is_valid);
-                (is_suspension && removals.iter().any(|other| other.entry == *entry))
-                    .then_some(Effect::Suspension(removal.target))
+            Some(Payload::Remove(Remove { target, .. })) => {
+                let mut removals = decisions.get_removals(target).iter().chain(decisions.get_restrictions(target));
+                (!self.is_target_removed(target) && removals.any(|other| other.entry == *entry))
+                    .then_some(Effect::Suspension(target))
             }
-            Some(Payload::Admit(admit)) => {
+            Some(Payload::Admit(admit)) if self.has_valid_removal(entry.author()) => {
                 let device_id = admit.request.device_id;
-                (self.membership.get_admission_validity(device_id) == Validity::Unconfirmed
+                (membership.get_admission_validity(device_id) == Validity::Unconfirmed
                     && !self.has_valid_removal(device_id))
                 .then_some(Effect::Admission(device_id))
             }
             Some(Payload::Share { file_id, .. }) => {
-                let (state, share) = self.files.get_state(file_id, &self.membership);
-                (state.is_listed() && share == Some(entry)).then_some(Effect::Share(file_id))
+                self.get_file_state(file_id).is_listed().then_some(Effect::Share(file_id))
             }
             Some(Payload::Retract(retract) | Payload::PersistentRetract(retract))
                 if self.get_member_id(entry.author()) == self.get_member_id(retract.device_id) =>
             {
+                let is_undecided = |file_id: FileId| {
+                    membership.get_own_retraction_validity(file_id.share_number()) == Validity::Unconfirmed
+                        && membership.get_admission_validity(entry.author()) != Validity::Void
+                };
                 let mut file_ids = self.files.list_files_in_ranges(retract.device_id, &retract.ranges);
-                file_ids.retain(|&file_id| self.get_file_state(file_id) == FileState::Withdrawn);
+                file_ids.retain(|&file_id| {
+                    self.get_file_state(file_id) == FileState::Withdrawn
+                        && (!entry.is_own_retraction() || is_undecided(file_id))
+                });
                 return file_ids.into_iter().map(Effect::Withdrawal).collect();
+            }
+            Some(Payload::Reject { removal_id, device_id, .. }) if is_decision() => (is_cited(device_id, removal_id)
+                && !self.has_valid_reject(device_id))
+            .then_some(Effect::Rejection(device_id)),
+            Some(Payload::Revoke(revoke)) if is_decision() && is_cited(revoke.device_id, revoke.removal_id) => {
+                let entry_ids = BTreeSet::from_iter(revoke.entry_ids);
+                let is_hidden = |share: &VerifiedEntry| {
+                    entry_ids.contains(&share.id()) && membership.get_trust_level(share) == TrustLevel::Disputed
+                };
+                let mut file_ids = self.files.list_device_files(revoke.device_id);
+                file_ids.retain(|&file_id| matches!(self.files.get_state(file_id, membership), (FileState::Voided, Some(share)) if is_hidden(share)));
+                return file_ids.into_iter().map(Effect::Revocation).collect();
             }
             _ => None,
         };
         Vec::from_iter(effect)
     }
 
+    /// Whether the entries of `change` are valid, so that a removal of its author keeps or has kept it.
+    pub fn is_change_valid(&self, change: FileChange) -> bool {
+        let (membership, number) = (&self.membership, change.file_id.share_number());
+        let is_valid = |entry: &VerifiedEntry| membership.get_sharer_validity(entry, number.device) == Validity::Valid;
+        (self.is_own_retraction(change) && membership.get_own_retraction_validity(number) == Validity::Valid)
+            || self.list_change_entries(change).into_iter().any(is_valid)
+    }
+
+    /// Whether `change` is a retraction that the sharing device has signed.
+    pub(crate) fn is_own_retraction(&self, change: FileChange) -> bool {
+        let retractions = self.files.get_retractions(change.author);
+        change.is_retraction
+            && change.author == change.file_id.device()
+            && retractions.is_some_and(|retractions| retractions.has_own(change.file_id.share_number()))
+    }
+
+    /// Returns the `Share`s or the sibling's retractions that make up `change`.
+    pub(crate) fn list_change_entries(&self, change: FileChange) -> Vec<&VerifiedEntry> {
+        let number = change.file_id.share_number();
+        let mut entries: Vec<_> = if change.is_retraction {
+            let retractions = self.files.get_retractions(number.device).into_iter().flat_map(|all| all.iter_voidable());
+            let numbers = [number, get_guard_number(number)];
+            retractions
+                .filter(|retraction| numbers.iter().any(|&number| retraction.ranges.contains_range(number.into())))
+                .map(|retraction| &retraction.entry)
+                .collect()
+        } else {
+            self.files.get_entries(change.file_id).iter().filter(|entry| entry.kind() == EntryKind::Share).collect()
+        };
+        entries.retain(|entry| entry.author() == change.author);
+        entries
+    }
+
+    /// Whether a valid `Reject` of `device_id` cites one of its valid or unconfirmed removals.
+    pub fn has_valid_reject(&self, device_id: DeviceId) -> bool {
+        self.membership
+            .iter_removals(device_id)
+            .any(|removal| self.membership.decisions().has_valid_reject(removal, device_id))
+    }
+
+    /// Whether `file_id` is voided only by a decision that is not fully valid, and may therefore be a thief's.
+    pub fn is_share_disputed(&self, file_id: FileId) -> bool {
+        let is_disputed = |entry: &VerifiedEntry| {
+            entry.kind() == EntryKind::Share && self.membership.get_trust_level(entry) == TrustLevel::Disputed
+        };
+        self.get_file_state(file_id) == FileState::Voided && self.files.get_entries(file_id).iter().any(is_disputed)
+    }
+
+    /// Returns the `Share` that a restoration of `file_id` makes valid, unless the candidates differ in content.
+    ///
+    /// A stolen device can put a second share of a compacted file into a `Preserve`, so only those of current devices count.
+    pub fn find_restorable_share(&self, file_id: FileId) -> Option<&VerifiedEntry> {
+        if !self.files.is_compacted(file_id) {
+            return self.files.get_state(file_id, &self.membership).1.filter(|entry| entry.kind() == EntryKind::Share);
+        }
+        let has_current_preserver =
+            |share: &VerifiedEntry| self.files.get_preservers(share.id()).iter().any(|&id| self.is_current(id));
+        let entries = self.files.get_entries(file_id).iter();
+        let shares =
+            Vec::from_iter(entries.filter(|entry| entry.kind() == EntryKind::Share && has_current_preserver(entry)));
+        shares.first().copied().filter(|first| shares.iter().all(|other| have_equal_content(first, other)))
+    }
+
     /// Unlike [`Log::is_removed`], this is false for a device that is only suspended or lacks a valid admission.
     pub fn has_valid_removal(&self, device_id: DeviceId) -> bool {
         !self.is_current(device_id) && self.membership.iter_valid_removals(device_id).next().is_some()
+    }
+
+    /// Whether only unconfirmed removals keep `device_id` from being current.
+    pub(crate) fn is_suspended(&self, device_id: DeviceId) -> bool {
+        !self.is_current(device_id)
+            && !self.has_valid_removal(device_id)
+            && self.membership.get_admission_validity(device_id) == Validity::Valid
     }
 
     /// Whether a valid removal has exactly this `target`.

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use reelswarm_crypto::{DeviceId, MAX_FILE_BYTES};
 
 use crate::limits::*;
-use crate::payload::{Admit, FileDescription, Invitation, JoinRequest, Payload, Retract, Role, Wraps};
-use crate::{EntryError, EntryKind, GroupId, VerifiedEntry, verify_entry};
+use crate::payload::{Admit, FileDescription, Invitation, JoinRequest, Payload, Role, Wraps};
+use crate::{EntryError, EntryKind, GroupId, ShareRanges, VerifiedEntry, verify_entry};
 
 pub(crate) fn check_length(field: &'static str, length: usize, range: RangeInclusive<usize>) -> Result<(), EntryError> {
     let error = EntryError::InvalidLength { field, length, min: *range.start(), max: *range.end() };
@@ -19,6 +19,11 @@ pub(crate) fn check_field(is_valid: bool, field: &'static str, requirement: &'st
 
 fn check_label(field: &'static str, label: &str) -> Result<(), EntryError> {
     check_length(field, label.len(), 1..=MAX_LABEL_BYTES)
+}
+
+fn check_ranges(ranges: &ShareRanges, permitted_counts: RangeInclusive<usize>) -> Result<(), EntryError> {
+    check_length("range list", ranges.as_slice().len(), permitted_counts)?;
+    check_field(ranges.is_canonical(), "range list", "ranges must ascend and must not touch")
 }
 
 impl Payload {
@@ -46,8 +51,18 @@ impl Payload {
                     .iter()
                     .try_for_each(|address| check_length("address", address.len(), 1..=MAX_ADDRESS_BYTES))
             }
-            Self::Retract(retract) | Self::PersistentRetract(retract) => retract.validate(MAX_RETRACT_RANGES),
-            Self::ConfirmRetractions { retract, .. } => retract.validate(MAX_CONFIRMED_RANGES),
+            Self::Retract(retract) | Self::PersistentRetract(retract) => {
+                check_ranges(&retract.ranges, 1..=MAX_RETRACT_RANGES)
+            }
+            Self::ConfirmRetractions { retract, .. } => check_ranges(&retract.ranges, 1..=MAX_CONFIRMED_RANGES),
+            Self::Revoke(revoke) => {
+                check_length("revoked entry list", revoke.entry_ids.len(), 0..=MAX_SURVIVORS)?;
+                check_ranges(&revoke.ranges, 0..=MAX_CONFIRMED_RANGES)
+            }
+            Self::Withhold(withhold) => {
+                check_length("member list", withhold.member_ids.len(), 1..=MAX_WITHHELD_MEMBERS)?;
+                check_ranges(&withhold.ranges, 1..=MAX_RETRACT_RANGES)
+            }
             Self::Preserve(encoding) => {
                 // The kind is checked first, because nested entries would otherwise recurse without a bound.
                 let kind = VerifiedEntry::from_trusted_bytes(encoding)?.kind();
@@ -99,13 +114,6 @@ impl Admit {
         check_length("inherited epoch list", self.inherited_epochs.len(), 0..=max_epochs)?;
         check_length("inherited file list", self.inherited_files.len(), 0..=max_files)?;
         request.validate(group_id)
-    }
-}
-
-impl Retract {
-    fn validate(&self, max_range_count: usize) -> Result<(), EntryError> {
-        check_length("range list", self.ranges.as_slice().len(), 1..=max_range_count)?;
-        check_field(self.ranges.is_canonical(), "range list", "ranges must ascend and must not touch")
     }
 }
 

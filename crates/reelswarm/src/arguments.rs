@@ -151,8 +151,17 @@ pub enum ClientCommand {
     /// Permanently remove a member or a device
     Remove(RemoveArguments),
     /// List what removed devices have signed that their removals did not include
-    Unconfirmed,
-    /// Make the unconfirmed removals, retractions and shares of a removed member or device permanent
+    Unconfirmed {
+        /// Only the devices of this member
+        member: Option<String>,
+        /// Only this device and the devices that it has admitted
+        #[arg(long, value_name = "ID")]
+        device: Option<String>,
+        /// Also list the shares and retractions within this time, such as 12h or 2d, that a removal keeps
+        #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+        since: Option<Seconds>,
+    },
+    /// Make permanent the entries of a removed member or device that `unconfirmed` has shown
     Confirm {
         #[command(flatten)]
         target: TargetArguments,
@@ -167,10 +176,12 @@ pub enum ClientCommand {
         /// Keep this suspended member or device removed. May be repeated
         #[arg(long, value_name = "NAME_OR_ID")]
         keep: Vec<String>,
+        #[command(flatten)]
+        undo: UndoArguments,
     },
     /// List the hidden shares of removed devices
     Voided,
-    /// Make a voided share live again
+    /// List again a voided share, or a file that a removed device has retracted within the grace period
     Restore {
         #[command(flatten)]
         selector: FileSelector,
@@ -394,7 +405,7 @@ pub struct TargetArguments {
     /// A member's name or ID
     #[arg(required_unless_present = "device", value_parser = NonEmptyStringValueParser::new())]
     pub member: Option<String>,
-    /// Only this device
+    /// Only this device and the devices that it has admitted
     #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     pub device: Option<String>,
     #[command(flatten)]
@@ -417,6 +428,18 @@ pub struct RemoveArguments {
     /// Remove at once, without checking that other devices have the copies and keys
     #[arg(long)]
     pub force: bool,
+    #[command(flatten)]
+    pub undo: UndoArguments,
+}
+
+#[derive(Args)]
+pub struct UndoArguments {
+    /// After a theft: also undo the target's share or retraction of this file. May be repeated
+    #[arg(long = "undo", value_name = "FILE")]
+    pub undone_files: Vec<String>,
+    /// After a theft: also undo the target's shares and retractions that arrived within this time, such as 12h or 2d
+    #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+    pub undo_since: Option<Seconds>,
 }
 
 #[derive(Args)]

@@ -6,6 +6,7 @@ use rand::CryptoRng;
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
 
 use super::{Author, AuthorResult};
+use crate::decisions::Validity;
 use crate::limits::MAX_RETRACT_RANGES;
 use crate::payload::{FileDescription, Manifest, Payload, Retract, Wraps};
 use crate::retractions::Retraction;
@@ -21,7 +22,11 @@ impl Author<'_> {
         rng: &mut impl CryptoRng,
     ) -> AuthorResult {
         self.require_quota()?;
-        self.sign_with_wraps(file_id, file_key, rng, |wraps| Payload::Offer { file_id, description, wraps })
+        // The later files of this run follow this offer, so today's members are entitled to their keys too.
+        let range = ShareRange { last: u32::MAX, ..file_id.share_number().into() };
+        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, range, rng)?;
+        entries.push(self.sign_payload(&Payload::Offer { file_id, description, wraps })?);
+        Ok(entries)
     }
 
     /// Withdraws the offer of `file_id`. It has no effect if a `Share` of `file_id` exists on any node.
@@ -38,7 +43,9 @@ impl Author<'_> {
         manifest: Manifest,
         rng: &mut impl CryptoRng,
     ) -> AuthorResult {
-        self.sign_with_wraps(file_id, file_key, rng, |wraps| Payload::Share { file_id, description, manifest, wraps })
+        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, file_id.share_number().into(), rng)?;
+        entries.push(self.sign_payload(&Payload::Share { file_id, description, manifest, wraps })?);
+        Ok(entries)
     }
 
     /// Gives the key of a live file of this member to the current devices.
@@ -47,11 +54,14 @@ impl Author<'_> {
         self.require_state(file_id, FileState::Live)?;
         self.require_quota()?;
         let file_key = self.keyring.unwrap_file_key(self.log, file_id).ok_or(AuthorError::NoFileKey(file_id))?;
-        let mut entries = self.sign_with_wraps(file_id, &file_key, rng, |wraps| Payload::Grant { file_id, wraps })?;
-        if let Some(grant) = entries.last_mut().filter(|_| self.log.files.is_compacted(file_id)) {
-            *grant = self.preserve_entry(grant)?;
-        }
+        let (mut entries, wraps) = self.wrap_file_key(file_id, &file_key, file_id.share_number().into(), rng)?;
+        entries.push(self.sign_grant(file_id, wraps)?);
         Ok(entries)
+    }
+
+    pub(super) fn sign_grant(&self, file_id: FileId, wraps: Wraps) -> Result<VerifiedEntry, AuthorError> {
+        let grant = self.sign_payload(&Payload::Grant { file_id, wraps })?;
+        if self.log.files.is_compacted(file_id) { self.preserve_entry(&grant) } else { Ok(grant) }
     }
 
     /// Republishes the compacted `Share` and `Grant` `entries` of `file_id` that the log lacks, unless the file is validly
@@ -59,7 +69,10 @@ impl Author<'_> {
     pub fn preserve_file(&self, file_id: FileId, entries: &[VerifiedEntry]) -> AuthorResult {
         self.require_current()?;
         let is_needed = self.log.files.is_compacted(file_id) && !self.log.is_validly_retracted(file_id);
-        let is_missing = |entry: &&VerifiedEntry| is_needed && !self.log.files.get_entries(file_id).contains(entry);
+        // Only what a current device has preserved can be restored.
+        let is_missing = |entry: &&VerifiedEntry| {
+            is_needed && !self.log.files.get_preservers(entry.id()).iter().any(|&id| self.log.is_current(id))
+        };
         entries.iter().filter(is_missing).map(|entry| self.preserve_entry(entry)).collect()
     }
 
@@ -78,18 +91,38 @@ impl Author<'_> {
                 ranges_by_device.entry(number.device).or_default().push(number.into());
             }
         }
+        let results = ranges_by_device.into_iter().map(|(device_id, ranges)| {
+            self.sign_retractions(device_id, &ranges.into_iter().collect(), device_id != self.device_id())
+        });
+        Ok(results.collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    /// Repeats the valid retractions of this device's `file_ids` that siblings have signed, which makes them permanent and
+    /// compacts them.
+    pub fn reissue_retractions(&self, file_ids: &[FileId]) -> AuthorResult {
+        self.require_current()?;
+        let Some(retractions) = self.log.files.get_retractions(self.device_id()) else { return Ok(Vec::new()) };
+        let is_needed = |file_id: &&FileId| {
+            file_id.device() == self.device_id()
+                && retractions.get_sibling_validity(file_id.share_number(), &self.log.membership) == Validity::Valid
+        };
+        let ranges = file_ids.iter().filter(is_needed).map(|file_id| file_id.share_number().into()).collect();
+        self.sign_retractions(self.device_id(), &ranges, true)
+    }
+
+    fn sign_retractions(&self, device_id: DeviceId, ranges: &ShareRanges, has_guards: bool) -> AuthorResult {
         let mut entries = Vec::new();
-        for (device_id, ranges) in ranges_by_device {
-            for chunk in ShareRanges::from_iter(ranges).as_slice().chunks(MAX_RETRACT_RANGES) {
-                let ranges: ShareRanges = chunk.iter().copied().collect();
-                // A removed device can sign a retraction that compacts this one and is then rejected.
-                if !self.log.is_current(device_id) {
-                    let retract = Retract { device_id, ranges: ranges.clone() };
-                    entries.push(self.sign_payload(&Payload::PersistentRetract(retract))?);
-                }
-                let ranges = self.merge_retractions(device_id, ranges);
-                entries.push(self.sign_payload(&Payload::Retract(Retract { device_id, ranges }))?);
+        for chunk in ranges.as_slice().chunks(if has_guards { MAX_RETRACT_RANGES / 2 } else { MAX_RETRACT_RANGES }) {
+            let mut ranges: ShareRanges = chunk.iter().copied().collect();
+            // A removed device can also retract the guard numbers, which compacts this `Retract`, and then be rejected.
+            if !self.log.is_current(device_id) {
+                let retract = Retract { device_id, ranges: ranges.clone() };
+                entries.push(self.sign_payload(&Payload::PersistentRetract(retract))?);
+            } else if has_guards {
+                ranges = ranges.union(&ranges.get_guard_ranges());
             }
+            let ranges = self.merge_retractions(device_id, ranges);
+            entries.push(self.sign_payload(&Payload::Retract(Retract { device_id, ranges }))?);
         }
         Ok(entries)
     }
@@ -117,17 +150,20 @@ impl Author<'_> {
         })
     }
 
-    fn sign_with_wraps(
+    /// Returns the entries that have to precede the wraps. `range` is what a `Withhold` covers, if one is needed.
+    fn wrap_file_key(
         &self,
         file_id: FileId,
         file_key: &FileKey,
+        range: ShareRange,
         rng: &mut impl CryptoRng,
-        build_payload: impl FnOnce(Wraps) -> Payload,
-    ) -> AuthorResult {
+    ) -> Result<(Vec<VerifiedEntry>, Wraps), AuthorError> {
         let mut entries = Vec::new();
+        if file_id.device() == self.device_id() {
+            entries = self.record_withheld_keys(&ShareRanges::from_iter([range]), self.log.list_withheld_members())?;
+        }
         let wraps = self.wrap_for_group(file_key, file_id.as_bytes(), &mut entries, rng)?;
-        entries.push(self.sign_payload(&build_payload(wraps))?);
-        Ok(entries)
+        Ok((entries, wraps))
     }
 
     fn require_sharer(&self, file_id: FileId) -> Result<(), AuthorError> {
@@ -135,7 +171,7 @@ impl Author<'_> {
         is_sharer.then_some(()).ok_or(AuthorError::NotSharer(file_id))
     }
 
-    pub(super) fn require_state(&self, file_id: FileId, expected: FileState) -> Result<(), AuthorError> {
+    fn require_state(&self, file_id: FileId, expected: FileState) -> Result<(), AuthorError> {
         let actual = self.log.get_file_state(file_id);
         (actual == expected).then_some(()).ok_or(AuthorError::UnexpectedFileState { file_id, actual, expected })
     }

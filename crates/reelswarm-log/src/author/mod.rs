@@ -3,11 +3,13 @@
 //! No function here modifies the log. Each returns the entries to insert, in order, so that the caller can persist
 //! them first. The list is empty if the log already has the requested state.
 
+mod decisions;
 mod files;
 mod invitations;
 mod membership;
 mod registers;
 mod removal;
+mod withholding;
 mod wraps;
 
 use reelswarm_crypto::{DeviceId, SigningKey};

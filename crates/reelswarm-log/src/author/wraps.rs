@@ -18,7 +18,7 @@ const MIN_SUBGROUP_GAIN: usize = KEY_TREE_DEGREE / 2;
 const _: () = assert!(KEY_TREE_DEGREE <= MAX_REKEY_DIRECT_WRAPS);
 
 /// An epoch under which a key is wrapped. Its entry may not be in the log yet.
-struct ParentEpoch {
+pub(super) struct ParentEpoch {
     epoch_id: EntryId,
     key: EpochKey,
     device_count: usize,
@@ -50,7 +50,7 @@ impl Author<'_> {
     ) -> Result<Wraps, AuthorError> {
         self.require_current()?;
         let mut keys = self.keyring.derive_keys(self.log);
-        let cover = keys.get_cover(self.log);
+        let cover = keys.get_cover(self.log, self.device_id());
         if cover.epochs.len() <= MAX_EPOCH_WRAPS && cover.uncovered_devices.len() <= MAX_DIRECT_WRAPS {
             return Ok(self.wrap_key(key, context, &list_parents(&keys, &cover), &cover.uncovered_devices, rng));
         }
@@ -76,7 +76,7 @@ impl Author<'_> {
             let device_count = device_ids.len() + parents.iter().map(|parent| parent.device_count).sum::<usize>();
             Ok::<_, AuthorError>(ParentEpoch { epoch_id, key, device_count })
         };
-        let cover = keys.compute_cover(self.log, MIN_SUBGROUP_GAIN);
+        let cover = keys.compute_cover(self.log, self.device_id(), MIN_SUBGROUP_GAIN);
         let (mut parents, mut device_ids) = (list_parents(keys, &cover), cover.uncovered_devices);
         if device_ids.len() > MIN_SUBGROUP_GAIN && parents.len() + device_ids.len() > KEY_TREE_DEGREE {
             // The author joins each subgroup, because it can reuse only the epochs whose keys it can derive.
@@ -95,7 +95,7 @@ impl Author<'_> {
         append_rekey(&parents, &device_ids)
     }
 
-    fn wrap_key(
+    pub(super) fn wrap_key(
         &self,
         key: &impl WrappableKey,
         context: &[u8],

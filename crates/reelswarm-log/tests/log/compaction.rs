@@ -58,7 +58,8 @@ fn sibling_retraction_hides_a_share_until_its_device_reissues_it() {
     assert_eq!((log.get_file_state(file_id), count_entries(&log, EntryKind::Share)), (FileState::Retracted, 1));
     assert_eq!(log.list_device_files(file_id.device()), [file_id]);
 
-    group.retract_file(1, file_id).unwrap();
+    group.sync_all();
+    group.publish(1, |author, _| author.reissue_retractions(&[file_id])).unwrap();
     let log = group.fold_history();
     assert_eq!((count_entries(&log, EntryKind::Share), count_entries(&log, EntryKind::Retract)), (0, 1));
     assert_eq!(log.list_device_files(file_id.device()), []);

@@ -206,7 +206,14 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
         Payload::ConfirmRetractions { removal_id, retract: retract.clone() },
         Payload::Reject { removal_id, device_id, suspension_ids: vec![] },
         Payload::Preserve(entries[EntryKind::Share as usize].as_bytes().to_vec()),
-        Payload::PersistentRetract(retract),
+        Payload::PersistentRetract(retract.clone()),
+        Payload::Revoke(Revoke {
+            removal_id,
+            device_id,
+            entry_ids: vec![entries[EntryKind::Share as usize].id()],
+            ranges: retract.ranges.clone(),
+        }),
+        Payload::Withhold(Withhold { ranges: retract.ranges, member_ids: vec![MemberId::from_founder(device_id)] }),
     ];
     entries.extend(payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap()));
     entries

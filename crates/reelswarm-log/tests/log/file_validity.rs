@@ -23,7 +23,7 @@ fn build_refusal(query: &str, valid_ids: &[FileId], unconfirmed_ids: &[FileId]) 
 fn reject_member(group: &mut Group, index: usize) {
     group.sync_all();
     let target = RemovalTarget::Member(group.get_member_id(index));
-    group.publish(ADMIN, |author, _| author.reject_entries(target, &[])).unwrap();
+    group.reject_target(ADMIN, target, &[]).unwrap();
 }
 
 #[test]

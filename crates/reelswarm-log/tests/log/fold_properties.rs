@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use reelswarm_log::*;
 
-use crate::history::{choose_invitation, choose_node, generate_history};
+use crate::history::{
+    SECOND_ADMIN, choose_invitation, choose_node, generate_history, run_decision_step, run_dishonest_step,
+    run_honest_step,
+};
 use crate::naive_fold::compute_expected_index;
-use crate::support::{ADMIN, Group, insert_each};
+use crate::support::{ADMIN, Group, count_entries, insert_each};
 
 fn visit_permutations(entries: &mut [VerifiedEntry], start: usize, visit: &mut impl FnMut(&[VerifiedEntry])) {
     if start == entries.len() {
@@ -56,6 +59,43 @@ fn compacted_fold_equals_the_naive_fold_in_any_order() {
     }
     assert_eq!(observed_states.len(), 8, "the histories miss a file state: {observed_states:?}");
     assert_eq!(dropped_kinds.len(), 7, "the histories miss a compaction rule: {dropped_kinds:?}");
+}
+
+#[test]
+fn decisions_of_a_removed_admin_equal_the_naive_fold_in_any_order() {
+    let (mut restricted_count, mut disputed_count, mut revocation_count) = (0, 0, 0);
+    for rng_seed in 700..732 {
+        let mut group = generate_history(rng_seed, 0, 0.0);
+        for index in [1, 1, 2, 3, 5, 5] {
+            group.share_file(index);
+        }
+        group.sync_all();
+        for step_index in 0..60 {
+            if step_index == 20 {
+                // Fails if a step has removed that admin.
+                let _ = group.remove_device(ADMIN, SECOND_ADMIN);
+            } else if step_index == 40 && rng_seed % 2 == 0 {
+                group.reject_target(ADMIN, RemovalTarget::Device(group.nodes[SECOND_ADMIN].device_id), &[]).unwrap();
+            }
+            let index = *[1, 2, 3, 5].choose(&mut group.rng).unwrap();
+            match group.rng.random_range(0..6) {
+                0..=2 => run_decision_step(&mut group),
+                3 => run_dishonest_step(&mut group, index),
+                _ => run_honest_step(&mut group, index),
+            }
+        }
+        let log = group.fold_history();
+        let index = group.capture_index(&log);
+        assert_eq!(index, compute_expected_index(&group, &group.history), "rng_seed={rng_seed}");
+        let reloaded = Log::load(group.group_id, log.iter_entries().cloned());
+        assert_eq!(group.capture_state(&reloaded), group.capture_state(&log), "rng_seed={rng_seed}");
+        assert_eq!(reloaded.list_unconfirmed_effects(), log.list_unconfirmed_effects(), "rng_seed={rng_seed}");
+        restricted_count += index.restricted_devices.len();
+        disputed_count += index.files.keys().filter(|&&file_id| log.is_share_disputed(file_id)).count();
+        revocation_count += count_entries(&log, EntryKind::Revoke);
+    }
+    let counts = [restricted_count, disputed_count, revocation_count];
+    assert!(counts.iter().all(|count| *count >= 3), "too few restrictions, disputes or revocations: {counts:?}");
 }
 
 #[test]

@@ -9,6 +9,9 @@ use reelswarm_log::*;
 
 use crate::support::{ADMIN, Group};
 
+/// The index of the second admin of `create_mixed_group`.
+pub const SECOND_ADMIN: usize = 4;
+
 /// Returns a history in which a fraction `dishonest_rate` of the steps ignore the authoring rules.
 pub fn generate_history(rng_seed: u64, step_count: usize, dishonest_rate: f64) -> Group {
     let mut group = create_mixed_group(rng_seed);
@@ -88,11 +91,10 @@ pub fn run_honest_step(group: &mut Group, index: usize) {
             let effects = group.nodes[index].log.list_unconfirmed_effects();
             let Some(effect) = effects.choose(&mut group.rng) else { return };
             let (target, admitted_id) = (RemovalTarget::Device(effect.author), group.nodes[other].device_id);
-            let decide = |author: Author, _: &mut _| match small_number {
-                0 => author.confirm_entries(target, &[admitted_id]),
-                _ => author.reject_entries(target, &[]),
-            };
-            group.publish(index, decide).err()
+            match small_number {
+                0 => group.confirm_target(index, target, &[admitted_id]).err(),
+                _ => group.reject_target(index, target, &[]).err(),
+            }
         }
         _ => {
             let info = DeviceInfo { site: format!("site-{small_number}"), ..DeviceInfo::default() };
@@ -136,7 +138,10 @@ pub fn run_dishonest_step(group: &mut Group, index: usize) {
         2 | 5 => {
             let mut range = ShareRange::from(file_id.share_number());
             range.last += group.rng.random_range(0..2);
-            let retract = Retract { device_id: file_id.device(), ranges: [range].into_iter().collect() };
+            let guard_range = ShareRange { run_id: !range.run_id, ..range };
+            let candidates = [vec![range], vec![range], vec![range, guard_range], vec![guard_range]];
+            let ranges = candidates.choose(&mut group.rng).unwrap();
+            let retract = Retract { device_id: file_id.device(), ranges: ranges.iter().copied().collect() };
             match (group.rng.random_range(0..4), removal_id) {
                 (0, Some(removal_id)) => Payload::ConfirmRetractions { removal_id, retract },
                 (1, _) => Payload::PersistentRetract(retract),
@@ -163,6 +168,30 @@ pub fn run_dishonest_step(group: &mut Group, index: usize) {
         }
     };
     group.publish_unchecked(index, payload);
+}
+
+/// Makes an admin, which may be removed, sign a decision about a removed device or about one that it then removes. Such
+/// entries are too rare in the other steps.
+pub fn run_decision_step(group: &mut Group) {
+    let admin = *[ADMIN, SECOND_ADMIN, SECOND_ADMIN].choose(&mut group.rng).unwrap();
+    let (index, source) = (group.rng.random_range(1..group.nodes.len()), choose_node(group));
+    let (author, file_id) = (group.nodes[index].device_id, choose_file(group, index));
+    let (target, change) =
+        (RemovalTarget::Device(author), FileChange { author, file_id, is_retraction: group.rng.random() });
+    // The second admin does not learn of its removal.
+    let mut entries = Vec::from_iter(group.nodes[source].log.iter_entries().cloned());
+    entries.retain(|entry| admin == ADMIN || entry.author() != group.root_key.device_id());
+    group.nodes[admin].insert_entries(&entries);
+    let result = match group.rng.random_range(0..9) {
+        0 => group.publish(admin, |author, _| author.remove_and_reject(target, &[change])),
+        1 => group.remove_device(admin, index),
+        2 => group.reject_target(admin, target, &[]),
+        3 => group.confirm_target(admin, target, &[]),
+        4 => group.publish(admin, |author, _| author.restore_share(file_id)),
+        5 => group.preserve_file(admin, file_id),
+        _ => group.publish(admin, |author, _| author.undo_changes(&[change])),
+    };
+    assert!(!matches!(result, Err(AuthorError::Invalid(_))), "{result:?}");
 }
 
 /// Chooses an invitation that the node at `inviter` may or may not be entitled to issue.

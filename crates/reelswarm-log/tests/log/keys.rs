@@ -72,7 +72,10 @@ fn wraps_cover_exactly_the_current_devices_of_the_sharers_view() {
             let log = &group.nodes[index].log;
             let payloads = group.history[previous_length..].iter().filter_map(VerifiedEntry::decode_payload);
             for (file_id, _) in payloads.filter_map(Payload::into_file_wraps) {
-                recipients.extend(log.iter_current_device_ids().map(|device_id| (file_id, device_id)));
+                let author_id = group.nodes[index].device_id;
+                let device_ids =
+                    log.iter_current_device_ids().filter(|&id| id == author_id || log.may_receive_keys(id));
+                recipients.extend(device_ids.map(|device_id| (file_id, device_id)));
                 let all_devices = group.nodes.iter().map(|node| node.device_id).collect();
                 removed.entry(file_id).or_insert(all_devices).retain(|device_id| log.is_removed(*device_id));
             }
@@ -238,7 +241,7 @@ fn removed_admin_gains_nothing_from_admissions_removals_and_epochs() {
 
     let target = RemovalTarget::Device(group.nodes[removed_admin].device_id);
     group.sync_node(ADMIN, removed_admin);
-    group.publish(ADMIN, |author, _| author.reject_entries(target, &[])).unwrap();
+    group.reject_target(ADMIN, target, &[]).unwrap();
     group.sync_all();
     assert!(group.nodes[sharer].keyring.list_derivable_epochs(&group.nodes[sharer].log).contains(&replay.id()));
     assert_eq!(group.fold_history().current_device_count(), 3);

@@ -1,6 +1,7 @@
 //! Tests of the public API. They form one binary, which links once.
 
 mod compaction;
+mod decisions;
 mod encoding;
 mod file_validity;
 mod finalization;

@@ -41,7 +41,8 @@ pub fn compute_expected_index(group: &Group, entries: &[VerifiedEntry]) -> Index
     }
     let device_ids: Vec<DeviceId> = devices.keys().copied().collect();
     let files = group.file_keys.keys().map(|&file_id| (file_id, fold.compute_row(file_id, &device_ids))).collect();
-    Index { devices, files }
+    let restricted_devices = device_ids.into_iter().filter(|&device_id| fold.is_restricted(device_id)).collect();
+    Index { devices, restricted_devices, files }
 }
 
 fn is_covered(retract: &Retract, number: ShareNumber) -> bool {
@@ -81,8 +82,116 @@ impl NaiveFold {
         self.get_identity(device_id).map(|identity| identity.0)
     }
 
-    /// Returns the removals of `device_id` that have `expected_validity`.
+    /// Returns the removals of `device_id` that have `expected_validity`, without the restrictions.
     fn list_removals(&self, device_id: DeviceId, expected_validity: Validity) -> Vec<(EntryId, &Remove)> {
+        let mut removals = self.list_removal_entries(device_id, expected_validity);
+        removals.retain(|(entry_id, _)| {
+            expected_validity == Validity::Valid || !self.is_rejected(self.get_entry(*entry_id).1)
+        });
+        removals
+    }
+
+    fn get_entry(&self, entry_id: EntryId) -> &(EntryId, DeviceId, Payload) {
+        self.entries.iter().chain(&self.preserved_entries).find(|entry| entry.0 == entry_id).unwrap()
+    }
+
+    fn list_restrictions(&self, device_id: DeviceId) -> Vec<(EntryId, &Remove)> {
+        let mut removals = self.list_removal_entries(device_id, Validity::Unconfirmed);
+        removals.retain(|(entry_id, _)| self.is_rejected(self.get_entry(*entry_id).1));
+        removals
+    }
+
+    fn is_restricted(&self, device_id: DeviceId) -> bool {
+        let (entry_id, inviter, _) = self.find_admission(device_id).unwrap();
+        !self.list_restrictions(device_id).is_empty() || self.is_entry_restricted(entry_id, inviter)
+    }
+
+    fn is_named_by_valid_removal(&self, entry_id: EntryId, author: DeviceId) -> bool {
+        self.list_removals(author, Validity::Valid).iter().any(|(_, removal)| removal.survivors.contains(&entry_id))
+    }
+
+    fn is_entry_restricted(&self, entry_id: EntryId, author: DeviceId) -> bool {
+        author != self.root_id
+            && !self.is_named_by_valid_removal(entry_id, author)
+            && (self.list_restrictions(author).iter().any(|(_, removal)| !removal.survivors.contains(&entry_id))
+                || self.find_admission(author).is_some_and(|(id, inviter, _)| self.is_entry_restricted(id, inviter)))
+    }
+
+    fn get_decision_validity(&self, entry_id: EntryId, author: DeviceId) -> Validity {
+        if author == self.root_id || self.is_admin(author) {
+            self.get_validity(entry_id, author)
+        } else {
+            Validity::Void
+        }
+    }
+
+    /// Whether a `Reject` that is not void cites a removal that does not name the entry, or an admission above it.
+    fn is_disputed(&self, entry_id: EntryId, author: DeviceId) -> bool {
+        let has_reject = |cited_id: EntryId| {
+            self.entries.iter().any(|(reject_id, admin, payload)| {
+                matches!(payload, Payload::Reject { removal_id, device_id, .. } if *removal_id == cited_id && *device_id == author)
+                    && self.get_decision_validity(*reject_id, *admin) != Validity::Void
+            })
+        };
+        author != self.root_id
+            && !self.is_named_by_valid_removal(entry_id, author)
+            && ([Validity::Valid, Validity::Unconfirmed]
+                .into_iter()
+                .flat_map(|validity| self.list_removals(author, validity))
+                .any(|(removal_id, removal)| !removal.survivors.contains(&entry_id) && has_reject(removal_id))
+                || self.find_admission(author).is_some_and(|(id, inviter, _)| self.is_disputed(id, inviter)))
+    }
+
+    /// Returns the validity of the strongest `Revoke` of `device_id` that passes `is_listed`, unless a valid removal that
+    /// passes `is_kept` names it.
+    fn get_revocation(
+        &self,
+        device_id: DeviceId,
+        is_listed: impl Fn(&Revoke) -> bool,
+        is_kept: impl Fn(EntryId, &Remove) -> bool,
+    ) -> Validity {
+        let mut strongest = Validity::Void;
+        for (entry_id, author, payload) in &self.entries {
+            let Payload::Revoke(revoke) = payload else { continue };
+            if revoke.device_id != device_id
+                || !is_listed(revoke)
+                || (self.is_admin(device_id) && *author != self.root_id)
+            {
+                continue;
+            }
+            let is_restored = (self.list_removals(device_id, Validity::Valid).into_iter())
+                .any(|(removal_id, removal)| removal.survivors.contains(entry_id) && is_kept(removal_id, removal));
+            for validity in [Validity::Valid, Validity::Unconfirmed] {
+                if !is_restored
+                    && self.list_removals(device_id, validity).iter().any(|(id, _)| *id == revoke.removal_id)
+                {
+                    strongest = strongest.max(validity.min(self.get_decision_validity(*entry_id, *author)));
+                }
+            }
+        }
+        strongest
+    }
+
+    /// Applies the rules that concern only shares and retractions.
+    fn get_file_entry_validity(&self, entry_id: EntryId, author: DeviceId) -> Validity {
+        let validity = self.get_validity(entry_id, author);
+        let is_listed = |revoke: &Revoke| revoke.entry_ids.contains(&entry_id);
+        let revocation = self.get_revocation(author, is_listed, |_, removal| removal.survivors.contains(&entry_id));
+        match self.get_entry(entry_id).2 {
+            Payload::Grant { .. } => validity,
+            _ if validity == Validity::Void || revocation == Validity::Valid => Validity::Void,
+            Payload::Share { .. } if revocation == Validity::Unconfirmed || self.is_disputed(entry_id, author) => {
+                Validity::Void
+            }
+            Payload::Share { .. } => validity,
+            _ if revocation == Validity::Unconfirmed || self.is_entry_restricted(entry_id, author) => {
+                Validity::Unconfirmed
+            }
+            _ => validity,
+        }
+    }
+
+    fn list_removal_entries(&self, device_id: DeviceId, expected_validity: Validity) -> Vec<(EntryId, &Remove)> {
         let mut removals = Vec::new();
         for (entry_id, author, payload) in &self.entries {
             let Payload::Remove(removal) = payload else { continue };
@@ -157,11 +266,23 @@ impl NaiveFold {
     }
 
     fn get_own_retraction_validity(&self, number: ShareNumber) -> Validity {
-        let is_confirmation = |payload: &Payload| matches!(payload, Payload::ConfirmRetractions { retract, .. } if is_covered(retract, number));
-        if self.is_current(number.device) || self.list_citations(number.device).into_iter().any(is_confirmation) {
+        let citations = self.list_citations(number.device);
+        let is_kept = |cited_id: Option<EntryId>| {
+            citations.iter().any(|payload| {
+                matches!(payload, Payload::ConfirmRetractions { removal_id, retract }
+                    if is_covered(retract, number) && cited_id.is_none_or(|id| id == *removal_id))
+            })
+        };
+        let is_listed = |revoke: &Revoke| {
+            is_covered(&Retract { device_id: revoke.device_id, ranges: revoke.ranges.clone() }, number)
+        };
+        let revocation = self.get_revocation(number.device, is_listed, |removal_id, _| is_kept(Some(removal_id)));
+        if self.is_current(number.device) && !self.is_restricted(number.device) {
             Validity::Valid
-        } else if self.is_rejected(number.device) {
+        } else if revocation == Validity::Valid || (!is_kept(None) && self.is_rejected(number.device)) {
             Validity::Void
+        } else if is_kept(None) && revocation == Validity::Void {
+            Validity::Valid
         } else {
             Validity::Unconfirmed
         }
@@ -200,10 +321,13 @@ impl NaiveFold {
         let number = file_id.share_number();
         let get_sharer_validity = |entry_id, author| {
             let is_sharer = self.get_member_id(author) == self.get_member_id(number.device);
-            if is_sharer { self.get_validity(entry_id, author) } else { Validity::Void }
+            if is_sharer { self.get_file_entry_validity(entry_id, author) } else { Validity::Void }
         };
-        let has_own_retraction = self.entries.iter().any(|(_, author, payload)| {
-            *author == number.device && matches!(payload, Payload::Retract(retract) if is_covered(retract, number))
+        let guard_number = ShareNumber { run_id: !number.run_id, ..number };
+        let [has_own_retraction, has_own_guard] = [number, guard_number].map(|number| {
+            self.entries.iter().any(|(_, author, payload)| {
+                *author == number.device && matches!(payload, Payload::Retract(retract) if is_covered(retract, number))
+            })
         });
         let mut retraction = if has_own_retraction { self.get_own_retraction_validity(number) } else { Validity::Void };
         for &(entry_id, author, ref payload) in &self.entries {
@@ -218,6 +342,13 @@ impl NaiveFold {
                 {
                     get_sharer_validity(entry_id, author)
                 }
+                (Payload::Retract(retract), true) if !has_own_guard && is_covered(retract, guard_number) => {
+                    if is_finalized() {
+                        Validity::Valid
+                    } else {
+                        get_sharer_validity(entry_id, author)
+                    }
+                }
                 _ => Validity::Void,
             });
         }
@@ -229,7 +360,7 @@ impl NaiveFold {
                 _ if payload.file_id() != Some(file_id) => {}
                 Payload::Share { description, manifest, .. } => {
                     let content = (description.size_bytes, description.kind, manifest);
-                    shares.entry(self.get_validity(entry_id, author)).or_default().insert(entry_id, content);
+                    shares.entry(self.get_file_entry_validity(entry_id, author)).or_default().insert(entry_id, content);
                 }
                 Payload::Offer { .. } => has_offer = true,
                 Payload::Abandon { .. } => has_abandon = true,

@@ -16,13 +16,13 @@ fn get_target(group: &Group, index: usize) -> RemovalTarget {
 fn confirm_member(group: &mut Group, index: usize) {
     group.sync_all();
     let target = get_target(group, index);
-    group.publish(ADMIN, |author, _| author.confirm_entries(target, &[])).unwrap();
+    group.confirm_target(ADMIN, target, &[]).unwrap();
 }
 
 fn reject_member(group: &mut Group, index: usize) {
     group.sync_all();
     let target = get_target(group, index);
-    group.publish(ADMIN, |author, _| author.reject_entries(target, &[])).unwrap();
+    group.reject_target(ADMIN, target, &[]).unwrap();
 }
 
 fn list_effects(log: &Log) -> Vec<Effect> {
@@ -78,7 +78,7 @@ fn removal_outlives_the_concurrent_removal_of_its_author() {
     group.remove_member(ADMIN, second_admin).unwrap();
     // A rejection does not cover a removal that its author has not seen.
     let target = get_target(&group, second_admin);
-    group.publish(ADMIN, |author, _| author.reject_entries(target, &[])).unwrap();
+    group.reject_target(ADMIN, target, &[]).unwrap();
     group.sync_all();
     let later_id = group.share_file(2);
     assert_recipients(&mut group, later_id, &[1, second_admin]);
@@ -101,8 +101,8 @@ fn rejection_reinstates_suspended_members_except_kept_ones_and_its_proof_shows_t
     [1, 2].into_iter().for_each(|index| _ = group.remove_member(stolen_admin, index).unwrap());
     group.sync_all();
     let (target, kept_target) = (get_target(&group, stolen_admin), get_target(&group, 2));
-    group.publish(ADMIN, |author, _| author.finalize_removals()).unwrap();
-    group.publish(ADMIN, |author, _| author.reject_entries(target, &[kept_target])).unwrap();
+    group.publish(ADMIN, |author, _| author.finalize_removals(&[])).unwrap();
+    group.reject_target(ADMIN, target, &[kept_target]).unwrap();
     let log = group.fold_history();
     for (index, expected) in [(1, true), (2, false)] {
         let node = &mut group.nodes[index];
@@ -126,7 +126,7 @@ fn admission_by_a_removed_admin_counts_only_if_the_confirmation_names_it() {
 
     group.sync_all();
     let (target, admitted_id) = (get_target(&group, removed_admin), group.nodes[new_hire].device_id);
-    group.publish(ADMIN, |author, _| author.confirm_entries(target, &[admitted_id])).unwrap();
+    group.confirm_target(ADMIN, target, &[admitted_id]).unwrap();
     let log = group.fold_history();
     assert!(log.is_current(admitted_id) && fold_version_1(&group).is_current(admitted_id));
     assert_eq!(list_effects(&log), [Effect::Admission(group.nodes[intruder].device_id)]);
@@ -149,15 +149,15 @@ fn unconfirmed_removal_cannot_validate_an_admission_that_another_one_omits() {
 #[test]
 fn missed_retraction_by_a_sibling_keeps_the_file_hidden() {
     let mut group = Group::new(7, 1);
-    let sibling = group.add_sibling(1).unwrap();
+    let [sibling, other_sibling] = [(); 2].map(|()| group.add_sibling(1).unwrap());
     let file_id = group.share_file(1);
     group.sync_all();
     group.retract_file(sibling, file_id).unwrap();
     group.remove_member(ADMIN, 1).unwrap();
     let log = group.fold_history();
     assert_eq!((log.get_file_state(file_id), log.is_validly_retracted(file_id)), (FileState::Withdrawn, false));
-    let other_device = RemovalTarget::Device(group.nodes[1].device_id);
-    group.publish(ADMIN, |author, _| author.reject_entries(other_device, &[])).unwrap();
+    let other_device = RemovalTarget::Device(group.nodes[other_sibling].device_id);
+    group.reject_target(ADMIN, other_device, &[]).unwrap();
     assert_eq!(group.fold_history().get_file_state(file_id), FileState::Withdrawn);
     confirm_member(&mut group, 1);
     reject_member(&mut group, 1);

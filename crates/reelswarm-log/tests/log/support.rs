@@ -155,6 +155,23 @@ impl Group {
         self.publish(admin, |author, _| author.remove_target(target))
     }
 
+    /// Confirms every effect of `target` that `admin` sees, except the admissions of other devices than `admitted_ids`.
+    pub fn confirm_target(&mut self, admin: usize, target: RemovalTarget, admitted_ids: &[DeviceId]) -> AuthorResult {
+        let mut effects = self.nodes[admin].log.list_target_effects(target);
+        effects.retain(|effect| !matches!(effect.effect, Effect::Admission(id) if !admitted_ids.contains(&id)));
+        self.publish(admin, |author, _| author.confirm_effects(&effects))
+    }
+
+    pub fn reject_target(
+        &mut self,
+        admin: usize,
+        target: RemovalTarget,
+        kept_targets: &[RemovalTarget],
+    ) -> AuthorResult {
+        let effects = self.nodes[admin].log.list_target_effects(target);
+        self.publish(admin, |author, _| author.reject_entries(target, &effects, kept_targets))
+    }
+
     pub fn allocate_file(&mut self, index: usize) -> (FileId, FileKey) {
         let node = &mut self.nodes[index];
         let file_key = FileKey::generate(&mut self.rng);
@@ -249,13 +266,15 @@ impl Group {
             let grant_ids = grants.filter(|_| state.is_listed()).map(|entry| entry.id()).collect();
             (file_id, FileRow { state, share_id, grant_ids, holders: log.list_holders(file_id) })
         });
-        Index { devices: devices.collect(), files: files.collect() }
+        let restricted_devices = log.iter_current_device_ids().filter(|&id| log.is_restricted(id)).collect();
+        Index { devices: devices.collect(), restricted_devices, files: files.collect() }
     }
 }
 
 #[derive(Debug, PartialEq)]
 pub struct Index {
     pub devices: BTreeMap<DeviceId, (MemberId, String, Role, Option<DeviceInfo>)>,
+    pub restricted_devices: BTreeSet<DeviceId>,
     pub files: BTreeMap<FileId, FileRow>,
 }
 

@@ -276,6 +276,11 @@ pub struct RemoveMember {
     /// Removes a member even if its devices hold every copy of a file.
     #[serde(default)]
     pub is_forced: bool,
+    /// Names or ID prefixes of the files whose share or retraction by the target is undone, although it is valid.
+    #[serde(default)]
+    pub undone_files: Vec<String>,
+    /// Likewise for those that have arrived within this time.
+    pub undo_since_seconds: Option<Seconds>,
     /// The file of the root key, if the data directory does not have it.
     pub root_key_path: Option<LocalPath>,
 }
@@ -286,7 +291,15 @@ pub struct PreviewRemoval(pub RemoveMember);
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ListUnconfirmed {}
+pub struct ListUnconfirmed {
+    pub member: Option<String>,
+    pub device: Option<String>,
+    /// Adds the valid shares and retractions that have arrived within this time.
+    pub since_seconds: Option<Seconds>,
+    /// The reply does not count as a review, because the caller passes `effect_ids` to its decisions.
+    #[serde(default)]
+    pub is_preview: bool,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct EffectList {
@@ -298,6 +311,8 @@ pub struct EffectList {
 pub struct ConfirmEntries {
     pub member: Option<String>,
     pub device: Option<String>,
+    /// The effects that the admin has seen. The default is those that `ListUnconfirmed` has returned.
+    pub effect_ids: Option<Vec<Digest>>,
     /// ID prefixes of the devices whose admissions are confirmed too.
     #[serde(default)]
     pub admitted: Vec<String>,
@@ -312,6 +327,13 @@ pub struct RejectEntries {
     /// Names or ID prefixes of the suspended members and devices that stay removed.
     #[serde(default)]
     pub kept: Vec<String>,
+    /// The effects that the admin has seen. The default is those that `ListUnconfirmed` has returned.
+    pub effect_ids: Option<Vec<Digest>>,
+    /// Names or ID prefixes of the files whose share or retraction by the target is undone, although it is valid.
+    #[serde(default)]
+    pub undone_files: Vec<String>,
+    /// Likewise for those that have arrived within this time.
+    pub undo_since_seconds: Option<Seconds>,
     pub root_key_path: Option<LocalPath>,
 }
 

@@ -25,8 +25,8 @@ pub use self::routes::ApiRequest;
 pub use self::ticket::PublicationTicket;
 use crate::automation::Automation;
 use crate::config::Config;
-use crate::control::Control;
 use crate::control::fleet::Fleet;
+use crate::control::{Control, EffectReview};
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
 use crate::jobs::{JobQueue, SwarmFetcher};
@@ -53,6 +53,7 @@ pub(crate) struct Services {
     fleet: Fleet,
     jobs: JobQueue,
     web_page: web::WebPage,
+    effect_review: EffectReview,
 }
 
 /// Serves the API and runs the job queue until the future is dropped. The caller holds the data directory's lock.
@@ -81,6 +82,7 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
         transfers,
         jobs,
         web_page,
+        effect_review: EffectReview::default(),
     });
     let router = routes::build_router(services.clone());
     tokio::select! {

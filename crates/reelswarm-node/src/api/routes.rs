@@ -20,8 +20,8 @@ use super::messages::*;
 use super::version::{BUILD_VERSION, VERSION_PATH, get_version};
 use crate::automation::{RuleStatus, Subscription, Watch};
 use crate::control::{
-    AtRiskFile, DrainStatus, FileSummary, Freshness, Invitation, NodeState, NodeStatus, RecoverableFile, RemovalPlan,
-    ScrubReport, ShareStatus,
+    AtRiskFile, DecisionOutcome, DrainStatus, FileSummary, Freshness, Invitation, NodeState, NodeStatus,
+    RecoverableFile, RemovalPlan, ScrubReport, ShareStatus,
 };
 use crate::error::{ErrorKind, NodeError};
 use crate::jobs::Job;
@@ -121,8 +121,8 @@ define_routes! {
     POST "/v1/remove"        RemoveMember     => Change<RemovalPlan>,       membership::remove_member, BestEffort;
     POST "/v1/remove/preview" PreviewRemoval  => RemovalPlan,               membership::preview_removal, BestEffort;
     GET  "/v1/unconfirmed"   ListUnconfirmed  => EffectList,                membership::list_unconfirmed;
-    POST "/v1/confirm"       ConfirmEntries   => Change<EffectList>,        membership::confirm_entries, BestEffort;
-    POST "/v1/reject"        RejectEntries    => Change<EffectList>,        membership::reject_entries, BestEffort;
+    POST "/v1/confirm"       ConfirmEntries   => Change<DecisionOutcome>,   membership::confirm_entries, BestEffort;
+    POST "/v1/reject"        RejectEntries    => Change<DecisionOutcome>,   membership::reject_entries, BestEffort;
     GET  "/v1/voided"        ListVoidedFiles  => FileList<FileSummary>,     membership::list_voided_files;
     POST "/v1/restore"       RestoreFile      => Change<FileReference>,     membership::restore_file, BestEffort;
     POST "/v1/ui"            OpenWebPage      => WebPageAddress,            web_page::open_web_page, Local;

@@ -1,7 +1,6 @@
 //! Queries and commands about the group's files.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -11,7 +10,7 @@ use reelswarm_log::{File, FileDescription, FileState, Log, ResolveError};
 use reelswarm_proto::replica::{self, Command, CommandOutput, ReplicaError};
 use tokio::time::timeout;
 
-use super::selector::{CandidateKind, list_spellings, select_candidate};
+use super::selector::list_spellings;
 use super::{AtRiskFile, Control, SeederSummary, ShareState, ShareStatus, UnreachableHolder};
 use crate::error::{ErrorKind, NodeError};
 use crate::guest::GuestMessage;
@@ -23,9 +22,6 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CONCURRENT_PROBE_COUNT: usize = 64;
 /// About 1 ms of work. Gossip and receipts wait while a query holds the replica's lock.
 const FILES_PER_LOCK: usize = 256;
-
-const VOIDED_FILES: CandidateKind =
-    CandidateKind { noun: "voided file", list_command: "voided", error_kind: ErrorKind::UnknownFile };
 
 #[derive(Clone, Debug)]
 pub struct FileInfo {
@@ -300,15 +296,6 @@ impl Control {
 
     pub async fn reshare_file(&self, file_id: FileId) -> Result<(), NodeError> {
         self.run_command(Command::Reshare(file_id)).await.map(drop)
-    }
-
-    /// Makes the voided file with the name or ID prefix `selector` live again.
-    pub async fn restore_file(&self, selector: &str, root_key_path: Option<&Path>) -> Result<FileId, NodeError> {
-        let files = self.list_voided_files();
-        let candidates = files.iter().map(|file| (file.file_id, Some(file.name.as_str())));
-        let file_id = select_candidate(candidates, selector, &VOIDED_FILES)?;
-        self.run_command(Command::RestoreShare { file_id, root_key: self.load_root_key(root_key_path).await? }).await?;
-        Ok(file_id)
     }
 }
 

@@ -16,6 +16,7 @@ pub mod fleet;
 mod group_view;
 mod integrity;
 mod invitations;
+mod kept_changes;
 mod key_holders;
 mod key_survey;
 mod listing;
@@ -59,6 +60,7 @@ pub use self::files::{FileInfo, FileLookup, ShareDescription};
 pub use self::group_view::{FileAvailability, GroupView};
 pub use self::invitations::DEFAULT_INVITATION_LIFETIME;
 use self::invitations::InvitationTable;
+pub use self::kept_changes::{ChangeSelector, restore_file};
 pub use self::listing::{FileAttributes, FileSelection};
 pub(crate) use self::maintenance::{start_maintenance, update_contacts};
 pub use self::readiness::Freshness;
@@ -69,7 +71,9 @@ pub(crate) use self::selector::{CandidateKind, is_candidate, select_candidate};
 pub use self::startup::load_device;
 pub use self::storage::CopyLease;
 pub(crate) use self::survey::{Survey, run_survey};
-pub use self::unconfirmed::{Decision, EffectKind, EffectSummary, decide_effects, list_unconfirmed_effects};
+pub use self::unconfirmed::{
+    DecisionOutcome, DecisionRequest, EffectKind, EffectReview, EffectSummary, list_unconfirmed_effects, review_effects,
+};
 use self::unsaved_shares::FailedShareTable;
 pub use self::unsaved_shares::UnsavedShare;
 pub use self::views::*;
@@ -178,6 +182,11 @@ impl Control {
     fn list_warnings(&self, replica: &Replica) -> Vec<String> {
         let conditions = [
             (replica.is_removed(), "this device was removed from the group; ask an admin for a new invitation"),
+            (
+                replica.log().is_restricted(self.device_id()),
+                "a removed admin has removed this device, so it gets no keys of new files until an admin decides; \
+                 ask an admin to run `reelswarm unconfirmed`",
+            ),
             (
                 replica.is_clone_detected(),
                 "another daemon runs a clone of this data directory, so this device confirms no copies; \

@@ -9,10 +9,13 @@ use reelswarm_proto::replica::Command;
 use serde::{Deserialize, Serialize};
 
 use super::Control;
+use super::kept_changes::{ChangeSelector, KeptChange, run_undoing_command};
 use super::member_names::select_member;
 use super::root_key::list_root_key_warnings;
 use super::selector::{CandidateKind, select_candidate};
+use super::unconfirmed::{EffectSummary, summarize_changes};
 use crate::error::{ErrorKind, NodeError};
+use crate::text::abbreviate_id;
 
 const DEVICES: CandidateKind = CandidateKind { noun: "device", list_command: "members", error_kind: ErrorKind::Other };
 const ADMITTED_DEVICES: CandidateKind = CandidateKind { noun: "admitted device", ..DEVICES };
@@ -38,7 +41,14 @@ pub struct RemovalPlan {
     pub admitted_devices: Vec<AdmittedDevice>,
     /// The members that a removed admin has admitted. They stay.
     pub admitted_members: Vec<String>,
+    /// The member that a removal of devices leaves without any.
+    pub ended_member: Option<String>,
+    /// The shares and retractions that the removal does not keep.
+    pub undone_effects: Vec<EffectSummary>,
     pub warnings: Vec<String>,
+    /// Present if the removal also rejects its targets.
+    #[serde(skip)]
+    undone_changes: Option<Vec<KeptChange>>,
     #[serde(skip)]
     targets: Vec<RemovalTarget>,
     #[serde(skip)]
@@ -85,7 +95,19 @@ impl TargetSelector<'_> {
     }
 }
 
-pub fn plan_removal(control: &Control, selector: TargetSelector, kept: KeptDevices) -> Result<RemovalPlan, NodeError> {
+pub async fn plan_removal(
+    control: &Control,
+    selector: TargetSelector<'_>,
+    kept: KeptDevices<'_>,
+    undone: ChangeSelector<'_>,
+) -> Result<RemovalPlan, NodeError> {
+    let plan = select_devices(control, selector, kept)?;
+    let changes = undone.select_changes(control, &plan.device_ids).await?;
+    let undone_effects = summarize_changes(control, &changes);
+    Ok(RemovalPlan { undone_effects, undone_changes: (!undone.is_empty()).then_some(changes), ..plan })
+}
+
+fn select_devices(control: &Control, selector: TargetSelector, kept: KeptDevices) -> Result<RemovalPlan, NodeError> {
     let replica = control.lock_replica();
     let log = replica.log();
     let target = selector.select_target(log, &DEVICES, |device_id| !log.has_valid_removal(device_id))?;
@@ -112,7 +134,17 @@ pub fn plan_removal(control: &Control, selector: TargetSelector, kept: KeptDevic
         let info = log.get_device_info(device_id).cloned().unwrap_or_default();
         AdmittedDevice { device_id, site: info.site, addresses: info.addresses }
     };
+    let ended_member = match target {
+        RemovalTarget::Device(device_id) => log.get_device(device_id).filter(|device| {
+            let mut sibling_ids = log.list_covered_devices(RemovalTarget::Member(device.member_id)).into_iter();
+            device.is_current && sibling_ids.all(|id| device_ids.contains(&id) || !log.is_current(id))
+        }),
+        RemovalTarget::Member(_) => None,
+    };
     Ok(RemovalPlan {
+        ended_member: ended_member.map(|device| device.member_name.to_owned()),
+        undone_effects: Vec::new(),
+        undone_changes: None,
         admitted_devices: admitted_ids.iter().map(describe_device).collect(),
         admitted_members: admitted_members.map(|member| member.name).collect(),
         warnings: list_root_key_warnings(log, device_ids.iter().copied()),
@@ -124,7 +156,7 @@ pub fn plan_removal(control: &Control, selector: TargetSelector, kept: KeptDevic
 /// `is_forced` skips [`Control::check_removal`].
 pub async fn execute_removal(
     control: &Control,
-    plan: &RemovalPlan,
+    plan: &mut RemovalPlan,
     is_forced: bool,
     root_key_path: Option<&Path>,
 ) -> Result<(), NodeError> {
@@ -132,12 +164,50 @@ pub async fn execute_removal(
     plan.targets
         .iter()
         .try_for_each(|&target| control.lock_replica().check_removal_authority(target, root_key.as_deref()))?;
+    plan.check_member_end(is_forced)?;
     if !is_forced {
         control.check_removal(&plan.device_ids).await?;
     }
-    control.run_command(Command::Remove { targets: plan.targets.clone(), root_key }).await?;
+    let targets = plan.targets.clone();
+    if let Some(changes) = &plan.undone_changes {
+        let undone = changes.iter().map(|kept| kept.change).collect();
+        let command = Command::RemoveAndReject { targets, undone, root_key: root_key.clone() };
+        plan.warnings.extend(run_undoing_command(control, command, changes, root_key).await?);
+    } else {
+        control.run_command(Command::Remove { targets, root_key }).await?;
+    }
     plan.targets.iter().for_each(|target| tracing::info!(%target, "removed from the group"));
     Ok(())
+}
+
+impl RemovalPlan {
+    /// A member without devices cannot return, and nobody can retract or reshare its files. `is_forced` states that the named
+    /// device is lost, which leaves no choice if it is the only one.
+    fn check_member_end(&self, is_forced: bool) -> Result<(), NodeError> {
+        let Some(name) = &self.ended_member else { return Ok(()) };
+        let admitted_ids = Vec::from_iter(self.admitted_devices.iter().map(|device| abbreviate_id(device.device_id)));
+        let alternative = match (admitted_ids.is_empty(), is_forced) {
+            (true, true) => return Ok(()),
+            (true, false) => "first add a device with `reelswarm invite --device`".to_owned(),
+            (false, _) => format!(
+                "pass --keep ID for each device that the member still has, among those that the target has admitted ({})",
+                admitted_ids.join(", ")
+            ),
+        };
+        Err(NodeError::other(format!(
+            "nothing was removed, because member {name:?} would have no device left; {alternative}, or end the member with \
+             `reelswarm remove MEMBER`"
+        )))
+    }
+}
+
+/// Returns the devices that a removal of `target` includes by default.
+pub(super) fn list_included_devices(log: &Log, target: RemovalTarget) -> BTreeSet<DeviceId> {
+    let mut device_ids = log.list_covered_devices(target);
+    if let RemovalTarget::Device(device_id) = target {
+        device_ids.extend(list_admitted_siblings(log, device_id, &[]));
+    }
+    device_ids
 }
 
 /// Returns the devices of the same member that `inviter_id` has admitted, directly or through devices other than

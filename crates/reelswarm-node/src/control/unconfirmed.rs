@@ -1,20 +1,25 @@
 //! Lists, confirms and rejects what removed devices have signed that their removals do not name.
+//!
+//! Invariant: a confirmation applies only to effects that a reply of this daemon has shown.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use reelswarm_crypto::DeviceId;
+use parking_lot::Mutex;
+use reelswarm_crypto::{DeviceId, Digest, FileId};
 use reelswarm_log::{Effect, Log, RemovalTarget, UnconfirmedEffect};
 use reelswarm_proto::replica::Command;
 use serde::{Deserialize, Serialize};
 
 use super::Control;
-use super::removal::TargetSelector;
+use super::kept_changes::{ChangeSelector, KeptChange, run_undoing_command};
+use super::removal::{TargetSelector, list_included_devices};
 use super::selector::{CandidateKind, select_candidate};
 use crate::error::{ErrorKind, NodeError};
 
 const REMOVED_DEVICES: CandidateKind =
     CandidateKind { noun: "removed device", list_command: "unconfirmed", error_kind: ErrorKind::Other };
+const KNOWN_DEVICES: CandidateKind = CandidateKind { noun: "device", list_command: "members", ..REMOVED_DEVICES };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -23,11 +28,15 @@ pub enum EffectKind {
     Admission,
     Share,
     Retraction,
+    Rejection,
+    Revocation,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EffectSummary {
-    /// The removed device that signed the entry, and its member.
+    /// A hash of the author, the kind and the subject.
+    pub effect_id: Digest,
+    /// The device that signed the entry, and its member.
     pub device_id: DeviceId,
     pub member: String,
     pub kind: EffectKind,
@@ -35,12 +44,125 @@ pub struct EffectSummary {
     pub subject_id: String,
     /// The name of that member or file, or of the device's member.
     pub subject_name: String,
+    /// The entry is valid, because a removal keeps it or its author is not removed.
+    pub is_kept: bool,
 }
 
-#[derive(Clone, Copy)]
-pub enum Decision {
-    Confirm,
-    Reject,
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DecisionOutcome {
+    /// What the decision has changed.
+    pub effects: Vec<EffectSummary>,
+    /// The effects of the same devices that are still unconfirmed.
+    pub remaining_effects: Vec<EffectSummary>,
+    pub warnings: Vec<String>,
+}
+
+pub struct DecisionRequest<'a> {
+    pub target: TargetSelector<'a>,
+    /// The effects that the caller has shown. The default is those that this daemon has shown.
+    pub effect_ids: Option<&'a [Digest]>,
+    /// The names or ID prefixes of the admissions that a confirmation includes, or of the suspensions that a rejection
+    /// turns into removals.
+    pub exceptions: &'a [String],
+    pub root_key_path: Option<&'a Path>,
+}
+
+type Effects = Vec<(UnconfirmedEffect, EffectSummary)>;
+
+/// The IDs of the unconfirmed effects that this daemon has shown since its start.
+#[derive(Default)]
+pub struct EffectReview(Mutex<BTreeSet<Digest>>);
+
+impl EffectReview {
+    /// Also forgets the effects that have ended, which bounds the set.
+    pub fn record_shown_effects(&self, control: &Control, effects: &[EffectSummary]) {
+        let current_ids = BTreeSet::from_iter(list_unconfirmed_effects(control).iter().map(|effect| effect.effect_id));
+        let mut shown_ids = self.0.lock();
+        shown_ids.extend(effects.iter().filter(|effect| !effect.is_kept).map(|effect| effect.effect_id));
+        shown_ids.retain(|effect_id| current_ids.contains(effect_id));
+    }
+
+    pub async fn confirm_effects(
+        &self,
+        control: &Control,
+        request: DecisionRequest<'_>,
+    ) -> Result<DecisionOutcome, NodeError> {
+        let root_key = control.load_root_key(request.root_key_path).await?;
+        let (target, effects) = list_target_effects(control, request.target)?;
+        let shown_effects = self.select_shown_effects(&effects, request.effect_ids);
+        let get_device = |effect| if let Effect::Admission(device_id) = effect { Some(device_id) } else { None };
+        let admitted_ids = select_subjects(&effects, request.exceptions, "unconfirmed admission", get_device)?;
+        let selection = effects.iter().map(|(effect, _)| *effect).filter(|effect| match get_device(effect.effect) {
+            Some(device_id) => admitted_ids.contains(&device_id),
+            None => shown_effects.contains(effect),
+        });
+        control.run_command(Command::Confirm { effects: selection.collect(), root_key }).await?;
+
+        let has_unseen_effects = shown_effects.len() < effects.len();
+        let outcome = compare_effects(control, target, effects);
+        if outcome.effects.is_empty() {
+            return Err(NodeError::other(match (has_unseen_effects, outcome.remaining_effects.is_empty()) {
+                (true, _) => {
+                    "nothing was confirmed; `confirm` applies only to the entries that `reelswarm unconfirmed` has shown on this device, so run that first"
+                }
+                (false, true) => "nothing was confirmed; the target has no unconfirmed entries",
+                (false, false) => {
+                    "nothing was confirmed; an admission, and the entries of the admitted device, need --admit ID, and a conflicted share can only be rejected"
+                }
+            }));
+        }
+        Ok(outcome)
+    }
+
+    /// Also undoes the kept shares and retractions that `undone` selects.
+    pub async fn reject_effects(
+        &self,
+        control: &Control,
+        request: DecisionRequest<'_>,
+        undone: ChangeSelector<'_>,
+    ) -> Result<DecisionOutcome, NodeError> {
+        let root_key = control.load_root_key(request.root_key_path).await?;
+        let (target, effects) = list_target_effects(control, request.target)?;
+        let mut shown_effects = self.select_shown_effects(&effects, request.effect_ids);
+        // The reaction to a theft needs no review.
+        if shown_effects.is_empty() && request.effect_ids.is_none() {
+            shown_effects.extend(effects.iter().map(|(effect, _)| *effect));
+        }
+        let get_target = |effect| if let Effect::Suspension(target) = effect { Some(target) } else { None };
+        let kept_targets = select_subjects(&effects, request.exceptions, "suspension", get_target)?;
+        let (device_ids, was_rejected) = {
+            let replica = control.lock_replica();
+            let (log, mut device_ids) = (replica.log(), replica.log().list_decided_devices(target));
+            device_ids.retain(|&device_id| log.has_valid_removal(device_id));
+            let was_rejected = device_ids.iter().all(|&device_id| log.has_valid_reject(device_id));
+            (device_ids, was_rejected)
+        };
+        let changes = undone.select_changes(control, &device_ids).await?;
+        let undone = changes.iter().map(|kept| kept.change).collect();
+        let effects_to_end = shown_effects.into_iter().collect();
+        let command =
+            Command::Reject { target, effects: effects_to_end, kept_targets, undone, root_key: root_key.clone() };
+        let warnings = run_undoing_command(control, command, &changes, root_key).await?;
+
+        let mut outcome = DecisionOutcome { warnings, ..compare_effects(control, target, effects) };
+        outcome.effects.extend(summarize_changes(control, &changes));
+        if outcome.effects.is_empty() && was_rejected {
+            return Err(NodeError::other(
+                "nothing was rejected; the target is already rejected. `reelswarm unconfirmed --since AGE` shows what its \
+                 removal has kept, and --undo FILE or --undo-since AGE undoes that",
+            ));
+        }
+        Ok(outcome)
+    }
+
+    fn select_shown_effects(&self, effects: &Effects, effect_ids: Option<&[Digest]>) -> BTreeSet<UnconfirmedEffect> {
+        let shown_ids = effect_ids.map_or_else(|| self.0.lock().clone(), |ids| ids.iter().copied().collect());
+        effects
+            .iter()
+            .filter(|(_, summary)| shown_ids.contains(&summary.effect_id))
+            .map(|(effect, _)| *effect)
+            .collect()
+    }
 }
 
 pub fn list_unconfirmed_effects(control: &Control) -> Vec<EffectSummary> {
@@ -48,48 +170,58 @@ pub fn list_unconfirmed_effects(control: &Control) -> Vec<EffectSummary> {
     replica.log().list_unconfirmed_effects().iter().map(|effect| summarize_effect(replica.log(), effect)).collect()
 }
 
-/// Returns the effects that were decided. `exceptions` are the names or ID prefixes of the admissions that a
-/// confirmation includes, or of the suspensions that a rejection turns into removals.
-pub async fn decide_effects(
+/// Returns the unconfirmed effects of the devices that a removal of `selector` covers or would cover, followed by their
+/// kept changes that `kept` selects. Without a target, these are all removed devices.
+pub async fn review_effects(
     control: &Control,
     selector: TargetSelector<'_>,
-    decision: Decision,
-    exceptions: &[String],
-    root_key_path: Option<&Path>,
+    kept: ChangeSelector<'_>,
 ) -> Result<Vec<EffectSummary>, NodeError> {
-    let root_key = control.load_root_key(root_key_path).await?;
-    let (target, effects) = {
+    let (effects, device_ids) = {
         let replica = control.lock_replica();
         let log = replica.log();
-        let target = selector.select_target(log, &REMOVED_DEVICES, |device_id| log.has_valid_removal(device_id))?;
-        let authors = log.list_covered_devices(target);
-        let effects = log.list_unconfirmed_effects().into_iter().filter(|effect| authors.contains(&effect.author));
-        (target, Vec::from_iter(effects.map(|effect| (effect, summarize_effect(log, &effect)))))
+        let (effects, device_ids) = if selector.member.is_none() && selector.device.is_none() {
+            (log.list_unconfirmed_effects(), log.list_removed_devices())
+        } else {
+            // As for a decision, a removed member takes precedence over a current one with the same name.
+            let target = (selector.select_target(log, &REMOVED_DEVICES, |device_id| log.has_valid_removal(device_id)))
+                .or_else(|_| selector.select_target(log, &KNOWN_DEVICES, |_| true))?;
+            let decided_ids = log.list_decided_devices(target);
+            (
+                log.list_target_effects(target),
+                if decided_ids.is_empty() { list_included_devices(log, target) } else { decided_ids },
+            )
+        };
+        (Vec::from_iter(effects.iter().map(|effect| summarize_effect(log, effect))), device_ids)
     };
-    let command = match decision {
-        Decision::Confirm => {
-            let get_device = |effect| if let Effect::Admission(device_id) = effect { Some(device_id) } else { None };
-            let admitted_ids = select_subjects(&effects, exceptions, "unconfirmed admission", get_device)?;
-            Command::Confirm { target, admitted_ids, root_key }
-        }
-        Decision::Reject => {
-            let get_target = |effect| if let Effect::Suspension(target) = effect { Some(target) } else { None };
-            let kept_targets = select_subjects(&effects, exceptions, "suspension", get_target)?;
-            Command::Reject { target, kept_targets, root_key }
-        }
-    };
-    control.run_command(command).await?;
-    let remaining = control.lock_replica().log().list_unconfirmed_effects();
-    Ok(effects
-        .into_iter()
-        .filter(|(effect, _)| remaining.binary_search(effect).is_err())
-        .map(|(_, summary)| summary)
-        .collect())
+    let changes = kept.select_changes(control, &device_ids).await?;
+    Ok([effects, summarize_changes(control, &changes)].concat())
+}
+
+fn list_target_effects(control: &Control, selector: TargetSelector) -> Result<(RemovalTarget, Effects), NodeError> {
+    let replica = control.lock_replica();
+    let log = replica.log();
+    let target = selector.select_target(log, &REMOVED_DEVICES, |device_id| log.has_valid_removal(device_id))?;
+    Ok((
+        target,
+        log.list_target_effects(target).into_iter().map(|effect| (effect, summarize_effect(log, &effect))).collect(),
+    ))
+}
+
+fn compare_effects(control: &Control, target: RemovalTarget, previous_effects: Effects) -> DecisionOutcome {
+    let replica = control.lock_replica();
+    let remaining = replica.log().list_target_effects(target);
+    let ended_effects = previous_effects.into_iter().filter(|(effect, _)| remaining.binary_search(effect).is_err());
+    DecisionOutcome {
+        effects: ended_effects.map(|(_, summary)| summary).collect(),
+        remaining_effects: remaining.iter().map(|effect| summarize_effect(replica.log(), effect)).collect(),
+        warnings: Vec::new(),
+    }
 }
 
 /// Resolves each of `selectors` among the `effects` for which `get_subject` returns a value.
 fn select_subjects<T: Copy>(
-    effects: &[(UnconfirmedEffect, EffectSummary)],
+    effects: &Effects,
     selectors: &[String],
     noun: &'static str,
     get_subject: impl Fn(Effect) -> Option<T>,
@@ -106,18 +238,63 @@ fn select_subjects<T: Copy>(
     selectors.iter().map(select).collect()
 }
 
-fn summarize_effect(log: &Log, effect: &UnconfirmedEffect) -> EffectSummary {
-    let get_member_name = |device_id| log.get_device(device_id).map(|device| device.member_name.to_owned());
-    let get_file_name = |file_id| log.get_file(file_id).map(|file| file.description.name);
-    let (kind, subject_id, subject_name) = match effect.effect {
-        Effect::Suspension(RemovalTarget::Device(id)) => (EffectKind::Suspension, id.to_string(), get_member_name(id)),
-        Effect::Suspension(RemovalTarget::Member(id)) => {
-            (EffectKind::Suspension, id.to_string(), get_member_name(id.founder()))
+pub(super) fn summarize_changes(control: &Control, changes: &[KeptChange]) -> Vec<EffectSummary> {
+    let replica = control.lock_replica();
+    let summarize_change = |KeptChange { change, name, .. }: &KeptChange| {
+        let (kind, effect) = if change.is_retraction {
+            (EffectKind::Retraction, Effect::Withdrawal(change.file_id))
+        } else {
+            (EffectKind::Share, Effect::Share(change.file_id))
+        };
+        let effect = UnconfirmedEffect { author: change.author, effect };
+        EffectSummary {
+            is_kept: true,
+            ..build_summary(replica.log(), &effect, kind, change.file_id.to_string(), name.clone())
         }
-        Effect::Admission(id) => (EffectKind::Admission, id.to_string(), get_member_name(id)),
-        Effect::Share(id) => (EffectKind::Share, id.to_string(), get_file_name(id)),
-        Effect::Withdrawal(id) => (EffectKind::Retraction, id.to_string(), get_file_name(id)),
     };
-    let (member, subject_name) = (get_member_name(effect.author).unwrap_or_default(), subject_name.unwrap_or_default());
-    EffectSummary { device_id: effect.author, member, kind, subject_id, subject_name }
+    changes.iter().map(summarize_change).collect()
+}
+
+fn summarize_effect(log: &Log, effect: &UnconfirmedEffect) -> EffectSummary {
+    let describe_device = |id: DeviceId| (id.to_string(), get_member_name(log, id));
+    let describe_file =
+        |id: FileId| (id.to_string(), log.get_file(id).map(|file| file.description.name).unwrap_or_default());
+    let (kind, (subject_id, subject_name)) = match effect.effect {
+        Effect::Suspension(RemovalTarget::Device(id)) => (EffectKind::Suspension, describe_device(id)),
+        Effect::Suspension(RemovalTarget::Member(id)) => {
+            (EffectKind::Suspension, (id.to_string(), get_member_name(log, id.founder())))
+        }
+        Effect::Admission(id) => (EffectKind::Admission, describe_device(id)),
+        Effect::Share(id) => (EffectKind::Share, describe_file(id)),
+        Effect::Withdrawal(id) => (EffectKind::Retraction, describe_file(id)),
+        Effect::Rejection(id) => (EffectKind::Rejection, describe_device(id)),
+        Effect::Revocation(id) => (EffectKind::Revocation, describe_file(id)),
+    };
+    build_summary(log, effect, kind, subject_id, subject_name)
+}
+
+fn build_summary(
+    log: &Log,
+    effect: &UnconfirmedEffect,
+    kind: EffectKind,
+    subject_id: String,
+    subject_name: String,
+) -> EffectSummary {
+    // A member has the ID of its first device. The name counts because a second `Share` of a file can change it.
+    let (device_id, is_member) = (effect.author, matches!(effect.effect, Effect::Suspension(RemovalTarget::Member(_))));
+    let description = format!("{device_id} {kind:?} {is_member} {subject_id} {subject_name}");
+    let effect_id = Digest::from_bytes(blake3::hash(description.as_bytes()).into());
+    EffectSummary {
+        effect_id,
+        device_id,
+        member: get_member_name(log, device_id),
+        kind,
+        subject_id,
+        subject_name,
+        is_kept: false,
+    }
+}
+
+fn get_member_name(log: &Log, device_id: DeviceId) -> String {
+    log.get_device(device_id).map(|device| device.member_name.to_owned()).unwrap_or_default()
 }

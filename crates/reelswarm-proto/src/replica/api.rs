@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
 use reelswarm_log::{
-    DeviceInfo, EntryId, FileDescription, Invite, JoinRequest, LogChange, RemovalTarget, Role, TokenId, VerifiedEntry,
+    DeviceInfo, EntryId, FileChange, FileDescription, Invite, JoinRequest, LogChange, RemovalTarget, Role, TokenId,
+    UnconfirmedEffect, VerifiedEntry,
 };
 
 use super::{ReplicaError, SpaceLease, SpacePurpose, VerificationJob, VerifiedBatch, VolumeSpace};
@@ -60,16 +61,29 @@ pub enum Command {
         targets: Vec<RemovalTarget>,
         root_key: Option<Arc<SigningKey>>,
     },
-    /// Makes the unconfirmed entries of the removed `target` valid, and of its admissions those of `admitted_ids`.
-    Confirm {
-        target: RemovalTarget,
-        admitted_ids: Vec<DeviceId>,
+    /// Like `Remove`, but the removals omit the `undone` changes, and the targets are rejected too.
+    RemoveAndReject {
+        targets: Vec<RemovalTarget>,
+        undone: Vec<FileChange>,
         root_key: Option<Arc<SigningKey>>,
     },
-    /// Voids the unconfirmed entries of the removed `target`, but keeps `kept_targets` removed.
+    /// Makes exactly `effects` permanent.
+    Confirm {
+        effects: Vec<UnconfirmedEffect>,
+        root_key: Option<Arc<SigningKey>>,
+    },
+    /// Voids the unconfirmed entries of the removed `target` and its `undone` changes. Of its suspensions, it ends those in
+    /// `effects`, but keeps `kept_targets` removed.
     Reject {
         target: RemovalTarget,
+        effects: Vec<UnconfirmedEffect>,
         kept_targets: Vec<RemovalTarget>,
+        undone: Vec<FileChange>,
+        root_key: Option<Arc<SigningKey>>,
+    },
+    /// Voids `changes` of removed devices, and nothing else.
+    Undo {
+        changes: Vec<FileChange>,
         root_key: Option<Arc<SigningKey>>,
     },
     /// Makes a voided share live again.

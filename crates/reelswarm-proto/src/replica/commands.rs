@@ -81,7 +81,9 @@ impl Replica {
                 if is_sealing { author.abandon_offer(file_id)? } else { Vec::new() }
             }
             Command::Retract(file_id) => {
-                self.require_state(file_id, |state| state.is_listed() || state == FileState::Offered)?;
+                self.require_state(file_id, |state| {
+                    state.is_listed() || state.is_restorable() || state == FileState::Offered
+                })?;
                 author.retract_files(&[file_id])?
             }
             Command::Reshare(file_id) => author.grant_file(file_id, &mut self.rng)?,
@@ -105,14 +107,23 @@ impl Replica {
             Command::Remove { targets, root_key } => {
                 let author = attach_root_key(author, root_key.as_deref());
                 // Only removals leave entries to finalize, so doing it for the earlier ones at each bounds them.
-                let results = targets.into_iter().map(|target| author.remove_target(target));
-                results.chain([author.finalize_removals()]).collect::<Result<Vec<_>, _>>()?.concat()
+                let results = targets.iter().map(|&target| author.remove_target(target));
+                results.chain([author.finalize_removals(&targets)]).collect::<Result<Vec<_>, _>>()?.concat()
             }
-            Command::Confirm { target, admitted_ids, root_key } => {
-                attach_root_key(author, root_key.as_deref()).confirm_entries(target, &admitted_ids)?
+            Command::RemoveAndReject { targets, undone, root_key } => {
+                let author = attach_root_key(author, root_key.as_deref());
+                let results = targets.into_iter().map(|target| author.remove_and_reject(target, &undone));
+                results.collect::<Result<Vec<_>, _>>()?.concat()
             }
-            Command::Reject { target, kept_targets, root_key } => {
-                attach_root_key(author, root_key.as_deref()).reject_entries(target, &kept_targets)?
+            Command::Confirm { effects, root_key } => {
+                attach_root_key(author, root_key.as_deref()).confirm_effects(&effects)?
+            }
+            Command::Reject { target, effects, kept_targets, undone, root_key } => {
+                let author = attach_root_key(author, root_key.as_deref());
+                [author.reject_entries(target, &effects, &kept_targets)?, author.undo_changes(&undone)?].concat()
+            }
+            Command::Undo { changes, root_key } => {
+                attach_root_key(author, root_key.as_deref()).undo_changes(&changes)?
             }
             Command::RestoreShare { file_id, root_key } => {
                 attach_root_key(author, root_key.as_deref()).restore_share(file_id)?

@@ -1,4 +1,5 @@
-//! Entries that a device authors without a command: rekeys, reissued retractions, abandoned offers and preserved shares.
+//! Entries that a device authors without a command: rekeys, reissued retractions, abandoned offers, preserved shares
+//! and withheld keys.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use reelswarm_crypto::FileId;
 use reelswarm_log::{EntryKind, FileState, LogChange, VerifiedEntry};
 
 use super::Core;
+use super::withheld_keys::WithheldKeys;
 use crate::durability::Durability;
 use crate::sync::SyncState;
 
@@ -17,8 +19,6 @@ use crate::sync::SyncState;
 const REKEY_INTERVAL: Duration = Duration::from_secs(5);
 /// Leaves the writes in between to commands, which have to fail promptly on a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Reissuing a sibling's retraction makes it valid for good, so it waits for a removal of that sibling to arrive.
-const MAX_REISSUE_DELAY: Duration = Duration::from_hours(24);
 /// A removal can arrive before the entry that confirms its target's retractions, and a `Preserve` is never compacted.
 const PRESERVATION_DELAY: Duration = Duration::from_secs(3);
 
@@ -27,6 +27,7 @@ pub(super) struct Maintenance {
     unreviewed_files: BTreeSet<FileId>,
     /// Files that a sibling has retracted, in ascending order of the time at which this device reissues that.
     reissues: VecDeque<(Duration, FileId)>,
+    /// A reissue is permanent, so it waits for the grace period, within which an admin can undo a thief's retraction.
     reissue_delay: Duration,
     /// When to look for pinned files whose retraction is not valid.
     preservation_time: Option<Duration>,
@@ -35,6 +36,7 @@ pub(super) struct Maintenance {
     rekey_time: Option<Duration>,
     /// This device authored the removal. Others skip the rekey if clean epochs already cover every device.
     is_rekey_required: bool,
+    withheld_keys: WithheldKeys,
     retry_time: Duration,
 }
 
@@ -49,22 +51,24 @@ impl Maintenance {
         Self {
             unreviewed_files: BTreeSet::from_iter(core.log.list_device_files(core.device_id)),
             reissues: VecDeque::new(),
-            reissue_delay: MAX_REISSUE_DELAY.min(grace_period / 2),
+            reissue_delay: grace_period,
             preservation_time: Some(core.now + PRESERVATION_DELAY),
             cache_preservation_time: None,
             rekey_time: None,
             is_rekey_required: false,
+            withheld_keys: WithheldKeys::new(core.now),
             retry_time: Duration::ZERO,
         }
     }
 
     pub fn handle_log_change(&mut self, change: &LogChange, is_local: bool, core: &Core, rng: &mut StdRng) {
+        self.withheld_keys.handle_log_change(change, is_local, core, rng);
         let needs_review = |file_id: &&FileId| {
             file_id.device() == core.device_id && core.log.get_file_state(**file_id) != FileState::Live
         };
         self.unreviewed_files.extend(change.changed_files.iter().filter(|file_id| !is_local && needs_review(file_id)));
         let is_late_retraction =
-            |entry: &VerifiedEntry| entry.kind() == EntryKind::Retract && !core.log.is_current(entry.author());
+            |entry: &VerifiedEntry| entry.kind() == EntryKind::Retract && !core.log.may_receive_keys(entry.author());
         if change.is_validity_changed || change.added.iter().any(is_late_retraction) {
             (self.preservation_time, self.cache_preservation_time) = (Some(core.now + PRESERVATION_DELAY), None);
         }
@@ -80,6 +84,7 @@ impl Maintenance {
         self.rekey_time = is_rekey_lost.then_some(core.now).or(self.rekey_time);
         self.unreviewed_files.extend(core.log.list_device_files(core.device_id));
         self.reissues.clear();
+        self.withheld_keys.retry_grants(core.now);
         self.preservation_time.get_or_insert(core.now);
         self.retry_time = core.now + RETRY_DELAY;
     }
@@ -90,6 +95,7 @@ impl Maintenance {
             self.rekey_time,
             self.preservation_time,
             self.cache_preservation_time,
+            self.withheld_keys.grant_time(),
             self.reissues.front().map(|(time, _)| *time),
         ];
         core.synchronizer.get_state() == SyncState::Ready
@@ -135,8 +141,8 @@ impl Maintenance {
         }
         let due_count = self.reissues.partition_point(|(time, _)| core.now >= *time);
         let due_ids = self.reissues.drain(..due_count).map(|(_, file_id)| file_id);
-        let retracted_ids: Vec<_> = due_ids.filter(|&file_id| log.is_validly_retracted(file_id)).collect();
-        entries.extend(author.retract_files(&retracted_ids).unwrap_or_default());
+        entries.extend(author.reissue_retractions(&Vec::from_iter(due_ids)).unwrap_or_default());
+        entries.extend(self.withheld_keys.author_entries(core, rng));
         entries
     }
 }

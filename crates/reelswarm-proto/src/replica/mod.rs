@@ -13,6 +13,7 @@ mod maintenance;
 mod message;
 mod queries;
 mod registers;
+mod withheld_keys;
 mod writer;
 
 use std::collections::VecDeque;

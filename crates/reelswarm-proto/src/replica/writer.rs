@@ -63,8 +63,8 @@ impl Writer {
 
 /// Whether the user is told if no other device has an entry of `kind`. Shares have receipts instead.
 fn is_propagation_reported(kind: EntryKind) -> bool {
-    use EntryKind::{Abandon, Admit, DeviceInfo, Holdings, Invite, Machine, Offer, Rekey, Share};
-    !matches!(kind, Offer | Abandon | Share | Invite | Admit | Rekey | Holdings | DeviceInfo | Machine)
+    use EntryKind::{Abandon, Admit, DeviceInfo, Holdings, Invite, Machine, Offer, Rekey, Share, Withhold};
+    !matches!(kind, Offer | Abandon | Share | Invite | Admit | Rekey | Holdings | DeviceInfo | Machine | Withhold)
 }
 
 impl Replica {

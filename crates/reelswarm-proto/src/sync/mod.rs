@@ -79,6 +79,7 @@ impl From<&VerifiedEntry> for EntrySummary {
             | EntryKind::Machine
             | EntryKind::ConfirmRetractions
             | EntryKind::Reject
+            | EntryKind::Revoke
             | EntryKind::Finalize => EntryClass::Membership,
             EntryKind::Offer
             | EntryKind::Abandon
@@ -86,6 +87,7 @@ impl From<&VerifiedEntry> for EntrySummary {
             | EntryKind::Grant
             | EntryKind::Retract
             | EntryKind::Preserve
+            | EntryKind::Withhold
             | EntryKind::PersistentRetract => EntryClass::Urgent,
             EntryKind::Holdings | EntryKind::Unknown => EntryClass::Background,
         };

@@ -79,12 +79,19 @@ impl Cluster {
         self.admit_node(index, Invitation::Device { member_id }, site)
     }
 
+    pub fn add_admin(&mut self, site: &str) -> usize {
+        self.admit_node(0, Invitation::Member { name: format!("admin{}", self.nodes.len()), role: Role::Admin }, site)
+    }
+
     fn admit_node(&mut self, inviter: usize, invitation: Invitation, site: &str) -> usize {
         let identity = generate_identity(&mut self.rng);
         let (public_key, inviter_id) = (identity.agreement_key.public_key(), self.get_device_id(inviter));
         let request = JoinRequest::sign(&identity.signing_key, public_key, self.group_id, inviter_id, invitation);
-        self.run_command(inviter, Command::Admit { request, token_id: None, root_key: None }).unwrap();
-        let chain = self.get_replica(inviter).log().list_admission_chain(identity.signing_key.device_id());
+        let root_key = Some(self.root_key.clone().into());
+        self.run_command(inviter, Command::Admit { request, token_id: None, root_key }).unwrap();
+        // The chain of an admin does not include its inviter, which is its first contact.
+        let log = self.get_replica(inviter).log();
+        let chain = [identity.signing_key.device_id(), inviter_id].map(|id| log.list_admission_chain(id)).concat();
         let info = DeviceInfo { site: site.into(), ..DeviceInfo::default() };
         self.add_node(Node {
             partition: self.nodes[inviter].partition,

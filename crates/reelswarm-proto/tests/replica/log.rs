@@ -124,7 +124,7 @@ fn sharing_device_reissues_the_retraction_of_its_sibling() {
     cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Retracted));
     assert!(!cluster.get_replica(replica).log().is_permanently_retracted(file_id));
     cluster.start_node(0);
-    cluster.advance_clock(Duration::from_secs(20));
+    cluster.advance_clock(Duration::from_secs(55));
     assert!(!cluster.get_replica(replica).log().is_permanently_retracted(file_id));
     cluster.wait_until(|cluster| cluster.get_replica(replica).log().is_permanently_retracted(file_id));
     assert!(

@@ -36,6 +36,8 @@ pub(super) struct FileRecord {
     has_key_holder: bool,
     /// The devices that were current in the view of an author while it wrapped the key.
     pub key_recipients: BTreeSet<DeviceId>,
+    /// The members that had a device without the right to keys when the sharer wrapped the key.
+    withheld_members: BTreeSet<MemberId>,
     /// The devices that were current in the sharer's view for the whole of `FinishShare`.
     pub required_readers: BTreeSet<DeviceId>,
     /// The IDs of the processes that have seen a retraction.
@@ -62,6 +64,7 @@ impl FileRecord {
             entry_machines: BTreeSet::new(),
             has_key_holder: false,
             key_recipients,
+            withheld_members: BTreeSet::new(),
             required_readers: BTreeSet::new(),
             retracting_processes: BTreeSet::new(),
         }
@@ -209,22 +212,38 @@ impl World {
     pub fn record_key_recipients(&mut self, machine_index: usize) {
         let process = self.machines[machine_index].get_process();
         let log = process.replica.log();
+        let own_id = process.replica.device_id();
+        let iter_recipients = || log.iter_current_device_ids().filter(|&id| id == own_id || log.may_receive_keys(id));
+        let iter_withheld_members = || {
+            let device_ids = log.iter_member_names().map(|(device_id, _)| device_id);
+            device_ids.filter(|&id| !log.may_receive_keys(id)).filter_map(|id| log.get_member_id(id))
+        };
+        // A device of the sharer passes a withheld key on once it sees the reinstatement.
+        let own_member_id = log.get_member_id(own_id);
+        for file in self.oracle.files.values_mut().filter(|file| Some(file.sharer) == own_member_id) {
+            for &member_id in &file.withheld_members {
+                file.key_recipients.extend(iter_recipients().filter(|&id| log.get_member_id(id) == Some(member_id)));
+            }
+        }
         for continuation in process.commands.values_mut() {
             let recipients = match continuation {
                 Continuation::BeginShare { key_recipients, .. } => key_recipients,
                 Continuation::FinishShare(file_id) => {
                     let file = self.oracle.get_file(*file_id);
-                    file.required_readers.retain(|&device_id| log.is_current(device_id));
+                    file.required_readers.retain(|&device_id| log.may_receive_keys(device_id));
+                    file.withheld_members.extend(iter_withheld_members());
                     &mut file.key_recipients
                 }
                 Continuation::Reshare(file_id)
                     if log.get_member_id(process.replica.device_id()) == Some(self.oracle.files[file_id].sharer) =>
                 {
-                    &mut self.oracle.get_file(*file_id).key_recipients
+                    let file = self.oracle.get_file(*file_id);
+                    file.withheld_members.extend(iter_withheld_members());
+                    &mut file.key_recipients
                 }
                 _ => continue,
             };
-            recipients.extend(log.iter_current_device_ids());
+            recipients.extend(iter_recipients());
         }
     }
 

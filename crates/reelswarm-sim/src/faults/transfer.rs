@@ -342,7 +342,8 @@ impl World {
         file.past_holders.insert(machine.device.device_id);
         if kind == JobKind::Seal {
             let Manifest { root: manifest_root, sealed_digest } = file.manifest;
-            file.required_readers = machine.get_replica().log().iter_current_device_ids().collect();
+            let log = machine.get_replica().log();
+            file.required_readers = log.iter_current_device_ids().filter(|&id| log.may_receive_keys(id)).collect();
             self.get_transfers(machine_index).jobs.insert(key, JobPhase::Publishing);
             let command = Command::FinishShare { file_id, manifest_root, sealed_digest };
             self.submit_command(machine_index, command, Continuation::FinishShare(file_id));

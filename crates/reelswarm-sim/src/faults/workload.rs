@@ -178,13 +178,15 @@ impl World {
     /// Confirms or rejects an unconfirmed entry, or else restores a voided share.
     fn review_removals(&mut self, machine_index: usize) {
         let log = self.machines[machine_index].get_replica().log();
-        if let Some(effect) = log.list_unconfirmed_effects().pop() {
-            let (target, root_key) = (RemovalTarget::Device(effect.author), self.get_root_key(machine_index));
-            let admitted_ids = self.oracle.inviters.keys().copied().collect();
+        if let Some(effect) =
+            log.list_unconfirmed_effects().into_iter().rfind(|effect| log.has_valid_removal(effect.author))
+        {
+            let target = RemovalTarget::Device(effect.author);
+            let (effects, root_key) = (log.list_target_effects(target), self.get_root_key(machine_index));
             let command = if self.rng.random() {
-                Command::Confirm { target, admitted_ids, root_key }
+                Command::Confirm { effects, root_key }
             } else {
-                Command::Reject { target, kept_targets: Vec::new(), root_key }
+                Command::Reject { target, effects, kept_targets: Vec::new(), undone: Vec::new(), root_key }
             };
             return self.submit_simple_command(machine_index, command);
         }

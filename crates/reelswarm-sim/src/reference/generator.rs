@@ -360,7 +360,7 @@ impl<'a> Generator<'a> {
         // As `remove` does on the device that has the root key.
         let admin = self.create_author(ADMIN_INDEX);
         self.insert_entries(
-            if self.has_root_key { admin.with_root_key(&self.index.root_key) } else { admin }.finalize_removals(),
+            if self.has_root_key { admin.with_root_key(&self.index.root_key) } else { admin }.finalize_removals(&[]),
         );
         self.publish(ADMIN_INDEX, |author, _| author.remove_target(target));
         self.publish(ADMIN_INDEX, |author, rng| author.rotate_epoch(rng));

@@ -107,9 +107,11 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Members => membership::list_members(session).await,
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,
         ClientCommand::Remove(arguments) => removal::remove_member(session, arguments).await,
-        ClientCommand::Unconfirmed => removal::list_unconfirmed(session).await,
+        ClientCommand::Unconfirmed { member, device, since } => {
+            removal::list_unconfirmed(session, member, device, since).await
+        }
         ClientCommand::Confirm { target, admit } => removal::confirm_entries(session, target, admit).await,
-        ClientCommand::Reject { target, keep } => removal::reject_entries(session, target, keep).await,
+        ClientCommand::Reject { target, keep, undo } => removal::reject_entries(session, target, keep, undo).await,
         ClientCommand::Voided => membership::list_voided_files(session).await,
         ClientCommand::Restore { selector, root_key } => {
             membership::restore_file(session, selector.file, root_key.path).await

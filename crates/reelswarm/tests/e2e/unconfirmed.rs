@@ -90,6 +90,7 @@ fn fetches_that_began_before_the_removal_arrived_publish_nothing_until_an_admin_
     ["incoming", "outputs"].into_iter().for_each(|name| workspace.assert_empty_directory(name));
 
     admin.wait_until_listed(&file_id);
+    admin.run_json(&["unconfirmed"]);
     admin.run_json(&["confirm", "laptop"]);
     wait_for_job_states(&editor, &["completed", "failed"]);
     workspace.assert_equal_files("incoming/cut.mov", "cut.mov");

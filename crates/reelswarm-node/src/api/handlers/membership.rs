@@ -4,11 +4,11 @@ use super::fleet::report_removal;
 use crate::api::Services;
 use crate::api::messages::{
     Change, ConfirmEntries, CreateInvitation, EffectList, FileList, FileReference, ListMembers, ListUnconfirmed,
-    ListVoidedFiles, MemberList, PreviewRemoval, RejectEntries, RemoveMember, RestoreFile,
+    ListVoidedFiles, MemberList, PreviewRemoval, RejectEntries, RemoveMember, RestoreFile, Seconds,
 };
 use crate::control::{
-    DEFAULT_INVITATION_LIFETIME, Decision, FileSummary, Invitation, KeptDevices, RemovalPlan, TargetSelector,
-    decide_effects, execute_removal, list_unconfirmed_effects, plan_removal,
+    self, ChangeSelector, DEFAULT_INVITATION_LIFETIME, DecisionOutcome, DecisionRequest, FileSummary, Invitation,
+    KeptDevices, RemovalPlan, TargetSelector, execute_removal, plan_removal, review_effects,
 };
 use crate::error::NodeError;
 
@@ -22,34 +22,58 @@ pub async fn create_invitation(services: &Services, request: CreateInvitation) -
 }
 
 pub async fn preview_removal(services: &Services, request: PreviewRemoval) -> Result<RemovalPlan, NodeError> {
-    let RemoveMember { member, device, kept_devices, should_keep_admitted, .. } = &request.0;
+    let RemoveMember { member, device, kept_devices, should_keep_admitted, undone_files, undo_since_seconds, .. } =
+        &request.0;
     let kept = if *should_keep_admitted { KeptDevices::All } else { KeptDevices::Selected(kept_devices) };
-    plan_removal(&services.control, TargetSelector { member: member.as_deref(), device: device.as_deref() }, kept)
+    let target = TargetSelector { member: member.as_deref(), device: device.as_deref() };
+    plan_removal(&services.control, target, kept, build_change_selector(services, *undo_since_seconds, undone_files))
+        .await
+}
+
+fn build_change_selector<'a>(services: &Services, max_age: Option<Seconds>, files: &'a [String]) -> ChangeSelector<'a> {
+    ChangeSelector { max_age: max_age.map(|age| age.0), files, grace_period: services.config.grace_period }
 }
 
 pub async fn remove_member(services: &Services, request: RemoveMember) -> Result<Change<RemovalPlan>, NodeError> {
-    let plan = preview_removal(services, PreviewRemoval(request.clone())).await?;
-    execute_removal(&services.control, &plan, request.is_forced, request.root_key_path.as_deref()).await?;
+    let mut plan = preview_removal(services, PreviewRemoval(request.clone())).await?;
+    execute_removal(&services.control, &mut plan, request.is_forced, request.root_key_path.as_deref()).await?;
     Ok(report_removal(services, plan).await)
 }
 
-pub async fn list_unconfirmed(services: &Services, _: ListUnconfirmed) -> Result<EffectList, NodeError> {
-    Ok(EffectList { effects: list_unconfirmed_effects(&services.control) })
-}
-
-pub async fn confirm_entries(services: &Services, request: ConfirmEntries) -> Result<Change<EffectList>, NodeError> {
-    let selector = TargetSelector { member: request.member.as_deref(), device: request.device.as_deref() };
-    let root_key_path = request.root_key_path.as_deref();
+pub async fn list_unconfirmed(services: &Services, request: ListUnconfirmed) -> Result<EffectList, NodeError> {
+    let target = TargetSelector { member: request.member.as_deref(), device: request.device.as_deref() };
     let effects =
-        decide_effects(&services.control, selector, Decision::Confirm, &request.admitted, root_key_path).await?;
-    Ok(services.report_change(EffectList { effects }).await)
+        review_effects(&services.control, target, build_change_selector(services, request.since_seconds, &[])).await?;
+    if !request.is_preview {
+        services.effect_review.record_shown_effects(&services.control, &effects);
+    }
+    Ok(EffectList { effects })
 }
 
-pub async fn reject_entries(services: &Services, request: RejectEntries) -> Result<Change<EffectList>, NodeError> {
-    let selector = TargetSelector { member: request.member.as_deref(), device: request.device.as_deref() };
-    let root_key_path = request.root_key_path.as_deref();
-    let effects = decide_effects(&services.control, selector, Decision::Reject, &request.kept, root_key_path).await?;
-    Ok(services.report_change(EffectList { effects }).await)
+pub async fn confirm_entries(
+    services: &Services,
+    request: ConfirmEntries,
+) -> Result<Change<DecisionOutcome>, NodeError> {
+    let decision = DecisionRequest {
+        target: TargetSelector { member: request.member.as_deref(), device: request.device.as_deref() },
+        effect_ids: request.effect_ids.as_deref(),
+        exceptions: &request.admitted,
+        root_key_path: request.root_key_path.as_deref(),
+    };
+    let outcome = services.effect_review.confirm_effects(&services.control, decision).await?;
+    Ok(services.report_change(outcome).await)
+}
+
+pub async fn reject_entries(services: &Services, request: RejectEntries) -> Result<Change<DecisionOutcome>, NodeError> {
+    let decision = DecisionRequest {
+        target: TargetSelector { member: request.member.as_deref(), device: request.device.as_deref() },
+        effect_ids: request.effect_ids.as_deref(),
+        exceptions: &request.kept,
+        root_key_path: request.root_key_path.as_deref(),
+    };
+    let undone = build_change_selector(services, request.undo_since_seconds, &request.undone_files);
+    let outcome = services.effect_review.reject_effects(&services.control, decision, undone).await?;
+    Ok(services.report_change(outcome).await)
 }
 
 pub async fn list_voided_files(services: &Services, _: ListVoidedFiles) -> Result<FileList<FileSummary>, NodeError> {
@@ -57,6 +81,7 @@ pub async fn list_voided_files(services: &Services, _: ListVoidedFiles) -> Resul
 }
 
 pub async fn restore_file(services: &Services, request: RestoreFile) -> Result<Change<FileReference>, NodeError> {
-    let file_id = services.control.restore_file(&request.file, request.root_key_path.as_deref()).await?;
+    let (grace_period, root_key_path) = (services.config.grace_period, request.root_key_path.as_deref());
+    let file_id = control::restore_file(&services.control, &request.file, grace_period, root_key_path).await?;
     Ok(services.report_change(FileReference { file_id }).await)
 }

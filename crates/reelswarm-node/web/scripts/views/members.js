@@ -20,13 +20,19 @@ import {
   createTags,
   createViewHeader,
 } from "../widgets.js";
-import { renderUnconfirmedCard } from "./unconfirmed.js";
+import { describeEffect, renderUnconfirmedCard } from "./unconfirmed.js";
 
 const ROLES = { member: "Member", admin: "Admin (needs the root key)" };
 const LIFETIME_OPTIONS = [
   [86_400, "1 day"],
   [3600, "1 hour"],
   [604_800, "7 days"],
+];
+const UNDO_OPTIONS = [
+  [0, "None"],
+  [3600, "Of the last hour"],
+  [86_400, "Of the last day"],
+  [604_800, "Of the last 7 days"],
 ];
 
 const content = createElement("div.cards");
@@ -50,7 +56,7 @@ const refreshView = coalesceCalls(async () => {
   loadedIndexVersion = state.indexVersion;
   inviteButton.hidden = !state.status.is_admin;
   ({ members } = await getJson("members"));
-  if (state.status.is_admin) ({ effects } = await getJson("unconfirmed"));
+  if (state.status.is_admin) ({ effects } = await getJson("unconfirmed", { is_preview: true }));
   renderMembers();
 });
 
@@ -99,6 +105,8 @@ function renderDevice(member, device) {
 
 async function openRemoval(description, request, needsRootKey) {
   const rootKeyInput = createRootKeyInput();
+  const undoSelect = createSelect(UNDO_OPTIONS);
+  const forceCheckbox = createElement("input", { type: "checkbox" });
   const { admitted_devices } = await postJson("remove/preview", request);
   const checkboxes = admitted_devices.map(({ device_id }) =>
     createElement("input", { type: "checkbox", value: device_id }),
@@ -119,6 +127,13 @@ async function openRemoval(description, request, needsRootKey) {
       ),
       choices.length > 0 && createHint("The devices that it admitted are removed too, unless you keep them."),
       choices,
+      createElement(
+        "label.inline",
+        {},
+        forceCheckbox,
+        "Stolen or gone for good: do not check for other copies and keys",
+      ),
+      createField("After a theft, undo its shares and retractions", undoSelect),
       needsRootKey && createField("Root key file", rootKeyInput),
     ],
     submitLabel: "Remove",
@@ -128,12 +143,15 @@ async function openRemoval(description, request, needsRootKey) {
       const reply = await postJson("remove", {
         ...request,
         kept_devices,
+        is_forced: forceCheckbox.checked,
+        undo_since_seconds: Number(undoSelect.value) || undefined,
         root_key_path: rootKeyInput.value || undefined,
       });
       showChange(reply, `Removed ${description}.`);
       invalidateIndex();
       dialog.close();
-      const hints = reply.warnings.map((warning) => createHint(capitalizeText(warning)));
+      const undone = reply.undone_effects.map((effect) => `Undone: ${describeEffect(effect)}`);
+      const hints = [...reply.warnings, ...undone].map((text) => createHint(capitalizeText(text)));
       if (hints.length > 0) openDialog({ title: `Removed ${description}`, content: hints });
     },
   });

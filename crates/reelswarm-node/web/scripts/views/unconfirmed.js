@@ -15,11 +15,22 @@ import {
   createRootKeyInput,
 } from "../widgets.js";
 
-const ACTIONS = { suspension: "Removed", admission: "Admitted", share: "Shared", retraction: "Retracted" };
+const ACTIONS = {
+  suspension: "Removed",
+  admission: "Admitted",
+  share: "Shared",
+  retraction: "Retracted",
+  rejection: "Rejected the changes by",
+  revocation: "Hid",
+};
 const DECISIONS = [
-  ["confirm", "Confirm", "Its removals, retractions and shares become permanent. Devices that it admitted stay out."],
+  ["confirm", "Confirm", "These changes become permanent. Devices that it admitted stay out."],
   ["reject", "Reject", "They are undone, as are its later shares and retractions. Whoever it removed regains access."],
 ];
+
+export function describeEffect({ kind, subject_name }) {
+  return `${ACTIONS[kind]} ${subject_name}`;
+}
 
 export function renderUnconfirmedCard(effects) {
   const deviceEffects = [...Map.groupBy(effects, (effect) => effect.device_id).values()];
@@ -29,11 +40,15 @@ export function renderUnconfirmedCard(effects) {
 function renderDevice(effects) {
   const { device_id, member } = effects[0];
   const description = `device ${formatId(device_id)} of ${member}`;
+  const renderEffects = () => effects.map((effect) => createElement("div.muted.truncated", {}, describeEffect(effect)));
+  // The dialog lists these effects, so the decision ignores any that arrive while it is open.
+  const request = { device: device_id, effect_ids: effects.map(({ effect_id }) => effect_id) };
   const createDecisionButton = ([route, label, explanation]) => {
     const rootKeyInput = createRootKeyInput();
-    const fields = route === "confirm" ? [createField("Root key file, if the device was an admin", rootKeyInput)] : [];
+    const fields = renderEffects();
+    if (route === "confirm") fields.push(createField("Root key file, if the device was an admin", rootKeyInput));
     const onSubmit = async () => {
-      const reply = await postJson(route, { device: device_id, root_key_path: rootKeyInput.value || undefined });
+      const reply = await postJson(route, { ...request, root_key_path: rootKeyInput.value || undefined });
       showChange(reply, `${label}ed the changes by ${description}.`);
       invalidateIndex();
     };
@@ -49,9 +64,7 @@ function renderDevice(effects) {
   return createCardRow({
     key: device_id,
     title: `${member} · ${formatId(device_id)}`,
-    details: effects.map(({ kind, subject_name }) =>
-      createElement("div.muted.truncated", {}, `${ACTIONS[kind]} ${subject_name}`),
-    ),
+    details: renderEffects(),
     buttons: DECISIONS.map(createDecisionButton),
   });
 }

@@ -1,0 +1,233 @@
+//! Finds the shares and retractions that a removal keeps, and completes their undoing.
+//!
+//! The log has neither a clock nor the name of a file that its own device has retracted. Both come from this device's audit
+//! record, which a thief cannot backdate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId, SigningKey};
+use reelswarm_log::{FileChange, Log};
+use reelswarm_proto::replica::Command;
+use tokio::time::timeout;
+
+use super::Control;
+use super::selector::{CandidateKind, select_candidate};
+use crate::audit::AuditAction;
+use crate::error::{ErrorKind, NodeError};
+use crate::wall_clock::get_unix_seconds;
+
+/// Holders republish a compacted `Share` 3 s after they see that its retraction is void.
+const REPUBLICATION_TIMEOUT: Duration = Duration::from_secs(20);
+
+const KEPT_FILES: CandidateKind = CandidateKind {
+    noun: "kept share or retraction",
+    list_command: "unconfirmed --since AGE",
+    error_kind: ErrorKind::UnknownFile,
+};
+const RESTORABLE_FILES: CandidateKind = CandidateKind { noun: "voided file", list_command: "voided", ..KEPT_FILES };
+
+#[derive(Clone, Copy)]
+pub struct ChangeSelector<'a> {
+    /// Selects the changes that this device has received within this time.
+    pub max_age: Option<Duration>,
+    /// Names or ID prefixes of further files.
+    pub files: &'a [String],
+    /// An older retraction has no copies left, unless its holders have a longer one. Only its full ID selects it.
+    pub grace_period: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct KeptChange {
+    pub change: FileChange,
+    pub name: String,
+    received_at: u64,
+    /// Whether the file is listed. Otherwise a kept retraction hides it.
+    is_listed: bool,
+}
+
+impl ChangeSelector<'_> {
+    pub(super) fn is_empty(&self) -> bool {
+        self.max_age.is_none() && self.files.is_empty()
+    }
+
+    pub(super) async fn select_changes(
+        self,
+        control: &Control,
+        author_ids: &BTreeSet<DeviceId>,
+    ) -> Result<Vec<KeptChange>, NodeError> {
+        if self.is_empty() {
+            return Ok(Vec::new());
+        }
+        let changes = self.list_candidates(control, author_ids).await?;
+        let min_time = self.max_age.map_or(u64::MAX, |age| get_unix_seconds().saturating_sub(age.as_secs()));
+        let mut selection =
+            BTreeSet::from_iter(changes.iter().filter(|kept| kept.received_at >= min_time).map(|kept| kept.change));
+        for selector in self.files {
+            // One name can stand for a thief's share and for the retraction of the file that it replaces.
+            let matches = Vec::from_iter(changes.iter().filter(|kept| {
+                (kept.is_listed || kept.change.is_retraction) && select_file([*kept], selector, &KEPT_FILES).is_ok()
+            }));
+            let (retractions, shares): (Vec<&KeptChange>, Vec<_>) =
+                matches.iter().partition(|kept| kept.change.is_retraction);
+            for candidates in [retractions, shares].into_iter().filter(|kind| matches.is_empty() || !kind.is_empty()) {
+                select_file(candidates, selector, &KEPT_FILES)?;
+            }
+            selection.extend(matches.iter().map(|kept| kept.change));
+        }
+        Ok(changes.into_iter().filter(|kept| selection.contains(&kept.change)).collect())
+    }
+
+    /// Returns the valid retractions by `author_ids` within the grace period, and their valid shares of listed files and of
+    /// the files that those retractions hide.
+    async fn list_candidates(
+        self,
+        control: &Control,
+        author_ids: &BTreeSet<DeviceId>,
+    ) -> Result<Vec<KeptChange>, NodeError> {
+        let mut receipts = read_receipts(control, author_ids).await?;
+        let (replica, now) = (control.lock_replica(), get_unix_seconds());
+        let log = replica.log();
+        let min_retraction_time = now.saturating_sub(self.grace_period.as_secs());
+        let named_ids = BTreeSet::from_iter(self.files.iter().filter_map(|selector| selector.parse::<FileId>().ok()));
+        // The audit record can have gaps, and lacks a file that was retracted before its share arrived.
+        for &author in author_ids {
+            for file in log.list_device_files(author).into_iter().filter_map(|file_id| log.get_file(file_id)) {
+                let change = FileChange { author, file_id: file.file_id, is_retraction: false };
+                receipts.entry(change).or_insert((file.description.name, file.description.shared_at_unix_seconds));
+            }
+            for &file_id in &named_ids {
+                receipts.entry(FileChange { author, file_id, is_retraction: true }).or_default();
+            }
+        }
+        receipts.retain(|change, (_, received_at)| {
+            !change.is_retraction
+                || ((*received_at >= min_retraction_time || named_ids.contains(&change.file_id))
+                    && log.is_change_valid(*change))
+        });
+        let retracted_ids =
+            BTreeSet::from_iter(receipts.keys().filter(|change| change.is_retraction).map(|change| change.file_id));
+        let changes = receipts.into_iter().map(|(change, (name, received_at))| KeptChange {
+            change,
+            name,
+            received_at,
+            is_listed: log.get_file_state(change.file_id).is_listed(),
+        });
+        let is_candidate = |kept: &KeptChange| {
+            retracted_ids.contains(&kept.change.file_id) || (kept.is_listed && log.is_change_valid(kept.change))
+        };
+        Ok(changes.filter(is_candidate).collect())
+    }
+}
+
+/// Returns the file name and the time of arrival of each recorded change by `author_ids`.
+async fn read_receipts(
+    control: &Control,
+    author_ids: &BTreeSet<DeviceId>,
+) -> Result<BTreeMap<FileChange, (String, u64)>, NodeError> {
+    let (mut receipts, mut next_cursor) = (BTreeMap::new(), Some(0).filter(|_| !author_ids.is_empty()));
+    while let Some(cursor) = next_cursor {
+        let records;
+        (records, next_cursor) = control.read_audit_page(cursor).await?;
+        for record in records.into_iter().filter(|record| author_ids.contains(&record.device_id)) {
+            if let (AuditAction::Share | AuditAction::Retract, Some(file_id)) = (record.action, record.file_id) {
+                let change = FileChange {
+                    author: record.device_id,
+                    file_id,
+                    is_retraction: record.action == AuditAction::Retract,
+                };
+                receipts.entry(change).or_insert((record.file_name.unwrap_or_default(), record.recorded_at));
+            }
+        }
+    }
+    Ok(receipts)
+}
+
+fn select_file<'a>(
+    changes: impl IntoIterator<Item = &'a KeptChange>,
+    selector: &str,
+    kind: &CandidateKind,
+) -> Result<FileId, NodeError> {
+    let files = BTreeMap::from_iter(changes.into_iter().map(|kept| (kept.change.file_id, Some(kept.name.as_str()))));
+    select_candidate(files, selector, kind)
+}
+
+/// Runs `command`, which undoes `changes`, and returns a warning for each file that does not come back.
+///
+/// No removal could name a `Share` that its retraction had compacted, so this names it once a holder has republished it.
+pub(super) async fn run_undoing_command(
+    control: &Control,
+    command: Command,
+    changes: &[KeptChange],
+    root_key: Option<Arc<SigningKey>>,
+) -> Result<Vec<String>, NodeError> {
+    let voided_ids =
+        BTreeSet::from_iter(changes.iter().filter(|kept| !kept.change.is_retraction).map(|kept| kept.change.file_id));
+    let retractions = changes.iter().filter(|kept| !voided_ids.contains(&kept.change.file_id));
+    let names = BTreeMap::from_iter(retractions.map(|kept| (kept.change.file_id, &kept.name)));
+    let is_awaited =
+        |log: &Log, file_id| log.find_restorable_share(file_id).is_none() && !log.is_validly_retracted(file_id);
+    let compacted_ids =
+        Vec::from_iter(names.keys().copied().filter(|&id| control.lock_replica().log().get_file(id).is_none()));
+    control.run_command(command).await?;
+
+    let have_all_arrived =
+        || compacted_ids.iter().all(|&id| !is_awaited(control.lock_replica().log(), id)).then_some(());
+    // The files that are still missing after the timeout get a warning.
+    let _ = timeout(REPUBLICATION_TIMEOUT, control.wait_until(have_all_arrived)).await;
+    for file_id in compacted_ids {
+        let needs_restoration = {
+            let replica = control.lock_replica();
+            let share = FileChange { author: file_id.device(), file_id, is_retraction: false };
+            !is_awaited(replica.log(), file_id)
+                && !replica.log().get_file_state(file_id).is_retracted()
+                && !replica.log().is_change_valid(share)
+        };
+        if needs_restoration {
+            control.run_command(Command::RestoreShare { file_id, root_key: root_key.clone() }).await?;
+        }
+    }
+    let replica = control.lock_replica();
+    let missing_files = names.into_iter().filter(|(file_id, _)| !replica.log().get_file_state(*file_id).is_listed());
+    let describe_file = |(file_id, name)| {
+        let reason = if is_awaited(replica.log(), file_id) {
+            "no running device has a copy within its grace period; once one starts, `reelswarm unconfirmed` or `reelswarm voided` lists the file"
+        } else {
+            "another retraction or a rejection still hides it"
+        };
+        format!("file {name:?} is not listed again: {reason}")
+    };
+    Ok(missing_files.map(describe_file).collect())
+}
+
+/// Lists again a voided file, or one whose retraction the removal of its author has kept.
+pub async fn restore_file(
+    control: &Control,
+    selector: &str,
+    grace_period: Duration,
+    root_key_path: Option<&Path>,
+) -> Result<FileId, NodeError> {
+    let root_key = control.load_root_key(root_key_path).await?;
+    let removed_ids = control.lock_replica().log().list_removed_devices();
+    let files = [selector.to_owned()];
+    let mut retractions =
+        ChangeSelector { max_age: None, files: &files, grace_period }.list_candidates(control, &removed_ids).await?;
+    retractions.retain(|kept| kept.change.is_retraction);
+    let voided_files = control.list_voided_files();
+    let candidates = (retractions.iter().map(|kept| (kept.change.file_id, Some(kept.name.as_str()))))
+        .chain(voided_files.iter().map(|file| (file.file_id, Some(file.name.as_str()))));
+    let file_id = select_candidate(BTreeMap::from_iter(candidates), selector, &RESTORABLE_FILES)?;
+    retractions.retain(|kept| kept.change.file_id == file_id);
+    if retractions.is_empty() {
+        control.run_command(Command::RestoreShare { file_id, root_key }).await?;
+        return Ok(file_id);
+    }
+    let command =
+        Command::Undo { changes: retractions.iter().map(|kept| kept.change).collect(), root_key: root_key.clone() };
+    match run_undoing_command(control, command, &retractions, root_key).await?.pop() {
+        Some(warning) => Err(NodeError::other(warning)),
+        None => Ok(file_id),
+    }
+}
