@@ -7,6 +7,7 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::FileState;
 
+use super::announcements::BackgroundChange;
 use super::copies::Requirement;
 use super::{
     Claim, Context, Durability, DurabilityMessage, HolderStatus, Nonce, Operation, Output, Receipt, ReceiptScope,
@@ -34,6 +35,8 @@ pub(super) struct OpenRequest {
     options: RequestOptions,
     /// Space is allocated, and the copy will be pinned when it is complete.
     is_accepted: bool,
+    /// The copy was incomplete when the request was accepted.
+    has_fetched: bool,
     /// When the peer first asked for `operation`.
     arrival_time: Duration,
     renewal_time: Duration,
@@ -46,6 +49,8 @@ impl OpenRequest {
     fn get_requirement(&self) -> Requirement {
         match self.operation {
             Operation::Query => Requirement::Level(self.options.verification_level),
+            Operation::Store if self.has_fetched => Requirement::Level(self.options.verification_level),
+            // A cached copy may have decayed since it was checked.
             Operation::Store => Requirement::RECENT,
             // The sender may delete an intact copy on the receipt. No user waits for it, so it can await a reread.
             Operation::Takeover | Operation::Reread => Requirement::RereadSince(self.arrival_time),
@@ -91,6 +96,7 @@ impl RequestTable {
                 operation,
                 options,
                 is_accepted,
+                has_fetched: repeated.is_some_and(|request| request.has_fetched),
                 arrival_time,
                 renewal_time: now,
                 last_answer: None,
@@ -189,9 +195,19 @@ impl Durability {
                 && self.find_refusal(file_id, &request, context).is_none();
             self.requests.get_request(file_id, peer).is_accepted = is_accepted;
             if !is_accepted {
+                if request.options.lacks_room && self.find_refusal(file_id, &request, context) == Some(Refusal::NoSpace)
+                {
+                    let size_bytes = self.copies.get_size(file_id, context.log).unwrap_or(request.size_bytes);
+                    self.displace_spare_pins(size_bytes, context);
+                }
                 continue;
             }
+            self.requests.get_request(file_id, peer).has_fetched |=
+                self.copies.get_copy(file_id).is_none_or(|copy| !copy.is_complete());
             if !self.copies.has_copy(file_id) {
+                if request.options.is_background {
+                    self.announcements.defer_evictions(self.read_clocks(context));
+                }
                 let size_bytes = self.copies.get_size(file_id, context.log).unwrap_or(request.size_bytes);
                 self.copies.allocate_replica(file_id, size_bytes, request.get_space_purpose(), context.now);
             }
@@ -200,6 +216,13 @@ impl Durability {
                 && self.copies.ensure_verified(file_id, request.get_requirement(), context.now)
             {
                 self.copies.create_pin(file_id, is_takeover.then_some((peer, request.nonce)));
+                if request.options.is_background {
+                    let change = match request.options.is_rebalance {
+                        true => BackgroundChange::OptionalPin,
+                        false => BackgroundChange::RequiredPin,
+                    };
+                    self.announcements.defer_change(file_id, change, self.read_clocks(context));
+                }
             }
         }
     }
@@ -207,18 +230,20 @@ impl Durability {
     /// Returns why this device would not take a new pin of `file_id`.
     fn find_refusal(&self, file_id: FileId, request: &OpenRequest, context: Context) -> Option<Refusal> {
         // A copy that the user gave up is pinned again to replace a lost one, but not for another holder's convenience.
-        let is_declined_takeover = request.operation == Operation::Takeover
-            && self.copies.get_copy(file_id).is_some_and(|copy| copy.is_given_up() || copy.is_pinned());
+        let is_takeover = request.operation == Operation::Takeover;
+        let is_declined =
+            is_takeover && self.copies.get_copy(file_id).is_some_and(|copy| copy.is_given_up() || copy.is_pinned());
         if context.refusal.is_some() {
             context.refusal
-        } else if self.is_draining || is_declined_takeover {
+        } else if self.is_draining || is_declined {
             Some(Refusal::Releasing)
         } else if !self.copies.has_copy(file_id) && self.copies.fetch_count() >= MAX_REPLICA_FETCHES {
             Some(Refusal::Busy)
-        } else if request.operation == Operation::Takeover
-            && !request.is_accepted
-            && self.copies.is_reread_refused(file_id)
+        } else if request.options.is_rebalance
+            && let Some(refusal) = self.find_rebalance_refusal(file_id, context.now)
         {
+            Some(refusal)
+        } else if is_takeover && !request.is_accepted && self.copies.is_reread_refused(file_id) {
             // A transfer would only add to the copies that wait for their rereads.
             Some(Refusal::Busy)
         } else {
@@ -296,7 +321,9 @@ impl Durability {
         let is_complete = copy.is_some_and(|copy| copy.is_complete());
         if let Some(refusal) = context.refusal {
             HolderStatus::Refused(refusal)
-        } else if self.should_withhold_pin(file_id, peer) {
+        } else if self.should_withhold_pin(file_id, peer)
+            || (request.options.is_rebalance && self.relies_on_pin(file_id, peer, context))
+        {
             HolderStatus::Refused(Refusal::Releasing)
         } else if copy.is_some_and(|copy| copy.get_complete_pin_id().is_some()) {
             if self.copies.ensure_verified(file_id, request.get_requirement(), context.now) {

@@ -112,6 +112,10 @@ pub struct RequestOptions {
     pub may_use_reserve: bool,
     /// The file has its required pins, so the transfer can wait for spare capacity.
     pub is_rebalance: bool,
+    /// No user waits for the pin, so its announcement may wait.
+    pub is_background: bool,
+    /// The file needs the pin and has found no room, so the receiver should give up spare pins of other files.
+    pub lacks_room: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,10 +12,12 @@
 //! - The pin of a complete copy ends only against receipts, in `release`, or after a retraction.
 //! - A release counts only receipts for a nonce that was drawn after this device last confirmed its own pin.
 
+mod announcements;
 mod availability;
 mod collection;
 mod contact;
 mod copies;
+mod declined;
 mod detector;
 mod holder;
 mod inputs;
@@ -34,6 +36,7 @@ mod round;
 mod search;
 mod share_status;
 mod shares;
+mod spare_capacity;
 mod standby;
 mod status;
 mod timers;
@@ -46,9 +49,11 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
 use reelswarm_log::{EntryKind, FileState, Keyring, Log, LogChange, Payload, VerifiedEntry};
 
+use self::announcements::{AnnouncementSchedule, Clocks};
 pub(crate) use self::copies::SeedIntent;
 use self::copies::{CopyRecord, CopyTable};
 pub use self::copies::{SpaceLease, SpacePurpose, VolumeSpace};
+use self::declined::DeclinedFiles;
 use self::detector::FailureDetector;
 use self::holder::RequestTable;
 pub use self::inputs::{Settings, StoredCopyInfo, StoredState};
@@ -65,6 +70,7 @@ use self::reachability::ReachabilityTable;
 pub(crate) use self::records::encode_value;
 use self::records::{ClockReading, DeviceRecord, PresenceRecord, RecordKey, ShareRecord, decode_record};
 pub use self::shares::MIN_SAVING_MEMBER_COUNT;
+use self::spare_capacity::Displacement;
 pub use self::status::{
     Backlog, CopyLocation, FileDurability, LocalCopy, RecoverableFile, ShareState, ShareStatus, StorageStatus,
 };
@@ -158,6 +164,9 @@ pub(crate) struct Durability {
     pub copies: CopyTable,
     shares: BTreeMap<FileId, ShareRecord>,
     unannounced_pins: BTreeMap<FileId, shares::UnannouncedPins>,
+    announcements: AnnouncementSchedule,
+    declined_files: DeclinedFiles,
+    displacement: Displacement,
     requests: RequestTable,
     detector: FailureDetector,
     reachability: ReachabilityTable,
@@ -220,6 +229,9 @@ impl Durability {
             copies,
             shares,
             unannounced_pins: BTreeMap::new(),
+            announcements: AnnouncementSchedule::default(),
+            declined_files: DeclinedFiles::load(&stored.local_records)?,
+            displacement: Displacement::default(),
             requests: RequestTable::default(),
             confirmed_reading: presence.confirmed_reading,
             report_limiter: RateLimiter::new(REPORT_RATE),
@@ -369,7 +381,7 @@ impl Durability {
     /// For the rare changes that affect every file: a removal, a drain, or a change of this device's state.
     pub fn mark_all_files(&mut self, log: &Log) {
         self.marked_files.extend(self.copies.iter_file_ids().chain(self.shares.keys().copied()));
-        self.marked_files.extend(self.requests.iter_files());
+        self.marked_files.extend(self.requests.iter_files().chain(self.declined_files.iter_file_ids()));
         self.marked_files.extend(log.list_device_files(self.device_id));
     }
 
@@ -384,6 +396,7 @@ impl Durability {
     pub fn evaluate_files(&mut self, context: Context) {
         self.review_devices(context);
         self.checkpoint_uptime(context.now);
+        self.marked_files.extend(self.displacement.take_expired_files(context.now));
         while let Some(file_id) = self.timers.pop_due(context.now) {
             self.mark_file(file_id);
         }
@@ -432,11 +445,25 @@ impl Durability {
         }
     }
 
+    fn read_clocks(&self, context: Context) -> Clocks {
+        Clocks { now: context.now, unix_time: self.detector.get_unix_time(context.now).unwrap_or(context.now) }
+    }
+
+    /// A file is declined from `unseed` until it is seeded or pinned again.
+    fn review_declined_file(&mut self, file_id: FileId, log: &Log) {
+        let is_declined = match self.copies.get_copy(file_id) {
+            Some(copy) if copy.is_given_up() || copy.is_seeded() || copy.is_pinned() => copy.is_given_up(),
+            _ => self.declined_files.is_declined(file_id),
+        };
+        self.declined_files.set_declined(file_id, is_declined && !log.is_permanently_retracted(file_id));
+    }
+
     fn evaluate_file(&mut self, file_id: FileId, context: Context) {
         self.timers.cancel_timer(file_id);
         let state = context.log.get_file_state(file_id);
         self.prune_share_record(file_id, context.log);
         self.copies.apply_file_state(file_id, state, context);
+        self.review_declined_file(file_id, context.log);
         self.accept_requests(file_id, state, context);
         self.prune_unannounced_pins(file_id, context);
         self.advance_plan(file_id, state, context);
@@ -446,7 +473,9 @@ impl Durability {
 
         let (announced, actual) =
             (context.log.get_holding(self.device_id, file_id), self.copies.derive_holding(file_id, state));
-        if announced != actual {
+        if let Some(due_time) = self.announcements.poll_due_time(file_id, announced, actual, context.now) {
+            self.timers.schedule_timer(file_id, due_time);
+        } else if announced != actual {
             // Only the announcement of a fetched copy may wait; a crowd produces hundreds of them at once.
             self.outputs.push(Output::PublishHolding { file_id, is_urgent: announced.is_held() || actual.is_pinned });
         }

@@ -65,7 +65,7 @@ impl Durability {
     }
 
     pub fn has_dirty_records(&self) -> bool {
-        !self.dirty_keys.is_empty() || self.copies.has_dirty_records()
+        !self.dirty_keys.is_empty() || self.copies.has_dirty_records() || self.declined_files.has_dirty_records()
     }
 
     /// Whether a user is waiting for a dirty record: the final state of a share.
@@ -80,6 +80,7 @@ impl Durability {
             // The times in a copy's record must not be later than the stored uptime.
             self.writing_keys.extend([RecordKey::Device, RecordKey::Copy(file_id)]);
         }
+        let declined_records = self.declined_files.start_write();
         let encode_record = |key| match key {
             RecordKey::Device => Some(encode_value(&DeviceRecord {
                 uptime: self.get_uptime(now),
@@ -94,11 +95,12 @@ impl Durability {
                 availability: Appended(Some(self.detector.to_availability_record(now))),
             })),
         };
-        self.writing_keys.iter().map(|&key| (key.encode_key(), encode_record(key))).collect()
+        self.writing_keys.iter().map(|&key| (key.encode_key(), encode_record(key))).chain(declined_records).collect()
     }
 
     pub fn finish_write(&mut self, is_durable: bool) {
         let keys = std::mem::take(&mut self.writing_keys);
+        self.declined_files.finish_write(is_durable);
         self.has_visible_change |= has_share_key(&keys);
         if !is_durable {
             self.dirty_keys.extend(keys);

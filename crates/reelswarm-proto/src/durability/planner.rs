@@ -114,6 +114,10 @@ impl PlacementPlanner {
         self.is_single_machine
     }
 
+    pub(super) fn is_storage(&self, device_id: DeviceId) -> bool {
+        self.get_location(device_id).is_storage
+    }
+
     pub(super) fn device_count(&self) -> usize {
         self.locations.len()
     }

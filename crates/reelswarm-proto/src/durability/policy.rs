@@ -10,11 +10,11 @@ use super::collection::{Collection, Purpose};
 use super::contact::Contact;
 use super::queue::QueuePosition;
 use super::release::SuccessorSearch;
-use super::risk::{Facts, Risk, Step, derive_step};
+use super::risk::{Facts, Risk, Role, Step, derive_step};
 use super::search::{BACKOFF_START_AGE, Demand, MAX_BACKOFF_INTERVAL, SEARCH_TIMEOUT};
 use super::shares::SourceWatch;
 use super::standby::Standby;
-use super::{Backlog, Context, Durability, HolderStatus, is_replicated};
+use super::{Backlog, Context, Durability, is_replicated};
 
 const COLLECTION_TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Applies while no request is in progress, so that thousands of shares that cannot be saved cost little CPU time.
@@ -23,11 +23,16 @@ const IDLE_COLLECTION_TICK_INTERVAL: Duration = Duration::from_secs(4);
 const PREEMPTION_AGE: Duration = Duration::from_secs(2);
 /// The mean delay before a background collection is repeated.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
-/// The bound of that delay for a release that keeps failing although it makes other holders reread their copies.
-const MAX_REREAD_RETRY_DELAY: Duration = Duration::from_hours(1);
+/// The bound of that delay for a release that keeps failing although it makes other holders reread their copies, and for
+/// the replacement of a holder that is probably asleep.
+const MAX_COSTLY_RETRY_DELAY: Duration = Duration::from_hours(1);
 /// The delay of a rebalancing doubles after each attempt, up to both of these bounds.
 const MAX_REBALANCE_BACKOFF_EXPONENT: u32 = 9;
 const MAX_REBALANCE_DELAY: Duration = Duration::from_hours(8);
+/// The same for a surplus pin, whose release has to find the hours in which the other holders are awake.
+const MAX_SURPLUS_DELAY: Duration = Duration::from_mins(20);
+/// How long a holder leaves a missing spare pin to another holder that answers pings.
+const BACKUP_DELAY: Duration = Duration::from_hours(2);
 /// Lets a crowd finish, and a storage device answer, before a spare pin goes to a workstation.
 const MAX_SPARE_DELAY: Duration = Duration::from_mins(5);
 /// A message that precedes a shortage of pins by at most this much confirms its sender.
@@ -80,7 +85,8 @@ impl Plan {
         match self.get_backoff(step.purpose).filter(|_| step.purpose == Purpose::Rebalance) {
             Some(Backoff { attempt_count, last_end_time, .. }) => {
                 let delay = step.delay * (1 << attempt_count.min(MAX_REBALANCE_BACKOFF_EXPONENT));
-                last_end_time.max(start_time) + delay.min(MAX_REBALANCE_DELAY)
+                let max_delay = if step.role == Role::Surplus { MAX_SURPLUS_DELAY } else { MAX_REBALANCE_DELAY };
+                last_end_time.max(start_time) + delay.min(max_delay)
             }
             None => start_time + step.delay,
         }
@@ -96,14 +102,16 @@ impl Durability {
         self.plans.get(&file_id)?.collection.as_deref()
     }
 
+    /// Leaves out the work that another holder does first, so that sums over devices count each file once.
     pub fn get_backlog(&self) -> Backlog {
         let mut backlog = Backlog::default();
         for (&file_id, plan) in &self.plans {
             let size_bytes = self.copies.get_copy(file_id).map_or(0, |copy| copy.size_bytes());
-            if plan.needs_repair() {
+            let purpose = plan.get_step().filter(|step| step.role != Role::Backup).map(|step| step.purpose);
+            if purpose == Some(Purpose::Repair) {
                 backlog.repair_file_count += 1;
                 backlog.repair_bytes += size_bytes;
-            } else if plan.get_step().is_some_and(|step| step.is_leaving) || self.should_release_pin(file_id) {
+            } else if purpose.is_some() || self.should_release_pin(file_id) {
                 backlog.move_file_count += 1;
                 backlog.move_bytes += size_bytes;
             }
@@ -234,6 +242,17 @@ impl Durability {
             self.timers.schedule_timer(file_id, retry_time);
             return self.queue.remove_file(file_id);
         }
+        let shortage_age = plan.shortage_time.map(|time| context.now - time);
+        if shortage_age.is_some() && step.purpose == Purpose::Rebalance {
+            let (holders, min_time) =
+                (self.list_present_pinners(file_id, context), context.now.saturating_sub(CONFIRMATION_VALIDITY));
+            self.reachability.refresh_devices(&holders, min_time, context.now);
+        }
+        if (step.purpose, step.role) == (Purpose::Rebalance, Role::Backup) && shortage_age < Some(BACKUP_DELAY) {
+            plan.backoff = Some(self.extend_backoff(step.purpose, backoff, MAX_BACKOFF_INTERVAL, context.now));
+            self.mark_file(file_id);
+            return self.queue.remove_file(file_id);
+        }
         let attempt_count = backoff.map_or(0, |backoff| backoff.attempt_count);
         let is_new_share = step.purpose == Purpose::Save && self.is_from_this_run(file_id);
         if is_new_share
@@ -242,13 +261,15 @@ impl Durability {
             self.collecting_files.insert(file_id);
             let mut collection =
                 Collection::new(file_id, size_bytes, step.copy_count, step.purpose, &mut self.rng, context.now);
-            collection.search.accepts_spare =
-                plan.shortage_time.is_some_and(|time| context.now >= time + self.get_spare_delay());
+            collection.search.accepts_spare = shortage_age >= Some(self.get_spare_delay());
+            collection.search.is_optional =
+                step.purpose == Purpose::Rebalance || step.copy_count > get_required_copy_count(&file.description);
+            collection.search.is_background = match step.purpose {
+                Purpose::Save => false,
+                Purpose::Release => !self.is_draining && !self.declined_files.is_declined(file_id),
+                Purpose::Repair | Purpose::Rebalance => true,
+            };
             plan.collection = Some(Box::new(collection));
-            if plan.shortage_time.is_some() {
-                let min_time = context.now.saturating_sub(BACKOFF_START_AGE);
-                self.reachability.refresh_devices(&self.list_present_pinners(file_id, context), min_time, context.now);
-            }
         }
     }
 
@@ -261,7 +282,6 @@ impl Durability {
     }
 
     fn advance_collection(&mut self, file_id: FileId, state: FileState, plan: &mut Plan, context: Context) {
-        let is_leaving = plan.get_step().is_some_and(|step| step.is_leaving);
         let Some(collection) = plan.collection.as_deref_mut() else { return };
         collection.expire_contacts(context);
         let (purpose, now) = (collection.purpose, context.now);
@@ -269,7 +289,6 @@ impl Durability {
             Purpose::Save => self.advance_save(collection, state, context),
             Purpose::Repair => self.advance_repair(collection, context),
             Purpose::Release => self.advance_release(collection, &mut plan.successor_search, context),
-            Purpose::Rebalance if !is_leaving && is_placed_by_another_device(collection) => true,
             Purpose::Rebalance => self.advance_rebalance(collection, context),
         };
         // The next attempt of a release would demand new rereads, so this one outlasts those that it has started.
@@ -278,15 +297,19 @@ impl Durability {
             || plan.successor_search.is_running(now);
         let search_age = if is_active { Duration::ZERO } else { collection.search.get_age(now) };
         // A release also pauses without contention, because it withholds its pin from some devices while it runs.
+        let is_optional = collection.search.is_optional;
+        let should_pause = purpose == Purpose::Release || is_optional || self.queue.has_waiting_file(file_id);
         let should_yield = (search_age >= PREEMPTION_AGE && self.queue.has_waiting_first_attempt(file_id))
-            || (search_age >= SEARCH_TIMEOUT && (purpose == Purpose::Release || self.queue.has_waiting_file(file_id)));
+            || (search_age >= SEARCH_TIMEOUT && should_pause);
         if is_finished || should_yield {
             if matches!(purpose, Purpose::Repair | Purpose::Rebalance) {
                 self.record_unannounced_pins(file_id, collection.list_new_pinners(), now);
             }
             let has_rereads = purpose == Purpose::Release && collection.contacts.values().any(Contact::has_pin);
+            let is_precaution = purpose == Purpose::Repair && is_optional;
+            let max_delay = if has_rereads || is_precaution { MAX_COSTLY_RETRY_DELAY } else { MAX_BACKOFF_INTERVAL };
             self.end_collection(file_id, plan);
-            plan.backoff = Some(self.extend_backoff(purpose, plan.get_backoff(purpose), has_rereads, now));
+            plan.backoff = Some(self.extend_backoff(purpose, plan.get_backoff(purpose), max_delay, now));
             self.mark_file(file_id);
         } else {
             self.queue.set_transferring(file_id, collection.has_replicas());
@@ -303,12 +326,11 @@ impl Durability {
         &mut self,
         purpose: Purpose,
         previous: Option<Backoff>,
-        has_rereads: bool,
+        max_delay: Duration,
         now: Duration,
     ) -> Backoff {
         let (attempt_count, first_end_time) =
             previous.map_or((1, now), |backoff| (backoff.attempt_count.saturating_add(1), backoff.first_end_time));
-        let max_delay = if has_rereads { MAX_REREAD_RETRY_DELAY } else { MAX_BACKOFF_INTERVAL };
         let delay = ((now - first_end_time).saturating_sub(BACKOFF_START_AGE) / 2).clamp(RETRY_DELAY, max_delay);
         let retry_time = now + self.rng.random_range(delay / 2..delay * 3 / 2);
         Backoff { purpose, attempt_count, first_end_time, last_end_time: now, retry_time }
@@ -334,10 +356,4 @@ impl Durability {
         }
         replica_count == 0
     }
-}
-
-/// Whether a candidate is already fetching for the holder that is moving its pin.
-fn is_placed_by_another_device(collection: &Collection) -> bool {
-    let is_fetching = |contact: &Contact| matches!(contact.status, Some(HolderStatus::Fetching { .. }));
-    !collection.has_replicas() && collection.contacts.values().any(is_fetching)
 }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use rand::RngExt;
 use reelswarm_crypto::{DeviceId, FileId};
 
+use super::announcements::BackgroundChange;
 use super::collection::{Collection, Tally};
 use super::contact::{Contact, POLL_INTERVAL};
 use super::planner::compute_affinity;
-use super::risk::is_pin_undesired;
+use super::risk::is_pin_surplus;
 use super::round::count_missing_successors;
 use super::search::{Demand, SEARCH_TIMEOUT};
 use super::{Context, Durability, DurabilityMessage, Nonce, Output};
@@ -50,7 +51,8 @@ impl SuccessorSearch {
 impl Durability {
     pub(super) fn should_release_pin(&self, file_id: FileId) -> bool {
         self.copies.should_release_pin(file_id)
-            || (self.is_draining && self.copies.get_copy(file_id).is_some_and(|copy| copy.is_pinned()))
+            || ((self.is_draining || self.displacement.has_file(file_id))
+                && self.copies.get_copy(file_id).is_some_and(|copy| copy.is_pinned()))
     }
 
     /// A releaser confirms its pin only to devices that precede it, so one of two concurrent releasers can finish.
@@ -140,7 +142,7 @@ impl Durability {
         let (file_id, copy_count) = (collection.file_id, collection.required_copy_count);
         let is_complete = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_complete());
         let is_surplus = |others: &[DeviceId]| {
-            is_pin_undesired(file_id, context.device_id, copy_count, is_complete, others, &[], context.planner)
+            is_pin_surplus(file_id, context.device_id, copy_count, is_complete, others, context.planner)
         };
         let mut holders = self.list_present_pinners(file_id, context);
         if !collection.is_releasing {
@@ -175,6 +177,13 @@ impl Durability {
         let is_confirmed = collection.confirm_release(is_sufficient, &mut self.rng, context);
         if is_confirmed {
             self.copies.end_pin(collection.file_id);
+            if collection.search.is_background {
+                self.announcements.defer_change(
+                    collection.file_id,
+                    BackgroundChange::Release,
+                    self.read_clocks(context),
+                );
+            }
         }
         is_confirmed
     }

@@ -51,7 +51,10 @@ impl Collection {
         if self.contacts.values().any(|contact| contact.is_reread_expected(size_bytes, now)) {
             return;
         }
-        let holder = holders.iter().min_by_key(|&&device_id| compute_affinity(file_id, device_id));
+        // A copy that this collection has placed was never read from its drive.
+        let is_new = |device_id| self.contacts.get(&device_id).is_some_and(|contact| contact.selection_count > 0);
+        let holder =
+            holders.iter().min_by_key(|&&device_id| (!is_new(device_id), compute_affinity(file_id, device_id)));
         if let Some(contact) = holder.and_then(|device_id| self.contacts.get_mut(device_id)) {
             contact.request_reread(now);
             // A late answer to an earlier query must not pass for the result of the reread.

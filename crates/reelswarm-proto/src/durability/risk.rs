@@ -8,7 +8,7 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId};
 
 use super::collection::Purpose;
-use super::planner::{Candidate, Placement, PlacementPlanner, count_predecessors};
+use super::planner::{Candidate, Placement, PlacementPlanner, compute_affinity, count_predecessors};
 use super::search::SEARCH_TIMEOUT;
 
 /// Lets the two holdings entries of a handover arrive in either order.
@@ -51,6 +51,19 @@ pub(super) struct Facts<'a> {
     pub spare_delay: Duration,
 }
 
+/// This device's part in a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// It adds the missing pin and keeps its own.
+    Keeper,
+    /// Another holder is to add the missing pin. Two that did so at once would often choose different devices.
+    Backup,
+    /// It adds a better holder, and then ends its own pin.
+    Mover,
+    /// It only ends its own pin.
+    Surplus,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Step {
     pub purpose: Purpose,
@@ -59,13 +72,12 @@ pub(super) struct Step {
     pub delay: Duration,
     /// The number of pins that a repair restores, and that any other step has to keep.
     pub copy_count: usize,
-    /// The step ends this device's pin.
-    pub is_leaving: bool,
+    pub role: Role,
 }
 
 impl Step {
     pub fn new(purpose: Purpose, risk: Risk, copy_count: usize) -> Self {
-        Self { purpose, risk, delay: Duration::ZERO, copy_count, is_leaving: purpose == Purpose::Release }
+        Self { purpose, risk, delay: Duration::ZERO, copy_count, role: Role::Keeper }
     }
 }
 
@@ -92,52 +104,75 @@ pub(super) fn derive_step(facts: &Facts, planner: &PlacementPlanner) -> Option<S
     let confirmed_count = planner.count_machines(&facts.add_own_pin(reachable_holders));
     // A damaged holder is no source for others. It repairs its own copy, and the intact holders do the rest.
     let lacks_pins = facts.is_complete && pin_count < target_count;
-    let stagger_delay = STAGGER_DELAY * count_predecessors(file_id, device_id, reachable_holders) as u32;
 
     // The holders of a file that has all its pins may sleep until they are absent.
     if lacks_pins && confirmed_count < required_count {
         let risk = if confirmed_count == 1 { Risk::SingleCopy } else { Risk::MissingCopy };
+        let predecessor_count = count_predecessors(file_id, device_id, reachable_holders) as u32;
         // A release goes first, because it replaces the pin as well. Every candidate may decline it but accept a repair.
-        let delay = if facts.should_release { SEARCH_TIMEOUT } else { REPAIR_DELAY + stagger_delay };
+        let delay =
+            if facts.should_release { SEARCH_TIMEOUT } else { REPAIR_DELAY + STAGGER_DELAY * predecessor_count };
         let copy_count = required_count.max(pin_count + 1);
-        return Some(Step { delay, ..Step::new(Purpose::Repair, risk, copy_count) });
+        let role = if predecessor_count > 0 { Role::Backup } else { Role::Keeper };
+        return Some(Step { delay, role, ..Step::new(Purpose::Repair, risk, copy_count) });
     }
     if facts.should_release {
         return None;
     }
     let candidates = Vec::from_iter(facts.candidates.iter().copied().filter(|id| !holders.contains(id)));
-    let is_leaving =
-        is_pin_undesired(file_id, device_id, required_count, facts.is_complete, other_holders, &candidates, planner);
-    let delay = if is_leaving {
-        if pin_count > target_count { SURPLUS_DELAY } else { MOVE_DELAY }
-    } else if !lacks_pins || planner.device_count() <= holders.len() {
-        return None;
-    } else if candidates.iter().any(|&candidate_id| planner.outranks_holder(candidate_id, &holders)) {
-        // The outranked holder moves its pin first, unless it has stopped.
-        2 * MOVE_DELAY + stagger_delay
-    } else {
-        facts.spare_delay + stagger_delay
-    };
+    let desired = list_target_holders(file_id, required_count, &holders, &candidates, planner);
     let risk = if target_count > required_count && pin_count <= target_count { Risk::WeakHolders } else { Risk::None };
-    Some(Step { delay, is_leaving, ..Step::new(Purpose::Rebalance, risk, required_count) })
+    let step = Step { delay: MOVE_DELAY, ..Step::new(Purpose::Rebalance, risk, required_count) };
+    if is_pin_surplus(file_id, device_id, required_count, facts.is_complete, other_holders, planner) {
+        // Another holder may have made the move to the storage devices.
+        let is_on_storage = !planner.is_storage(device_id) && other_holders.iter().all(|&id| planner.is_storage(id));
+        return Some(Step {
+            delay: if is_on_storage { MOVE_DELAY } else { SURPLUS_DELAY },
+            role: Role::Surplus,
+            ..step
+        });
+    }
+    if facts.is_complete && !desired.contains(&device_id) {
+        return Some(Step { role: Role::Mover, ..step });
+    }
+    if !lacks_pins || planner.device_count() <= holders.len() {
+        return None;
+    }
+    let has_better_candidate = candidates.iter().any(|&candidate_id| planner.outranks_holder(candidate_id, &holders));
+    // The sharer comes last, because it adds no spare pin while its share is pending.
+    let get_precedence = |id| (!desired.contains(&id), id != file_id.device(), compute_affinity(file_id, id));
+    let has_predecessor = reachable_holders.iter().any(|&id| get_precedence(id) > get_precedence(device_id));
+    Some(Step {
+        delay: if has_better_candidate { MOVE_DELAY } else { facts.spare_delay },
+        role: if has_predecessor { Role::Backup } else { Role::Keeper },
+        ..step
+    })
 }
 
-/// Whether `other_holders`, possibly with some of `candidate_ids`, are better holders than any set with `device_id`.
-pub(super) fn is_pin_undesired(
+/// Whether `other_holders` are better holders than any set with `device_id`.
+pub(super) fn is_pin_surplus(
     file_id: FileId,
     device_id: DeviceId,
-    copy_count: usize,
+    required_count: usize,
     is_complete: bool,
     other_holders: &[DeviceId],
-    candidate_ids: &[DeviceId],
     planner: &PlacementPlanner,
 ) -> bool {
     if !is_complete {
-        return planner.count_machines(other_holders) >= copy_count;
+        return planner.count_machines(other_holders) >= required_count;
     }
-    let movable_holders = &[device_id];
-    let holders = &[other_holders, movable_holders].concat();
+    !list_target_holders(file_id, required_count, &[other_holders, &[device_id]].concat(), &[], planner)
+        .contains(&device_id)
+}
+
+/// Every holder gets the same result, so they agree on whose pin moves.
+fn list_target_holders(
+    file_id: FileId,
+    copy_count: usize,
+    holders: &[DeviceId],
+    candidate_ids: &[DeviceId],
+    planner: &PlacementPlanner,
+) -> Vec<DeviceId> {
     let candidates = &Vec::from_iter(candidate_ids.iter().copied().map(Candidate::new));
-    let placement = Placement { file_id, copy_count, holders, movable_holders, candidates };
-    !planner.compute_target_holders(placement).contains(&device_id)
+    planner.compute_target_holders(Placement { file_id, copy_count, holders, movable_holders: holders, candidates })
 }

@@ -33,6 +33,8 @@ const MAX_CONTACTS: usize = 64;
 /// How long the best reply waits for a candidate with a better location rank, and for one with an equal rank.
 const BETTER_CANDIDATE_DELAY: Duration = Duration::from_millis(500);
 const EQUAL_CANDIDATE_DELAY: Duration = Duration::from_millis(20);
+/// A repair takes a device that runs this many fetches only if no other one answers, because it would be slow there.
+const OVERLOAD_FETCH_COUNT: u32 = 16;
 /// Stalled replicas that keep fetching beside their replacements. If the source is the bottleneck, the one with the
 /// most bytes must not start over.
 const MAX_STALLED_REPLICAS: usize = 1;
@@ -52,6 +54,10 @@ pub(super) struct Demand<'a> {
 pub(super) struct Search {
     /// A rebalancing also asks the devices that are no better than the holders, for a spare pin.
     pub accepts_spare: bool,
+    /// The file has its required number of pins on devices that are not absent, and loses none.
+    pub is_optional: bool,
+    /// No user waits for the result.
+    pub is_background: bool,
     /// Since when the demand has been unmet.
     start_time: Option<Duration>,
     next_probe_time: Duration,
@@ -118,7 +124,7 @@ impl Collection {
             if now < selection_time {
                 return Some(selection_time);
             }
-            let operation = if self.purpose.is_release() { Operation::Takeover } else { Operation::Store };
+            let operation = if self.purpose == Purpose::Release { Operation::Takeover } else { Operation::Store };
             self.contacts.entry(device_id).and_modify(|contact| contact.start_replica(operation, now));
             holders.push(device_id);
         }
@@ -147,7 +153,12 @@ impl Collection {
             // A handover cannot join another requester's replica, because it needs a pin of its own.
             Purpose::Release => !candidate.is_replicating,
             Purpose::Rebalance => candidate.failure_count == 0,
-            Purpose::Save | Purpose::Repair => true,
+            Purpose::Repair => {
+                candidate.is_replicating
+                    || candidate.fetch_count < OVERLOAD_FETCH_COUNT
+                    || self.search.get_age(context.now) >= MIN_PROBE_INTERVAL
+            }
+            Purpose::Save => true,
         }));
         let mut placement = Placement { file_id: self.file_id, copy_count, holders, movable_holders: &[], candidates };
         let all_holders = [holders, &[context.device_id]].concat();

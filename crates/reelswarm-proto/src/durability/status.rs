@@ -74,7 +74,7 @@ pub struct Backlog {
     /// Files of which this device has a pin, and too few other devices confirm one.
     pub repair_file_count: usize,
     pub repair_bytes: u64,
-    /// Pins that are to leave this device: for a better holder, as a surplus, or by a handover.
+    /// Pins that are to leave this device, and spare pins that it is to place.
     pub move_file_count: usize,
     pub move_bytes: u64,
 }

@@ -30,6 +30,8 @@ pub struct Cluster {
     pub group_id: GroupId,
     pub root_key: SigningKey,
     pub loss_probability: f64,
+    /// Two nodes that lose each other's messages.
+    pub cut_link: Option<[usize; 2]>,
     /// The sender's index and the contents of every message.
     pub sent_messages: Vec<(usize, ControlMessage)>,
     rng_seed: u64,
@@ -55,9 +57,19 @@ impl Cluster {
             create_group(&root_key, &identity.signing_key, &keyring, "group", "admin", &mut rng).unwrap();
         let info = DeviceInfo { site: sites[..1].into(), ..DeviceInfo::default() };
         let nodes = vec![Node::new(identity, info, Disk::with_entries(entries))];
-        let (now, loss_probability, sent_messages, command_count) = Default::default();
-        let mut cluster =
-            Self { nodes, now, rng, group_id, root_key, loss_probability, sent_messages, rng_seed, command_count };
+        let (now, loss_probability, cut_link, sent_messages, command_count) = Default::default();
+        let mut cluster = Self {
+            nodes,
+            now,
+            rng,
+            group_id,
+            root_key,
+            loss_probability,
+            cut_link,
+            sent_messages,
+            rng_seed,
+            command_count,
+        };
         cluster.start_node(0);
         for site in sites.chars().skip(1) {
             cluster.add_member(&site.to_string());
@@ -173,6 +185,7 @@ impl Cluster {
             let node = &self.nodes[receiver];
             if node.device_id() != peer
                 || node.partition != self.nodes[sender].partition
+                || self.cut_link.is_some_and(|link| link == [sender, receiver] || link == [receiver, sender])
                 || self.rng.random_bool(self.loss_probability)
             {
                 continue;

@@ -8,7 +8,8 @@ use reelswarm_log::MachineId;
 use reelswarm_proto::durability::DurabilityMessage;
 use reelswarm_proto::replica::{Command, ControlMessage};
 
-use crate::cluster::{Cluster, STEP, TIMEOUT};
+use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT};
+use crate::repair::save_files;
 
 fn count_requests(cluster: &Cluster) -> usize {
     let messages = cluster.sent_messages.iter().map(|(_, message)| message);
@@ -78,8 +79,8 @@ fn full_storage_device_is_probed_ever_more_rarely_and_no_copy_is_reread() {
     cluster.save_file(0);
     cluster.sent_messages.clear();
     cluster.advance_clock(Duration::from_mins(10));
-    // The first holder probes after 20, 60, 140 and 300 s, and the second after 1.5 times as long.
-    assert_eq!(count_requests(&cluster), 2 * 4);
+    // One holder probes after 10, 30, 70, 150 and 310 s.
+    assert_eq!(count_requests(&cluster), 5);
     assert!(cluster.nodes.iter().all(|node| node.successful_verification_count == 0));
 }
 
@@ -178,4 +179,93 @@ fn storage_device_completes_the_placement_when_the_sharer_stops_at_saved() {
     cluster.nodes[0].partition = 0;
     wait_for_pinners(&mut cluster, &[file_id], |pinners| pinners == [1, 3]);
     assert_eq!(cluster.count_started_fetches(), 2);
+}
+
+#[test]
+fn pins_settle_while_only_the_link_between_two_storage_holders_is_cut() {
+    let mut cluster = Cluster::new("abcd", 10);
+    cluster.reconfigure_nodes(0..4, |node| node.settings.storage_absence_delay = TIMEOUT);
+    cluster.reconfigure_nodes([1, 2], |node| node.info.is_storage = true);
+    let (file_id, _) = cluster.save_file(1);
+    assert_eq!(cluster.list_pinners(file_id), [1, 2]);
+    cluster.cut_link = Some([1, 2]);
+    cluster.advance_clock(Duration::from_mins(8));
+    let expected_pinners = cluster.list_pinners(file_id);
+    for _ in 0..Duration::from_mins(4).as_millis() / STEP.as_millis() {
+        cluster.run_step();
+        assert_eq!(cluster.list_pinners(file_id), expected_pinners);
+    }
+    cluster.cut_link = None;
+    cluster.advance_clock(Duration::from_mins(12));
+    assert_eq!(cluster.list_pinners(file_id), [1, 2]);
+}
+
+#[test]
+fn unseeded_file_does_not_return_to_the_only_device_of_a_site_until_a_repair_needs_it() {
+    let mut cluster = Cluster::new("aab", 11);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.run_command(replica, Command::Unseed(file_id)).unwrap();
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 1]);
+    cluster.run_command(replica, Command::CollectGarbage).unwrap();
+    cluster.reconfigure_nodes([replica], |_| {});
+    cluster.advance_clock(4 * TIMEOUT);
+    assert!(cluster.nodes[replica].disk.copies.is_empty());
+    cluster.stop_node(1);
+    cluster.remove_device(1);
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, replica]);
+    cluster.advance_clock(Duration::from_secs(5));
+    assert!(cluster.nodes[replica].disk.records.keys().all(|key| !key.starts_with(b"declined/")));
+}
+
+#[test]
+fn moves_to_a_new_site_run_two_at_a_time_and_show_as_a_backlog() {
+    let mut cluster = Cluster::new("aaa", 12);
+    cluster.reconfigure_nodes([0, 1], |node| node.info.is_storage = true);
+    let file_ids = save_files(&mut cluster, 0, 20, FILE_BYTES);
+    let index = cluster.add_member("b");
+    cluster.reconfigure_nodes([index], |node| {
+        (node.info.is_storage, node.fetch_bytes_per_second) = (true, FILE_BYTES / 5);
+    });
+    let sum_backlog = |cluster: &Cluster| (0..4).map(|index| cluster.get_replica(index).get_backlog().move_bytes).sum();
+    cluster.wait_until(|cluster| cluster.nodes[index].started_fetch_count > 0);
+    cluster.advance_clock(Duration::from_secs(2));
+    assert!(cluster.nodes[index].started_fetch_count <= 2 * 2);
+    let backlog_bytes: u64 = sum_backlog(&cluster);
+    assert_eq!(backlog_bytes, 20 * FILE_BYTES);
+    wait_for_pinners(&mut cluster, &file_ids, |pinners| matches!(pinners, [0 | 1, 3]));
+    assert_eq!((sum_backlog(&cluster), cluster.nodes[index].started_fetch_count), (0, 20));
+}
+
+#[test]
+fn spare_pins_give_way_to_a_share_that_fits_nowhere_else() {
+    let mut cluster = Cluster::new("aaa", 13);
+    cluster.reconfigure_nodes([1, 2], |node| node.settings.quota_bytes = Some(2 * FILE_BYTES));
+    let mut file_ids = save_files(&mut cluster, 0, 2, FILE_BYTES);
+    cluster.advance_clock(Duration::from_mins(6));
+    assert!(file_ids.iter().all(|&file_id| cluster.list_pinners(file_id).len() == 3));
+    file_ids.push(cluster.save_file(0).0);
+    wait_for_pinners(&mut cluster, &file_ids, |pinners| pinners.len() >= 2);
+}
+
+#[test]
+fn lists_are_identical_for_seconds_at_a_time_while_repairs_and_moves_continue() {
+    let mut cluster = Cluster::new("aabbcc", 14);
+    cluster.reconfigure_nodes([0, 2], |node| node.info.is_storage = true);
+    (0..4).for_each(|_| _ = save_files(&mut cluster, 0, 25, FILE_BYTES));
+    cluster.reconfigure_nodes([3, 4], |node| node.info.is_storage = true);
+    cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = FILE_BYTES / 4);
+    cluster.stop_node(2);
+    cluster.remove_device(2);
+    cluster.advance_clock(Duration::from_secs(10));
+    let get_digest = |cluster: &Cluster, index| cluster.get_replica(index).log().compute_index_digest();
+    let (mut quiet_duration, mut max_quiet_duration) = (Duration::ZERO, Duration::ZERO);
+    let mut previous_digest = get_digest(&cluster, 0);
+    for _ in 0..100 {
+        cluster.advance_clock(10 * STEP);
+        let is_quiet = cluster.list_running_nodes().iter().all(|&index| get_digest(&cluster, index) == previous_digest);
+        quiet_duration = if is_quiet { quiet_duration + 10 * STEP } else { Duration::ZERO };
+        (max_quiet_duration, previous_digest) = (max_quiet_duration.max(quiet_duration), get_digest(&cluster, 0));
+    }
+    assert!(cluster.get_replica(0).get_backlog().repair_file_count > 0);
+    assert!(max_quiet_duration >= Duration::from_secs(7), "max_quiet_duration={max_quiet_duration:?}");
 }

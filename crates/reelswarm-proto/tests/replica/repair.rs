@@ -319,3 +319,13 @@ fn file_without_two_storage_pins_gets_a_spare_pin_and_survives_two_failures() {
         cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() >= 2);
     }
 }
+
+#[test]
+fn only_one_holder_places_the_spare_pin_however_slow_its_transfer() {
+    let mut cluster = Cluster::new("abcdefghijkl", 18);
+    let file_ids = save_files(&mut cluster, 0, 4, FILE_BYTES);
+    cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = FILE_BYTES / 60);
+    cluster.advance_clock(Duration::from_mins(7));
+    assert!(file_ids.iter().all(|&file_id| cluster.list_pinners(file_id).len() == 3));
+    assert_eq!(cluster.count_started_fetches(), 2 * file_ids.len());
+}

@@ -187,7 +187,7 @@ fn seed_unseed_and_drain_that_fail_have_no_later_effect() {
 }
 
 #[test]
-fn rescue_may_use_half_of_the_reserve_and_its_copy_is_not_evicted() {
+fn rescue_may_use_half_of_the_reserve_and_its_copy_is_pinned_across_a_restart() {
     let mut cluster = Cluster::new("aab", 12);
     let (file_ids, index) = add_empty_node::<7>(&mut cluster);
     (0..index).for_each(|other_index| cluster.stop_node(other_index));
@@ -197,8 +197,11 @@ fn rescue_may_use_half_of_the_reserve_and_its_copy_is_not_evicted() {
         let result = complete_copy(&mut cluster, index, file_id, SpacePurpose::Rescue);
         assert_eq!(result.is_ok(), file_index < 6, "file_index={file_index}");
     }
+    cluster.advance_clock(Duration::from_secs(1));
+    cluster.start_node(index);
     cluster.run_command(index, Command::CollectGarbage).unwrap();
     cluster.advance_clock(STEP * 2);
+    assert_eq!(cluster.get_replica(index).get_storage_status().pinned_copy_count, 6);
     assert_eq!(list_presence(&cluster, index, file_ids), [true, true, true, true, true, true, false]);
 }
 

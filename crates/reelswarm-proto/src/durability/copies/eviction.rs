@@ -34,7 +34,7 @@ impl CopyTable {
     ) -> Result<SpaceLease, ReplicaError> {
         let copy = self.allocate_copy(file_id, size_bytes, purpose, now)?;
         copy.lease_count += 1;
-        copy.is_rescued |= purpose == SpacePurpose::Rescue;
+        copy.rescue_lease_count += u32::from(purpose == SpacePurpose::Rescue);
         // The fetch that this table started holds one lease. Any other belongs to a user, whose pieces are kept.
         copy.is_provisional &= copy.lease_count <= u32::from(copy.fetched_bytes.is_some());
         Ok(self.ledger.create_lease(file_id, size_bytes, purpose))
@@ -42,7 +42,9 @@ impl CopyTable {
 
     pub fn release_lease(&mut self, lease: SpaceLease, now: Duration) {
         // A leased copy is never deleted, so this only renews its time of use.
-        self.register_copy(lease.file_id, 0, now).lease_count -= 1;
+        let copy = self.register_copy(lease.file_id, 0, now);
+        copy.lease_count -= 1;
+        copy.rescue_lease_count -= u32::from(lease.purpose == SpacePurpose::Rescue);
         self.ledger.release_lease(lease);
         // The volume is checked at its next measurement, which shows whether the output was published or removed.
         self.needs_limit_check |= self.ledger.is_over_quota();
@@ -78,10 +80,9 @@ impl CopyTable {
         self.ledger.get_admission_limit().saturating_sub(self.totals.pinned_bytes())
     }
 
-    /// Deletes the cached copies that are neither kept with `seed` nor rescued, and returns their total size.
+    /// Deletes the cached copies that are not kept with `seed`, and returns their total size.
     pub fn collect_garbage(&mut self) -> u64 {
-        let copies =
-            self.iter_copies().filter(|(_, copy)| copy.is_evictable() && !copy.record.is_kept && !copy.is_rescued);
+        let copies = self.iter_copies().filter(|(_, copy)| copy.is_evictable() && !copy.record.is_kept);
         let file_ids: Vec<FileId> = copies.map(|(file_id, _)| file_id).collect();
         file_ids.into_iter().map(|file_id| self.delete_copy(file_id)).sum()
     }

@@ -86,14 +86,14 @@ impl SpacePurpose {
 pub struct SpaceLease {
     pub(super) file_id: FileId,
     size_bytes: u64,
-    purpose: SpacePurpose,
+    pub(super) purpose: SpacePurpose,
 }
 
 /// A copy that may be deleted.
 pub(super) struct Candidate {
     pub file_id: FileId,
     pub size_bytes: u64,
-    /// It is retracted or rescued, and cannot be fetched again, so it goes only to restore the smallest reserve.
+    /// It is retracted, and cannot be fetched again, so it goes only to restore the smallest reserve.
     pub is_retained: bool,
     /// Peers are downloading it. If a fetch or share has pushed it into the reserve, it stays until they finish,
     /// or they would need a more distant source.

@@ -213,7 +213,6 @@ impl CopyTable {
     /// Has no effect on a pinned copy, which would otherwise succeed two releasers.
     pub(super) fn create_pin(&mut self, file_id: FileId, takeover: Option<(DeviceId, Nonce)>) {
         let pin = Pin { pin_id: PinId(self.rng.random()), takeover };
-        self.copies.entry(file_id).and_modify(|copy| copy.is_rescued = false);
         self.update_record(file_id, |record| {
             if record.pin.is_none() {
                 record.pin = Some(pin);
@@ -312,7 +311,8 @@ impl CopyTable {
         };
         // A report about an unknown copy may have crossed its deletion, so it does not count as a verification.
         let copy = self.copies.get(&file_id);
-        let is_first_fetch = copy.and_then(|copy| copy.first_fetch_deadline).is_some_and(|time| context.now <= time);
+        let first_fetch_deadline = copy.and_then(|copy| copy.first_fetch_deadline);
+        let is_first_fetch = first_fetch_deadline.is_some_and(|time| context.now <= time);
         let was_complete = copy.is_some_and(|copy| copy.is_complete);
         let is_repaired_pin = !was_complete && copy.is_some_and(CopyState::is_pinned);
         if should_seed || copy.is_none() {
@@ -321,6 +321,10 @@ impl CopyTable {
         self.end_fetch(file_id);
         if !was_complete {
             self.set_integrity(file_id, true, is_first_fetch.then(|| Verification::new(None, size_bytes, context.now)));
+            if first_fetch_deadline.is_some() {
+                // A slow fetch has also checked every piece, but not recently.
+                self.update_record(file_id, |record| record.verification = RecordedVerification::Hashed);
+            }
         }
         if is_repaired_pin {
             // The fetch replaced only the pieces that were known to be damaged.
@@ -329,9 +333,8 @@ impl CopyTable {
         if should_seed {
             self.announce_copy(file_id);
         }
-        let is_rescued = self.get_copy(file_id).is_some_and(|copy| copy.is_rescued);
-        if is_rescued && self.used_bytes() > self.ledger.get_admission_limit() {
-            // A repair would not pin a copy inside the reserve.
+        if self.get_copy(file_id).is_some_and(|copy| copy.rescue_lease_count > 0) {
+            // No current device has confirmed a copy. A pin survives a restart, and ends only against receipts.
             self.create_pin(file_id, None);
         }
     }

@@ -64,7 +64,7 @@ pub(super) enum EvictionClass {
     /// The pieces of a fetch that was recently paused or interrupted.
     Resumable,
     Kept,
-    /// A pin in its grace period, or a rescued copy that waits for its repair.
+    /// A pin in its grace period.
     Retained,
 }
 
@@ -92,16 +92,16 @@ pub struct CopyState {
     pub(super) fetched_bytes: Option<u64>,
     pub(super) is_being_reread: bool,
     pub(super) lease_count: u32,
+    /// Those of the leases that belong to uploads of removed devices.
+    pub(super) rescue_lease_count: u32,
     /// The copy was found without a record. The log tells after reconciliation whether it was pinned.
     pub(super) is_unrecorded: bool,
     /// The file is retracted for good, so its pin may end without a handover.
     pub(super) may_expire: bool,
     /// This device has accepted another device's request to pin the copy.
     pub(super) is_requested: bool,
-    /// The log lists no pin of the file, so this cached copy may be the last one.
+    /// No device that is present has a pin of the file, so this cached copy may be the last one.
     pub(super) is_repair_source: bool,
-    /// The copy is the upload of a removed device, and has not been pinned since.
-    pub(super) is_rescued: bool,
     /// The copy exists only for another device's request, and is deleted if that ends before the copy is complete.
     pub(super) is_provisional: bool,
     /// Until when the fetch continues without a request.
@@ -188,7 +188,6 @@ impl CopyState {
         match self.record {
             _ if self.is_in_use() => None,
             CopyRecord { pin: Some(_), .. } => self.may_expire.then_some(EvictionClass::Retained),
-            _ if self.is_rescued && self.is_complete => Some(EvictionClass::Retained),
             CopyRecord { is_kept: true, .. } => Some(EvictionClass::Kept),
             _ if !self.is_complete && is_recent => Some(EvictionClass::Resumable),
             CopyRecord { is_seeded: true, .. } => Some(EvictionClass::Fetched),
