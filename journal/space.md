@@ -60,7 +60,7 @@ restores it on failure.
 
 ## Limits
 
-- File systems that free blocks late (snapshots, ZFS, Btrfs) show less capacity meanwhile, so more cache goes than necessary.
+- File systems that free blocks late (snapshots, ZFS, Btrfs) show less capacity meanwhile; see [delayed-frees.md](delayed-frees.md).
 - Volumes that share one pool (APFS, Btrfs subvolumes) are measured separately. An output on one is seen on the other only
   once it is allocated.
 - A fetch that does not fit beside the pins fails, and starts no handover.
