@@ -236,9 +236,29 @@ def test_unconfirmed_share_is_marked_and_fetchable_only_after_its_confirmation(g
     row.click()
     fetch_button = page.get_by_role("complementary").get_by_role("button", name="Fetch…")
     expect(fetch_button).to_be_disabled()
-    alice.run_json("confirm", "bob")
+    press_keys(page, "4")
+    click_button(page, "Confirm…")
+    expect(page.get_by_role("dialog")).to_contain_text("Shared cut.mov")
+    click_button(page.get_by_role("dialog"), "Confirm")
+    expect(page.get_by_role("dialog")).to_have_count(0)
+    press_keys(page, "1")
     expect(row).not_to_contain_text("Unconfirmed")
     expect(fetch_button).to_be_enabled()
+
+
+def test_removal_of_a_stolen_device_undoes_its_recent_shares(group: Group, page: Page) -> None:
+    alice, bob, _ = (group.start_node(name) for name in ("alice", "bob", "carol"))
+    group.share_file(bob, "fake.mov")
+    wait_until(lambda: alice.list_file_names() == ["fake.mov"])
+    bob.kill_daemon()
+    open_page(page, alice)
+    press_keys(page, "4")
+    click_button(page.get_by_role("group", name="bob"), "Remove…")
+    page.get_by_label("Stolen or gone for good").check()
+    page.get_by_label("After a theft").select_option(label="Of the last hour")
+    click_button(page, "Remove")
+    expect(page.get_by_role("dialog")).to_contain_text("Undone: Shared fake.mov")
+    assert [file["name"] for file in alice.run_json("voided")["files"]] == ["fake.mov"]
 
 
 def test_watched_export_arrives_through_a_subscription(group: Group, page: Page, tmp_path: Path) -> None:

@@ -202,13 +202,14 @@ pub(super) async fn run_undoing_command(
     Ok(missing_files.map(describe_file).collect())
 }
 
-/// Lists again a voided file, or one whose retraction the removal of its author has kept.
+/// Lists again a voided file, or one whose retraction the removal of its author has kept. Returns its ID, and
+/// whether that took a `Revoke`.
 pub async fn restore_file(
     control: &Control,
     selector: &str,
     grace_period: Duration,
     root_key_path: Option<&Path>,
-) -> Result<FileId, NodeError> {
+) -> Result<(FileId, bool), NodeError> {
     let root_key = control.load_root_key(root_key_path).await?;
     let removed_ids = control.lock_replica().log().list_removed_devices();
     let files = [selector.to_owned()];
@@ -222,12 +223,12 @@ pub async fn restore_file(
     retractions.retain(|kept| kept.change.file_id == file_id);
     if retractions.is_empty() {
         control.run_command(Command::RestoreShare { file_id, root_key }).await?;
-        return Ok(file_id);
+        return Ok((file_id, false));
     }
     let command =
         Command::Undo { changes: retractions.iter().map(|kept| kept.change).collect(), root_key: root_key.clone() };
     match run_undoing_command(control, command, &retractions, root_key).await?.pop() {
         Some(warning) => Err(NodeError::other(warning)),
-        None => Ok(file_id),
+        None => Ok((file_id, true)),
     }
 }

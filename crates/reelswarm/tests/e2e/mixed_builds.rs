@@ -97,6 +97,27 @@ fn rolling_upgrade_keeps_files_and_names_the_remaining_devices() {
 }
 
 #[test]
+#[ignore = "needs the binary of 3583b36"]
+fn stable_release_follows_an_undo_at_the_removal_and_is_named_by_a_later_one() {
+    let workspace = Workspace::new();
+    let members = [("ana", None), ("ben", None), ("cleo", Some(STABLE_BINARY_VARIABLE)), ("dev", None)];
+    let [ana, mut ben, mut cleo, dev] = start_mixed_group(&workspace, members);
+    let [real_id, ..] = ["real.mov", "fake.mov", "other.mov"].map(|name| share_source(&workspace, &ben, name));
+    wait_for_equal_indexes(&[&ana, &ben, &cleo, &dev]);
+    ben.run_json(&["retract", &real_id]);
+    wait_for_equal_indexes(&[&ana, &ben, &cleo, &dev]);
+    ben.stop_daemon();
+    ana.run_json(&["remove", "ben", "--force", "--undo", "real.mov", "--undo", "fake.mov"]);
+    assert_eq!(wait_for_equal_indexes(&[&ana, &cleo, &dev])["file_count"], 2);
+    assert_fetches(&workspace, &cleo, &real_id, "real.mov");
+
+    let reply = ana.run_command(&["reject", "ben", "--undo", "other.mov"]).expect_failure(1, "\"cleo\"");
+    assert_eq!(collect_field(&reply["unreached_devices"], "member"), ["cleo"]);
+    upgrade_node(&mut cleo);
+    assert_eq!(wait_for_equal_indexes(&[&ana, &cleo, &dev])["file_count"], 1);
+}
+
+#[test]
 #[ignore = "needs the binary of 06accbc"]
 fn removal_names_the_devices_of_the_first_release_and_reaches_them_after_their_upgrade() {
     let workspace = Workspace::new();

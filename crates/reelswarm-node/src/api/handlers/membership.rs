@@ -1,5 +1,7 @@
 //! Members, invitations, removals and the shares that a removal voided.
 
+use reelswarm_proto::version::STABLE_WIRE_VERSION;
+
 use super::fleet::report_removal;
 use crate::api::Services;
 use crate::api::messages::{
@@ -73,7 +75,16 @@ pub async fn reject_entries(services: &Services, request: RejectEntries) -> Resu
     };
     let undone = build_change_selector(services, request.undo_since_seconds, &request.undone_files);
     let outcome = services.effect_review.reject_effects(&services.control, decision, undone).await?;
-    Ok(services.report_change(outcome).await)
+    let has_revocation = outcome.effects.iter().any(|effect| effect.is_kept);
+    Ok(report_decision(services, outcome, has_revocation).await)
+}
+
+/// Names the devices whose release ignores a `Revoke`, and so still lists the undone shares.
+async fn report_decision<T>(services: &Services, result: T, has_revocation: bool) -> Change<T> {
+    let mut devices = if has_revocation { services.fleet.list_outdated_devices() } else { Vec::new() };
+    devices.retain(|outdated| outdated.wire_version <= STABLE_WIRE_VERSION);
+    let unreached_devices = devices.into_iter().map(|outdated| outdated.device).collect();
+    Change { unreached_devices, ..services.report_change(result).await }
 }
 
 pub async fn list_voided_files(services: &Services, _: ListVoidedFiles) -> Result<FileList<FileSummary>, NodeError> {
@@ -82,6 +93,7 @@ pub async fn list_voided_files(services: &Services, _: ListVoidedFiles) -> Resul
 
 pub async fn restore_file(services: &Services, request: RestoreFile) -> Result<Change<FileReference>, NodeError> {
     let (grace_period, root_key_path) = (services.config.grace_period, request.root_key_path.as_deref());
-    let file_id = control::restore_file(&services.control, &request.file, grace_period, root_key_path).await?;
-    Ok(services.report_change(FileReference { file_id }).await)
+    let (file_id, has_revocation) =
+        control::restore_file(&services.control, &request.file, grace_period, root_key_path).await?;
+    Ok(report_decision(services, FileReference { file_id }, has_revocation).await)
 }

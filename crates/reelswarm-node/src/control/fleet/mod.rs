@@ -144,7 +144,7 @@ impl Fleet {
         health::is_admin(&self.0.control, self.0.control.device_id())
     }
 
-    fn list_outdated_devices(&self) -> Vec<OutdatedDevice> {
+    pub fn list_outdated_devices(&self) -> Vec<OutdatedDevice> {
         let Shared { control, transport, .. } = &*self.0;
         versions::list_outdated_devices(control.lock_replica().log(), transport, control.device_id())
     }
