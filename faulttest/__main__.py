@@ -13,7 +13,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from faulttest import settings
+from faulttest import relays, settings
 from faulttest.checker.report import report_history
 from faulttest.driver import Driver
 from faulttest.group import Group, create_group
@@ -24,9 +24,10 @@ from faulttest.volume import enter_private_mount_namespace
 
 
 class Scenario(NamedTuple):
-    create_driver: Callable[[Group, int], Driver | turnover.TurnoverDriver | TheftDriver]
+    create_driver: Callable[[Group, int], Driver | turnover.TurnoverDriver | TheftDriver | relays.RelayDriver]
     select_profile: Callable[[int], settings.MachineProfile]
     min_node_count: int
+    max_site_count: int = 6
 
 
 SCENARIOS = {
@@ -36,6 +37,8 @@ SCENARIOS = {
     "turnover": Scenario(turnover.TurnoverDriver, turnover.select_profile, 12),
     # It needs three editors that have one device each.
     "theft": Scenario(TheftDriver, settings.select_profile_without_quota, 12),
+    # Each site has about six fetchers and six idle devices.
+    "relays": Scenario(relays.RelayDriver, settings.select_profile_without_quota, 24, relays.SITE_COUNT),
 }
 
 
@@ -76,13 +79,19 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
-    create_driver, select_profile, _ = SCENARIOS[arguments.scenario]
+    create_driver, select_profile, _, max_site_count = SCENARIOS[arguments.scenario]
     with closing(HistoryWriter(output_directory / HISTORY_FILE_NAME)) as history:
         details = {name: getattr(arguments, name) for name in ("scenario", "seed", "node_count")}
         history.record_event("start", unix_time=time.time(), **details)
         try:
             with create_group(
-                arguments.binary, arguments.node_count, work_directory, output_directory, history, select_profile
+                arguments.binary,
+                arguments.node_count,
+                work_directory,
+                output_directory,
+                history,
+                select_profile,
+                max_site_count,
             ) as group:
                 create_driver(group, arguments.seed).run_rounds(arguments.duration_s, arguments.min_fault_count)
             history.record_event("finish")

@@ -111,9 +111,10 @@ def create_group(
     output_directory: Path,
     history: HistoryWriter,
     select_profile: Callable[[int], MachineProfile],
+    max_site_count: int,
 ) -> Iterator[Group]:
     """Starts `node_count` devices, and prepares one more machine for clones. Saves the daemons' logs on exit."""
-    site_count = min(6, node_count // 2)
+    site_count = min(max_site_count, node_count // 2)
     sites = [Site(SITE_LINK, [NODE_LINK] * len(range(site, node_count + 1, site_count))) for site in range(site_count)]
     with ExitStack() as cleanup:
         root = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="faulttest-", dir=work_directory)))

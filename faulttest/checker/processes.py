@@ -46,6 +46,9 @@ def check_run_validity(model: Model) -> Iterator[Violation]:
         has_effects = any(call.reply.get("effects") for call in model.calls["unconfirmed"])
         if len(model.events["removal"]) > MAX_REMOVAL_COUNT_WITHOUT_EFFECTS and not has_effects:
             yield Violation(start, "no removal missed an entry of its target")
+    crowds = model.events["relayed_crowd"]
+    if start.details["scenario"] == "relays" and not any(crowd.details["failed_relays"] for crowd in crowds):
+        yield Violation(start, "no fault hit a device that was relaying a crowd's pieces")
     for theft in model.events["theft"]:
         if any(model.shares[file_id].saved_time == math.inf for file_id in theft.details["late_ids"]):
             yield Violation(theft, "a late share of the removed device was never saved")

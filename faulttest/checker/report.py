@@ -4,7 +4,7 @@ import json
 import math
 import statistics
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -141,6 +141,7 @@ def summarize_run(model: Model) -> dict[str, Any]:
         "interrupted_crowd_fetcher_count": sum(map(fetches.count_interrupted_fetchers, model.events["crowd"])),
         "removals": removals.count_removal_events(model),
         "thefts": unconfirmed.count_theft_events(model),
+        "relayed_crowds": _summarize_relayed_crowds(model),
         "absences": freshness.count_absence_events(model),
         "small_volumes": storage.count_space_events(model),
         "partition_s": _summarize_durations(
@@ -148,6 +149,20 @@ def summarize_run(model: Model) -> dict[str, Any]:
         ),
         "convergence_s": _summarize_durations([heal.compute_duration_s() for heal in heals]),
         "repair_s": _summarize_durations([repair.end - repair.start for repair in model.events["repair"]]),
+    }
+
+
+def _summarize_relayed_crowds(model: Model) -> dict[str, Any]:
+    crowds = [event.details for event in model.events["relayed_crowd"]]
+    times_by_fraction = defaultdict(list)
+    for crowd in crowds:
+        times_by_fraction[crowd["failing_fraction"]].append(crowd["duration_s"] * 100e6 / crowd["size_bytes"])
+    return {
+        "relay_count": sum(len(crowd["relays"]) for crowd in crowds),
+        "failed_relay_count": sum(len(crowd["failed_relays"]) for crowd in crowds),
+        "seconds_per_100_mb_by_failing_fraction": {
+            fraction: _summarize_durations(times) for fraction, times in times_by_fraction.items()
+        },
     }
 
 

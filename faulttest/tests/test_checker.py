@@ -291,6 +291,12 @@ class StorageTests(CheckerTestCase):
 
 
 class FetchTests(CheckerTestCase):
+    def test_no_relay_fails(self) -> None:
+        self.history.events[0].details["scenario"] = "relays"
+        for failed_relays, expected in (([], ["run_validity"]), ([2], [])):
+            self.history.add_event("relayed_crowd", 0, relays=[2], failed_relays=failed_relays)
+            self.assert_failed_checks(*expected)
+
     def test_wrong_bytes(self) -> None:
         self.history.fetch_file(2, final="other")
         self.assert_failed_checks("fetched_bytes", "partial_outputs")
