@@ -9,11 +9,12 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 from bench.concurrency import map_concurrently
 from bench.network import Link, Network, Site
 from faulttest.catalog import Catalog
-from faulttest.history import HistoryWriter, Phase, get_member_name
+from faulttest.history import Call, HistoryWriter, Phase, get_member_name
 from faulttest.node import Node, VolumeCluster
 from faulttest.settings import PERMANENT_NODE_COUNT, MachineProfile, has_admin_role, list_sibling_pairs
 
@@ -58,6 +59,11 @@ class Group:
     def list_unconfirmed_effects(self) -> list[dict[str, str]]:
         """Asks the first admin. No fault may be active."""
         return list(self.admin.run_command("unconfirmed", phase=Phase.VERIFY).reply.get("effects", []))
+
+    def decide_entries(self, admin: Node, decision: str, device_id: str, *options: str, **context: Any) -> Call:
+        """Runs `confirm` or `reject` after the review on which it depends. No fault may be active."""
+        admin.run_command("unconfirmed", phase=Phase.VERIFY)
+        return admin.run_command(decision, "--device", device_id, *options, phase=Phase.RESOLVE, **context)
 
     def find_node(self, device: str) -> Node | None:
         return next((node for node in self.list_current_nodes() if node.device == device), None)

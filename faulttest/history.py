@@ -24,6 +24,7 @@ class ExitCode(IntEnum):
     """The exit codes of docs/commands.md that a check depends on."""
 
     SUCCESS = 0
+    OTHER = 1
     USAGE = 2
     OUTPUT_EXISTS = 4
     NOT_PERMITTED = 5

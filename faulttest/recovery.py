@@ -122,7 +122,7 @@ class Recovery:
     def confirm_remaining_entries(self) -> None:
         """A withdrawn file keeps its pins, and is listed for confirmation only once a holder has republished it."""
         for device_id in {effect["device_id"] for effect in self._group.list_unconfirmed_effects()}:
-            self._admin.run_command("confirm", "--device", device_id, phase=Phase.VERIFY)
+            self._group.decide_entries(self._admin, "confirm", device_id)
 
     def probe_late_joiner(self, joiner: Node, earlier_files: list[SharedFile]) -> None:
         """Fetches a file that was saved before `joiner` was invited, before and after `reshare`."""
@@ -142,11 +142,12 @@ class Recovery:
         node.run_command("join", self._group.last_used_token, "--site", "site0", "--listen", node.listen_address)
         node.delete_data_directory()
 
-    def probe_later_file(self, nodes: list[Node], timeout_s: float, phase: Phase) -> None:
+    def probe_later_file(self, nodes: list[Node], timeout_s: float, phase: Phase) -> SharedFile:
         """Saves a new file, which each of `nodes` then tries to fetch."""
         options = ("--timeout", VERIFY_TIMEOUT_S)
         file = self._workload.share_file(self._admin, 1000, self._rng, *options, phase=Phase.VERIFY)
         map_concurrently(lambda node: self._workload.outputs.fetch_files(node, [file.file_id], timeout_s, phase), nodes)
+        return file
 
     def retire_removed_node(self) -> None:
         """A removed device that is still running tries to fetch a new file, and is then erased."""

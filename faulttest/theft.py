@@ -204,8 +204,7 @@ class TheftRound:
     ) -> None:
         """Ends the subscriptions before `restore` makes the rejected shares valid."""
         group, admin, recovery = self._group, self._group.admin, self._recovery
-        group.list_unconfirmed_effects()
-        admin.run_command(decision, "--device", device_id, phase=Phase.VERIFY, device=self._thief.device)
+        group.decide_entries(admin, decision, device_id, device=self._thief.device)
         for file in hidden_files:
             file.is_withdrawn, file.is_retraction_requested = False, decision == "confirm"
         recovery.measure_convergence("decision")

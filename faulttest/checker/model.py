@@ -161,6 +161,17 @@ class Model:
         """Returns whether a removal of the caller may have missed the entry of `call`."""
         return self.may_be_removed(call.device, call.start, self.get_propagation_time(call.end))
 
+    def list_covered_devices(self, device: str, time: float) -> set[str]:
+        """Returns the devices that a decision about `device` covers: also the removed siblings that it has admitted."""
+        tokens = {call.reply.get("token") for call in self.calls["invite"] if call.device == device}
+        siblings = [
+            sibling
+            for sibling, join in self.joins.items()
+            if join.operand in tokens and get_member_name(sibling) == get_member_name(device)
+            if self.may_be_removed(sibling, time, time)
+        ]
+        return {device}.union(*(self.list_covered_devices(sibling, time) for sibling in siblings))
+
     def get_rejection_time(self, file_id: str) -> float:
         """Returns the start of the `reject` that may have undone the share or the retraction of `file_id`."""
         return self._rejection_times.get(file_id, math.inf)
@@ -244,13 +255,13 @@ class Model:
     def _index_rejection_times(self) -> dict[str, float]:
         times = {}
         for rejection in reversed(self.calls["reject"]):
-            device = rejection.context["device"]
+            devices = self.list_covered_devices(rejection.context["device"], rejection.start)
             for call in self.calls["retract"]:
                 is_own_file = call.operand in self.shares and self.shares[call.operand].call.member == call.member
-                if call.device == device and is_own_file and self.may_be_unconfirmed(call):
+                if call.device in devices and is_own_file and self.may_be_unconfirmed(call):
                     times[call.operand] = rejection.start
             for file_id, share in self.shares.items():
-                if share.call.device == device and self.may_be_unconfirmed(share.call):
+                if share.call.device in devices and self.may_be_unconfirmed(share.call):
                     times[file_id] = rejection.start
         return times
 

@@ -7,7 +7,7 @@ from typing import Any
 
 from faulttest.checker.lists import is_witnessed
 from faulttest.checker.model import Model, Removal, Violation, list_subject_ids
-from faulttest.history import Call, Phase, get_member_name
+from faulttest.history import Call, ExitCode, Phase, get_member_name
 
 
 def check_removals(model: Model) -> Iterator[Violation]:
@@ -27,6 +27,8 @@ def check_unforced_removals(model: Model) -> Iterator[Violation]:
     for call in model.calls["remove"]:
         if call.is_success and call.context.get("is_cut_off") and "--force" not in call.arguments:
             yield Violation(call, "a device that reached nobody removed a member without --force")
+        if call.context.get("ends_member") and call.exit_code != ExitCode.OTHER:
+            yield Violation(call, f"remove --device exited {call.exit_code}, although it includes all of a member")
 
 
 def check_decisions(model: Model) -> Iterator[Violation]:
@@ -49,6 +51,36 @@ def check_decisions(model: Model) -> Iterator[Violation]:
                 yield Violation(later, f"{effect} was decided by no command that selected or reported it")
 
 
+def check_decision_results(model: Model) -> Iterator[Violation]:
+    """Without faults, a decision fails exactly if it changes nothing. `confirm` applies only to what was shown."""
+    decisions = [call for call in model.all_calls if call.command in ("confirm", "reject")]
+    devices = {join.reply["device_id"]: device for device, join in model.joins.items()}
+
+    def list_covered_ids(call: Call) -> set[str]:
+        covered_devices = model.list_covered_devices(devices[call.get_option("--device")], call.start)
+        return {device_id for device_id, device in devices.items() if device in covered_devices}
+
+    for index, call in enumerate(decisions):
+        if call.phase != Phase.RESOLVE:
+            continue
+        earlier_calls = [earlier for earlier in decisions[:index] if earlier.is_success]
+        listings = [item for item in model.calls["unconfirmed"] if item.node == call.node and item.end <= call.start]
+        covered_ids, effects = list_covered_ids(call), call.reply.get("effects", [])
+        shown_effects = [effect for effect in listings[-1].reply["effects"] if effect["device_id"] in covered_ids]
+        open_ids = {effect["subject_id"] for effect in shown_effects}.difference(*map(list_subject_ids, earlier_calls))
+        # The first rejection of a device also voids the entries that have yet to arrive.
+        is_first_rejection = call.command == "reject" and not any(
+            earlier.command == "reject" and covered_ids <= list_covered_ids(earlier) for earlier in earlier_calls
+        )
+        if not call.is_success and (open_ids or is_first_rejection or call.exit_code != ExitCode.OTHER):
+            yield Violation(call, f"{call.command} exited {call.exit_code} without faults: {call.stderr}")
+        unseen_ids = list_subject_ids(call) - {effect["subject_id"] for effect in shown_effects}
+        if call.is_success and call.command == "confirm" and (unseen_ids or not effects):
+            yield Violation(call, f"confirm exited 0 with {effects}, after `unconfirmed` showed {shown_effects}")
+        if any(effect["device_id"] not in covered_ids for effect in effects):
+            yield Violation(call, f"{call.command} decided {effects}, expected only entries of {covered_ids}")
+
+
 def check_rejections(model: Model) -> Iterator[Violation]:
     """After `reject` and `restore`, the files that the device withdrew or shared are listed. No other one returns."""
     for rejection in model.calls["reject"]:
@@ -58,7 +90,9 @@ def check_rejections(model: Model) -> Iterator[Violation]:
                 yield Violation(rejection, f"reject undid the retraction of {call.operand}, which no removal missed")
         for file_id in list_subject_ids(rejection, "share"):
             share = model.shares[file_id]
-            if not model.may_be_removed(device, share.call.start, model.get_propagation_time(share.saved_time)):
+            if not model.may_be_removed(
+                share.call.device, share.call.start, model.get_propagation_time(share.saved_time)
+            ):
                 yield Violation(rejection, f"reject voided {file_id}, which every member had before the removal")
         expected_ids = withdrawn_ids | list_subject_ids(rejection, "share")
         expected_ids |= {call.operand for call in _list_late_retractions(model, device)}

@@ -43,6 +43,7 @@ CHECKS = [
     removals.check_removals,
     removals.check_unforced_removals,
     removals.check_decisions,
+    removals.check_decision_results,
     removals.check_rejections,
     unconfirmed.check_unconfirmed_deliveries,
     unconfirmed.check_unconfirmed_names,

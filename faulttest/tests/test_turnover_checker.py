@@ -3,6 +3,7 @@
 from dataclasses import replace
 from typing import Any
 
+from faulttest.history import Phase
 from faulttest.tests.builder import DEVICES, FILE_ID, CheckerTestCase, HistoryBuilder, build_list
 
 ISOLATION_WARNING = "warning: this device is isolated"
@@ -146,6 +147,44 @@ class RemovalTests(CheckerTestCase):
             self.history.add_call(1, "confirm --device id0", {"effects": effects[:1]})
             self.history.agree_on_list(FILE_ID)
             self.history.add_call(1, "unconfirmed", {"effects": effects[first_index:]})
+            self.assert_failed_checks(*expected)
+
+    def test_decision_fails_exactly_if_it_changes_nothing(self) -> None:
+        effect = {"device_id": "id2", "kind": "share", "subject_id": "f2"}
+        cases: list[tuple[str, list[dict[str, str]], list[dict[str, str]], int, bool]] = [
+            ("confirm", [effect], [effect], 0, True),
+            ("confirm", [], [], 1, True),
+            ("confirm", [effect], [], 1, False),
+            ("confirm", [], [], 0, False),
+            ("confirm", [], [effect], 0, False),
+            ("confirm", [effect], [effect | {"device_id": "id0"}], 0, False),
+            ("reject", [], [], 0, True),
+            ("reject", [], [], 1, False),
+        ]
+        for command, shown_effects, effects, exit_code, is_correct in cases:
+            self.setUp()
+            self.remove_device(1, 2)
+            self.history.add_call(1, "unconfirmed", {"effects": shown_effects})
+            reply = {"effects": effects}
+            self.history.add_call(1, f"{command} --device id2", reply, exit_code, Phase.RESOLVE, device=DEVICES[2])
+            self.assert_failed_checks(*([] if is_correct else ["decision_results"]))
+
+    def test_rejection_covers_an_admitted_sibling(self) -> None:
+        for inviter, expected in ((0, []), (1, ["decision_results"])):
+            self.setUp()
+            self.history.add_call(inviter, "invite --device", {"token": "token4"})
+            self.history.join_group(4)
+            self.history.add_call(1, "remove ann --force", devices=[DEVICES[0], DEVICES[4]])
+            self.history.add_call(1, "unconfirmed", {"effects": []})
+            for node, exit_code in ((0, 0), (4, 1)):
+                self.history.add_call(
+                    1, f"reject --device id{node}", {}, exit_code, Phase.RESOLVE, device=DEVICES[node]
+                )
+            self.assert_failed_checks(*expected)
+
+    def test_removal_of_a_device_ends_its_member(self) -> None:
+        for exit_code, expected in ((1, []), (0, ["unforced_removals"])):
+            self.history.add_call(1, "remove --device id2 --force", exit_code=exit_code, devices=[], ends_member=True)
             self.assert_failed_checks(*expected)
 
     def test_only_the_receiver_of_a_rescued_copy_seeds_it(self) -> None:

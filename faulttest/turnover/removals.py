@@ -64,8 +64,9 @@ class RemovalRounds:
             if request.nodes[0].device_id in group.list_current_device_ids():
                 replace(request, admin=group.admin).send_request("--force", phase=Phase.VERIFY)
         recovery.measure_convergence("removal")
-        recovery.probe_later_file(targets, 2, Phase.LOAD)
-        self._decide_entries(requests, decision, rng)
+        withheld_file = recovery.probe_later_file(targets, 2, Phase.LOAD)
+        for node in self._decide_entries(requests, decision, rng):
+            self._workload.outputs.fetch_files(node, [withheld_file.file_id], VERIFY_TIMEOUT_S, Phase.VERIFY)
         group.history.record_event("removal", None, start, case=case, decision=decision)
         self._replace_targets()
 
@@ -94,7 +95,9 @@ class RemovalRounds:
             case "device":
                 return [RemovalRequest(admins[0], [first], ["--device", first.device_id, "--keep-admitted"])]
             case "device_and_admitted":
-                return [RemovalRequest(admins[0], [first, second], ["--device", first.device_id])]
+                # This would leave the member without a device, so the admin has to name the member.
+                admins[0].run_command("remove", "--device", first.device_id, "--force", devices=[], ends_member=True)
+                return [RemovalRequest(admins[0], [first, second], [first.member])]
             case "holders":
                 holders = rng.sample([node for node in candidates if has_storage_role(node.index)], len(admins))
                 return list(map(plan_member_removal, admins, holders))
@@ -168,7 +171,8 @@ class RemovalRounds:
         nodes = self._group.list_current_nodes()
         map_concurrently(lambda node: node.run_command(command, kill_after_s=WITNESS_DELAY_S), nodes, len(nodes))
 
-    def _decide_entries(self, requests: list[RemovalRequest], decision: str, rng: random.Random) -> None:
+    def _decide_entries(self, requests: list[RemovalRequest], decision: str, rng: random.Random) -> list[Node]:
+        """Returns the devices that a rejection has reinstated."""
         group, rejections = self._group, []
         reinstated_nodes: list[Node] = []
         for request in requests:
@@ -178,7 +182,7 @@ class RemovalRounds:
                 if decision == "defer" and request is requests[-1]:
                     self._undecided_device_ids[node.device] = node.device_id
                 elif decision != "reject":
-                    admin.run_command("confirm", "--device", node.device_id, phase=Phase.VERIFY)
+                    group.decide_entries(admin, "confirm", node.device_id)
                 elif not any(effect["kind"] == "suspension" for effect in effects):
                     rejections.append(self._reject_entries(admin, node.device, node.device_id))
                 elif rng.random() < 1 / 3:
@@ -192,6 +196,7 @@ class RemovalRounds:
         self._restore_files(rejections)
         if reinstated_nodes:
             self._recovery.probe_later_file(reinstated_nodes, VERIFY_TIMEOUT_S, Phase.VERIFY)
+        return reinstated_nodes
 
     def _reject_entries(
         self,
@@ -201,8 +206,8 @@ class RemovalRounds:
         options: tuple[str, ...] = (),
         reinstated_devices: tuple[str, ...] = (),
     ) -> Call:
-        arguments = ["reject", "--device", device_id, *options]
-        return admin.run_command(*arguments, phase=Phase.VERIFY, device=device, reinstated_devices=reinstated_devices)
+        context = {"device": device, "reinstated_devices": reinstated_devices}
+        return self._group.decide_entries(admin, "reject", device_id, *options, **context)
 
     def _restore_files(self, rejections: list[Call]) -> None:
         """Waits for the repair while voided files are still hidden, then restores them and fetches what came back."""
