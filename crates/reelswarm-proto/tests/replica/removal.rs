@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use reelswarm_crypto::FileId;
 use reelswarm_log::{EntryKind, FileState, RemovalTarget};
 use reelswarm_proto::replica::Command;
 
@@ -101,4 +102,57 @@ fn late_removal_by_a_rejected_admin_keeps_links_and_pins_and_the_keys_follow_the
     cluster.wait_until(|cluster| count_keys(cluster, 1) == 2);
     cluster.advance_clock(Duration::from_secs(60));
     assert_eq!((count_keys(&cluster, joiner), cluster.count_entries(0, EntryKind::Grant)), (0, 2));
+}
+
+/// Node 1 shares a file, and all later nodes pin or seed it. Returns the file, its other holder and its seeders.
+fn seed_file_widely(cluster: &mut Cluster) -> (FileId, usize, Vec<usize>) {
+    let (file_id, holder) = cluster.save_file(1);
+    let seeders = Vec::from_iter((2..cluster.nodes.len()).filter(|&index| index != holder));
+    seeders.iter().for_each(|&index| cluster.seed_file(index, file_id));
+    cluster.wait_until_converged();
+    (file_id, holder, seeders)
+}
+
+#[test]
+fn last_cached_copy_survives_a_late_retraction_whether_or_not_its_device_knows_the_rejection() {
+    for knows_rejection in [false, true] {
+        let mut cluster = Cluster::new("aabcd", 9);
+        let (file_id, holder, seeders) = seed_file_widely(&mut cluster);
+        let [seeder, relay] = seeders[..] else { panic!("node {holder} is the holder") };
+        cluster.run_command(relay, Command::Unseed(file_id)).unwrap();
+        cluster.run_command(relay, Command::CollectGarbage).unwrap();
+        [1, relay].into_iter().for_each(|index| cluster.nodes[index].partition = 1);
+        cluster.nodes[seeder].partition = (!knows_rejection).into();
+        cluster.stop_node(holder);
+        cluster.remove_device(1);
+        reject_device(&mut cluster, 1);
+        cluster.run_command(1, Command::Retract(file_id)).unwrap();
+        cluster.advance_clock(Duration::from_secs(5));
+        cluster.stop_node(1);
+        cluster.nodes.iter_mut().for_each(|node| node.partition = 0);
+
+        cluster.wait_until(|cluster| {
+            let log = cluster.get_replica(seeder).log();
+            log.get_file_state(file_id) == FileState::Retracted && !log.is_validly_retracted(file_id)
+        });
+        cluster.run_command(seeder, Command::CollectGarbage).unwrap();
+        cluster.wait_until(|cluster| cluster.has_state_everywhere(file_id, FileState::Live));
+        cluster.wait_until(|cluster| cluster.get_replica(seeder).may_serve(file_id));
+        cluster.seed_file(0, file_id);
+    }
+}
+
+#[test]
+fn seeders_leave_the_preservation_of_a_file_to_its_running_holder() {
+    let mut cluster = Cluster::new("aabcdef", 10);
+    let (file_id, ..) = seed_file_widely(&mut cluster);
+    cluster.nodes[0].partition = 1;
+    cluster.remove_device(1);
+    cluster.run_command(1, Command::Retract(file_id)).unwrap();
+    cluster.advance_clock(Duration::from_secs(5));
+    cluster.stop_node(1);
+    cluster.nodes[0].partition = 0;
+    cluster.advance_clock(Duration::from_mins(1));
+    assert!(cluster.has_state_everywhere(file_id, FileState::Withdrawn));
+    assert_eq!(cluster.count_entries(0, EntryKind::Preserve), 1);
 }

@@ -64,37 +64,54 @@ fn garbage_collection_frees_only_unseeded_unpinned_copies() {
 }
 
 #[test]
-fn retraction_frees_cached_copies_at_once_and_pinned_ones_after_the_grace_period() {
+fn retraction_frees_pins_and_cache_after_the_grace_period() {
     let grace_period = Duration::from_mins(2);
     let mut cluster = Cluster::new("aab", 4);
-    cluster.reconfigure_nodes([2], |node| node.settings.grace_period = grace_period);
+    cluster.reconfigure_nodes([1, 2], |node| node.settings.grace_period = grace_period);
     let (file_id, _) = cluster.save_file(0);
     cluster.seed_file(1, file_id);
     cluster.run_command(0, Command::Retract(file_id)).unwrap();
     cluster.wait_until_converged();
-    assert!(cluster.nodes[1].disk.copies.is_empty());
-    assert!(!cluster.get_replica(2).may_serve(file_id));
+    assert!(!cluster.get_replica(1).may_serve(file_id) && !cluster.get_replica(2).may_serve(file_id));
     assert_eq!(cluster.get_replica(1).log().list_holders(file_id), []);
 
     cluster.advance_clock(grace_period / 2);
-    cluster.stop_node(2);
+    [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
     cluster.now += Duration::from_hours(365 * 24);
-    cluster.start_node(2);
+    [1, 2].into_iter().for_each(|index| cluster.start_node(index));
     cluster.advance_clock(grace_period / 2 - Duration::from_secs(5));
     cluster.run_command(2, Command::CollectGarbage).unwrap();
     let replica = cluster.get_replica(2);
     let file = replica.list_recoverable_files().remove(0);
     let file_key = replica.recover_file_key(&replica.list_recovery_entries(file_id).unwrap()).unwrap();
     assert_eq!((file.name.as_str(), file_key.verify_commitment(file_id)), ("cut.mov", Ok(())));
-    assert!(cluster.nodes[2].disk.has_intact_copy(file_id));
+    assert!(cluster.nodes[1..].iter().all(|node| node.disk.has_intact_copy(file_id)));
 
-    cluster.wait_until(|cluster| cluster.nodes[2].disk.copies.is_empty());
+    cluster.wait_until(|cluster| cluster.nodes[1..].iter().all(|node| node.disk.copies.is_empty()));
     assert!(cluster.get_replica(2).list_recoverable_files().is_empty());
+}
+
+#[test]
+fn cache_of_a_retracted_file_is_evicted_first_and_freed_by_garbage_collection() {
+    let mut cluster = Cluster::new("aab", 4);
+    cluster.reconfigure_nodes([1], |node| node.settings.quota_bytes = Some(3 * FILE_BYTES));
+    let file_ids = [(); 4].map(|()| cluster.save_file(0).0);
+    let list_presence = |cluster: &Cluster| file_ids.map(|file_id| cluster.nodes[1].disk.has_intact_copy(file_id));
+    file_ids[..3].iter().for_each(|&file_id| cluster.seed_file(1, file_id));
+    for file_id in [file_ids[1], file_ids[2]] {
+        cluster.run_command(0, Command::Retract(file_id)).unwrap();
+        cluster.wait_until_converged();
+    }
+    cluster.seed_file(1, file_ids[3]);
+    assert_eq!(list_presence(&cluster), [true, false, true, true]);
+    cluster.run_command(1, Command::CollectGarbage).unwrap();
+    assert_eq!(list_presence(&cluster), [true, false, false, true]);
 }
 
 #[test]
 fn retraction_frees_a_copy_whose_share_a_restored_database_never_saw() {
     let mut cluster = Cluster::new("aaab", 5);
+    cluster.reconfigure_nodes([1], |node| node.settings.grace_period = Duration::from_secs(1));
     cluster.stop_node(2);
     let mut backup = cluster.nodes[1].disk.clone();
     let (file_id, _) = cluster.save_file(0);

@@ -82,7 +82,8 @@ impl CopyTable {
 
     /// Deletes the cached copies that are not kept with `seed`, and returns their total size.
     pub fn collect_garbage(&mut self) -> u64 {
-        let copies = self.iter_copies().filter(|(_, copy)| copy.is_evictable() && !copy.record.is_kept);
+        let is_kept = |copy: &CopyState| copy.record.is_kept && !copy.is_in_grace_period;
+        let copies = self.iter_copies().filter(|(_, copy)| copy.is_evictable() && !is_kept(copy));
         let file_ids: Vec<FileId> = copies.map(|(file_id, _)| file_id).collect();
         file_ids.into_iter().map(|file_id| self.delete_copy(file_id)).sum()
     }

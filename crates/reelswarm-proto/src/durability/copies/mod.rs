@@ -436,7 +436,7 @@ impl CopyTable {
         }
     }
 
-    /// Moves an entry that a retraction compacted into the record of the pinned copy, in the same transaction.
+    /// Moves an entry that a retraction compacted into the record of the copy, in the same transaction.
     pub(super) fn retain_dropped_entry(&mut self, entry: &VerifiedEntry, context: Context) {
         let max_entry_count = match entry.kind() {
             EntryKind::Grant => MAX_RETAINED_GRANTS,
@@ -482,6 +482,9 @@ impl CopyTable {
         // Without its entries, this device cannot preserve the file, and no admin would ever be asked about it.
         let has_entries = copy.record.retention.as_ref().is_some_and(|retention| !retention.entries.is_empty());
         copy.may_expire = state == FileState::Retracted && (!has_entries || context.log.is_validly_retracted(file_id));
+        copy.awaits_preservation =
+            state == FileState::Retracted && !copy.may_expire && context.log.is_current(self.device_id);
+        copy.is_in_grace_period = false;
         // The only device of its log has reconciled with nobody, so a file that it does not know may still be live.
         let is_log_recent = context.has_reconciled && (context.log.current_device_count() > 1 || state.is_listed());
         if (is_log_recent || state == FileState::Retracted) && std::mem::take(&mut copy.is_unrecorded) {
@@ -499,20 +502,24 @@ impl CopyTable {
             return;
         }
         let (copy, uptime) = (&self.copies[&file_id], self.clock.get_uptime(context.now));
-        if !copy.is_pinned() {
+        // A later removal can void the retraction, and a cached copy may then be the last one (I13).
+        if !(copy.is_pinned() || copy.is_complete || copy.has_damage_report || copy.retention().is_some()) {
             return;
         }
-        let Some(retention) = copy.retention() else {
+        let remaining = copy.retention().map(|retention| self.get_remaining_grace_period(retention, context.now));
+        let is_expired = remaining == Some(Duration::ZERO) && copy.may_expire;
+        self.copies.entry(file_id).and_modify(|copy| copy.is_in_grace_period = !is_expired);
+        let Some(remaining) = remaining else {
             return self.update_record(file_id, |record| {
                 let entries = record.retention.take().map_or_else(Vec::new, |retention| retention.entries);
                 record.retention = Some(Retention { start_uptime: uptime, entries });
                 record.is_retraction_undone = false;
             });
         };
-        match self.get_remaining_grace_period(retention, context.now) {
-            Duration::ZERO if !copy.may_expire => {}
-            Duration::ZERO => self.update_record(file_id, |record| (record.pin, record.retention) = (None, None)),
-            remaining => self.timers.schedule_timer(file_id, context.now.saturating_add(remaining)),
+        if is_expired {
+            self.update_record(file_id, |record| record.pin = None);
+        } else if !remaining.is_zero() {
+            self.timers.schedule_timer(file_id, context.now.saturating_add(remaining));
         }
     }
 
@@ -552,7 +559,7 @@ impl CopyTable {
     pub(super) fn delete_obsolete_copy(&mut self, file_id: FileId, state: FileState) {
         let Some(copy) = self.copies.get(&file_id) else { return };
         // A complete copy of an abandoned offer matched a `Share` that this log has yet to receive.
-        let is_obsolete = state == FileState::Retracted
+        let is_obsolete = (state == FileState::Retracted && !copy.is_in_grace_period)
             || (state == FileState::Abandoned && !copy.is_complete)
             || (copy.is_provisional && !copy.record.is_seeded);
         if is_obsolete && copy.is_evictable() {

@@ -59,6 +59,8 @@ pub struct SeedIntent {
 /// The copies that may be deleted for space, from the least to the most valuable.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum EvictionClass {
+    /// Cache in its grace period.
+    Retracted,
     Unseeded,
     Fetched,
     /// The pieces of a fetch that was recently paused or interrupted.
@@ -75,7 +77,7 @@ pub struct Pin {
     pub takeover: Option<(DeviceId, Nonce)>,
 }
 
-/// The grace period of a pinned copy whose file is retracted.
+/// The grace period of a copy whose file is retracted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     pub start_uptime: Duration,
@@ -98,6 +100,10 @@ pub struct CopyState {
     pub(super) is_unrecorded: bool,
     /// The file is retracted for good, so its pin may end without a handover.
     pub(super) may_expire: bool,
+    /// The file is retracted, and only eviction or `gc` may delete this copy yet.
+    pub(super) is_in_grace_period: bool,
+    /// A retraction that is not valid has compacted the `Share`, which no holder has republished yet.
+    pub(super) awaits_preservation: bool,
     /// This device has accepted another device's request to pin the copy.
     pub(super) is_requested: bool,
     /// No device that is present has a pin of the file, so this cached copy may be the last one.
@@ -188,6 +194,7 @@ impl CopyState {
         match self.record {
             _ if self.is_in_use() => None,
             CopyRecord { pin: Some(_), .. } => self.may_expire.then_some(EvictionClass::Retained),
+            _ if self.is_in_grace_period => Some(EvictionClass::Retracted),
             CopyRecord { is_kept: true, .. } => Some(EvictionClass::Kept),
             _ if !self.is_complete && is_recent => Some(EvictionClass::Resumable),
             CopyRecord { is_seeded: true, .. } => Some(EvictionClass::Fetched),
@@ -202,6 +209,7 @@ impl CopyState {
             || self.fetched_bytes.is_some()
             || self.is_requested
             || self.is_repair_source
+            || self.awaits_preservation
     }
 }
 
