@@ -207,6 +207,16 @@ impl Log {
         self.files.get_retraction_validity(file_id, &self.membership) == Validity::Valid
     }
 
+    /// Whether `entry`, which the log may have compacted, is a valid `Share` or `Grant` of a file that only a retraction
+    /// that is not valid has taken out of the log.
+    pub fn is_wrongly_compacted(&self, entry: &VerifiedEntry) -> bool {
+        entry.file_id().is_some_and(|file_id| {
+            self.membership.get_sharer_validity(entry, file_id.device()) == Validity::Valid
+                && self.get_file_state(file_id) == FileState::Retracted
+                && !self.is_validly_retracted(file_id)
+        })
+    }
+
     /// Returns `None` if the log retains neither a `Share` nor an `Offer` of `file_id`.
     pub fn get_file(&self, file_id: FileId) -> Option<File> {
         let (state, entry) = self.files.get_state(file_id, &self.membership);

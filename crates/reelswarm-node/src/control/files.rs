@@ -134,12 +134,21 @@ impl Control {
         if let Ok(file_id) = selector.parse() {
             return Ok(file_id);
         }
-        let snapshot = self.lock_replica().log().snapshot_files();
+        let (spellings, replica) = (list_spellings(selector), self.lock_replica());
+        let (snapshot, has_compacted_share) = (replica.log().snapshot_files(), replica.has_compacted_share(&spellings));
+        drop(replica);
         let mut result = snapshot.resolve_file(selector);
-        for spelling in &list_spellings(selector)[1..] {
+        for spelling in &spellings[1..] {
             if let Err(ResolveError::Unknown(_)) = result {
                 result = snapshot.resolve_file(spelling);
             }
+        }
+        if has_compacted_share && !matches!(result, Err(ResolveError::Unconfirmed { .. })) {
+            let valid_ids = match result {
+                Err(ResolveError::Ambiguous { file_ids, .. }) => file_ids,
+                result => Vec::from_iter(result),
+            };
+            result = Err(ResolveError::Unconfirmed { query: selector.into(), valid_ids, unconfirmed_ids: Vec::new() });
         }
         result.map_err(|error| NodeError::new(ErrorKind::UnknownFile, error.to_string()))
     }

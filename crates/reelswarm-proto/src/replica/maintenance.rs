@@ -10,6 +10,7 @@ use reelswarm_crypto::FileId;
 use reelswarm_log::{EntryKind, FileState, LogChange, VerifiedEntry};
 
 use super::Core;
+use super::compacted_entries::CompactedEntries;
 use super::withheld_keys::WithheldKeys;
 use crate::durability::Durability;
 use crate::sync::SyncState;
@@ -31,8 +32,9 @@ pub(super) struct Maintenance {
     reissue_delay: Duration,
     /// When to look for pinned files whose retraction is not valid.
     preservation_time: Option<Duration>,
-    /// The same for cached files. Hundreds of devices can cache one, so they take turns as for a `Rekey`.
+    /// The same for cached files and `compacted_entries`. Hundreds of devices can have those, so they take turns as for a `Rekey`.
     cache_preservation_time: Option<Duration>,
+    pub compacted_entries: CompactedEntries,
     rekey_time: Option<Duration>,
     /// This device authored the removal. Others skip the rekey if clean epochs already cover every device.
     is_rekey_required: bool,
@@ -54,6 +56,7 @@ impl Maintenance {
             reissue_delay: grace_period,
             preservation_time: Some(core.now + PRESERVATION_DELAY),
             cache_preservation_time: None,
+            compacted_entries: CompactedEntries::default(),
             rekey_time: None,
             is_rekey_required: false,
             withheld_keys: WithheldKeys::new(core.now),
@@ -72,6 +75,7 @@ impl Maintenance {
         if change.is_validity_changed || change.added.iter().any(is_late_retraction) {
             (self.preservation_time, self.cache_preservation_time) = (Some(core.now + PRESERVATION_DELAY), None);
         }
+        self.compacted_entries.handle_log_change(change, &core.log, core.now);
         if change.is_validity_changed {
             self.is_rekey_required |= is_local;
             let delay = if self.is_rekey_required { Duration::ZERO } else { draw_turn_delay(core, rng) };
@@ -127,6 +131,15 @@ impl Maintenance {
             for file_id in due_copies.map(|copy| copy.file_id) {
                 let retained_entries = Vec::from_iter(durability.copies.iter_retained_entries(file_id));
                 entries.extend(author.preserve_file(file_id, &retained_entries).unwrap_or_default());
+            }
+        }
+        if includes_cache {
+            for entry in self.compacted_entries.iter_entries().filter(|entry| log.is_wrongly_compacted(entry)) {
+                let file_id = entry.file_id().expect("a `Share` or `Grant` names its file");
+                // A copy that retains the entries has been handled above.
+                if durability.copies.iter_retained_entries(file_id).next().is_none() {
+                    entries.extend(author.preserve_file(file_id, std::slice::from_ref(entry)).unwrap_or_default());
+                }
             }
         }
         for file_id in std::mem::take(&mut self.unreviewed_files) {

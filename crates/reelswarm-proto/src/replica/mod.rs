@@ -8,6 +8,7 @@
 
 mod api;
 mod commands;
+mod compacted_entries;
 mod entries;
 mod maintenance;
 mod message;

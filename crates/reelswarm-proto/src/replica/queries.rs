@@ -68,6 +68,15 @@ impl Replica {
             && (log.is_file_unconfirmed(file_id) || self.core.keyring.is_file_key_unconfirmed(log, file_id))
     }
 
+    /// Whether a retraction that is not valid has compacted a share with one of `names`, which no device has
+    /// republished yet.
+    pub fn has_compacted_share(&self, names: &[String]) -> bool {
+        self.maintenance.compacted_entries.iter_entries().any(|entry| {
+            entry.view_file().is_some_and(|file| names.iter().any(|name| name == file.name))
+                && self.core.log.is_wrongly_compacted(entry)
+        })
+    }
+
     /// Unwraps the key of a retracted file from the `entries` that a holder has kept.
     pub fn recover_file_key(&self, entries: &[VerifiedEntry]) -> Option<FileKey> {
         self.core.keyring.recover_file_key(&self.core.log, entries)

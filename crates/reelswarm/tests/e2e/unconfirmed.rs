@@ -60,6 +60,32 @@ fn replacement_by_a_removed_device_is_marked_and_reaches_neither_a_name_nor_a_su
 }
 
 #[test]
+fn late_retraction_passes_no_name_to_another_file_although_no_holder_runs() {
+    let workspace = Workspace::new();
+    let [mut admin, mut laptop, mut relay] = workspace.start_group(["admin", "laptop", "relay"]);
+    [&admin, &relay].into_iter().for_each(|node| _ = node.run_json(&["drain"]));
+    workspace.write_source("cut.mov", 1000);
+    let [retracted_id, other_id] = [&laptop, &admin].map(|node| node.publish_file(&["cut.mov"]));
+    wait_for_equal_indexes(&[&admin, &laptop, &relay]);
+    [&mut laptop, &mut relay].into_iter().for_each(Node::stop_daemon);
+    admin.run_json(&["remove", "laptop", "--force"]);
+    admin.stop_daemon();
+    [&mut laptop, &mut relay].into_iter().for_each(Node::start_daemon);
+    wait_for_equal_indexes(&[&laptop, &relay]);
+    laptop.run_json(&["retract", &retracted_id]);
+    wait_for_equal_indexes(&[&laptop, &relay]);
+    laptop.stop_daemon();
+    admin.start_daemon();
+
+    assert_eq!(wait_for_equal_indexes(&[&admin, &relay])["file_count"], 1);
+    [&admin, &relay].into_iter().for_each(|node| _ = node.fetch_file("cut.mov", "output").expect_failure(6, &other_id));
+    admin.wait_for_json(&["unconfirmed"], |reply| collect_field(&reply["effects"], "subject_name") == ["cut.mov"]);
+    admin.stop_daemon();
+    admin.start_daemon();
+    admin.fetch_file("cut.mov", "output").expect_failure(6, "unconfirmed");
+}
+
+#[test]
 fn fetches_that_began_before_the_removal_arrived_publish_nothing_until_an_admin_confirms() {
     let workspace = Workspace::new();
     let [mut admin, mut laptop, mut editor] = workspace.start_group(["admin", "laptop", "editor"]);
