@@ -15,8 +15,6 @@ pub enum ReplicaError {
     FileNotLive { file_id: FileId, state: FileState },
     #[error("this device has no key for file {0}; ask its sharer to run `reelswarm reshare`")]
     NoFileKey(FileId),
-    #[error("this device has no complete copy of file {0} in its grace period; try another device that pinned it")]
-    NotRecoverable(FileId),
     #[error(
         "a copy of {size_bytes} bytes exceeds the quota of {quota_bytes} bytes by {missing_bytes} bytes, even without \
          the cached copies; raise the quota or unseed pinned files"
@@ -65,9 +63,7 @@ impl ReplicaError {
             Self::Author(error) if error.is_permission_error() => ErrorClass::NotPermitted,
             Self::NoFileKey(_) => ErrorClass::NotPermitted,
             Self::Author(AuthorError::Invalid(_)) | Self::InvalidCopyCount(_) => ErrorClass::Usage,
-            Self::Author(AuthorError::UnexpectedFileState { .. })
-            | Self::FileNotLive { .. }
-            | Self::NotRecoverable(_) => ErrorClass::UnknownFile,
+            Self::Author(AuthorError::UnexpectedFileState { .. }) | Self::FileNotLive { .. } => ErrorClass::UnknownFile,
             Self::QuotaExceeded { .. }
             | Self::VolumeFull { .. }
             | Self::SpaceNotFreed { .. }
