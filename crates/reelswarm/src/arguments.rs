@@ -192,7 +192,7 @@ pub enum ClientCommand {
     AtRisk,
     /// Hand every pinned copy to other devices, before retiring this machine
     Drain(DrainArguments),
-    /// List retracted files that are still stored here, or decrypt one
+    /// List retracted files that the group still stores, or decrypt one
     Recover {
         /// A file ID, a unique prefix of one, or a unique name
         #[arg(requires = "output", value_parser = NonEmptyStringValueParser::new())]

@@ -49,16 +49,29 @@ impl Control {
         size_bytes: u64,
         purpose: SpacePurpose,
     ) -> Result<CopyLease, NodeError> {
+        self.run_reservation(|| Command::ReserveSpace { file_id, size_bytes, purpose }).await
+    }
+
+    /// As [`Self::reserve_space`], but only for the plaintext.
+    pub async fn reserve_output(
+        &self,
+        file_id: FileId,
+        size_bytes: u64,
+        purpose: SpacePurpose,
+    ) -> Result<CopyLease, NodeError> {
+        self.run_reservation(|| Command::ReserveOutput { file_id, size_bytes, purpose }).await
+    }
+
+    async fn run_reservation(&self, build_command: impl Fn() -> Command) -> Result<CopyLease, NodeError> {
         let mut retry_delay = Duration::ZERO;
         loop {
             self.report_free_space().await?;
             // In a task of its own, the lease is created and released even if the caller stops waiting.
-            let (control, reservation) =
-                (self.clone(), self.submit_command(Command::ReserveSpace { file_id, size_bytes, purpose }));
+            let (control, reservation) = (self.clone(), self.submit_command(build_command()));
             let task = tokio::spawn(async move {
                 let create_lease = |output| match output {
                     CommandOutput::SpaceReserved(lease) => CopyLease { control, lease: Some(lease) },
-                    output => unreachable!("ReserveSpace returned {output:?}"),
+                    output => unreachable!("a reservation returned {output:?}"),
                 };
                 reservation.await.map(|result| result.map(create_lease))
             });
@@ -74,19 +87,13 @@ impl Control {
         }
     }
 
-    /// Reserves the copy together with its plaintext at `output_path`. Evicts nothing if `output_path` exists.
-    pub async fn reserve_fetch_space(
-        &self,
-        file_id: FileId,
-        size_bytes: u64,
-        output_path: PathBuf,
-    ) -> Result<CopyLease, NodeError> {
+    /// Returns the purpose of a reservation for plaintext at `output_path`. Fails if `output_path` exists.
+    pub async fn locate_output(&self, output_path: PathBuf) -> Result<SpacePurpose, NodeError> {
         let store = self.store().clone();
-        let purpose = match run_blocking(move || store.measure_output_volume(&output_path)).await? {
+        Ok(match run_blocking(move || store.measure_output_volume(&output_path)).await? {
             Some((volume_id, usage)) => SpacePurpose::FetchToVolume { volume_id, space: convert_usage(usage) },
             None => SpacePurpose::Fetch,
-        };
-        self.reserve_space(file_id, size_bytes, purpose).await
+        })
     }
 
     /// The copy must match the share's manifest root and be synced.

@@ -97,7 +97,9 @@ impl Transfers {
             let info = self.wait_for_file(file_id, Some).await;
             let file_key =
                 self.context.control.wait_until(|| self.context.control.unwrap_file_key(file_id).transpose()).await?;
-            let output = self.stage_output(file_id, output_path, &info, &file_key).await?;
+            let purpose = self.context.control.locate_output(output_path.clone()).await?;
+            let lease = self.context.control.reserve_space(file_id, info.size_bytes, purpose).await?;
+            let output = self.stage_output(lease, output_path, &info, &file_key).await?;
             let sealed_digest = tokio::select! {
                 result = self.complete_copy(file_id, &info, TrafficClass::default(), Some(&output.writer)) => result?,
                 error = output.writer.error.wait() => return Err(error.clone()),
@@ -171,14 +173,13 @@ impl Transfers {
 
     pub(super) async fn stage_output(
         &self,
-        file_id: FileId,
+        lease: CopyLease,
         path: PathBuf,
         info: &FileInfo,
         file_key: &FileKey,
     ) -> Result<LeasedOutput, NodeError> {
         let (kind, layout) = (info.kind, PieceLayout::new(info.size_bytes).map_err(NodeError::other)?);
         let store = self.context.store.clone();
-        let lease = self.context.control.reserve_fetch_space(file_id, info.size_bytes, path.clone()).await?;
         let output = run_blocking(move || store.stage_output(&path, kind, layout.size_bytes())).await?;
         let writer = Arc::new(PlaintextWriter::new(output.clone(), layout, file_key));
         Ok(LeasedOutput { writer, _lease: lease, _output: output })

@@ -23,7 +23,9 @@ impl Transfers {
         let Recovery { file, file_key, holders } = recovery;
         let (file_id, manifest) = (file.file_id, Some((file.manifest_root, file.sealed_digest)));
         let info = FileInfo { name: file.name, size_bytes: file.size_bytes, kind: file.kind, manifest };
-        let output = self.stage_output(file_id, output_path, &info, &file_key).await?;
+        let purpose = self.context.control.locate_output(output_path.clone()).await?;
+        let lease = self.context.control.reserve_output(file_id, info.size_bytes, purpose).await?;
+        let output = self.stage_output(lease, output_path, &info, &file_key).await?;
         let writer = &output.writer;
         let mut last_error = self.decrypt_local_copy(file_id, writer).await.err();
         let mut failure_count = 0;

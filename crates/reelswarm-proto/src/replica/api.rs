@@ -22,7 +22,7 @@ pub struct Identity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CommandId(pub u64);
 
-/// A request of the local user. Except for `ReserveSpace` and `CollectGarbage`, which must work on a full disk, it
+/// A request of the local user. Except for the reservations and `CollectGarbage`, which must work on a full disk, it
 /// succeeds only after its effects are durable. If it fails, it has no effect; only `SetDeviceInfo` is retried.
 pub enum Command {
     /// Publishes an offer. Output: [`CommandOutput::ShareBegun`].
@@ -95,6 +95,12 @@ pub enum Command {
     SetDeviceInfo(DeviceInfo),
     /// Makes room for a copy and its plaintext by evicting cached copies. Output: [`CommandOutput::SpaceReserved`].
     ReserveSpace {
+        file_id: FileId,
+        size_bytes: u64,
+        purpose: SpacePurpose,
+    },
+    /// As `ReserveSpace`, but only for the plaintext. A copy that exists is protected.
+    ReserveOutput {
         file_id: FileId,
         size_bytes: u64,
         purpose: SpacePurpose,

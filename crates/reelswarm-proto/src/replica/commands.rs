@@ -35,7 +35,7 @@ impl Replica {
     }
 
     pub(super) fn enqueue_command(&mut self, command_id: CommandId, command: Command) {
-        if matches!(command, Command::ReserveSpace { .. } | Command::CollectGarbage) {
+        if matches!(command, Command::ReserveSpace { .. } | Command::ReserveOutput { .. } | Command::CollectGarbage) {
             let result = self.execute_command(command).map(|(output, _)| output);
             // The deletions that the command caused precede its completion.
             self.advance_durability();
@@ -134,6 +134,10 @@ impl Replica {
             }
             Command::ReserveSpace { file_id, size_bytes, purpose } => {
                 let lease = self.durability.copies.reserve_space(file_id, size_bytes, purpose, self.core.now)?;
+                return Ok((CommandOutput::SpaceReserved(lease), Vec::new()));
+            }
+            Command::ReserveOutput { file_id, size_bytes, purpose } => {
+                let lease = self.durability.copies.reserve_output(file_id, size_bytes, purpose, self.core.now)?;
                 return Ok((CommandOutput::SpaceReserved(lease), Vec::new()));
             }
             Command::CollectGarbage => {

@@ -9,8 +9,9 @@ use crate::harness::{Node, Workspace, collect_field, corrupt_store, wait_for_equ
 /// Shares `path`, moves its pins to two members who joined later, and retracts it. Returns the sharer, a member who has
 /// the key, the two holders and the file ID.
 fn retract_moved_file(workspace: &Workspace, path: &str) -> ([Node; 4], String) {
-    let [sharer, reader] = workspace.start_group(["sharer", "reader"]);
-    reader.run_json(&["drain"]);
+    let [sharer, mut reader] = workspace.start_group(["sharer", "reader"]);
+    // A recovery stores no ciphertext, so the quota must not limit it.
+    reader.set_config(r#"quota = "1 kB""#);
     let file_id = sharer.publish_file(&[path]);
     let [first, second] = ["first", "second"].map(|name| workspace.add_node(name, &sharer, &[name]));
     first.wait_until_listed(&file_id);

@@ -37,14 +37,32 @@ impl CopyTable {
         copy.rescue_lease_count += u32::from(purpose == SpacePurpose::Rescue);
         // The fetch that this table started holds one lease. Any other belongs to a user, whose pieces are kept.
         copy.is_provisional &= copy.lease_count <= u32::from(copy.fetched_bytes.is_some());
-        Ok(self.ledger.create_lease(file_id, size_bytes, purpose))
+        Ok(self.ledger.create_lease(Some(file_id), size_bytes, purpose))
+    }
+
+    /// As [`Self::reserve_space`], but creates no copy.
+    pub fn reserve_output(
+        &mut self,
+        file_id: FileId,
+        size_bytes: u64,
+        purpose: SpacePurpose,
+        now: Duration,
+    ) -> Result<SpaceLease, ReplicaError> {
+        if self.has_copy(file_id) {
+            return self.reserve_space(file_id, size_bytes, purpose, now);
+        }
+        let plan = self.ledger.plan_reservation(size_bytes, false, purpose, || self.list_candidates(None, now), now)?;
+        self.execute_plan(plan)?;
+        Ok(self.ledger.create_lease(None, size_bytes, purpose))
     }
 
     pub fn release_lease(&mut self, lease: SpaceLease, now: Duration) {
-        // A leased copy is never deleted, so this only renews its time of use.
-        let copy = self.register_copy(lease.file_id, 0, now);
-        copy.lease_count -= 1;
-        copy.rescue_lease_count -= u32::from(lease.purpose == SpacePurpose::Rescue);
+        if let Some(file_id) = lease.file_id {
+            // A leased copy is never deleted, so this only renews its time of use.
+            let copy = self.register_copy(file_id, 0, now);
+            copy.lease_count -= 1;
+            copy.rescue_lease_count -= u32::from(lease.purpose == SpacePurpose::Rescue);
+        }
         self.ledger.release_lease(lease);
         // The volume is checked at its next measurement, which shows whether the output was published or removed.
         self.needs_limit_check |= self.ledger.is_over_quota();
@@ -139,12 +157,13 @@ impl CopyTable {
         purpose: SpacePurpose,
         now: Duration,
     ) -> Result<&mut CopyState, ReplicaError> {
-        let plan = self.plan_reservation(file_id, size_bytes, purpose, now)?;
-        plan.file_ids.into_iter().for_each(|evicted_id| self.evict_copy(evicted_id));
-        if plan.is_partial {
-            return Err(ReplicaError::EvictionPending);
-        }
+        self.execute_plan(self.plan_reservation(file_id, size_bytes, purpose, now)?)?;
         Ok(self.register_copy(file_id, size_bytes, now))
+    }
+
+    fn execute_plan(&mut self, plan: EvictionPlan) -> Result<(), ReplicaError> {
+        plan.file_ids.into_iter().for_each(|evicted_id| self.evict_copy(evicted_id));
+        if plan.is_partial { Err(ReplicaError::EvictionPending) } else { Ok(()) }
     }
 
     /// `now` affects which copies are chosen, but not whether a replica fits.

@@ -84,7 +84,8 @@ impl SpacePurpose {
 #[derive(Debug)]
 #[must_use]
 pub struct SpaceLease {
-    pub(super) file_id: FileId,
+    /// `None` if the lease covers only plaintext.
+    pub(super) file_id: Option<FileId>,
     size_bytes: u64,
     pub(super) purpose: SpacePurpose,
 }
@@ -201,7 +202,7 @@ impl SpaceLedger {
     }
 
     /// [`Self::plan_reservation`] must have accepted the same arguments.
-    pub fn create_lease(&mut self, file_id: FileId, size_bytes: u64, purpose: SpacePurpose) -> SpaceLease {
+    pub fn create_lease(&mut self, file_id: Option<FileId>, size_bytes: u64, purpose: SpacePurpose) -> SpaceLease {
         if let Some(output_bytes) = self.find_output_bytes(purpose) {
             *output_bytes += size_bytes;
         }
@@ -438,7 +439,7 @@ mod tests {
     fn reserved_bytes_count_once_whether_or_not_they_are_allocated() {
         for allocated_bytes in [0, 250, 600] {
             let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 300);
-            let _lease = ledger.create_lease(FILE_ID, 300, SpacePurpose::Fetch);
+            let _lease = ledger.create_lease(Some(FILE_ID), 300, SpacePurpose::Fetch);
             let free_bytes = 1000 - allocated_bytes;
             ledger.record_measurement(VolumeSpace { free_bytes, allocated_bytes, ..VolumeSpace::new_empty(1000) }, NOW);
             let expected = ReplicaError::VolumeFull { needed_bytes: 382, available_bytes: 380, margin_bytes: 20 };
@@ -456,7 +457,7 @@ mod tests {
             vec![candidate, other_candidate]
         };
         let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 900);
-        let _lease = ledger.create_lease(FILE_ID, 400, SpacePurpose::Share);
+        let _lease = ledger.create_lease(Some(FILE_ID), 400, SpacePurpose::Share);
         assert_eq!(ledger.plan_evictions(list_candidates), []);
         assert_eq!(plan_reservation(&ledger, 40, SpacePurpose::Fetch, list_candidates), Ok(Vec::new()));
         assert_eq!(plan_reservation(&ledger, 41, SpacePurpose::Fetch, list_candidates), Ok(vec![FILE_ID]));
@@ -474,7 +475,7 @@ mod tests {
     fn concurrent_outputs_share_another_volume() {
         let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1 << 40), 0);
         let purpose = SpacePurpose::FetchToVolume { volume_id: 7, space: VolumeSpace::new_empty(1000) };
-        let lease = ledger.create_lease(FILE_ID, 600, purpose);
+        let lease = ledger.create_lease(Some(FILE_ID), 600, purpose);
         let expected = ReplicaError::OutputVolumeFull { needed_bytes: 600, available_bytes: 380 };
         assert_eq!(plan_reservation(&ledger, 600, purpose, Vec::new), Err(expected));
         ledger.release_lease(lease);
