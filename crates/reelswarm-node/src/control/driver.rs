@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reelswarm_proto::replica::{Action, Event, VerificationJob, WriteBatch};
@@ -85,6 +86,7 @@ impl Driver {
     fn execute_actions(&mut self) -> Instant {
         let mut replica = self.control.lock_replica();
         let actions: Vec<Action> = std::iter::from_fn(|| replica.poll_action()).collect();
+        self.control.0.has_log_backlog.store(replica.synchronizer().has_backlog(), Ordering::Relaxed);
         let deadline = replica.get_next_deadline();
         if self.control.get_group_view().version != replica.log().device_version() {
             let view = GroupView::new(replica.log(), replica.device_id(), &self.control.0.device_info.site);

@@ -40,7 +40,7 @@ mod views;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -105,6 +105,8 @@ struct Shared {
     replica: Mutex<Replica>,
     /// The driver replaces it before it executes the actions of a change. The lock is held only to copy the pointer.
     group_view: Mutex<Arc<GroupView>>,
+    /// A copy of the synchronizer's flag, which transfers read without the lock of `replica`.
+    has_log_backlog: AtomicBool,
     /// Wakes the driver after an input from another task.
     has_actions: Notify,
     /// Counts the changes that may affect a query.
@@ -135,6 +137,10 @@ impl Control {
 
     pub fn get_group_view(&self) -> Arc<GroupView> {
         self.0.group_view.lock().clone()
+    }
+
+    pub fn has_log_backlog(&self) -> bool {
+        self.0.has_log_backlog.load(Ordering::Relaxed)
     }
 
     pub fn is_removed(&self) -> bool {

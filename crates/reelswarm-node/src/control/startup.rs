@@ -94,6 +94,7 @@ impl Control {
             admission_lock: tokio::sync::Mutex::default(),
             failed_shares: Mutex::new(failed_shares),
             store_error: Mutex::default(),
+            has_log_backlog: false.into(),
             served_ids: Mutex::default(),
         }));
         // The configuration is validated, and the replica retries the write by itself.

@@ -60,4 +60,8 @@ impl SwarmDirectory for LogDirectory {
     fn list_site_devices(&self) -> Vec<Vec<DeviceId>> {
         self.control.get_group_view().list_site_devices().into_values().collect()
     }
+
+    fn has_log_backlog(&self) -> bool {
+        self.control.has_log_backlog()
+    }
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::EntryReader;
 use super::index::{FANOUT, Partition, Prefix};
+use super::peers::SiteId;
 
 /// Entries in one message, and therefore signatures in one verification batch.
 pub(super) const MAX_ENTRIES_PER_MESSAGE: usize = 128;
@@ -127,6 +128,11 @@ pub enum SyncMessage {
         handled_count: u16,
         entries: Vec<PushedEntry>,
     },
+    /// A device of the sender's site is pulling a backlog from `source_site`. It is flooded, and `nonce` identifies it.
+    Backlog {
+        nonce: u32,
+        source_site: SiteId,
+    },
 }
 
 impl SyncMessage {
@@ -137,7 +143,8 @@ impl SyncMessage {
             | Self::ProbeReply { .. }
             | Self::Unsubscribe
             | Self::SetChanged { .. }
-            | Self::RelayReply { .. } => true,
+            | Self::RelayReply { .. }
+            | Self::Backlog { .. } => true,
             Self::Push { entries } | Self::Relay { entries, .. } | Self::Entries { entries, .. } => {
                 is_valid_payload(entries.len(), entries.iter().map(|entry| entry.encoding.len()).sum())
             }

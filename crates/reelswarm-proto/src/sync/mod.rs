@@ -17,6 +17,7 @@ pub mod link_model;
 mod message;
 mod neighbours;
 mod peers;
+mod precedence;
 mod propagation;
 mod pulls;
 mod reconciler;
@@ -32,7 +33,7 @@ use reelswarm_crypto::DeviceId;
 use reelswarm_log::{EntryId, EntryKind, Log, VerifiedEntry};
 
 pub use message::{EncodedEntry, PushedEntry, ShortId, SyncMessage};
-pub use peers::Presence;
+pub use peers::{Presence, SiteId};
 pub use synchronizer::Synchronizer;
 
 /// Read access to the entries that were passed to [`Synchronizer::insert_entry`].

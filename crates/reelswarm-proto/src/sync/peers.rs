@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use reelswarm_crypto::DeviceId;
+use serde::{Deserialize, Serialize};
 
 use super::message::truncate_hash;
 
@@ -30,11 +31,11 @@ pub enum Presence {
 }
 
 /// The truncated hash of a site name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct SiteId([u8; 8]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SiteId([u8; 8]);
 
 impl SiteId {
-    fn from_name(name: &str) -> Self {
+    pub fn from_name(name: &str) -> Self {
         Self(truncate_hash(blake3::hash(name.as_bytes()).as_bytes()))
     }
 }

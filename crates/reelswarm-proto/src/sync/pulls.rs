@@ -43,6 +43,10 @@ impl PullTable {
         self.pulls.is_empty()
     }
 
+    pub fn count_missing_entries(&self) -> usize {
+        self.pulls.len()
+    }
+
     /// Returns the peers that announced the entry.
     pub fn remove_pull(&mut self, short_id: ShortId) -> Vec<DeviceId> {
         self.pulls.remove(&short_id).map(|pull| pull.sources).unwrap_or_default()

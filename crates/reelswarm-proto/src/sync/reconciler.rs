@@ -11,6 +11,7 @@ use reelswarm_crypto::{DeviceId, Digest};
 
 use super::message::SetSummary;
 use super::peers::{Peers, SiteId};
+use super::precedence::Precedence;
 use super::session::{Necessity, Session};
 
 /// Concurrent sessions. A further one starts only while all are stalled or long, and replaces the least productive.
@@ -34,6 +35,8 @@ const BACKOFF_PER_SITE_PEER: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
 /// Entries from a site which show that a device of this site is pulling from it.
 const SUPPRESSING_ENTRY_COUNT: usize = 4;
+/// Sessions that list a large difference even if the peer is behind. One that never catches up may still have new entries.
+const COMPLETE_SESSION_PROBABILITY: f64 = 0.125;
 
 struct Candidate {
     summary: SetSummary,
@@ -113,6 +116,11 @@ impl Reconciler {
         });
     }
 
+    /// Records that another device of this site has started to pull from `site`.
+    pub fn suppress_candidates(&mut self, site: SiteId, peers: &Peers) {
+        (0..SUPPRESSING_ENTRY_COUNT).for_each(|_| self.record_arrival(Some(site), peers));
+    }
+
     pub fn clear_candidates(&mut self) {
         self.candidates.clear();
     }
@@ -145,7 +153,13 @@ impl Reconciler {
     }
 
     /// Abandons the sessions that timed out, and starts at most one.
-    pub fn schedule_sessions(&mut self, peers: &mut Peers, now: Duration) {
+    pub fn schedule_sessions(
+        &mut self,
+        peers: &mut Peers,
+        precedence: &Precedence,
+        is_up_to_date: bool,
+        now: Duration,
+    ) {
         self.sessions.retain(|_, session| {
             let is_backlog = matches!(session.necessity, Necessity::Suppressible { .. });
             let reply_timeout = peers.adapt_timeout(if is_backlog { BACKLOG_REPLY_TIMEOUT } else { REPLY_TIMEOUT });
@@ -170,10 +184,15 @@ impl Reconciler {
             };
             self.sessions.remove(&evicted_peer);
         }
-        let session = match self.candidates.remove(&peer).and_then(|candidate| candidate.postponed_session) {
+        let mut session = match self.candidates.remove(&peer).and_then(|candidate| candidate.postponed_session) {
             Some(session) => session.resume(necessity, now),
             None => Session::new(summary, necessity, &mut peers.rng, now),
         };
+        session.is_from_silent_site =
+            !peers.is_in_own_site(peer) && peers.get_site(peer).is_some_and(|site| precedence.is_silent(site, now));
+        // The entries of a site that was cut off are urgent even if they are few beside those that it lacks.
+        session.should_sample =
+            is_up_to_date && !session.is_from_silent_site && !peers.rng.random_bool(COMPLETE_SESSION_PROBABILITY);
         self.sessions.insert(peer, session);
         self.last_start_time = now;
     }

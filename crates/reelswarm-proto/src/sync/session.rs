@@ -32,6 +32,10 @@ const TARGET_REPLY_DELAY: Duration = Duration::from_millis(400);
 const MAX_MISSING_IDS: usize = 4096;
 /// A difference is large if finding it lists more IDs than this, which it does from about 75 entries.
 const LARGE_DIFFERENCE_ID_COUNT: usize = 512;
+/// Fewer missing entries take only a few packets, and arrive before a pause of transfers would take effect.
+const MIN_BACKLOG_ENTRY_COUNT: usize = 32;
+/// Differing ranges that are listed to tell who is behind. They take about 3 kB.
+const SAMPLE_RANGE_COUNT: usize = 16;
 /// A depth-first traversal of a real index stays far below this many queued ranges.
 const MAX_QUEUED_RANGES: usize = 131_072;
 
@@ -65,6 +69,13 @@ pub(super) struct Session {
     pub last_reply_time: Duration,
     pub last_insert_time: Duration,
     pub inserted_count: usize,
+    /// The entries that the peer has listed and that this device lacked, without superseded ones.
+    found_count: usize,
+    /// Whether the peer is in another site, from which no entry had arrived lately when the session started.
+    pub is_from_silent_site: bool,
+    /// Whether the session lists a sample of a large difference first, and ends if nothing of that is missing.
+    pub should_sample: bool,
+    listed_range_count: usize,
     /// Both describe the current traversal of the membership partition.
     has_inserted_entries: bool,
     has_declined_entries: bool,
@@ -91,6 +102,10 @@ impl Session {
             last_reply_time: now,
             last_insert_time: now,
             inserted_count: 0,
+            found_count: 0,
+            is_from_silent_site: false,
+            should_sample: false,
+            listed_range_count: 0,
             has_inserted_entries: false,
             has_declined_entries: false,
             partition: Partition::Membership,
@@ -119,6 +134,23 @@ impl Session {
         listed_id_count > LARGE_DIFFERENCE_ID_COUNT
     }
 
+    /// Whether the session has found the entries of a site that was cut off.
+    pub fn has_found_backlog(&self) -> bool {
+        self.is_from_silent_site && self.found_count >= MIN_BACKLOG_ENTRY_COUNT
+    }
+
+    /// Whether the sample shows that the large difference consists of entries that the peer lacks.
+    pub fn is_peer_behind(&self) -> bool {
+        self.is_sampling() && self.listed_range_count >= SAMPLE_RANGE_COUNT
+    }
+
+    fn is_sampling(&self) -> bool {
+        self.should_sample
+            && self.partition == Partition::Content
+            && self.found_count == 0
+            && self.is_difference_large()
+    }
+
     pub fn record_insertion(&mut self, now: Duration) {
         self.inserted_count += 1;
         self.last_insert_time = now;
@@ -142,6 +174,7 @@ impl Session {
         request_id: u32,
         replies: Vec<RangeReply>,
         index: &EntryIndex,
+        verification: &VerificationQueue,
         now: Duration,
     ) -> Result<(), ProtocolViolation> {
         let queries = match self.take_request(request_id, now) {
@@ -151,8 +184,11 @@ impl Session {
         };
         for (query, reply) in queries.into_iter().zip(replies) {
             match reply {
-                RangeReply::Ids(ids) if ids.len() <= usize::from(query.max_listed_ids) => {
-                    self.missing_ids.extend(ids.into_iter().filter(|&id| !index.contains(id)));
+                RangeReply::Ids(mut ids) if ids.len() <= usize::from(query.max_listed_ids) => {
+                    ids.retain(|&id| !index.contains(id));
+                    self.found_count += ids.iter().filter(|&&id| !verification.is_declined(id)).count();
+                    self.listed_range_count += 1;
+                    self.missing_ids.extend(ids);
                 }
                 RangeReply::Children(children) if query.prefix.depth < MAX_DEPTH => {
                     self.queue_differing_children(query.prefix, &children, index);
@@ -261,7 +297,7 @@ impl Session {
             verification.clear_declined_entries();
         }
         if !(self.has_inserted_entries && self.has_declined_entries) {
-            self.partition = Partition::Content;
+            (self.partition, self.listed_range_count) = (Partition::Content, 0);
         }
         (self.has_inserted_entries, self.has_declined_entries) = (false, false);
         self.queued_ranges.push(ROOT_QUERY);
@@ -279,13 +315,18 @@ impl Session {
                 return Some(Request::Entries(ids));
             }
         }
+        let max_range_count = match (self.is_sampling(), has_query) {
+            (false, _) => MAX_RANGES_PER_QUERY,
+            (true, false) => SAMPLE_RANGE_COUNT,
+            (true, true) => 0,
+        };
         let mut listed_id_count = 0;
         let mut fits_query = |range: &mut RangeQuery| {
             listed_id_count += usize::from(range.max_listed_ids);
             listed_id_count <= MAX_LISTED_IDS_PER_QUERY
         };
         let ranges = std::iter::from_fn(|| self.queued_ranges.pop_if(&mut fits_query));
-        let ranges: Vec<_> = ranges.take(MAX_RANGES_PER_QUERY).collect();
+        let ranges: Vec<_> = ranges.take(max_range_count).collect();
         (!ranges.is_empty()).then_some(Request::Ranges(ranges))
     }
 }

@@ -14,6 +14,8 @@ use crate::sync::{EntryReader, Presence, PushedEntry, SyncMessage};
 const MISMATCH_DELAY: Duration = Duration::from_millis(200);
 /// The interval between sessions with neighbours while gossip never settles.
 const BUSY_SESSION_INTERVAL: Duration = Duration::from_secs(8);
+/// The same after a heal. A device that has missed gossip should notice that while transfers are paused.
+const RECOVERY_SESSION_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Synchronizer {
     pub fn handle_message(&mut self, peer: DeviceId, message: SyncMessage, reader: &impl EntryReader, now: Duration) {
@@ -83,8 +85,9 @@ impl Synchronizer {
             }
             SyncMessage::RangeReplies { request_id, replies } => {
                 if let Some(session) = self.reconciler.sessions.get_mut(&peer) {
-                    session.handle_range_replies(request_id, replies, &self.index, now)?;
+                    session.handle_range_replies(request_id, replies, &self.index, &self.verification, now)?;
                     self.record_reply(peer);
+                    self.reconciler.sessions.retain(|_, session| !session.is_peer_behind());
                     self.postpone_large_session(peer);
                 }
             }
@@ -102,6 +105,7 @@ impl Synchronizer {
                     self.record_reply(peer);
                 }
             }
+            SyncMessage::Backlog { nonce, source_site } => self.handle_backlog_notice(peer, nonce, source_site),
         }
         Ok(())
     }
@@ -144,9 +148,9 @@ impl Synchronizer {
             self.reconciler.add_candidate(peer, summary, self.now, Necessity::Required);
             return;
         }
-        let is_mismatch_expected = is_neighbour
-            && self.is_gossip_active()
-            && self.now < self.reconciler.last_start_time + BUSY_SESSION_INTERVAL;
+        let interval = if self.has_backlog() { RECOVERY_SESSION_INTERVAL } else { BUSY_SESSION_INTERVAL };
+        let is_mismatch_expected =
+            is_neighbour && self.is_gossip_active() && self.now < self.reconciler.last_start_time + interval;
         // A syncing peer sends `SetChanged` once it has dropped its superseded entries.
         if summary.is_syncing || is_mismatch_expected {
             return;
@@ -161,7 +165,10 @@ impl Synchronizer {
     /// Ends the session with `peer` and schedules another, if gossip is likely to deliver its large difference.
     fn postpone_large_session(&mut self, peer: DeviceId) {
         let is_remote_sample = self.is_remote_sample(peer);
-        if !self.is_up_to_date() || !(is_remote_sample || self.is_gossip_active()) {
+        // After a heal, writes continue and gossip never settles, so only the backlog's own entries are awaited.
+        let is_recovering = self.precedence.is_recovering(self.now);
+        let is_gossip_pending = if is_recovering { self.is_awaiting_backlog() } else { self.is_gossip_active() };
+        if !self.is_up_to_date() || !(is_remote_sample || is_gossip_pending) {
             return;
         }
         let is_large = |_: &_, session: &mut Session| {
@@ -172,6 +179,8 @@ impl Synchronizer {
         if is_remote_sample {
             self.reconciler.add_suppressible_candidate(peer, summary, &mut self.peers, self.now);
             self.reconciler.store_postponed_session(peer, session);
+        } else if is_recovering {
+            self.reconciler.add_candidate(peer, summary, self.now + RECOVERY_SESSION_INTERVAL, Necessity::Postponable);
         } else {
             self.reconciler.add_candidate(peer, summary, self.now + BUSY_SESSION_INTERVAL, Necessity::Required);
         }

@@ -1,5 +1,6 @@
 //! The state of synchronization, and the inputs that mirror the log.
 
+mod backlog;
 mod dispatch;
 mod readiness;
 
@@ -16,6 +17,7 @@ use super::intake::{Intake, Source};
 use super::message::SetSummary;
 use super::neighbours::Neighbours;
 use super::peers::{Peers, Presence};
+use super::precedence::Precedence;
 use super::propagation::PropagationTracker;
 use super::pulls::{MAX_PULLS_PER_PEER, PullTable};
 use super::reconciler::Reconciler;
@@ -53,6 +55,7 @@ pub struct Synchronizer {
     relay: Relay,
     propagation: PropagationTracker,
     reconciler: Reconciler,
+    precedence: Precedence,
     verification: VerificationQueue,
     message_limiter: RateLimiter,
     gossip_limiter: RateLimiter,
@@ -82,6 +85,7 @@ impl Synchronizer {
             relay: Relay::default(),
             propagation: PropagationTracker::default(),
             reconciler: Reconciler::default(),
+            precedence: Precedence::default(),
             verification: VerificationQueue::default(),
             message_limiter: RateLimiter::new(PEER_MESSAGE_RATE),
             gossip_limiter: RateLimiter::new(AUTHOR_GOSSIP_RATE),
@@ -157,6 +161,7 @@ impl Synchronizer {
                 // Every author on this side of a healed partition gets this entry, so none of them dials.
                 self.relay.resume_queues(false, |site| author_site == Some(site));
                 self.reconciler.record_arrival(author_site, &self.peers);
+                author_site.into_iter().for_each(|site| self.precedence.record_arrival(site, self.now));
                 if batch.is_from_session {
                     should_push = false;
                     let session = self.reconciler.sessions.get_mut(&batch.peer);
@@ -264,6 +269,7 @@ impl Synchronizer {
     pub fn poll_actions(&mut self, reader: &impl EntryReader, now: Duration) -> Vec<SyncAction> {
         self.advance_clock(now);
         self.poll_sessions();
+        self.poll_backlog();
         self.update_state();
         let (summary, needs_ready_peer) = (self.summarize_set(), self.needs_ready_peer());
         self.neighbours.poll_timers(summary, needs_ready_peer, &mut self.peers, &mut self.outbox, now);

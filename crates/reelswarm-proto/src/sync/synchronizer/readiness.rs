@@ -103,7 +103,8 @@ impl Synchronizer {
             self.record_reconciliation(peer, summary.is_syncing, false);
         }
         while !self.reconciler.is_idle() {
-            self.reconciler.schedule_sessions(&mut self.peers, now);
+            let is_up_to_date = self.is_up_to_date();
+            self.reconciler.schedule_sessions(&mut self.peers, &self.precedence, is_up_to_date, now);
             let mut finished_sessions = self.reconciler.sessions.extract_if(.., |&peer, session| {
                 session.poll_requests(peer, &self.index, &mut self.verification, &mut self.outbox, now)
             });

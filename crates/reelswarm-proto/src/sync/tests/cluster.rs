@@ -64,7 +64,8 @@ pub struct Traffic {
     pub announcement_count: usize,
     pub entry_copy_count: usize,
     pub cross_site_copy_count: usize,
-    pub listed_id_count: usize,
+    /// By the site of the responder.
+    pub listed_id_counts_by_site: BTreeMap<usize, usize>,
     /// These two include lost messages.
     pub cross_site_probe_count: usize,
     pub relay_dial_count: usize,
@@ -235,7 +236,9 @@ impl Cluster {
             SyncMessage::Relay { sequence: 0, .. } => self.traffic.relay_dial_count += 1,
             SyncMessage::RangeReplies { replies, .. } => {
                 let count_ids = |reply: &_| if let RangeReply::Ids(ids) = reply { ids.len() } else { 0 };
-                self.traffic.listed_id_count += replies.iter().map(count_ids).sum::<usize>();
+                for id_count in replies.iter().map(count_ids).filter(|&id_count| id_count > 0) {
+                    *self.traffic.listed_id_counts_by_site.entry(sender % self.site_count).or_default() += id_count;
+                }
             }
             _ => {}
         }

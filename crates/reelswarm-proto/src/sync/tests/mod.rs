@@ -1,5 +1,6 @@
 //! Tests of whole clusters. All durations are simulated. Run with `--nocapture` to see the measured figures.
 
+mod backlog;
 mod cluster;
 mod hostile_peers;
 mod index;

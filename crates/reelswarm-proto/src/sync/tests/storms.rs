@@ -13,7 +13,7 @@ const DEVICE_COUNT: usize = 80;
 const BACKLOG_COUNT: usize = 400;
 
 /// Returns two sites that are separated, and the entries that only the first has.
-fn start_partitioned_cluster() -> (Cluster, Vec<EntryId>) {
+pub fn start_partitioned_cluster() -> (Cluster, Vec<EntryId>) {
     let mut cluster = start_cluster(DEVICE_COUNT, 2);
     cluster.is_blocked = |first, second| first % 2 != second % 2;
     let first_site: Vec<_> = (0..DEVICE_COUNT).step_by(2).collect();
@@ -25,7 +25,7 @@ fn start_partitioned_cluster() -> (Cluster, Vec<EntryId>) {
 }
 
 /// Publishes 25 entries a second, one by each of `authors`.
-fn run_storm(cluster: &mut Cluster, authors: impl IntoIterator<Item = usize>) {
+pub fn run_storm(cluster: &mut Cluster, authors: impl IntoIterator<Item = usize>) {
     for author in authors {
         cluster.publish_entry(author % cluster.nodes.len(), Background);
         cluster.advance_clock(Duration::from_millis(40));
@@ -40,7 +40,8 @@ fn backlog_enters_a_site_about_once_and_spreads_by_gossip() {
     let traffic = cluster.traffic;
     println!("{delay:?}, {traffic:?}");
     assert!(traffic.cross_site_copy_count <= 3 * BACKLOG_COUNT);
-    assert!(traffic.listed_id_count <= DEVICE_COUNT / 8 * BACKLOG_COUNT, "expected sessions on few nodes");
+    let listed_id_count: usize = traffic.listed_id_counts_by_site.values().sum();
+    assert!(listed_id_count <= DEVICE_COUNT / 8 * BACKLOG_COUNT, "expected sessions on few nodes");
 }
 
 #[test]
