@@ -89,3 +89,18 @@ fn removed_machine_is_safe_to_erase_only_after_its_copies_are_replaced() {
         assert_eq!(ana.run_json(&["status", &file_id])["copies_by_site"]["london"], 2);
     }
 }
+
+#[test]
+fn admin_sees_the_moves_to_a_new_storage_device_until_they_finish() {
+    let workspace = Workspace::new();
+    let mut nodes = workspace.start_group(["ana", "ben", "cleo"]);
+    workspace.write_source("cut.mov", 900_000);
+    nodes[1].save_file("cut.mov");
+    nodes.iter_mut().for_each(|node| node.set_config("lan_rate_limit = \"10 kB/s\""));
+    let mut nas = workspace.add_node("nas", &nodes[0], &["nas"]);
+    nas.set_config(STORAGE_CONFIG);
+    wait_for_check(&nodes[0], "ok", &["await a move: 1 (900.0 kB)"]);
+    nodes.iter_mut().for_each(|node| node.set_config(""));
+    wait_for_check(&nodes[0], "ok", &["storage devices have 900.0 kB pinned"]);
+    nodes[0].wait_for_json(&["status"], |status| status["fleet"]["capacity"]["backlog"]["move_bytes"] == 0);
+}

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde_json::json;
 
 use crate::fleet::wait_for_check;
-use crate::harness::{Node, Workspace, collect_field, wait_for_equal_indexes};
+use crate::harness::{Node, Workspace, collect_field, wait_for_equal_indexes, wait_until};
 
 const STABLE_BINARY_VARIABLE: &str = "REELSWARM_3583B36_BINARY";
 const FIRST_BINARY_VARIABLE: &str = "REELSWARM_06ACCBC_BINARY";
@@ -75,6 +75,46 @@ fn group_with_the_stable_protocol_keeps_one_index_saves_fetches_and_removes() {
         cleo.wait_for_json(&["status"], |status| status["file_count"] == 1);
         assert_eq!(wait_for_equal_indexes(&[&ana, &ben, &cleo])["member_count"], 3);
     }
+}
+
+/// Waits until `nodes` list `file_count` files, and store equally many entries, of which a digest covers only some.
+#[track_caller]
+fn wait_for_equal_logs(nodes: &[&Node], file_count: usize) {
+    nodes.iter().for_each(|node| _ = node.wait_for_json(&["status"], |status| status["file_count"] == file_count));
+    wait_for_equal_indexes(nodes);
+    let read_entry_count = |node: &&Node| {
+        node.run_text(&["metrics"]).lines().find(|line| line.starts_with("reelswarm_log_entries")).unwrap().to_owned()
+    };
+    wait_until(|| {
+        let counts: Vec<_> = nodes.iter().map(read_entry_count).collect();
+        counts.iter().all(|count| *count == counts[0]).then_some(()).ok_or(counts.join(", "))
+    });
+}
+
+#[test]
+#[ignore = "needs the binary of 3583b36"]
+fn decisions_about_removed_devices_give_both_builds_one_index() {
+    let (workspace, stable) = (Workspace::new(), Some(STABLE_BINARY_VARIABLE));
+    let members = [("ana", None), ("ben", stable), ("cleo", stable), ("dev", None), ("eve", None)];
+    let [mut ana, mut ben, mut cleo, mut dev, mut eve] = start_mixed_group(&workspace, members);
+    ana.stop_daemon();
+    let file_id = share_source(&workspace, &ben, "late.mov");
+    [&cleo, &dev].into_iter().for_each(|node| node.wait_until_listed(&file_id));
+    [&mut ben, &mut cleo, &mut dev, &mut eve].into_iter().for_each(Node::stop_daemon);
+    ana.start_daemon();
+    ana.run_json(&["remove", "ben", "--force"]);
+    [&mut cleo, &mut dev, &mut eve].into_iter().for_each(Node::start_daemon);
+    ana.wait_for_json(&["unconfirmed"], |reply| collect_field(&reply["effects"], "kind") == ["share"]);
+    ana.run_json(&["reject", "ben"]);
+    wait_for_equal_logs(&[&ana, &cleo, &dev], 0);
+    ana.run_json(&["restore", "late.mov"]);
+    wait_for_equal_logs(&[&ana, &cleo, &dev], 1);
+    assert_fetches(&workspace, &cleo, &file_id, "late.mov");
+
+    // This removal comes with an entry of a kind that 3583b36 does not know.
+    ana.wait_until_listed(&share_source(&workspace, &eve, "forged.mov"));
+    ana.run_json(&["remove", "eve", "--force", "--undo", "forged.mov"]);
+    wait_for_equal_logs(&[&ana, &cleo, &dev], 1);
 }
 
 #[test]
