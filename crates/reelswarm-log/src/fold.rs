@@ -3,7 +3,8 @@
 //! Invariants: the index and the set of retained entries are both functions of the entries inserted so far. Arrival
 //! order and duplicates do not affect them, and the index equals that of a log that never compacts.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::OnceLock;
 
 use reelswarm_crypto::{DeviceId, FileId};
 
@@ -19,7 +20,7 @@ use crate::register::{Register, WriteOutcome, write_register};
 use crate::shards::ShardCache;
 use crate::usage::{Account, Charge, UsageTable};
 use crate::withholding::WithholdingTable;
-use crate::{EntryId, EntryKind, FileRef, GroupId, MachineId, VerifiedEntry};
+use crate::{EntryId, EntryKind, FileRef, GroupId, MachineId, MemberId, VerifiedEntry};
 
 #[derive(Clone, Debug)]
 pub enum InsertOutcome {
@@ -74,6 +75,8 @@ pub struct Log {
     pub(crate) finalizations: Finalizations,
     pub(crate) invites: InviteTable,
     pub(crate) withholdings: WithholdingTable,
+    /// Cached, because each share needs it and computing it visits every device.
+    pub(crate) withheld_members: OnceLock<BTreeSet<MemberId>>,
     pub(crate) usage: UsageTable,
     pub(crate) shards: ShardCache,
 }
@@ -97,6 +100,7 @@ impl Log {
             finalizations: Finalizations::default(),
             invites: InviteTable::default(),
             withholdings: WithholdingTable::default(),
+            withheld_members: OnceLock::new(),
             usage: UsageTable::default(),
             shards: ShardCache::default(),
         }
@@ -283,6 +287,7 @@ impl Log {
     /// Propagates the changes of membership to the tables that depend on it.
     fn update_devices(&mut self, change: &mut LogChange) {
         for device_id in self.membership.take_updated_devices() {
+            self.withheld_members.take();
             self.files.invalidate_device(device_id);
             let admission = self.membership.iter_admissions(device_id).next().expect("an updated device is known");
             let account = Account { member_id: admission.member_id, is_current: self.is_current(device_id) };

@@ -36,6 +36,10 @@ impl Log {
 
     /// Returns the members that have a device which gets no keys until an admin decides.
     pub(crate) fn list_withheld_members(&self) -> BTreeSet<MemberId> {
+        self.withheld_members.get_or_init(|| self.compute_withheld_members()).clone()
+    }
+
+    fn compute_withheld_members(&self) -> BTreeSet<MemberId> {
         let membership = &self.membership;
         let admissions = membership.iter_devices().map(|(admission, _)| admission);
         let admissions = admissions.filter(|admission| {

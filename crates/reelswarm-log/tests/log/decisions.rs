@@ -34,6 +34,9 @@ fn restrict_member(rng_seed: u64) -> Group {
     let stolen_admin = group.add_member(ADMIN, Role::Admin).unwrap();
     group.remove_device(ADMIN, stolen_admin).unwrap();
     group.reject_target(ADMIN, get_target(&group, stolen_admin), &[]).unwrap();
+    // Caches the key cover and the withheld members from before the restriction.
+    group.sync_node(2, ADMIN);
+    group.share_file(2);
     group.remove_member(stolen_admin, 1).unwrap();
     group.sync_all();
     group
