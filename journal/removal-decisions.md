@@ -112,6 +112,16 @@ A model that had not written the rules reviewed the first version of this file. 
 | The web page's polling counts as a review | It does not. A script that polls `unconfirmed` on the admin's device still does |
 | `remove --undo FILE` also rejects honest entries behind a partition | Kept for `3583b36`, and the command says so |
 
+## Checks
+
+The naive fold has the new rules, and equals the real one on 32 further histories in which a removed admin keeps deciding. Eight switches, each
+turned off alone, failed at least one directed test: the restriction, its key cover, the entitlement to withheld keys and its cache, the set of
+devices, the partial `Reject`, the guard number, and the rule that only a removal which names a `Revoke` overrides it. 40 seeds of the fault
+simulator had no violation; it signs no `Revoke`. With a daemon of `3583b36`, an undo at the removal gave equal indexes.
+
+One directed test found an older gap. Turning a suspension into a removal named only the entries in the log, so a share that a late retraction had
+compacted came back as voided. The removal now names preserved shares too. If the `Preserve` arrives after it, the file still needs `restore`.
+
 ## What a thief or a colluding member gains
 
 | Who | Gains | Until |
