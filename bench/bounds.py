@@ -75,7 +75,7 @@ def compute_fetcher_bounds(
     goodput_ratio: float = TCP_GOODPUT_RATIO,
 ) -> dict[Host, float]:
     """A fetcher's rate is the lowest of its downlink, its disk, the sharer's uplink, the maximum flow between their
-    sites, and its max-min fair share of the uplinks of the sharer and all fetchers. Idle nodes add no uplink.
+    sites, and its max-min fair share of the uplinks of all nodes, idle ones included.
 
     `disks_mib_s` is keyed by host index. `goodput_ratio` is the payload's share of each link's rate.
     """
@@ -85,6 +85,6 @@ def compute_fetcher_bounds(
         disk_mbit_s = (disks_mib_s or {}).get(host.index, 0) * 8 * 2**20 / 1e6 / goodput_ratio
         limits = (host.link.down_mbit_s, disk_mbit_s, sharer.link.up_mbit_s, flows[host.site_index])
         rates[host] = min(limit or math.inf for limit in limits)
-    total_up_mbit_s = sum(host.link.up_mbit_s or math.inf for host in [sharer, *fetchers])
+    total_up_mbit_s = sum(link.up_mbit_s or math.inf for site in sites for link in site.node_links)
     fair_share = compute_fair_share(total_up_mbit_s, rates.values())
     return {host: compute_transfer_s(size_bytes, min(rate, fair_share), goodput_ratio) for host, rate in rates.items()}

@@ -134,7 +134,8 @@ def measure_pending_share(trial: Trial) -> Result:
     """Crowds of all devices follow each other, and one of their members shares 6 MiB. Times `saved`."""
     sharer, *fetchers = trial.hosts
     trial.limit_links()
-    crowd_times_s, is_saved = [], False
+    crowd_times_s: list[float] = []
+    is_saved = False
 
     def run_crowds() -> None:
         while not is_saved:

@@ -14,6 +14,7 @@ from bench.scenarios import CrowdPlan, PlannedShare
 SITE_SIZES = {"dozen": (6, 3, 2, 2), "full": (24, 12, 8, 5, 3, 3)}
 # Roughly Los Angeles, Vancouver, New York, London, Berlin and Tokyo. A row has the round trips to the earlier cities.
 CITY_ROUND_TRIPS_MS = ((), (30,), (65, 70), (135, 130, 70), (150, 145, 85, 15), (105, 95, 165, 220, 230))
+CUT_PRIORITY = 10
 BACKGROUND_SHARE_COUNT = 3
 BACKGROUND_SIZE_FACTOR = 0.35
 SLOW_DISK_MIB_S = 150
@@ -56,8 +57,10 @@ def add_slow_machines(plan: CrowdPlan, size_bytes: int, rng: Random) -> None:
 
 
 def add_kills(plan: CrowdPlan, size_bytes: int, rng: Random) -> None:
-    """A sixth of the fetchers are killed, at three times."""
-    killed = rng.sample(plan.fetchers, math.ceil(len(plan.fetchers) / 6))
+    """A sixth of the fetchers, and of the idle machines, are killed at three times."""
+    host_count = sum(len(site.node_links) for site in plan.sites)
+    idle_hosts = sorted({*range(host_count)} - {plan.sharer, *plan.fetchers})
+    killed = [host for hosts in (plan.fetchers, idle_hosts) for host in rng.sample(hosts, math.ceil(len(hosts) / 6))]
     plan.kills = [(host, compute_event_time_s(plan, size_bytes, index % 3)) for index, host in enumerate(killed)]
 
 
@@ -81,18 +84,29 @@ MACHINE_SCENARIOS: dict[str, Callable[[CrowdPlan, int, Random], None]] = {
 
 
 def plan_machines(
-    scenario: str, site_sizes: Sequence[int], size_bytes: int, topology_seed: int, seed: int, mbit_s: float = 1000
+    scenario: str,
+    site_sizes: Sequence[int],
+    size_bytes: int,
+    topology_seed: int,
+    seed: int,
+    mbit_s: float = 1000,
+    idle_fraction: float = 0,
 ) -> CrowdPlan:
-    """`topology_seed` selects the round trips, and `seed` the roles. Every machine but the sharer fetches.
+    """`topology_seed` selects the round trips, and `seed` the roles.
 
+    The last `idle_fraction` of each site's machines are idle, and all others but the sharer fetch.
     Bounds use `mbit_s` without a deduction for headers.
     """
     rng = Random(seed)
     sites = [Site(UNLIMITED_LINK, [Link(mbit_s, mbit_s)] * size) for size in site_sizes]
-    fetchers = list(range(sum(site_sizes)))
+    first_indices = itertools.accumulate(site_sizes, initial=0)
+    active_counts = [size - math.floor(idle_fraction * size) for size in site_sizes]
+    ranges = (range(first, first + count) for count, first in zip(active_counts, first_indices, strict=False))
+    fetchers = list(itertools.chain(*ranges))
     sharer = fetchers.pop(rng.randrange(len(fetchers)))
     site_pairs = generate_site_pairs(len(sites), Random(topology_seed))
     plan = CrowdPlan(sites, sharer, fetchers, site_pairs=site_pairs, goodput_ratio=1)
+    plan.priority = 0 if idle_fraction else CUT_PRIORITY
     MACHINE_SCENARIOS[scenario](plan, size_bytes, rng)
     return plan
 
@@ -105,10 +119,12 @@ def add_plan_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--scenario", choices=MACHINE_SCENARIOS, default="idle")
     parser.add_argument("--size-mb", dest="size_bytes", metavar="MB", type=parse_megabytes, default="6000")
     parser.add_argument("--node-mbit-s", type=float, default=1000, help="nominal rate of a machine's link")
+    parser.add_argument("--idle-fraction", type=float, default=0, help="of each site's machines, which only relay")
     parser.add_argument("--topology-seed", type=int, default=1, help="selects the round trips")
     parser.add_argument("--seed", type=int, default=1, help="selects roles and limits, not data")
 
 
 def read_plan(arguments: argparse.Namespace, site_sizes: Sequence[int]) -> CrowdPlan:
     seeds = arguments.topology_seed, arguments.seed
-    return plan_machines(arguments.scenario, site_sizes, arguments.size_bytes, *seeds, arguments.node_mbit_s)
+    options = arguments.node_mbit_s, arguments.idle_fraction
+    return plan_machines(arguments.scenario, site_sizes, arguments.size_bytes, *seeds, *options)

@@ -21,7 +21,6 @@ from bench.usage import UsageMeter, read_host_ticks
 from bench.workload import SAVED_POLL_INTERVAL_S
 
 CUT_NAME = "cut.mov"
-CUT_PRIORITY = 10
 SAMPLE_INTERVAL_S = 1
 LOG_TAIL_CHARACTERS = 2000
 
@@ -42,6 +41,7 @@ class MachineTrial(ABC):
         # Seconds after the start of the trial, by file name.
         self.completions_s = dict.fromkeys(self.fetches, math.inf)
         self.saved_s: dict[str, float] = {}
+        self.relayed_bytes = 0
         self._digests: dict[str, str] = {}
         self._samples: list[Result] = []
         # By local port, peer address and peer port. A closed connection keeps its last sampled count.
@@ -82,6 +82,8 @@ class MachineTrial(ABC):
             usage = meter.summarize_usage(sum(share.size_bytes for share in self.fetches.values()))
             # This machine serves the others until they have finished too.
             self.rendezvous.exchange_values("finished")
+            if not self.fetches:
+                usage = meter.summarize_usage(0)
             sampler.wait_for_actions(0)
         for name, completion_s in self.completions_s.items():
             if math.isfinite(completion_s) or (self.swarm.publishes_atomically and (self.directory / name).exists()):
@@ -89,6 +91,7 @@ class MachineTrial(ABC):
         return usage | {
             "completions_s": self.completions_s,
             "saved_s": self.saved_s,
+            "relayed_bytes": self.relayed_bytes,
             "digests": self._digests,
             "incomplete_count": incomplete_count,
             "crashed_count": len(self.swarm.list_crashed_hosts()),
@@ -145,7 +148,7 @@ class ReelswarmTrial(MachineTrial):
             cluster.join_group(host, self.rendezvous.wait_for_values("tokens", 1)[0][host.index - 1])
         cluster.wait_until_ready(host, len(cluster.hosts))
         if CUT_NAME in self.fetches:
-            cluster.add_subscription(host, self.directory / CUT_NAME, CUT_PRIORITY)
+            cluster.add_subscription(host, self.directory / CUT_NAME, self.plan.priority)
 
     def share_file(self, timeline: Timeline, name: str) -> None:
         self.saved_s[name] = math.inf
@@ -163,6 +166,8 @@ class ReelswarmTrial(MachineTrial):
 
     def read_transfers(self) -> list[Result]:
         try:
-            return list(request_json(self.swarm, self.host, "transfers")["transfers"])
+            reply = request_json(self.swarm, self.host, "transfers")
+            self.relayed_bytes = reply.get("relay", {}).get("uploaded_bytes", 0)
+            return list(reply["transfers"])
         except ConnectionError:  # The daemon was killed.
             return []

@@ -83,6 +83,11 @@ def summarize_trial(plan: CrowdPlan, size_bytes: int, links: dict[int, Link], re
                 mismatches.append(results[index]["digests"][name] != sharer["digests"][name])
     for name in ("daemon_cpu_s_per_gb", "peak_rss_mb", "host_cpu_utilization"):
         summary[name] = compute_percentiles((results[index][name] for index in durations_s), (50, 100))
+    if relays := [result for result in results if result.get("relayed_bytes")]:
+        summary["relayed_copies"] = compute_percentiles((r["relayed_bytes"] / size_bytes for r in relays), (50, 100))
+        summary["relay_count"] = len(relays)
+        for name in ("daemon_cpu_s", "peak_rss_mb"):
+            summary[f"relay_{name}"] = compute_percentiles((result[name] for result in relays), (50, 100))
     summary |= {name: sum(result[name] for result in results) for name in ("incomplete_count", "crashed_count")}
     return summary | {"verified_count": mismatches.count(False), "mismatch_count": mismatches.count(True)}
 

@@ -44,6 +44,8 @@ SCALES = {
     "medium": Scale(node_count=330, fetcher_count=264, size_mb=64, node_mbit_s=10, wan_mbit_s=40),
     "large": Scale(node_count=1000, fetcher_count=800, size_mb=32, node_mbit_s=3, wan_mbit_s=30),
     "full": Scale(node_count=1000, fetcher_count=800, size_mb=64, node_mbit_s=3, wan_mbit_s=30),
+    # The studio's proportion of fetchers to idle nodes.
+    "sparse": Scale(node_count=1000, fetcher_count=400, size_mb=64, node_mbit_s=5, wan_mbit_s=30),
     # The main job at its real size, which only the simulator can run.
     "studio": Scale(node_count=2000, fetcher_count=800, size_mb=60_000, node_mbit_s=1000, wan_mbit_s=10_000),
 }
@@ -101,7 +103,8 @@ class CrowdPlan:
     # The remaining fields apply only to separate machines and to the simulator.
     site_pairs: list[SitePair] = field(default_factory=list)
     disks_mib_s: dict[int, float] = field(default_factory=dict)
-    # Their fetches have a lower priority than the crowd's.
+    # Of the crowd's fetches. Those of the background shares have 0.
+    priority: int = 0
     background_shares: list[PlannedShare] = field(default_factory=list)
     # The host and the time of each SIGKILL.
     kills: list[tuple[int, float]] = field(default_factory=list)

@@ -38,6 +38,8 @@ TABLE_COLUMNS = {
     "bgfetch95": "background_fetch_p95_ratio",
     "bgsaved50": "background_saved_p50_ratio",
     "bgsaved95": "background_saved_p95_ratio",
+    "relays": "relay_count",
+    "relaygain": "relay_gain",
     "run_s": "run_s",
 }
 
@@ -77,7 +79,7 @@ def build_request(scenario: SimulatedScenario, seed: int) -> Result:
         dataclasses.asdict(share) | {"priority": 0, "replica": scenario.replicas.get(share.sharer)}
         for share in list_shares(scenario)
     ]
-    shares[0]["priority"] = scenario.priority
+    shares[0]["priority"] = plan.priority
     timeout_ratio = BACKGROUND_TIMEOUT_RATIO if plan.background_shares else TIMEOUT_RATIO
     fields = dataclasses.asdict(plan)
     return {name: fields[name] for name in ("sites", "site_pairs", "sleeps", "kills")} | {
@@ -176,6 +178,10 @@ def summarize_report(scenario: SimulatedScenario, report: Result) -> Result:
         result[f"{name}_queue_ms"] = 1000 * byte_seconds / sum(link["carried_bytes"] for link in direction)
     result["drops_per_piece"] = sum(link["drop_count"] for link in links) / piece_count
     result["messages_per_piece"] = report["message_count"] / piece_count
+    if relays := report["relays"].values():
+        uploaded, downloaded = (sum(relay[f"{name}_count"] for relay in relays) for name in ("uploaded", "downloaded"))
+        result |= {"relay_count": len(relays), "relay_gain": uploaded / downloaded}
+        result["relayed_fraction"] = uploaded / piece_count
     result["incomplete_count"] = sum(fetch["completion_s"] is None for fetch in fetches)
     return result | summarize_background(plan, hosts, other_reports)
 

@@ -15,7 +15,7 @@ from bench.network import Link, Network, Site, SitePair
 from bench.report import Result, format_json
 from bench.scenarios import CrowdPlan, PlannedShare
 from bench.simulate import add_simulator_options, compute_durations_s, list_shares, run_simulator
-from bench.simulated_scenarios import CUT_PRIORITY, MACHINE_ENVIRONMENT, SimulatedScenario
+from bench.simulated_scenarios import MACHINE_ENVIRONMENT, SimulatedScenario
 
 
 def parse_plan(fields: Result) -> CrowdPlan:
@@ -54,7 +54,7 @@ def compare_trial(arguments: argparse.Namespace, path: Path) -> Result:
     details = json.loads(path.read_text())
     plan = parse_plan(details["plan"])
     replicas = {share.sharer: find_replica(details["hosts"], share) for share in plan.background_shares}
-    scenario = SimulatedScenario(plan, arguments.size_bytes, 0, CUT_PRIORITY, MACHINE_ENVIRONMENT, replicas)
+    scenario = SimulatedScenario(plan, arguments.size_bytes, 0, MACHINE_ENVIRONMENT, replicas)
     hosts, survivors = Network(plan.sites).hosts, [index for index in plan.fetchers if index not in dict(plan.kills)]
     plan.groups = {"all": [index for index in survivors if index not in plan.unranked]} | plan.groups
     for index in plan.groups["all"]:

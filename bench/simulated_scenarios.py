@@ -24,7 +24,6 @@ MACHINE_ENVIRONMENT: dict[str, float] = {
     "pause_fraction": 0.01,
     "commit_delay_ms": 300,
 }
-CUT_PRIORITY = 10
 # Shares arrive for 90% of this time, and the crowd starts at 40% of it.
 STUDIO_DURATION_S = 1200
 STUDIO_SHARES_PER_HOUR = 300
@@ -37,7 +36,6 @@ class SimulatedScenario:
     plan: CrowdPlan
     size_bytes: int
     start_s: float = 0
-    priority: int = 0
     environment: dict[str, float] = field(default_factory=dict)
     # By sharer. The simulator selects the replicas of other sharers.
     replicas: dict[int, int] = field(default_factory=dict)
@@ -47,10 +45,13 @@ def resize_scale(scale_name: str, size_mb: float | None) -> Scale:
     return dataclasses.replace(SCALES[scale_name], size_mb=size_mb or SCALES[scale_name].size_mb)
 
 
-def build_machines(name: str, group_name: str, seed: int, size_mb: float | None = None) -> SimulatedScenario:
+def build_machines(
+    name: str, group_name: str, seed: int, size_mb: float | None = None, idle_fraction: float = 0
+) -> SimulatedScenario:
     size_bytes = round((size_mb or 6000) * 1e6)
-    plan = plan_machines(name, SITE_SIZES[group_name], size_bytes, seed, seed)
-    return SimulatedScenario(plan, size_bytes, 0, CUT_PRIORITY, MACHINE_ENVIRONMENT)
+    site_sizes = [round(size / (1 - idle_fraction)) for size in SITE_SIZES[group_name]]
+    plan = plan_machines(name, site_sizes, size_bytes, seed, seed, idle_fraction=idle_fraction)
+    return SimulatedScenario(plan, size_bytes, 0, MACHINE_ENVIRONMENT)
 
 
 def build_crowd(name: str, scale_name: str, seed: int, size_mb: float | None = None) -> SimulatedScenario:
@@ -85,17 +86,23 @@ def build_studio(seed: int, size_mb: float | None = None) -> SimulatedScenario:
     scenario = build_peak_hour("studio", seed, size_mb, duration_s=duration_s, share_count=share_count)
     scenario.plan.sleeps, scenario.plan.goodput_ratio = [], 1
     scenario.plan.site_pairs = generate_site_pairs(len(scenario.plan.sites), Random(seed))
-    return dataclasses.replace(scenario, priority=CUT_PRIORITY, environment=MACHINE_ENVIRONMENT)
+    return dataclasses.replace(scenario, environment=MACHINE_ENVIRONMENT)
 
 
 SIMULATED_SCENARIOS: dict[str, Callable[..., SimulatedScenario]] = {
     **{name: partial(build_machines, name, "full") for name in MACHINE_SCENARIOS},
     **{f"dozen-{name}": partial(build_machines, name, "dozen") for name in MACHINE_SCENARIOS},
+    **{
+        f"relayed-{prefix}{name}": partial(build_machines, name, group_name, idle_fraction=0.5)
+        for prefix, group_name in (("", "full"), ("dozen-", "dozen"))
+        for name in MACHINE_SCENARIOS
+    },
     **{f"small-{name}": partial(build_crowd, name, "small") for name in ("uniform", "uneven", "slow", "killed")},
     "probes": build_probes,
     "peak-hour": partial(build_peak_hour, "small"),
     "peak-hour-uneven": partial(build_peak_hour, "medium", heterogeneous=True),
     "uneven-264": partial(build_crowd, "heterogeneous", "medium"),
+    "uneven-400": partial(build_crowd, "heterogeneous", "sparse"),
     "uneven-800-19mb": partial(build_crowd, "heterogeneous", "large", size_mb=19),
     "uneven-800": partial(build_crowd, "heterogeneous", "full"),
     "uniform-800": partial(build_crowd, "uniform", "large"),

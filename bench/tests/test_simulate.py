@@ -11,6 +11,7 @@ SEED = 1
 # The ratios that the scheduler reaches, with room for the change of its random choices that any edit causes.
 MAX_VALUES: dict[str, dict[str, float]] = {
     "working-day": {"p50_ratio": 1.12, "max_ratio": 1.17, "max_wan_copies": 1.05, "background_saved_p95_ratio": 5},
+    "relayed-working-day": {"p50_ratio": 1.085, "max_ratio": 1.15},
     "dozen-idle": {"p50_ratio": 1.13, "max_ratio": 1.2, "saved_ratio": 1.2},
     "dozen-working-day": {"p50_ratio": 1.14, "max_ratio": 1.2},
     "dozen-slow-machines": {"p50_ratio": 1.16, "max_ratio": 1.2},

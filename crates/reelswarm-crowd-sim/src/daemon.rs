@@ -15,7 +15,7 @@ use crate::disk::Disk;
 use crate::group::{Directory, Group, to_device_id, to_node};
 use crate::network::{Frame, Network, NodeState, PeerEvent};
 use crate::plan::{Environment, Plan};
-use crate::report::{FetchReport, PROGRESS_STEP_COUNT, Report};
+use crate::report::{FetchReport, PROGRESS_STEP_COUNT, RelayReport, Report};
 use crate::schedule::Schedule;
 use crate::to_duration;
 
@@ -34,6 +34,7 @@ pub enum DaemonEvent {
     Fetch { file_index: usize, class: TrafficClass },
     Sealed { file_index: usize, indexes: Range<u32> },
     Stored { file_index: usize, index: u32 },
+    Relayed { file_index: usize, index: u32, relay_number: usize },
     Loaded { file_index: usize, peer: usize, header: Box<PieceHeader> },
     Committed { file_index: usize },
 }
@@ -79,17 +80,23 @@ pub struct Daemon {
     disk: Option<Disk>,
     rng: StdRng,
     message_count: usize,
+    /// The number of relays that have ended.
+    relay_number: usize,
+    relay_report: RelayReport,
 }
 
 impl Daemon {
     pub fn new(plan: &Plan, group: &Arc<Group>, node: usize, rng: &mut StdRng) -> Self {
+        let swarm = Swarm::new(to_device_id(node), Directory { group: group.clone(), node }, StdRng::from_rng(rng));
         Self {
             node,
-            swarm: Swarm::new(to_device_id(node), Directory { group: group.clone(), node }, StdRng::from_rng(rng)),
+            swarm,
             copies: BTreeMap::new(),
             disk: plan.disks.get(&node).map(|rates| Disk::new(*rates, &plan.environment)),
             rng: StdRng::from_rng(rng),
             message_count: 0,
+            relay_number: 0,
+            relay_report: RelayReport::default(),
         }
     }
 
@@ -117,6 +124,11 @@ impl Daemon {
             DaemonEvent::Stored { file_index, index } => {
                 self.handle_stored_pieces(file_index, index..index + 1, context)
             }
+            DaemonEvent::Relayed { file_index, index, relay_number } if relay_number == self.relay_number => {
+                self.relay_report.downloaded_count += 1;
+                self.swarm.handle_stored_pieces(context.group.files[file_index].swarm_id, [index], context.now);
+            }
+            DaemonEvent::Relayed { .. } => {}
             DaemonEvent::Loaded { file_index, peer, header } => self.send_piece(file_index, peer, header, context),
             DaemonEvent::Committed { file_index } => {
                 self.get_copy(file_index).report.completion_s = Some(context.now_s)
@@ -132,11 +144,14 @@ impl Daemon {
             PeerEvent::Message(message) => self.swarm.handle_message(device, *message, now),
             PeerEvent::Piece(header) => self.handle_piece(peer, &header, context),
             PeerEvent::PieceSent(swarm_id, index) => {
-                let copy = self.get_copy(context.group.get_file_index(swarm_id));
-                copy.last_piece_time = now;
-                copy.report.uploaded_count += 1;
-                if let Some(time_s) = copy.first_send_times_s.get_mut(index as usize) {
-                    time_s.get_or_insert(context.now_s);
+                if let Some(copy) = self.copies.get_mut(&context.group.get_file_index(swarm_id)) {
+                    copy.last_piece_time = now;
+                    copy.report.uploaded_count += 1;
+                    if let Some(time_s) = copy.first_send_times_s.get_mut(index as usize) {
+                        time_s.get_or_insert(context.now_s);
+                    }
+                } else {
+                    self.relay_report.uploaded_count += 1;
                 }
                 self.swarm.handle_piece_sent(swarm_id, device, index, now);
             }
@@ -146,6 +161,7 @@ impl Daemon {
 
     pub fn add_to_report(&self, group: &Group, is_killed: bool, report: &mut Report) {
         report.message_count += self.message_count;
+        report.relays.extend((self.relay_report != RelayReport::default()).then_some((self.node, self.relay_report)));
         for (&file_index, copy) in &self.copies {
             let share = &mut report.shares[file_index];
             if group.files[file_index].sharer == self.node {
@@ -244,14 +260,19 @@ impl Daemon {
     fn handle_piece(&mut self, peer: usize, header: &PieceHeader, context: &mut Context<'_>) {
         let (file_index, index) = (context.group.get_file_index(header.swarm_id), header.index);
         let is_needed = self.swarm.handle_piece(to_device_id(peer), header, context.now);
+        let piece_bytes = context.group.files[file_index].layout.ciphertext_len(index);
+        let mean_delay_s = piece_bytes as f64 * context.environment.store_ms_per_mb / 1e9;
+        if is_needed && self.swarm.get_relayed_file().is_some() {
+            let end_s = context.now_s + sample_exponential(mean_delay_s, &mut self.rng);
+            let event = DaemonEvent::Relayed { file_index, index, relay_number: self.relay_number };
+            return self.schedule_event(end_s, event, context);
+        }
         let Some(copy) = self.copies.get_mut(&file_index) else { return };
         copy.report.imported_count += u32::from(context.group.node_sites[peer] != context.group.node_sites[self.node]);
         if !is_needed {
             copy.report.duplicate_count += 1;
             return;
         }
-        let piece_bytes = context.group.files[file_index].layout.ciphertext_len(index);
-        let mean_delay_s = piece_bytes as f64 * context.environment.store_ms_per_mb / 1e9;
         let mut end_s = context.now_s + sample_exponential(mean_delay_s, &mut self.rng);
         if let Some(disk) = &mut self.disk {
             copy.write_offsets[index as usize] = disk.written_bytes();
@@ -288,6 +309,14 @@ impl Daemon {
                 SwarmAction::SendPiece { peer, header, .. } => {
                     self.load_piece(to_node(peer), Box::new(header), context)
                 }
+                SwarmAction::LoadRelayedFile(file_id) => {
+                    let file_index = context.group.get_file_index(file_id.into());
+                    let may_relay = context.environment.allows_relays && !self.copies.contains_key(&file_index);
+                    let layout = may_relay.then_some(context.group.files[file_index].layout);
+                    self.swarm.start_relay(layout, context.now);
+                }
+                SwarmAction::DropRelayedPiece(_) => {}
+                SwarmAction::EndRelay => self.relay_number += 1,
                 SwarmAction::LoadFile(file_id) => {
                     let file_index = context.group.get_file_index(file_id.into());
                     match self.copies.get(&file_index) {
@@ -301,8 +330,8 @@ impl Daemon {
 
     fn load_piece(&mut self, peer: usize, header: Box<PieceHeader>, context: &mut Context<'_>) {
         let file_index = context.group.get_file_index(header.swarm_id);
-        match &mut self.disk {
-            Some(disk) if !disk.is_cached(self.copies[&file_index].write_offsets[header.index as usize]) => {
+        match (&mut self.disk, self.copies.get(&file_index)) {
+            (Some(disk), Some(copy)) if !disk.is_cached(copy.write_offsets[header.index as usize]) => {
                 let end_s = disk.read_bytes(context.group.files[file_index].layout.piece_bytes(), context.now_s);
                 self.schedule_event(end_s, DaemonEvent::Loaded { file_index, peer, header }, context);
             }

@@ -84,6 +84,7 @@ pub struct Environment {
     pub max_dirty_mb: f64,
     /// A piece is read from the disk once this much was written after it.
     pub page_cache_mb: f64,
+    pub allows_relays: bool,
 }
 
 impl Default for Environment {
@@ -104,6 +105,7 @@ impl Default for Environment {
             seal_ms_per_mb: 2.0,
             max_dirty_mb: 2400.0,
             page_cache_mb: 12_000.0,
+            allows_relays: true,
         }
     }
 }

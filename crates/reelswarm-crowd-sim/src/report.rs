@@ -32,6 +32,13 @@ pub struct ShareReport {
     pub sharer_copies: f64,
 }
 
+/// The pieces of all files that one node relayed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct RelayReport {
+    pub downloaded_count: u32,
+    pub uploaded_count: u32,
+}
+
 /// One direction of a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct LinkReport {
@@ -49,6 +56,8 @@ pub struct Report {
     pub node_links: Vec<[LinkReport; 2]>,
     pub site_links: Vec<[LinkReport; 2]>,
     pub message_count: usize,
+    /// By node.
+    pub relays: BTreeMap<usize, RelayReport>,
 }
 
 impl Report {

@@ -66,7 +66,13 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     };
     let (transport, events) = Transport::start(listener, &signing_key, Arc::new(control.clone()), rate_limits);
     let store = control.store().clone();
-    let context = TransferContext { signing_key, transport: transport.clone(), control: control.clone(), store };
+    let context = TransferContext {
+        signing_key,
+        transport: transport.clone(),
+        control: control.clone(),
+        store,
+        is_relaying_enabled: config.is_relaying_enabled(),
+    };
     let transfers = Transfers::start(context, events.swarm);
     let (stop_sender, stop_signal) = oneshot::channel::<()>();
     // The driver stays on the thread that loaded the log. The allocator keeps a heap for each thread, so only there can

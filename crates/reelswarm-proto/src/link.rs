@@ -10,5 +10,6 @@ pub const WAN_LANE_COUNT: usize = 12;
 /// The kernel accepts writes only while fewer bytes than this are unsent, so a completed write
 /// means that the piece is nearly on the wire, and a later message is not queued behind megabytes.
 pub const MAX_UNSENT_BYTES: u32 = 16 << 10;
-/// Lanes carry no messages, so their threshold only has to keep a 10 Gbit/s link busy between wakeups.
-pub const MAX_UNSENT_LANE_BYTES: u32 = 256 << 10;
+/// Lanes carry no messages. Their threshold holds one piece of a file of 60 GB, whose write would otherwise block for
+/// several round trips of a new lane.
+pub const MAX_UNSENT_LANE_BYTES: u32 = 512 << 10;

@@ -65,8 +65,8 @@ pub struct Endpoint {
     /// Both are by flow index.
     connections: Vec<Connection>,
     receivers: Vec<FlowReceiver>,
-    /// The lane that has waited longest takes the next piece.
-    idle_lanes: VecDeque<usize>,
+    /// The lane that became idle last takes the next piece.
+    idle_lanes: Vec<usize>,
     lane_open_s: Option<f64>,
     max_batch_bytes: usize,
 }
@@ -81,7 +81,7 @@ impl Endpoint {
             lane_queue: WriteQueue::new(),
             connections: Vec::new(),
             receivers: Vec::new(),
-            idle_lanes: VecDeque::new(),
+            idle_lanes: Vec::new(),
             lane_open_s: None,
             max_batch_bytes: context.router.compute_max_batch_bytes(address.node, peer_address.node),
         };
@@ -98,7 +98,7 @@ impl Endpoint {
             frames.push_back((frame_bytes, frame));
         } else if is_piece && frame_bytes > MAX_PRIMARY_PIECE_BYTES && self.request_lanes(context) {
             self.lane_queue.push_back((frame_bytes, frame));
-            if let Some(flow_index) = self.idle_lanes.pop_front() {
+            if let Some(flow_index) = self.idle_lanes.pop() {
                 self.connections[flow_index].is_idle_lane = false;
                 self.flush_connection(flow_index, context);
             }
@@ -210,7 +210,7 @@ impl Endpoint {
             let Some((frame_bytes, frame)) = next_frame else {
                 if flow_index > 0 {
                     connection.is_idle_lane = true;
-                    self.idle_lanes.push_back(flow_index);
+                    self.idle_lanes.push(flow_index);
                 }
                 return;
             };

@@ -15,7 +15,7 @@ use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
 pub use crate::local_path::LocalPath;
 use crate::text::split_tags;
-pub use crate::transfer::{Phase, TransferProgress};
+pub use crate::transfer::{Phase, RelayStatus, TransferProgress};
 
 /// A duration, encoded as a non-negative number of seconds.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -557,6 +557,7 @@ pub struct FetchedFile {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TransferList {
     pub transfers: Vec<TransferSummary>,
+    pub relay: RelayStatus,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -61,6 +61,8 @@ pub struct Config {
     pub lan_bytes_per_second: Option<u64>,
     #[serde(default, rename = "wan_rate_limit", deserialize_with = "quantity::deserialize_rate_limit")]
     pub wan_bytes_per_second: Option<u64>,
+    #[serde(default = "get_default_relay", rename = "relay")]
+    allows_relaying: bool,
     #[serde(default = "get_default_repair_delay", deserialize_with = "quantity::deserialize_interval")]
     pub repair_delay: Duration,
     #[serde(default = "get_default_storage_repair_delay", deserialize_with = "quantity::deserialize_interval")]
@@ -77,6 +79,10 @@ pub struct Config {
     pub subscriptions: Vec<Subscription>,
     #[serde(default, rename = "watch")]
     pub watches: Vec<Watch>,
+}
+
+fn get_default_relay() -> bool {
+    true
 }
 
 fn get_default_repair_delay() -> Duration {
@@ -134,6 +140,11 @@ impl Config {
     /// Returns the `HOST:PORT` that other devices dial.
     pub fn resolve_advertised_address(&self) -> Result<String, NodeError> {
         address::resolve_advertised_address(self.listen, self.advertise.as_ref())
+    }
+
+    /// A device with a limit on its site's traffic would spend that limit on other people's fetches.
+    pub fn is_relaying_enabled(&self) -> bool {
+        self.allows_relaying && self.lan_bytes_per_second.is_none()
     }
 
     pub fn resolve_store_path(&self, directory: &DataDirectory) -> PathBuf {

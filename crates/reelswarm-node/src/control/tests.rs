@@ -94,7 +94,13 @@ pub async fn start_transfers(control: &Control) -> (Transfers, oneshot::Sender<(
     let (transport, events) =
         Transport::start(listener, &signing_key, Arc::new(control.clone()), RateLimits::default());
     let store = control.store().clone();
-    let context = TransferContext { signing_key, transport: transport.clone(), control: control.clone(), store };
+    let context = TransferContext {
+        signing_key,
+        transport: transport.clone(),
+        control: control.clone(),
+        store,
+        is_relaying_enabled: false,
+    };
     let (transfers, (stop_sender, stop_signal)) = (Transfers::start(context, events.swarm), oneshot::channel());
     tokio::spawn(run_driver(
         control.clone(),

@@ -17,6 +17,7 @@ use super::directory::LogDirectory;
 use super::open_file::OpenFile;
 use super::piece_cache::compute_cache_capacity;
 use super::piece_io::{ClaimedPiece, ReceivedPiece, queue_piece};
+use super::relay::{RelayDriver, RelayEvent};
 use super::serving_slots::{ServedFile, ServingSlots};
 use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard, SessionUse};
 use super::stall_monitor::StallMonitor;
@@ -49,6 +50,7 @@ pub enum EngineEvent {
     Loaded(FileAvailability, Option<Arc<StoredCopy>>),
     CountFetchers(SwarmId, oneshot::Sender<FetcherCounts>),
     Session(Arc<Session>, SessionEvent),
+    Relay(RelayEvent),
     ListChangedCopies(oneshot::Sender<Vec<Arc<StoredCopy>>>),
 }
 
@@ -56,6 +58,7 @@ pub struct Engine {
     transfers: Transfers,
     swarm: Swarm<LogDirectory>,
     files: BTreeMap<SwarmId, OpenFile>,
+    relay: RelayDriver,
     count_requests: Vec<(SwarmId, DeviceId, oneshot::Sender<u32>)>,
     now: Duration,
     /// Events since the last tick.
@@ -77,6 +80,7 @@ impl Engine {
         let directory = LogDirectory::new(control.clone());
         let swarm = Swarm::new(control.device_id(), directory.clone(), rand::make_rng());
         Self {
+            relay: RelayDriver::new(transfers.clone()),
             transfers,
             swarm,
             files: BTreeMap::new(),
@@ -171,11 +175,16 @@ impl Engine {
 
     fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, signature: Signature, ciphertext: PooledBuffer) {
         self.transfers.context.transport.charge_peer(peer, header.compute_cost());
-        if let Some(file) = self.files.get_mut(&header.swarm_id)
-            && ciphertext.len() <= file.session.copy.layout().piece_bytes() + TAG_BYTES
+        let session = self.files.get(&header.swarm_id).map(|file| &file.session);
+        let layout = session.map(|session| session.copy.layout()).or(self.relay.get_layout(header.swarm_id));
+        if layout.is_some_and(|layout| ciphertext.len() <= layout.piece_bytes() + TAG_BYTES)
             && self.swarm.handle_piece(peer, header, self.now)
         {
-            queue_piece(&file.session, ReceivedPiece { peer, index: header.index, signature, ciphertext });
+            let piece = ReceivedPiece { peer, index: header.index, signature, ciphertext };
+            match session {
+                Some(session) => queue_piece(session, piece),
+                None => self.relay.start_verification(piece),
+            }
         }
     }
 
@@ -209,6 +218,7 @@ impl Engine {
                 self.close_excess_files();
             }
             EngineEvent::Session(session, event) => self.handle_session_event(&session, event),
+            EngineEvent::Relay(event) => self.relay.handle_event(event, &mut self.swarm, self.now),
             EngineEvent::CountFetchers(swarm_id, reply) => {
                 self.count_requests.retain(|(.., reply)| !reply.is_closed());
                 let coordinators = self.swarm.request_fetcher_counts(swarm_id, self.now).into_iter().map(|device| {
@@ -467,6 +477,7 @@ impl Engine {
         self.close_idle_files();
         self.report_served_copies();
         self.start_availability_query();
+        self.relay.start_due_check(self.now);
         self.swarm.handle_tick(self.now);
         self.resize_caches();
         for file in self.files.values_mut() {
@@ -480,6 +491,12 @@ impl Engine {
         match action {
             SwarmAction::Send { peer, message } => {
                 context.transport.send_swarm(peer, postcard::to_stdvec(&message).expect("a message is serializable"));
+            }
+            SwarmAction::LoadRelayedFile(file_id) => self.relay.start_lookup(file_id, RelayEvent::Loaded),
+            SwarmAction::DropRelayedPiece(index) => self.relay.remove_piece(index),
+            SwarmAction::EndRelay => self.relay.end_relay(),
+            SwarmAction::SendPiece { peer, header, .. } if self.relay.get_layout(header.swarm_id).is_some() => {
+                self.relay.send_piece(peer, header);
             }
             SwarmAction::SendPiece { peer, header, .. } => {
                 let Some(session) = self.files.get(&header.swarm_id).map(|file| file.session.clone()) else { return };

@@ -15,6 +15,7 @@ mod piece_io;
 mod plaintext;
 mod publication;
 mod recovery;
+mod relay;
 mod seal;
 mod seal_pacer;
 mod serving_slots;
@@ -27,7 +28,7 @@ use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{Digest, FileId, SigningKey};
-use reelswarm_proto::swarm::TrafficClass;
+use reelswarm_proto::swarm::{Bottleneck, TrafficClass};
 use reelswarm_store::PieceStore;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -35,6 +36,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::engine::{Engine, EngineEvent, EngineSender};
 pub use self::fetch::PreparedOutput;
 pub use self::import::CopyImport;
+pub use self::relay::RelayStatus;
 use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;
@@ -51,6 +53,7 @@ pub struct TransferContext {
     pub transport: Transport,
     pub control: Control,
     pub store: Arc<PieceStore>,
+    pub is_relaying_enabled: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -86,6 +89,8 @@ pub struct TransferProgress {
     pub uploaded_bytes: u64,
     pub peer_count: usize,
     pub waiting_reason: Option<String>,
+    /// `None` unless pieces are being downloaded.
+    pub bottleneck: Option<Bottleneck>,
 }
 
 #[derive(Clone)]
@@ -94,12 +99,14 @@ pub struct Transfers {
     engine: EngineSender,
     /// Rewritten by the engine at every tick.
     progress: Arc<Mutex<BTreeMap<FileId, TransferProgress>>>,
+    relay_status: Arc<Mutex<RelayStatus>>,
 }
 
 impl Transfers {
     pub fn start(context: TransferContext, swarm_events: mpsc::Receiver<SwarmEvent>) -> Self {
         let (engine, engine_events) = mpsc::unbounded_channel();
-        let transfers = Self { context: Arc::new(context), engine, progress: Arc::default() };
+        let transfers =
+            Self { context: Arc::new(context), engine, progress: Arc::default(), relay_status: Arc::default() };
         spawn_on_event_loop(Engine::new(transfers.clone()).run(engine_events, swarm_events));
         transfers
     }
@@ -111,6 +118,10 @@ impl Transfers {
     /// Sets the class of each running job, by file.
     pub fn set_job_classes(&self, classes: JobClasses) {
         let _ = self.engine.send(EngineEvent::SetJobClasses(classes));
+    }
+
+    pub fn get_relay_status(&self) -> RelayStatus {
+        *self.relay_status.lock()
     }
 
     pub fn list_progress(&self) -> Vec<TransferProgress> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use reelswarm_proto::swarm::{Swarm, TrafficClass};
+use reelswarm_proto::swarm::{Bottleneck, Swarm, TrafficClass};
 use tokio::task::spawn_blocking;
 
 use super::directory::LogDirectory;
@@ -107,7 +107,12 @@ impl OpenFile {
             }
             _ => None,
         };
+        let bottleneck = swarm.get_bottleneck(self.session.swarm_id).map(|bottleneck| match bottleneck {
+            Bottleneck::Disk if !self.session.store_queue.lock().is_limited_by_disk() => Bottleneck::Cpu,
+            bottleneck => bottleneck,
+        });
         TransferProgress {
+            bottleneck,
             file_id: self.session.file_id,
             phase,
             size_bytes: layout.size_bytes(),

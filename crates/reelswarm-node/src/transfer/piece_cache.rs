@@ -7,7 +7,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reelswarm_crypto::{PieceLayout, Signature};
+use reelswarm_proto::swarm::PieceHeader;
 use reelswarm_store::PooledBuffer;
+
+use crate::transport::LoadedPiece;
 
 /// The memory of all caches together.
 const MAX_TOTAL_BYTES: usize = 32 << 20;
@@ -18,6 +21,13 @@ const MAX_PIECE_COUNT: usize = 128;
 pub struct VerifiedPiece {
     pub signature: Signature,
     pub ciphertext: Arc<PooledBuffer>,
+}
+
+impl VerifiedPiece {
+    pub fn attach_header(self, header: &PieceHeader) -> LoadedPiece {
+        let header = postcard::to_stdvec(&(header, self.signature)).expect("a header is serializable");
+        LoadedPiece { header, payload: self.ciphertext }
+    }
 }
 
 /// Returns the capacity in pieces of one of `cache_count` caches.

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use reelswarm_crypto::{DeviceId, Signature, SignedHash, hash_piece};
+use reelswarm_crypto::{DeviceId, FileId, PieceLayout, Signature, SignedHash, hash_piece};
 use reelswarm_proto::swarm::PieceHeader;
 use reelswarm_store::PooledBuffer;
 
@@ -15,6 +16,9 @@ use crate::transport::{LoadedPiece, OutgoingPiece};
 
 /// Pieces that wait are verified together, up to this size, which stays in the processor's cache.
 const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// Into the page cache, decrypting and writing a piece take a few times as long as verifying it, also on a busy processor.
+const MAX_CACHED_WRITE_RATIO: u32 = 8;
 
 pub struct ReceivedPiece {
     pub peer: DeviceId,
@@ -28,9 +32,21 @@ pub struct ReceivedPiece {
 pub struct StoreQueue {
     pieces: VecDeque<ReceivedPiece>,
     worker_count: usize,
+    /// The time that recent batches spent in each step. Both decay.
+    verification_time: Duration,
+    write_time: Duration,
 }
 
 impl StoreQueue {
+    pub fn is_limited_by_disk(&self) -> bool {
+        self.write_time > MAX_CACHED_WRITE_RATIO * self.verification_time
+    }
+
+    fn record_times(&mut self, verification_time: Duration, write_time: Duration) {
+        self.verification_time = self.verification_time * 63 / 64 + verification_time;
+        self.write_time = self.write_time * 63 / 64 + write_time;
+    }
+
     /// The calling worker must exit if this returns `None`.
     fn take_batch(&mut self, max_count: usize) -> Option<Vec<ReceivedPiece>> {
         let count = self.pieces.len().min(max_count);
@@ -52,27 +68,41 @@ pub fn queue_piece(session: &Arc<Session>, piece: ReceivedPiece) {
     tokio::task::spawn_blocking(move || {
         let max_count = MAX_BATCH_BYTES.div_ceil(session.copy.layout().piece_bytes());
         for pieces in std::iter::from_fn(|| session.store_queue.lock().take_batch(max_count)) {
-            store_pieces(&session, pieces).for_each(|event| session.report_event(event));
+            // The pieces are hashed at once, and written as the events are taken.
+            let start_time = Instant::now();
+            let events = store_pieces(&session, pieces);
+            let verification_time = start_time.elapsed();
+            events.for_each(|event| session.report_event(event));
+            session.store_queue.lock().record_times(verification_time, start_time.elapsed() - verification_time);
         }
     });
 }
 
-/// Checks each piece against a hash that the sharer signed, stores it, and decrypts it into every output.
-pub fn store_pieces(session: &Session, pieces: Vec<ReceivedPiece>) -> impl Iterator<Item = SessionEvent> {
-    let (file_id, layout) = (session.file_id, session.copy.layout());
+/// Returns each piece with its hash, or with `None` unless the sharer signed that hash for its index.
+pub fn verify_pieces(
+    file_id: FileId,
+    layout: PieceLayout,
+    pieces: Vec<ReceivedPiece>,
+) -> impl Iterator<Item = (ReceivedPiece, Option<SignedHash>)> {
     let hashes: Vec<(u32, SignedHash)> = (pieces.iter())
         .map(|piece| (piece.index, SignedHash { hash: hash_piece(&piece.ciphertext), signature: piece.signature }))
         .collect();
     let is_batch_valid =
         hashes.len() > 1 && SignedHash::verify_batch(file_id, layout, &hashes, &mut rand::rng()).is_ok();
-    pieces.into_iter().zip(hashes).map(move |(ReceivedPiece { peer, ciphertext, .. }, (index, signed_hash))| {
+    pieces.into_iter().zip(hashes).map(move |(piece, (index, signed_hash))| {
         let is_valid = (is_batch_valid || signed_hash.verify(file_id, layout, index).is_ok())
-            && ciphertext.len() == layout.ciphertext_len(index);
-        let result = if is_valid {
+            && piece.ciphertext.len() == layout.ciphertext_len(index);
+        (piece, is_valid.then_some(signed_hash))
+    })
+}
+
+/// Verifies each piece, stores it, and decrypts it into every output.
+pub fn store_pieces(session: &Session, pieces: Vec<ReceivedPiece>) -> impl Iterator<Item = SessionEvent> {
+    let pieces = verify_pieces(session.file_id, session.copy.layout(), pieces);
+    pieces.map(move |(ReceivedPiece { peer, index, ciphertext, .. }, signed_hash)| {
+        let result = signed_hash.map_or(Ok(PieceVerdict::Invalid), |signed_hash| {
             store_verified_piece(session, index, ciphertext, signed_hash)
-        } else {
-            Ok(PieceVerdict::Invalid)
-        };
+        });
         SessionEvent::Received { peer, index, result }
     })
 }
@@ -102,10 +132,9 @@ impl ClaimedPiece {
         if matches!(*self.session.result.borrow(), Some(Err(_))) {
             return None;
         }
-        let VerifiedPiece { signature, ciphertext } = get_piece()?;
+        let piece = get_piece()?;
         self.session.seal_pacer.record_upload(self.header.index);
-        let header = postcard::to_stdvec(&(&self.header, signature)).expect("a header is serializable");
-        Some(LoadedPiece { header, payload: ciphertext })
+        Some(piece.attach_header(&self.header))
     }
 }
 
@@ -137,7 +166,7 @@ impl Drop for ClaimedPiece {
 mod tests {
     use rand::SeedableRng;
     use rand::rngs::StdRng;
-    use reelswarm_crypto::{FileKey, MIN_PIECE_BYTES, PieceLayout, ShareNumber, SigningKey};
+    use reelswarm_crypto::{FileKey, MIN_PIECE_BYTES, ShareNumber, SigningKey};
     use reelswarm_store::PieceStore;
 
     use super::*;

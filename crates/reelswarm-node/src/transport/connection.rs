@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Buf;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, stream};
 use reelswarm_crypto::{DeviceId, LaneCipher};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
@@ -14,9 +14,10 @@ use tokio::sync::mpsc;
 use super::frame::{FrameKind, append_frame, encode_frame_header, read_frame, read_piece_payload};
 use super::lane::{Lane, open_payload, seal_payload};
 use super::link_state::LinkState;
+use super::piece_queue::PieceQueue;
 use super::rate_limit::Direction;
 use super::tls::TlsStream;
-use super::{LinkEvent, LoadedPiece, OutgoingPiece, Shared, SwarmEvent};
+use super::{LinkEvent, LoadedPiece, Shared, SwarmEvent};
 
 /// Queued messages are joined into one write until it has this size.
 const MAX_COALESCED_BYTES: usize = 16 << 10;
@@ -28,7 +29,7 @@ pub type Message = (FrameKind, Vec<u8>);
 pub struct WriteQueues {
     /// `None` on a lane.
     pub messages: Option<mpsc::Receiver<Message>>,
-    pub pieces: async_channel::Receiver<Arc<dyn OutgoingPiece>>,
+    pub pieces: PieceQueue,
 }
 
 /// Runs until the connection fails. Without `queues`, it only reads.
@@ -113,7 +114,7 @@ async fn write_frames(
     WriteQueues { mut messages, pieces }: WriteQueues,
 ) -> io::Result<()> {
     // The stream keeps a load in progress while messages are written, so they never wait for the disk.
-    let mut loaded_pieces = pin!(pieces.filter_map(|piece| async move {
+    let mut loaded_pieces = pin!(stream::repeat(()).then(|()| pieces.pop_piece()).filter_map(|piece| async move {
         let (content, piece) = match piece.get_cached() {
             None => tokio::task::spawn_blocking(move || (piece.load(), piece)).await.ok()?,
             content => (content, piece),
@@ -150,7 +151,6 @@ async fn write_frames(
                 buffer = [&first_prefix[..], &header, &second_prefix].concat();
                 Some((piece, payload))
             }
-            else => return Ok(()),
         };
         let payload = piece.as_ref().map_or(&[][..], |(_, payload)| &payload[..]);
         state.needs_keepalive.store(false, Ordering::Relaxed);

@@ -18,6 +18,7 @@ use super::connection::{Message, WriteQueues, run_lane, run_primary};
 use super::frame::FrameKind;
 use super::handshake::{Hello, HelloReply, LinkNonce, dial_peer, write_handshake};
 use super::link_state::LinkState;
+use super::piece_queue::PieceQueue;
 use super::socket::configure_lane;
 use super::tls::TlsStream;
 use super::{LinkEvent, OutgoingPiece, PeerLocation, Shared, SwarmEvent, spawn_on_event_loop};
@@ -33,8 +34,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
 const MAX_IDLE_INTERVAL_COUNT: u32 = 15;
 
-type PieceSender = async_channel::Sender<Arc<dyn OutgoingPiece>>;
-
 pub struct Connection {
     pub stream: TlsStream,
     pub peer_nonce: LinkNonce,
@@ -46,8 +45,8 @@ pub struct Connection {
 pub struct LinkHandle {
     state: Arc<LinkState>,
     messages: mpsc::Sender<Message>,
-    primary_pieces: PieceSender,
-    lane_pieces: PieceSender,
+    primary_pieces: PieceQueue,
+    lane_pieces: PieceQueue,
     inbound_connections: mpsc::Sender<Box<Connection>>,
 }
 
@@ -61,7 +60,7 @@ impl LinkHandle {
 
     pub fn queue_piece(&self, piece_bytes: usize, piece: Arc<dyn OutgoingPiece>) {
         let queue = if self.state.request_lanes(piece_bytes) { &self.lane_pieces } else { &self.primary_pieces };
-        if queue.len() >= MAX_QUEUE_LENGTH || queue.try_send(piece).is_err() {
+        if queue.push_piece(piece) > MAX_QUEUE_LENGTH {
             self.close();
         }
     }
@@ -87,9 +86,7 @@ pub fn attach_inbound(shared: &Arc<Shared>, peer: DeviceId, connection: Box<Conn
 
 fn spawn_link(shared: &Arc<Shared>, peer: DeviceId, should_dial: bool) -> LinkHandle {
     let (messages, message_queue) = mpsc::channel(MAX_QUEUE_LENGTH);
-    // `queue_piece` enforces the bound, since a bounded channel of this kind allocates its capacity.
-    let (primary_pieces, primary_piece_queue) = async_channel::unbounded();
-    let (lane_pieces, lane_piece_queue) = async_channel::unbounded();
+    let (primary_pieces, lane_pieces) = Default::default();
     let (inbound_connections, inbound_queue) = mpsc::channel(MAX_CONNECTION_COUNT);
     let handle = LinkHandle { state: Arc::default(), messages, primary_pieces, lane_pieces, inbound_connections };
     let link = Link {
@@ -98,8 +95,7 @@ fn spawn_link(shared: &Arc<Shared>, peer: DeviceId, should_dial: bool) -> LinkHa
         handle: handle.clone(),
         nonce: rand::random(),
         peer_nonce: None,
-        primary_queues: Some(WriteQueues { messages: Some(message_queue), pieces: primary_piece_queue }),
-        lane_piece_queue,
+        primary_queues: Some(WriteQueues { messages: Some(message_queue), pieces: handle.primary_pieces.clone() }),
         inbound_queue,
         dials: JoinSet::new(),
         connections: JoinSet::new(),
@@ -128,7 +124,6 @@ struct Link {
     peer_nonce: Option<LinkNonce>,
     /// Taken by the first primary connection.
     primary_queues: Option<WriteQueues>,
-    lane_piece_queue: async_channel::Receiver<Arc<dyn OutgoingPiece>>,
     inbound_queue: mpsc::Receiver<Box<Connection>>,
     dials: JoinSet<Result<Box<Connection>, CloseReason>>,
     connections: JoinSet<io::Result<()>>,
@@ -250,7 +245,7 @@ impl Link {
         let queues = if is_lane {
             configure_lane(stream.get_ref().0.socket(), is_same_site).map_err(CloseReason::Failed)?;
             self.handle.state.has_lanes.store(true, Ordering::Relaxed);
-            Some(WriteQueues { messages: None, pieces: self.lane_piece_queue.clone() })
+            Some(WriteQueues { messages: None, pieces: self.handle.lane_pieces.clone() })
         } else {
             self.can_dial_lanes |= !is_inbound;
             self.primary_queues.take()

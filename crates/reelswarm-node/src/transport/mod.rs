@@ -17,6 +17,7 @@ mod lane;
 mod link;
 mod link_state;
 mod listener;
+mod piece_queue;
 mod rate_limit;
 mod record_socket;
 mod socket;

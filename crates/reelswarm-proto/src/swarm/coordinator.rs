@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use reelswarm_crypto::DeviceId;
+use reelswarm_crypto::{DeviceId, FileId};
 
 use super::Context;
 use super::discovery::{IMPORTER_ANNOUNCE_INTERVAL, get_announce_interval};
 use super::message::{Assignment, ImporterTable, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage};
 use super::piece_set::{STRIPE_COUNT, Stripes};
+use super::relay_roster::RelayRoster;
 use super::rendezvous::Rendezvous;
 
 /// Further fetchers of one file in one site get no answer, and turn to the next candidate.
@@ -49,6 +50,8 @@ pub struct Coordinator {
     /// By remote coordinator.
     remote_tables: BTreeMap<DeviceId, RemoteTable>,
     next_table_time: Duration,
+    /// Created by the first request for relays.
+    roster: Option<RelayRoster>,
 }
 
 impl Coordinator {
@@ -61,6 +64,7 @@ impl Coordinator {
             remote_sites: None,
             remote_tables: BTreeMap::new(),
             next_table_time: Duration::ZERO,
+            roster: None,
         }
     }
 
@@ -128,18 +132,38 @@ impl Coordinator {
         self.send_changes(context);
     }
 
-    pub fn remove_fetcher(&mut self, device: DeviceId) {
+    pub fn handle_relay_request(&mut self, device: DeviceId, file_id: FileId, context: &mut Context<'_>) {
+        if self.fetchers.contains_key(&device) {
+            self.roster.get_or_insert_with(|| RelayRoster::new(file_id)).record_request(context.now);
+        }
+    }
+
+    pub fn renew_relay(&mut self, device: DeviceId, stripe: u8, neighbour_count: u8, context: &mut Context<'_>) {
+        if let Some(roster) = self.roster.as_mut().filter(|_| !self.fetchers.is_empty()) {
+            roster.renew_lease(device, stripe, neighbour_count, self.fetchers.keys().copied(), context);
+        }
+    }
+
+    /// Removes a fetcher or a relay.
+    pub fn remove_device(&mut self, device: DeviceId) {
         self.fetchers.remove(&device);
+        self.roster.iter_mut().for_each(|roster| roster.remove_relay(device));
     }
 
     pub fn handle_disconnect(&mut self, device: DeviceId, now: Duration) {
-        self.remove_fetcher(device);
+        self.remove_device(device);
         self.remote_sites.iter_mut().flatten().for_each(|rendezvous| rendezvous.handle_disconnect(device, now));
     }
 
     pub fn handle_tick(&mut self, context: &mut Context<'_>) {
         self.fetchers.retain(|_, fetcher| context.now < fetcher.expiry_time);
         self.remote_tables.retain(|_, table| context.now < table.expiry_time);
+        if let Some(roster) = &mut self.roster {
+            roster.recruit_relays(
+                self.fetchers.iter().map(|(device, fetcher)| (*device, fetcher.import_weight == 0)),
+                context,
+            );
+        }
         self.assign_stripes();
         self.send_changes(context);
     }

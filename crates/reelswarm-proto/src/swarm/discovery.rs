@@ -15,6 +15,7 @@ use super::message::{Assignment, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage};
 use super::meter::RateMeter;
 use super::peer::Peer;
 use super::piece_set::Stripes;
+use super::relay_roster::MIN_FETCHER_COUNT;
 use super::rendezvous::Rendezvous;
 use super::traffic_class::TrafficClass;
 
@@ -39,6 +40,8 @@ const SCARCE_FILE_ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SCARCE_HOLDER_COUNT: usize = 2;
 /// A fetcher without progress for this long, plus a random part that grows with the site, imports everything.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Relays are recruited only for a fetch that needs at least this much more time.
+const MIN_RELAYED_SECONDS: f64 = 5.0;
 const TARGET_HOLDER_COUNT: usize = 4;
 /// Until a holder answers, the number of dials quadruples at this interval.
 const HOLDER_RACE_INTERVAL: Duration = Duration::from_millis(90);
@@ -129,7 +132,7 @@ impl Discovery {
 
     pub fn advance(&mut self, exchange: &mut Exchange, context: &mut Context<'_>) {
         let now = context.now;
-        let neighbour_count = exchange.peers.iter().filter(|peer| peer.is_mesh()).count();
+        let neighbour_count = exchange.peers.iter().filter(|peer| peer.is_mesh() && !peer.is_relay).count();
         let stall_timeout = STALL_TIMEOUT + get_announce_interval(self.fetcher_count).mul_f64(self.stall_rank);
         if now > exchange.last_progress_time.max(self.last_stall_time) + stall_timeout {
             self.last_stall_time = now;
@@ -144,7 +147,10 @@ impl Discovery {
         exchange.import_stripes = match self.assigned_stripes {
             None if now < self.assignment_deadline => Stripes::NONE,
             Some(stripes)
-                if exchange.peers.iter().any(|peer| peer.is_mesh() && !peer.interest.has_slow_uplink)
+                if exchange
+                    .peers
+                    .iter()
+                    .any(|peer| peer.is_mesh() && !peer.is_relay && !peer.interest.has_slow_uplink)
                     && !is_partial(exchange)
                     && !exchange.picker.has_overdue_piece(now)
                     && !exchange.is_mesh_stalled =>
@@ -199,6 +205,19 @@ impl Discovery {
                 SwarmMessage::Announce { swarm_id: exchange.swarm_id, import_weight, neighbour_count },
             );
         }
+        if let Some(coordinator) =
+            self.rendezvous.recipients().last().filter(|_| is_due && self.needs_relays(exchange, context))
+        {
+            context.send(*coordinator, SwarmMessage::RequestRelays(exchange.file_id));
+        }
+    }
+
+    fn needs_relays(&self, exchange: &Exchange, context: &Context<'_>) -> bool {
+        let missing_bytes = f64::from(exchange.picker.missing_count()) * exchange.layout.piece_bytes() as f64;
+        self.assigned_stripes.is_some_and(|stripes| stripes != Stripes::NONE)
+            && self.fetcher_count as usize >= MIN_FETCHER_COUNT
+            && exchange.stored_pieces.len() > 0
+            && missing_bytes > MIN_RELAYED_SECONDS * context.downlink.rate().get_peak_rate(context.now)
     }
 
     /// Returns how well this device keeps up with its site. A slow link, a slow disk and other transfers all lower it.
@@ -212,8 +231,8 @@ impl Discovery {
         }
         let [own_rate, leading_rate] = self.progress.map(|(_, rate)| rate.get_rate(now) + RATE_TOLERANCE);
         // A device that is merely starved by a slow neighbour has to import more, not less.
-        let is_bottleneck = context.downlink.is_saturated(exchange.layout.piece_bytes() as f64, now)
-            || exchange.picker.storing_count() > exchange.max_buffered_count / 2;
+        let is_bottleneck =
+            context.downlink.is_saturated(exchange.layout.piece_bytes() as f64, now) || exchange.is_storage_behind();
         let sample = if is_bottleneck { (own_rate / leading_rate).min(1.2) } else { 1.0 };
         self.relative_rate += RELATIVE_RATE_GAIN * (sample - self.relative_rate);
         match self.relative_rate {
@@ -245,7 +264,7 @@ impl Discovery {
             if self.is_scarce && !is_stalled && !self.undialed_holders.is_empty() && is_importing_from_sharer(exchange)
             {
                 // The holders beside the sharer use the same site uplink, and would send the same pieces to other sites.
-                let sharer_site = BTreeSet::from_iter(list_site_devices(exchange.file_id.device(), context));
+                let sharer_site = BTreeSet::from_iter(context.list_site_devices(exchange.file_id.device()));
                 self.undialed_holders.retain(|holder| !sharer_site.contains(holder));
             }
             self.undialed_holders.shuffle(context.rng);
@@ -283,12 +302,7 @@ fn is_partial(exchange: &Exchange) -> bool {
 }
 
 fn create_rendezvous(exchange: &Exchange, context: &Context<'_>) -> Rendezvous {
-    Rendezvous::new(exchange.swarm_id, list_site_devices(context.own_id, context))
-}
-
-/// Returns the devices in the site of `device`.
-fn list_site_devices(device: DeviceId, context: &Context<'_>) -> Vec<DeviceId> {
-    context.directory.list_site_devices().into_iter().find(|devices| devices.contains(&device)).unwrap_or(vec![device])
+    Rendezvous::new(exchange.swarm_id, context.list_site_devices(context.own_id))
 }
 
 /// Returns whether this fetcher exchanges pieces with the sharer and with another fetcher, both outside its site.

@@ -11,6 +11,8 @@ use super::piece_set::Stripes;
 use super::window::Route;
 
 const MAX_CLAIM_IMBALANCE: usize = 2;
+/// A relay claims only pieces that at least this many of its neighbours lack.
+const MIN_RELAY_RECEIVER_COUNT: usize = 3;
 /// Once every piece is claimed, the downlink has room for duplicates, and claims time out after this part of the time.
 const FINAL_TIMEOUT_FRACTION: f64 = 0.4;
 
@@ -116,6 +118,7 @@ impl Exchange {
         };
         match self.picker.select_piece(&candidates, context.rng) {
             None => Answer::NothingNeeded,
+            Some(index) if self.is_relay() && !self.is_worth_relaying(index) => Answer::NothingNeeded,
             Some(_) if is_busy => Answer::Busy,
             Some(index) => {
                 if suggested_index == Some(index) {
@@ -126,6 +129,20 @@ impl Exchange {
                 self.peers[peer_index].claims.push_back(PieceInFlight { index, time: now });
                 Answer::Claim(index)
             }
+        }
+    }
+
+    fn is_worth_relaying(&self, index: u32) -> bool {
+        self.peers.iter().filter(|peer| peer.is_fetching() && !peer.pieces.contains(index)).count()
+            >= MIN_RELAY_RECEIVER_COUNT
+    }
+
+    pub fn handle_withdrawal(&mut self, peer_id: DeviceId, index: u32) {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == peer_id) else { return };
+        peer.pieces.remove(index);
+        remove_piece(&mut peer.late_claims, index);
+        if remove_piece(&mut peer.claims, index).is_some() {
+            self.release_claim(index);
         }
     }
 

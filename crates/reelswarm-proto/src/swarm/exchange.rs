@@ -9,9 +9,10 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 
 use super::Context;
+use super::bottleneck::{BottleneckMeter, find_bottleneck};
 use super::delay::MAX_DELAY;
 use super::message::{Interest, SwarmId, SwarmMessage, Update};
-use super::meter::MovingAverage;
+use super::meter::{MovingAverage, RateMeter};
 use super::peer::Peer;
 use super::piece_picker::PiecePicker;
 use super::piece_set::{PieceRuns, PieceSet, Stripes};
@@ -57,9 +58,11 @@ pub struct Exchange {
     pub peers: Vec<Peer>,
     pub picker: PiecePicker,
     pub router: StripeRouter,
+    pub bottleneck: BottleneckMeter,
     /// Of this device's own download.
     pub demand: Demand,
-    /// The stripes that this device accepts from outside its mesh.
+    /// The stripes that this device accepts from its mesh, which is one for a relay, and from outside it.
+    mesh_stripes: Stripes,
     pub import_stripes: Stripes,
     /// Imports pieces even if a mesh neighbour claims to have them.
     pub is_mesh_stalled: bool,
@@ -71,11 +74,13 @@ pub struct Exchange {
     pub max_buffered_count: usize,
     /// The fraction of recent ticks at which the uplink was saturated at a low rate.
     slow_fraction: MovingAverage,
+    /// The bytes that the fetchers of its mesh announce.
+    neighbour_rate: RateMeter,
     ban_end_times: BTreeMap<DeviceId, Duration>,
 }
 
 impl Exchange {
-    pub fn new(file_id: FileId, layout: PieceLayout, is_source: bool, now: Duration) -> Self {
+    pub fn new(file_id: FileId, layout: PieceLayout, is_source: bool, mesh_stripes: Stripes, now: Duration) -> Self {
         Self {
             file_id,
             swarm_id: file_id.into(),
@@ -88,13 +93,16 @@ impl Exchange {
             peers: Vec::new(),
             picker: PiecePicker::new(layout.piece_count()),
             router: StripeRouter::new(layout, is_source),
+            bottleneck: BottleneckMeter::default(),
             demand: Demand::default(),
+            mesh_stripes,
             import_stripes: Stripes::NONE,
             is_mesh_stalled: false,
             has_slow_uplink: false,
             is_yielding: false,
             max_buffered_count: MIN_BUFFERED_COUNT,
             slow_fraction: MovingAverage::default(),
+            neighbour_rate: RateMeter::default(),
 
             ban_end_times: BTreeMap::new(),
         }
@@ -102,6 +110,23 @@ impl Exchange {
 
     pub fn is_fetching(&self) -> bool {
         !self.is_source && self.picker.missing_count() > 0
+    }
+
+    pub fn is_relay(&self) -> bool {
+        self.mesh_stripes != Stripes::ALL
+    }
+
+    pub fn has_relay(&self) -> bool {
+        self.peers.iter().any(|peer| peer.is_relay)
+    }
+
+    /// Returns whether received pieces wait for the disk or the processor.
+    pub fn is_storage_behind(&self) -> bool {
+        self.picker.storing_count() > self.max_buffered_count / 2
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.stored_pieces.len() == self.layout.piece_count()
     }
 
     pub fn is_banned(&self, peer_id: DeviceId) -> bool {
@@ -211,6 +236,10 @@ impl Exchange {
         update.answers.into_iter().try_for_each(|answer| self.handle_answer(peer_index, answer, context))?;
         if let Some(interest) = update.interest {
             let previous_interest = std::mem::replace(&mut self.peers[peer_index].interest, interest);
+            let peer = &mut self.peers[peer_index];
+            if interest.stripes != Stripes::NONE {
+                peer.is_relay = peer.get_route(self.is_source) == Route::Mesh && interest.stripes != Stripes::ALL;
+            }
             self.recompute_useful_pieces(peer_index);
             // Imports that were declined because this neighbour has the pieces are needed now.
             if interest.has_slow_uplink && !previous_interest.has_slow_uplink && self.peers[peer_index].is_mesh() {
@@ -223,6 +252,11 @@ impl Exchange {
 
     pub fn record_peer_pieces(&mut self, peer_index: usize, new_pieces: &PieceRuns, now: Duration) {
         let peer = &mut self.peers[peer_index];
+        // A first announcement, or one after a silence, says nothing about the present rate.
+        if peer.is_mesh() && peer.is_fetching() {
+            let seconds = (now - peer.last_message_time).as_secs_f64().max(1.0);
+            self.neighbour_rate.add_amount(new_pieces.count_pieces() as f64 * peer.piece_bytes / seconds, now);
+        }
         peer.last_message_time = now;
         for index in new_pieces.decode(self.layout.piece_count()) {
             peer.pieces.insert(index);
@@ -260,6 +294,7 @@ impl Exchange {
         self.update_demands(context);
         self.update_routes(context);
         self.close_idle_peers(context);
+        self.bottleneck.add_sample(find_bottleneck(self, context));
     }
 
     /// All uploads of a file have its highest demand, since every receiver passes its pieces on to the others.
@@ -275,11 +310,16 @@ impl Exchange {
 
     fn detect_slow_uplink(&mut self, context: &Context<'_>) {
         let (now, uplink) = (context.now, &context.uplink);
-        let is_slow = uplink.rate().get_rate(now) < SLOW_UPLINK_RATIO * context.downlink.rate().get_peak_rate(now)
+        // The queue of a slow uplink delays this device's claims, so its own download may be slow too.
+        let neighbour_count = self.peers.iter().filter(|peer| peer.is_mesh() && peer.is_fetching()).count();
+        let neighbour_rate = self.neighbour_rate.get_rate(now) / neighbour_count.max(1) as f64;
+        let crowd_rate = neighbour_rate.max(context.downlink.rate().get_peak_rate(now));
+        let is_slow = uplink.rate().get_rate(now) < SLOW_UPLINK_RATIO * crowd_rate
             && uplink.is_overloaded(self.swarm_id, self.compute_upload_window_size(Route::Mesh, context), now);
         self.slow_fraction.add_sample(is_slow.into());
         let threshold = if self.has_slow_uplink { SLOW_END_FRACTION } else { SLOW_START_FRACTION };
-        self.has_slow_uplink = self.slow_fraction.value() > threshold;
+        // An uplink seems to recover once it carries less. With relays, nothing is gained by trying it again.
+        self.has_slow_uplink = self.slow_fraction.value() > threshold || (self.has_slow_uplink && self.has_relay());
     }
 
     fn update_routes(&mut self, context: &mut Context<'_>) {
@@ -375,7 +415,7 @@ impl Exchange {
         for peer in &mut self.peers {
             let stripes = match (is_fetching, peer.is_mesh()) {
                 (false, _) => Stripes::NONE,
-                (true, true) => Stripes::ALL,
+                (true, true) => self.mesh_stripes,
                 (true, false) => self.import_stripes,
             };
             let interest = Interest { stripes, demand: self.demand, has_slow_uplink: self.has_slow_uplink };
@@ -394,7 +434,7 @@ impl Exchange {
         let peer = &mut self.peers[peer_index];
         peer.sent_relay_cost = self.router.compute_relay_cost(peer);
         Update {
-            new_pieces: peer.take_announcement(&self.stored_order),
+            new_pieces: peer.take_announcement(&self.stored_order, &self.stored_pieces),
             relay_cost: peer.sent_relay_cost,
             send_time: now.into(),
             queueing_ms: peer.piece_delay.take().map(|delay| delay.as_millis() as u16),

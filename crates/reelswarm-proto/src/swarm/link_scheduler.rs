@@ -150,6 +150,10 @@ impl LinkScheduler {
         &self.rate
     }
 
+    pub fn get_file_rate(&self, swarm_id: SwarmId, now: Duration) -> f64 {
+        self.flows[&swarm_id].rate.get_rate(now)
+    }
+
     pub fn is_saturated(&self, piece_bytes: f64, now: Duration) -> bool {
         self.queue_delay.value()
             > MAX_JITTER_SECONDS.max(SATURATED_QUEUE_PIECES * piece_bytes / self.rate.get_rate(now))

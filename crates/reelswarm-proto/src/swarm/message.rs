@@ -59,6 +59,18 @@ pub enum SwarmMessage {
     /// From any device to a coordinator, and the reply.
     CountFetchers(SwarmId),
     FetcherCount(SwarmId, u32),
+    /// From an importer to its coordinator, while its fetch will last long enough for relays to help.
+    RequestRelays(FileId),
+    /// From a coordinator to another device of its site. It also answers `Relaying`. `Leave` refuses or resigns.
+    Recruit(Recruitment),
+    /// Renews a relay's lease, and asks for further neighbours.
+    Relaying {
+        swarm_id: SwarmId,
+        stripe: u8,
+        neighbour_count: u8,
+    },
+    /// A relay has dropped this piece. It also refuses a claim of it.
+    Withdraw(SwarmId, u32),
 }
 
 impl SwarmMessage {
@@ -68,7 +80,11 @@ impl SwarmMessage {
             Self::Open { update, .. } => OPEN_COST + update.compute_cost(),
             Self::Update(_, update) => update.compute_cost(),
             Self::Assignment(_, assignment) => COORDINATION_COST + OPEN_COST * assignment.peers.len(),
-            Self::Announce { .. } | Self::Importers { .. } => COORDINATION_COST,
+            Self::Recruit(recruitment) => OPEN_COST * (1 + recruitment.neighbours.len()),
+            Self::Announce { .. } | Self::Importers { .. } | Self::RequestRelays(_) | Self::Relaying { .. } => {
+                COORDINATION_COST
+            }
+            Self::Withdraw(..) => 1,
             Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) => 0,
         }
     }
@@ -132,6 +148,14 @@ impl PieceHeader {
     pub fn compute_cost(&self) -> usize {
         self.new_pieces.count_pieces() / PIECES_PER_COST_UNIT
     }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recruitment {
+    pub file_id: FileId,
+    pub stripe: u8,
+    /// Fetchers of this site to exchange pieces with.
+    pub neighbours: Vec<DeviceId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 //! drains [`Swarm::poll_action`] after every call. Messages between two devices must arrive in
 //! order, and any loss must be followed by [`Swarm::handle_disconnect`].
 
+mod bottleneck;
 mod coordinator;
 mod delay;
 mod discovery;
@@ -19,10 +20,13 @@ mod peer;
 mod peer_link;
 mod piece_picker;
 mod piece_set;
+mod relay_roster;
 mod rendezvous;
+mod stripe_relay;
 mod stripe_router;
 mod traffic_class;
 mod upload;
+mod volunteering;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -31,6 +35,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 
+pub use self::bottleneck::Bottleneck;
 use self::coordinator::Coordinator;
 use self::discovery::Discovery;
 use self::exchange::Exchange;
@@ -41,8 +46,10 @@ use self::open_requests::{OpenRequest, OpenRequests};
 use self::peer::Peer;
 use self::peer_link::PeerLinks;
 pub use self::piece_picker::PieceRequest;
+use self::piece_set::Stripes;
 use self::rendezvous::Rendezvous;
 pub use self::traffic_class::{Demand, TrafficClass};
+use self::volunteering::Volunteer;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The driver closes a served copy after this long without a piece. A later request opens it as a source.
@@ -83,6 +90,11 @@ pub enum SwarmAction {
     /// A peer asks for a file. Until the driver answers with [`Swarm::add_file`] or [`Swarm::remove_file`], the file is
     /// among [`Swarm::iterate_requested_files`].
     LoadFile(FileId),
+    /// A coordinator asks this device to relay the file. The driver answers with [`Swarm::start_relay`], and then keeps
+    /// the file's verified pieces in memory.
+    LoadRelayedFile(FileId),
+    DropRelayedPiece(u32),
+    EndRelay,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +119,11 @@ struct Context<'a> {
 impl Context<'_> {
     fn send(&mut self, peer: DeviceId, message: SwarmMessage) {
         self.actions.push_back(SwarmAction::Send { peer, message });
+    }
+
+    /// Returns the devices in the site of `device`.
+    fn list_site_devices(&self, device: DeviceId) -> Vec<DeviceId> {
+        self.directory.list_site_devices().into_iter().find(|devices| devices.contains(&device)).unwrap_or(vec![device])
     }
 }
 
@@ -150,6 +167,7 @@ pub struct Swarm<D> {
     files: BTreeMap<SwarmId, ActiveFile>,
     coordinators: BTreeMap<SwarmId, Coordinator>,
     open_requests: OpenRequests,
+    volunteer: Volunteer,
 }
 
 impl<D: SwarmDirectory> Swarm<D> {
@@ -168,6 +186,7 @@ impl<D: SwarmDirectory> Swarm<D> {
             files: BTreeMap::new(),
             coordinators: BTreeMap::new(),
             open_requests: OpenRequests::default(),
+            volunteer: Volunteer::default(),
         }
     }
 
@@ -183,6 +202,12 @@ impl<D: SwarmDirectory> Swarm<D> {
     /// Returns the highest demand of the peers that need pieces of the file from this device.
     pub fn get_upload_demand(&self, swarm_id: SwarmId) -> Option<Demand> {
         self.files.get(&swarm_id)?.exchange.get_upload_demand()
+    }
+
+    /// Returns `None` unless this device is downloading the file.
+    pub fn get_bottleneck(&self, swarm_id: SwarmId) -> Option<Bottleneck> {
+        let exchange = &self.files.get(&swarm_id)?.exchange;
+        exchange.is_fetching().then(|| exchange.bottleneck.get_bottleneck())
     }
 
     pub fn iterate_requested_files(&self) -> impl Iterator<Item = RequestedFile> + '_ {
@@ -223,10 +248,26 @@ impl<D: SwarmDirectory> Swarm<D> {
 
     /// Starts to serve `stored_pieces`, and as a fetcher to get the others. Replaces any earlier state of the file.
     pub fn add_file(&mut self, file_id: FileId, layout: PieceLayout, stored_pieces: &[u32], role: Role, now: Duration) {
+        if let Some(relayed_id) = self.get_relayed_file() {
+            self.remove_file(relayed_id, now);
+        }
+        self.insert_file(file_id, layout, stored_pieces, role, Stripes::ALL, now);
+    }
+
+    /// The exchange accepts only `mesh_stripes` from its neighbours.
+    fn insert_file(
+        &mut self,
+        file_id: FileId,
+        layout: PieceLayout,
+        stored_pieces: &[u32],
+        role: Role,
+        mesh_stripes: Stripes,
+        now: Duration,
+    ) {
         let requests = self.open_requests.take_requests(file_id);
         self.remove_file(file_id, now);
         let context = &mut self.environment.create_context(now);
-        let mut exchange = Exchange::new(file_id, layout, role == Role::Source, now);
+        let mut exchange = Exchange::new(file_id, layout, role == Role::Source, mesh_stripes, now);
         if let Role::Fetcher(class) = role {
             exchange.demand.class = class;
         }
@@ -234,7 +275,8 @@ impl<D: SwarmDirectory> Swarm<D> {
         context.downlink.add_file(exchange.swarm_id, layout);
         exchange.update_demands(context);
         stored_pieces.iter().for_each(|index| exchange.add_stored_piece(*index, now));
-        let mut discovery = exchange.is_fetching().then(|| Discovery::new(&exchange, context));
+        let mut discovery =
+            (exchange.is_fetching() && !exchange.is_relay()).then(|| Discovery::new(&exchange, context));
         discovery.iter_mut().for_each(|discovery| discovery.advance(&mut exchange, context));
         self.files.insert(exchange.swarm_id, ActiveFile { exchange, discovery });
         for OpenRequest { peer, is_source, update } in requests {
@@ -269,6 +311,9 @@ impl<D: SwarmDirectory> Swarm<D> {
     }
 
     pub fn remove_file(&mut self, file_id: FileId, now: Duration) {
+        if self.get_relayed_file() == Some(file_id) {
+            self.end_relay(now);
+        }
         let (swarm_id, context) = (file_id.into(), &mut self.environment.create_context(now));
         for OpenRequest { peer, .. } in self.open_requests.take_requests(file_id) {
             context.send(peer, SwarmMessage::Close(swarm_id));
@@ -338,8 +383,22 @@ impl<D: SwarmDirectory> Swarm<D> {
                 self.environment.create_context(now).send(peer, message);
             }
             SwarmMessage::FetcherCount(..) => {}
+            SwarmMessage::RequestRelays(file_id) => {
+                self.coordinators
+                    .entry(file_id.into())
+                    .and_modify(|coordinator| coordinator.handle_relay_request(peer, file_id, context));
+            }
+            SwarmMessage::Recruit(recruitment) => self.handle_recruitment(peer, recruitment, now),
+            SwarmMessage::Relaying { swarm_id, stripe, neighbour_count } => {
+                self.coordinators
+                    .entry(swarm_id)
+                    .and_modify(|coordinator| coordinator.renew_relay(peer, stripe, neighbour_count, context));
+            }
+            SwarmMessage::Withdraw(swarm_id, index) => {
+                self.update_exchange(swarm_id, now, |exchange, _| exchange.handle_withdrawal(peer, index));
+            }
             SwarmMessage::Leave(swarm_id) => {
-                self.coordinators.entry(swarm_id).and_modify(|coordinator| coordinator.remove_fetcher(peer));
+                self.coordinators.entry(swarm_id).and_modify(|coordinator| coordinator.remove_device(peer));
             }
         }
     }
@@ -353,9 +412,11 @@ impl<D: SwarmDirectory> Swarm<D> {
 
     /// Reports pieces that were verified or sealed, and written.
     pub fn handle_stored_pieces(&mut self, swarm_id: SwarmId, indexes: impl IntoIterator<Item = u32>, now: Duration) {
-        self.update_exchange(swarm_id, now, |exchange, _| {
-            indexes.into_iter().for_each(|index| exchange.add_stored_piece(index, now));
-        });
+        for index in indexes {
+            self.files.entry(swarm_id).and_modify(|file| file.exchange.add_stored_piece(index, now));
+            self.record_relayed_piece(swarm_id, index, now);
+        }
+        self.update_exchange(swarm_id, now, |_, _| ());
     }
 
     pub fn handle_invalid_piece(&mut self, swarm_id: SwarmId, peer: DeviceId, index: u32, now: Duration) {
@@ -380,6 +441,7 @@ impl<D: SwarmDirectory> Swarm<D> {
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
+        self.update_relay(now);
         let context = &mut self.environment.create_context(now);
         self.coordinators.retain(|_, coordinator| {
             coordinator.handle_tick(context);

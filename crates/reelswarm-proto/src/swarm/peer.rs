@@ -6,7 +6,7 @@ use std::time::Duration;
 use reelswarm_crypto::{DeviceId, PieceLayout};
 
 use super::message::{Interest, Update};
-use super::piece_set::{PieceRuns, PieceSet};
+use super::piece_set::{PieceRuns, PieceSet, Stripes};
 use super::window::Route;
 
 /// An offer that the peer has not answered.
@@ -30,6 +30,8 @@ pub struct Peer {
     /// Whether its `Open` has arrived.
     pub is_open: bool,
     pub is_source: bool,
+    /// Whether it is a neighbour that accepts only some stripes. It keeps its pieces for a short time.
+    pub is_relay: bool,
     pub pieces: PieceSet,
     pub last_message_time: Duration,
     /// The latest time at which either side had a use for the exchange.
@@ -73,6 +75,7 @@ impl Peer {
             is_same_site,
             is_open: false,
             is_source: false,
+            is_relay: false,
             pieces: PieceSet::new(layout.piece_count()),
             last_message_time: now,
             last_needed_time: now,
@@ -101,7 +104,11 @@ impl Peer {
         self.is_source || self.pieces.len() == piece_count
     }
 
-    /// A mesh neighbour is another fetcher in this site. Any piece is accepted from it.
+    pub fn is_fetching(&self) -> bool {
+        self.interest.stripes != Stripes::NONE && !self.is_relay
+    }
+
+    /// A mesh neighbour is another fetcher or a relay in this site. Any piece is accepted from it.
     pub fn is_mesh(&self) -> bool {
         self.is_same_site && !self.is_source
     }
@@ -114,6 +121,7 @@ impl Peer {
     /// Returns whether a piece that this peer has counts as being in the site.
     pub fn is_reliable_neighbour(&self, now: Duration) -> bool {
         self.is_mesh()
+            && !self.is_relay
             && !self.interest.has_slow_uplink
             && self.late_claims.is_empty()
             && self.count_timely_slots(now) == self.count_upload_slots()
@@ -148,10 +156,10 @@ impl Peer {
         }
     }
 
-    /// Returns the pieces of `stored_order` that the peer has not been told, and marks them as told.
-    pub fn take_announcement(&mut self, stored_order: &[u32]) -> PieceRuns {
+    /// Returns the pieces of `stored_pieces` that the peer has not been told, and marks them as told.
+    pub fn take_announcement(&mut self, stored_order: &[u32], stored_pieces: &PieceSet) -> PieceRuns {
         let start = std::mem::replace(&mut self.announced_count, stored_order.len());
-        PieceRuns::encode(&stored_order[start..])
+        PieceRuns::encode(stored_order[start..].iter().copied().filter(|index| stored_pieces.contains(*index)))
     }
 }
 

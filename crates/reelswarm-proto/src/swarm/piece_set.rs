@@ -131,8 +131,8 @@ pub struct PieceRuns(Vec<u32>);
 
 impl PieceRuns {
     /// `indexes` must be distinct.
-    pub fn encode(indexes: &[u32]) -> Self {
-        let mut indexes = indexes.to_vec();
+    pub fn encode(indexes: impl Iterator<Item = u32>) -> Self {
+        let mut indexes = Vec::from_iter(indexes);
         indexes.sort_unstable();
         let (mut numbers, mut end) = (Vec::new(), 0);
         for run in indexes.chunk_by(|first, second| first + 1 == *second) {
@@ -181,7 +181,7 @@ mod tests {
         for _ in 0..200 {
             let density = rng.random();
             let indexes: Vec<u32> = (0..300).filter(|_| rng.random_bool(density)).collect();
-            assert_eq!(PieceRuns::encode(&indexes).decode(300).collect::<Vec<_>>(), indexes);
+            assert_eq!(PieceRuns::encode(indexes.iter().copied()).decode(300).collect::<Vec<_>>(), indexes);
             let mut set = PieceSet::new(300);
             assert!(indexes.iter().all(|index| set.insert(*index)));
             assert_eq!(iterate_indexes(set.words().iter().copied()).collect::<Vec<_>>(), indexes);

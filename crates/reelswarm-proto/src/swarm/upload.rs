@@ -9,7 +9,7 @@ use rand::RngExt;
 use reelswarm_crypto::DeviceId;
 
 use super::exchange::{Exchange, MAX_OFFER_COUNT, ProtocolViolation};
-use super::message::{Answer, PieceHeader};
+use super::message::{Answer, PieceHeader, SwarmMessage};
 use super::peer::{Peer, PieceInFlight, SentOffer, remove_piece};
 use super::piece_set::PieceSet;
 use super::window::Route;
@@ -23,7 +23,9 @@ const MIN_BACKOFF_SECONDS: f64 = 0.005;
 const ROTATION_PROBABILITY: f64 = 0.1;
 const ROTATION_FACTOR: f64 = 5.0;
 /// Favours the peers that can pass a piece on.
-const SLOW_UPLINK_NEED: f64 = 0.3;
+const SLOW_UPLINK_NEED: f64 = 0.5;
+/// A relay lacks an eighth of the pieces, and is the more useful the earlier it has them.
+const RELAY_NEED: f64 = 16.0;
 /// More uploads on a slow uplink would delay the claims that drive the download.
 const SLOW_WINDOW_PIECES: f64 = 2.0;
 const SLOW_WINDOW_SECONDS: f64 = 0.08;
@@ -50,7 +52,13 @@ impl Exchange {
         context.uplink.record_latency(self.swarm_id, route, latency_seconds, link.round_trip_seconds(), now);
         self.router.restore_suggestion(offer.suggested_index, &peer.pieces);
         match answer {
-            Answer::Claim(index) if !self.stored_pieces.contains(index) => return Err(ProtocolViolation),
+            Answer::Claim(index) if !self.stored_pieces.contains(index) => {
+                if !self.is_relay() {
+                    return Err(ProtocolViolation);
+                }
+                context.send(self.peers[peer_index].id, SwarmMessage::Withdraw(self.swarm_id, index));
+                return Ok(());
+            }
             Answer::Claim(index) => {
                 self.send_piece(peer_index, index, context);
                 return Ok(());
@@ -58,13 +66,26 @@ impl Exchange {
             Answer::NothingNeeded => {
                 peer.needs_relay = false;
                 peer.useful_pieces.clear();
-                self.stored_order[offer.announced_count..].iter().for_each(|index| peer.add_useful_piece(*index));
+                let new_indexes = self.stored_order[offer.announced_count..].iter().copied();
+                new_indexes
+                    .filter(|index| self.stored_pieces.contains(*index))
+                    .for_each(|index| peer.add_useful_piece(index));
             }
             Answer::Busy => {}
         }
         peer.next_offer_time =
             now + Duration::from_secs_f64((DECLINE_BACKOFF * link.answer_latency_seconds()).max(MIN_BACKOFF_SECONDS));
         Ok(())
+    }
+
+    /// Stops serving a relayed piece. It is not claimed again.
+    pub fn withdraw_piece(&mut self, index: u32, context: &mut Context<'_>) {
+        self.stored_pieces.remove(index);
+        for peer in &mut self.peers {
+            if peer.useful_pieces.remove(index) {
+                context.send(peer.id, SwarmMessage::Withdraw(self.swarm_id, index));
+            }
+        }
     }
 
     pub fn handle_piece_sent(&mut self, peer_id: DeviceId, index: u32) {
@@ -200,7 +221,7 @@ impl Exchange {
             self.peers[peer_index].uploads.push_back(PieceInFlight { index, time: now });
         }
         let peer = &mut self.peers[peer_index];
-        let new_pieces = peer.take_announcement(&self.stored_order);
+        let new_pieces = peer.take_announcement(&self.stored_order, &self.stored_pieces);
         let header = PieceHeader { swarm_id: self.swarm_id, index, is_offer, send_time: now.into(), new_pieces };
         context.actions.push_back(SwarmAction::SendPiece { peer: peer.id, file_id: self.file_id, header });
     }
@@ -208,6 +229,12 @@ impl Exchange {
 
 /// A peer that falls behind gets more slots, so a shortage is spread over the site.
 fn compute_need(peer: &Peer) -> f64 {
-    let factor = if peer.interest.has_slow_uplink { SLOW_UPLINK_NEED } else { 1.0 };
+    let factor = if peer.is_relay {
+        RELAY_NEED
+    } else if peer.interest.has_slow_uplink {
+        SLOW_UPLINK_NEED
+    } else {
+        1.0
+    };
     factor * peer.count_unoffered_pieces() as f64 / (1.0 + peer.count_upload_slots() as f64).powi(2)
 }

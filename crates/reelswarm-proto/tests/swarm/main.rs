@@ -4,5 +4,6 @@ mod faulty_peers;
 mod fuzz;
 mod limits;
 mod network;
+mod relays;
 mod requested_pieces;
 mod site_links;

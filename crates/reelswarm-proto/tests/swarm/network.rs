@@ -1,7 +1,7 @@
 //! Drives one `Swarm` per node for one file, with a simulated clock and an upload rate per sender.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -75,6 +75,12 @@ pub struct Node {
     /// The times at which a received piece failed verification.
     pub rejection_times: Vec<Duration>,
     pub stored_indexes: Vec<u32>,
+    /// Added to the delivery of every packet to this node.
+    pub download_delay: Duration,
+    pub may_relay: bool,
+    /// The pieces that its relay holds in memory, and their highest number.
+    relayed_indexes: BTreeSet<u32>,
+    pub max_relayed_count: usize,
 }
 
 pub struct Network {
@@ -118,6 +124,10 @@ impl Network {
                 upload_times: Vec::new(),
                 rejection_times: Vec::new(),
                 stored_indexes: Vec::new(),
+                download_delay: Duration::ZERO,
+                may_relay: false,
+                relayed_indexes: BTreeSet::new(),
+                max_relayed_count: 0,
             }
         };
         Self {
@@ -149,6 +159,10 @@ impl Network {
 
     pub fn count_stored_pieces(&self, fetcher: usize) -> u32 {
         self.nodes[fetcher].swarm.count_stored_pieces(self.file_id.into())
+    }
+
+    pub fn is_relaying(&self, node_index: usize) -> bool {
+        self.nodes[node_index].swarm.get_relayed_file().is_some()
     }
 
     pub fn is_complete(&self, fetcher: usize) -> bool {
@@ -183,6 +197,8 @@ impl Network {
                     assert!(header.swarm_id == self.file_id.into() && header.index < self.layout.piece_count());
                     if is_valid {
                         node.stored_indexes.push(header.index);
+                        node.relayed_indexes.extend(node.swarm.get_relayed_file().map(|_| header.index));
+                        node.max_relayed_count = node.max_relayed_count.max(node.relayed_indexes.len());
                         node.swarm.handle_stored_pieces(header.swarm_id, [header.index], now);
                     } else {
                         node.rejection_times.push(now);
@@ -230,6 +246,7 @@ impl Network {
             match action {
                 SwarmAction::Send { peer, message } => self.send_packet(sender, peer, Packet::Message(message)),
                 SwarmAction::SendPiece { peer, header, .. } => {
+                    assert!(node.swarm.get_relayed_file().is_none() || node.relayed_indexes.contains(&header.index));
                     let is_valid = !node.sends_invalid_pieces;
                     self.send_packet(sender, peer, Packet::Piece { header, is_valid });
                 }
@@ -238,6 +255,12 @@ impl Network {
                     node.swarm.add_file(file_id, self.layout, &pieces, Role::Source, self.now);
                 }
                 SwarmAction::LoadFile(file_id) => node.swarm.remove_file(file_id, self.now),
+                SwarmAction::LoadRelayedFile(file_id) => {
+                    let is_relayable = node.may_relay && file_id == self.file_id && sender >= self.seeder_count;
+                    node.swarm.start_relay(is_relayable.then_some(self.layout), self.now);
+                }
+                SwarmAction::DropRelayedPiece(index) => assert!(node.relayed_indexes.remove(&index)),
+                SwarmAction::EndRelay => node.relayed_indexes.clear(),
             }
         }
     }
@@ -259,6 +282,7 @@ impl Network {
             self.schedule_event(departure_time, Event::PieceSent { sender, receiver, index });
         }
         self.sent_packets.push(packet.clone());
-        self.schedule_event(departure_time + ONE_WAY_DELAY, Event::Delivery { sender, receiver, packet });
+        let delay = ONE_WAY_DELAY + self.nodes[receiver].download_delay;
+        self.schedule_event(departure_time + delay, Event::Delivery { sender, receiver, packet });
     }
 }

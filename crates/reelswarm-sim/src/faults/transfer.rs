@@ -254,6 +254,12 @@ impl World {
                 let (process, now) = self.enter_process(machine_index);
                 process.transfers.swarm.handle_piece_sent(swarm_id, peer, piece_index, now);
             }
+            // The crowd simulator and the fault test of real daemons have relays.
+            SwarmAction::LoadRelayedFile(_) => {
+                let (process, now) = self.enter_process(machine_index);
+                process.transfers.swarm.start_relay(None, now);
+            }
+            SwarmAction::DropRelayedPiece(_) | SwarmAction::EndRelay => unreachable!("no relay starts"),
             SwarmAction::LoadFile(file_id) => {
                 if machine.get_replica().may_serve(file_id) && machine.disk.copies.contains_key(&file_id) {
                     self.open_file(machine_index, file_id);

@@ -125,15 +125,22 @@ pub async fn list_transfers(session: &Session) -> CommandResult {
                 describe_progress(transfer),
             ]
         });
-        render_table(["ID", "NAME", "PHASE", "PEERS", "SENT", "PROGRESS"], rows, "No transfers.")
+        let table = render_table(["ID", "NAME", "PHASE", "PEERS", "SENT", "PROGRESS"], rows, "No transfers.");
+        match reply.relay.file_id {
+            Some(file_id) => {
+                format!("{}\nRelaying {} for other devices of this site.", table.trim_end(), abbreviate_id(file_id))
+            }
+            None => table,
+        }
     })
 }
 
 fn describe_progress(transfer: &TransferProgress) -> String {
     let amount = format!("{} of {}", format_size(transfer.completed_bytes), format_size(transfer.size_bytes));
-    match &transfer.waiting_reason {
-        Some(reason) if transfer.completed_bytes == 0 => reason.clone(),
-        Some(reason) => format!("{amount}; {reason}"),
-        None => amount,
+    match (&transfer.waiting_reason, transfer.bottleneck) {
+        (Some(reason), _) if transfer.completed_bytes == 0 => reason.clone(),
+        (Some(reason), _) => format!("{amount}; {reason}"),
+        (None, Some(bottleneck)) => format!("{amount}; limited by {bottleneck}"),
+        (None, None) => amount,
     }
 }

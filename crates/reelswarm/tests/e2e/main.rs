@@ -23,6 +23,7 @@ mod queries;
 mod readiness;
 mod records;
 mod recovery;
+mod relays;
 mod removal;
 mod removal_checks;
 mod reports;

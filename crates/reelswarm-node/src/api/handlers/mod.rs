@@ -42,6 +42,7 @@ impl Services {
             downloaded_bytes: 0,
             uploaded_bytes: 0,
             peer_count: 0,
+            bottleneck: None,
             waiting_reason: Some("waiting for the file's entry, which has not reached this device".to_owned()),
         })
     }

@@ -56,7 +56,8 @@ pub async fn list_seeders(services: &Services, request: ListSeeders) -> Result<S
 
 pub async fn list_transfers(services: &Services, _: ListTransfers) -> Result<TransferList, NodeError> {
     let transfers = services.transfers.list_progress().into_iter();
-    Ok(TransferList { transfers: transfers.map(|progress| summarize_transfer(services, progress)).collect() })
+    let transfers = transfers.map(|progress| summarize_transfer(services, progress)).collect();
+    Ok(TransferList { transfers, relay: services.transfers.get_relay_status() })
 }
 
 pub async fn get_progress(services: &Services, request: GetProgress) -> Result<FileProgress, NodeError> {
