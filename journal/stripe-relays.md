@@ -1,0 +1,66 @@
+# Stripe relays
+
+## Problem
+
+With symmetric links a crowd needs 98% of its own uplinks, so every laptop and every other transfer costs time that cannot be made up. The uneven crowd's
+p99 was 1.78 with both earlier schedulers. Meanwhile 1,200 of a studio's 2,000 machines are idle, and ciphertext needs no key.
+
+Pairs are p50 / p99 of the ratio to the bound, as means over seeds 1 to 3 (1 and 2 where marked), in the simulator. These seeds were used for tuning;
+[simulator.md](../docs/simulator.md#crowd-simulator) and [performance.md](../docs/performance.md) have the figures of others.
+
+## Where a relay gets its pieces
+
+| Option | Result |
+|---|---|
+| Relays are their site's importers, as in the probe that suggested relays | The probe gave 1.07 / 1.10 for the working day, with relays assigned in advance. Not built: the only copy of a piece in a site would be in a stranger's memory, so a relay that imports nothing would starve a stripe unnoticed, and eviction would need backpressure |
+| **Relays get each piece from a fetcher** | 1.102 / 1.136 without relays and 1.072 / 1.122 with them. No piece depends on a relay, so the existing claim timeouts handle every failure |
+
+The cost of the choice is that sites of two or three fetchers gain nothing, since a relay takes one of the copies that it could give. The dozen, whose sites have 2 to 6
+fetchers, went from 1.095 / 1.134 to 1.091 / 1.143. Sites below four fetchers therefore recruit none.
+
+## Memory or disk
+
+Only the memory relay was built. With 35 GB on Ethernet, 16 MB of memory gave 1.090 / 1.135 and 64 MiB gave 1.088 / 1.140 (two seeds), so staggered arrivals do not seem to
+need a stored relay: a late fetcher also lacks the newest pieces. 64 MiB stays, since it lasts only 0.4 s at 10 Gbit/s.
+
+The protocol could only announce pieces. `Withdraw` takes one back, and goes only to neighbours that still lack it, which few do after 4 s. It is never sent for a
+piece in flight, whose header may carry an offer that the receiver has to answer.
+
+## Steps
+
+`uneven-400` has 400 fetchers among 1,000 nodes, a third of them laptops.
+
+| Change | `uneven-400` | `uneven-264` |
+|---|---|---|
+| No relays | 1.25 / 1.74 (two seeds) | 1.23 / 1.73 |
+| First version | 1.19 / 1.59 | 1.19 / 1.62 |
+| A weak uplink stays weak beside a relay | 1.16 / 1.53 | Alone, later: 1.176 / 1.575 to 1.161 / 1.580 |
+| A relay judges its uplink by its neighbours' progress, and needs 3 receivers for a piece, not 2 | 1.07 / 1.19 | 1.16 / 1.58 |
+| Fetchers judge theirs by it too | 1.07 / 1.20 | 1.149 / 1.523 to 1.144 / 1.481. Without relays, 1.236 / 1.772 to 1.224 / 1.710 |
+| With an oracle that names the laptops, for comparison | 1.05 / 1.14 | 1.13 / 1.48 |
+
+**The first version's mistake:** a relay took eight times its own download rate for the crowd's rate. One that caught up on its stripe then looked too slow and resigned
+for good, and the site ran out of volunteers.
+
+| Variant, each alone | Result |
+|---|---|
+| Senders do not prefer relays | `uneven-400`: 1.064 / 1.200 becomes 1.087 / 1.297. A factor of 24 instead of 8 gave 1.070 / 1.179 against 1.071 / 1.201, so it is 16 |
+| A relay with a backlog claims nothing | It sends 7 pieces for each one received instead of 4.7, but fewer in all: 1.083 / 1.257 |
+| One relay for each fetcher instead of a quarter | 1.064 / 1.200 against 1.071 / 1.192. Not worth the machines |
+| Up to 48 neighbours instead of 24 | 1.073 / 1.174 against 1.071 / 1.201; it is 32 |
+| Weak relays stay | 1.077 / 1.229 against 1.071 / 1.192 |
+| Laptops beside relays upload one piece at a time, or none | `uneven-264` with one: 1.155 / 1.518 against 1.144 / 1.481. `uneven-400` with none: 1.074 / 1.170 against 1.071 / 1.201, and a worse last laptop. **They keep uploading two** |
+| Laptops get the same priority as other fetchers, not 0.3 | `uneven-264`: 1.166 / 1.397, and without relays 1.279 / 1.551 against 1.224 / 1.710. The median must not regress, so it is 0.5 |
+
+A cost: the site that imports most took 1.1 to 1.6 copies in `uneven-400`, against 1.06 without relays. It is a large site with a fast link, and the cause was not found.
+
+## Lanes
+
+A piece of a 60 GB file has 512 KiB, twice a lane's limit of unsent bytes. Its write blocked for several round trips of a cold lane, and rotating over 12 lanes kept all of them cold.
+35 GB to 54 fetchers on simulated Ethernet, against the nominal rate, two seeds:
+
+| Build | p50 / last |
+|---|---|
+| Before | 1.196 / 1.269 |
+| A limit of 512 KiB, and the lane that became idle last | 1.143 / 1.186 |
+| With relays too | 1.088 / 1.140 |
