@@ -31,7 +31,7 @@ impl Services {
 
     /// Also covers a fetch that has no transfer yet, because the file's entry has not arrived.
     fn get_progress(&self, file_id: FileId) -> Option<TransferProgress> {
-        if !matches!(self.control.get_file(file_id), FileLookup::Unknown) {
+        if !matches!(self.control.get_file(file_id), FileLookup::Unknown | FileLookup::Interrupted) {
             return self.transfers.get_progress(file_id);
         }
         Some(TransferProgress {
