@@ -29,6 +29,9 @@ target of three pins the count itself remembers: a file with a dead holder and o
 | A spare pin unless the best two holders are storage devices (built) | A test failed: two storage devices of one member never spread to a second member, because the mover was still among the best three |
 | **A spare pin unless storage devices of two members have one** | Chosen. It needs no choice of the best two |
 
+At first a message from the last 5 s before the shortage confirmed a holder, to save one ping for each share. On real daemons, a rescue followed the sharer's death within a second, the dead
+sharer counted, and the repair did not begin within the test's 90 s. Only a message after the shortage began counts now.
+
 The gap that remains: a rescued or cached copy that is pinned beside two listed holders which are both dead makes three, and waits for their delay.
 
 The spare pin waits 5 minutes unless a better device exists, so that it does not compete with the crowd. `is_rescued` is gone: a rescued copy is pinned when it
@@ -45,6 +48,9 @@ and the ordinary repair completes the placement. A rebalancing sends `Store`, an
 
 The same mistake was in moves: each of two storage devices in one site found that its own pin should go to a new site. The backlog counted
 every file twice, which is how the test found it. All holders now compute one target set.
+
+That was not enough. On e7b230e, partial years of 100 to 350 days still transferred 1.5 to 16 bytes for spare pins and 4 to 13 for moves, and reread 11 to 60, for each sealed byte.
+They also found a livelock, in which a device took over again the spare pin that it had given up. [simulated-year.md](simulated-year.md) has the changes that followed.
 
 The years also showed surplus pins that stayed for weeks, because a backoff of 8 hours missed the hours in which three laptops were awake. It is 20 minutes now.
 

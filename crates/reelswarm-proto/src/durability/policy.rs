@@ -35,7 +35,7 @@ const MAX_SURPLUS_DELAY: Duration = Duration::from_mins(20);
 const BACKUP_DELAY: Duration = Duration::from_hours(2);
 /// Lets a crowd finish, and a storage device answer, before a spare pin goes to a workstation.
 const MAX_SPARE_DELAY: Duration = Duration::from_mins(5);
-/// A message that precedes a shortage of pins by at most this much confirms its sender.
+/// A message that precedes an attempt to place a spare pin by at most this much confirms its sender.
 const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(5);
 
 /// The timers and the running collection of one file. It decides only when a step runs, never which one.
@@ -183,7 +183,7 @@ impl Durability {
         let step = derive_step(&facts, context.planner);
         if facts.lacks_pins(context.planner) {
             let shortage_time = *plan.shortage_time.insert(previous_shortage_time.unwrap_or(now));
-            self.reachability.refresh_devices(&other_holders, shortage_time.saturating_sub(CONFIRMATION_VALIDITY), now);
+            self.reachability.refresh_devices(&other_holders, shortage_time, now);
         }
         let is_new_shortage = plan.shortage_time.is_some() && previous_shortage_time.is_none();
         if is_new_shortage || (step.is_none() && !facts.should_release) {

@@ -237,3 +237,17 @@ fn repair_uses_the_reserve_only_if_no_device_has_other_room() {
         assert_eq!(cluster.list_pinners(file_id), expected);
     }
 }
+
+#[test]
+fn rescued_copy_is_repaired_although_the_log_lists_a_holder_that_has_just_died() {
+    let mut cluster = Cluster::new("aaab", 14);
+    let (file_id, replica) = cluster.save_file(1);
+    cluster.stop_node(1);
+    cluster.stop_node(replica);
+    cluster.remove_device(replica);
+    complete_copy(&mut cluster, 0, file_id, SpacePurpose::Rescue).unwrap();
+    cluster.advance_clock(Duration::from_secs(2));
+    assert_eq!(cluster.get_replica(0).log().list_pinners(file_id).len(), 2);
+    cluster.wait_until(|cluster| !cluster.get_replica(0).list_files_at_risk(&[file_id]).is_empty());
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 2]);
+}

@@ -125,3 +125,17 @@ fn pending_share_fails_and_its_replica_frees_the_space_when_the_only_source_is_l
     transfer.fetcher.wait_for_json(&["status"], |status| status["stored_bytes"] == 0);
     assert!(!has_pins(&transfer.sharer));
 }
+
+#[test]
+fn second_storage_device_gets_its_copy_although_the_sharer_stops_at_saved() {
+    let workspace = Workspace::new();
+    let mut nodes = workspace.start_group(["laptop", "vault1", "vault2"]);
+    nodes[1..].iter_mut().for_each(|node| node.set_config("storage_role = 'storage'"));
+    wait_for_equal_indexes(&nodes.each_ref());
+    workspace.write_source("cut.mov", 100_000);
+    nodes[0].save_file("cut.mov");
+    nodes[0].kill_daemon();
+    for node in &nodes[1..] {
+        node.wait_for_json(&["status"], |status| status["pinned_bytes"] == 100_000);
+    }
+}
