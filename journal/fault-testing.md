@@ -260,3 +260,50 @@ such a device, so ignoring it would fail correct histories. The repair after eac
 
 Two further reports were mistakes of the checker, and the same histories were checked again after its correction. `rejections` expected a file that
 the remaining device of its sharer had retracted again. `unreconciled_answers` refused a successful `seed`, which the manual allows without the group; exit code 6 is still refused.
+
+## Unconfirmed entries and relays
+
+I13 now forbids an unconfirmed entry to deliver a file, resolve a name or delete a copy. The `turnover` rounds cannot show that: their clients fetch only
+by ID and run `gc` every few seconds, and a device that has not seen a removal rightly delivers its target's files.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the new cases run | Two further scenarios, `theft` and `relays` | More rounds in the old ones would change the runs that had failed |
+| Which devices must refuse a late share | Those that showed the removal before the share was signed | Inferring it from a race leaves almost no certain case |
+| Whether a retraction resolves a name | Two members share one name, and the thief retracts its file | With one file, exit code 6 is also the answer of a product that trusts the retraction |
+| Whether a fault hit a relay | Its counter of relayed bytes has grown in that crowd | With six sites of four devices, no site has enough fetchers to recruit one, so that scenario has two |
+
+Two rounds of `theft` on `3583b36` fail exactly the five new checks: 424 deliveries, 112 names, 4 deletions, 6 marks and 20 recoveries.
+
+| Commit | Runs of 3 to 8 minutes | Violation | Cause and change |
+|---|---|---|---|
+| `64b47b7` | `random` | `recoveries`, 60 times: exit 7 on devices with an 8 MB quota | A recovery reserved space for a copy that it never stores. Fixed in the product |
+| `64b47b7` | `theft` | For 3 s after the heal, a name selected another member's file | The late retraction had compacted the `Share`, and no holder had republished it yet. Each device now remembers the name |
+| `64b47b7` | `theft`; `turnover`, seed 6 of 1, 6 and 7 | Cache was deleted; 2 late evictions | Their fixes had not been committed yet |
+| `fbcf1db` | `random`; `theft`; `turnover`, seeds 1, 6, 9 and 10 | None | |
+| `51b4b3a` | `relays` | None. Faults hit 32 of 70 relays | The median crowd took 18.5 s per 100 MB without faults, and 18.3 s when every idle device failed. The bound is 16 s. On these symmetric links relays gain nothing, and their loss costs nothing |
+
+Reading found one more: `index_digest` did not cover the new mark, so equal digests could have had different lists.
+
+These checks followed deliberate changes of the product. No limit, seed or fault schedule changed.
+
+| Before | Now |
+|---|---|
+| Every `confirm` and `reject` succeeds | The admin first runs `unconfirmed`. `decision_results` demands a failure exactly if nothing changes, and that `confirm` decides only what was shown |
+| A `reject` concerns one device | Also the removed siblings that it admitted, which the checker derives from the tokens |
+| `remove --device` removes both devices of a member | It must refuse, and the round then removes the member. So only the product's own tests now cover the inclusion of admitted devices |
+| The holders can `recover` | Every key holder can. The old count still applies, also when other calls outlast the grace period |
+| A reinstated member fetches a new file | Also one that was shared during its suspension |
+
+A second reading of the earlier adaptations, by a model that had not written them:
+
+| Commit | Adaptation | Verdict |
+|---|---|---|
+| `471bb1b` | `seed` may succeed without the group | Sound. `stale_answers` still refuses it for the retracted file |
+| `471bb1b` | A file that another device retracts after a rejection need not be listed | Sound. Only a retraction that succeeded excuses it |
+| `a9ef3fc` | A filled volume may delete a retracted pin | It follows the manual. It also excuses a machine that had only cache, which the stores do not distinguish |
+| `58b59e7` | The partly filled disk follows the daemon's margin | Sound. With the old size, those transfers were refused before they began |
+| `4d8ee39` | A cut-off device may share | It removed a check without a replacement. Such a share must now not become `saved` |
+
+Two product changes make `copy_counts` less sensitive, because it counts copies and cannot see pins: many files now have a third pin, and the cache of a
+retracted file stays for the grace period. Either can hide a pin that ended too early.
