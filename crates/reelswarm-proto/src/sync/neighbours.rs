@@ -25,6 +25,8 @@ const PREFERRED_SUBSCRIBER_COUNT: usize = 5;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
 const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Allows for 1,000 entries at 300 kbit/s ahead of the probe.
+const BACKLOG_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A sample needs a dial, and so four round trips, which take over a second each on a congested link between sites.
 const REMOTE_SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The search interval doubles from this value after each round.
@@ -61,6 +63,8 @@ struct Subscription {
 
 #[derive(Default)]
 pub(super) struct Neighbours {
+    /// Whether probes may be waiting behind a backlog. Closing a slow neighbour's link would then discard its entries.
+    pub is_backlog_queued: bool,
     /// Oldest first.
     subscriptions: Vec<Subscription>,
     subscriber_deadlines: BTreeMap<DeviceId, Duration>,
@@ -234,9 +238,10 @@ impl Neighbours {
         outbox: &mut Outbox,
         now: Duration,
     ) {
+        let min_timeout = if self.is_backlog_queued { BACKLOG_PROBE_TIMEOUT } else { Duration::ZERO };
         let expired_probes: Vec<_> = self
             .unanswered_probes
-            .extract_if(.., |_, probe| now >= probe.send_time + peers.adapt_timeout(probe.timeout))
+            .extract_if(.., |_, probe| now >= probe.send_time + peers.adapt_timeout(probe.timeout.max(min_timeout)))
             .collect();
         for (peer, _) in expired_probes {
             self.remove_peer(peer, now);

@@ -3,13 +3,13 @@
 //! Each peer has a window of unanswered requests. A backlog therefore spreads over all peers that announced it, and the
 //! fastest deliver most of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
 
 use super::Outbox;
-use super::message::{MAX_ENTRIES_PER_MESSAGE, ShortId, SyncMessage};
+use super::message::{MAX_ENTRIES_PER_MESSAGE, PushedEntry, ShortId, SyncMessage};
 use super::peers::Peers;
 
 const PULL_TIMEOUT: Duration = Duration::from_millis(400);
@@ -33,6 +33,13 @@ struct Pull {
     request_time: Option<Duration>,
 }
 
+impl Pull {
+    /// Returns the time of the unanswered request, if it went to `peer`.
+    fn get_request_time(&self, peer: DeviceId) -> Option<Duration> {
+        self.request_time.filter(|_| self.sources[self.requested_count - 1] == peer)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct PullTable {
     pulls: BTreeMap<ShortId, Pull>,
@@ -50,6 +57,23 @@ impl PullTable {
     /// Returns the peers that announced the entry.
     pub fn remove_pull(&mut self, short_id: ShortId) -> Vec<DeviceId> {
         self.pulls.remove(&short_id).map(|pull| pull.sources).unwrap_or_default()
+    }
+
+    /// A peer answers requests in order. What it has left out was superseded after its announcement, so no other source
+    /// is asked for it. If it does follow, in a further message, it is accepted like any pushed entry.
+    pub fn handle_push(&mut self, peer: DeviceId, entries: &[PushedEntry]) {
+        let request_times = entries.iter().filter_map(|entry| self.pulls.get(&entry.short_id)?.get_request_time(peer));
+        let Some(answered_time) = request_times.min() else { return };
+        let pushed_ids: BTreeSet<ShortId> = entries.iter().map(|entry| entry.short_id).collect();
+        self.pulls.retain(|short_id, pull| {
+            pushed_ids.contains(short_id) || pull.get_request_time(peer).is_none_or(|time| time > answered_time)
+        });
+    }
+
+    /// Requests from other sources what was lost with the link to `peer`.
+    pub fn handle_disconnect(&mut self, peer: DeviceId) {
+        let lost_pulls = self.pulls.values_mut().filter(|pull| pull.get_request_time(peer).is_some());
+        lost_pulls.for_each(|pull| pull.request_time = None);
     }
 
     pub fn handle_announcement(&mut self, peer: DeviceId, missing_ids: &[ShortId]) {

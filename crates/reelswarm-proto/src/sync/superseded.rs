@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use reelswarm_log::EntryId;
 
+use super::ShortId;
+
 /// Two generations cover at least one rewrite of a register by each of 2,000 devices, twice, in about 400 kB.
 const GENERATION_ID_COUNT: usize = 4096;
 
@@ -19,6 +21,14 @@ impl SupersededIds {
             self.previous = std::mem::take(&mut self.current);
         }
         self.current.insert(entry_id);
+    }
+
+    pub fn contains_short_id(&self, short_id: ShortId) -> bool {
+        let mut lowest_bytes = [0; 32];
+        lowest_bytes[..short_id.0.len()].copy_from_slice(&short_id.0);
+        [&self.current, &self.previous].iter().any(|entry_ids| {
+            entry_ids.range(EntryId::from_bytes(lowest_bytes)..).next().is_some_and(|&id| ShortId::from(id) == short_id)
+        })
     }
 
     pub fn contains(&self, entry_id: EntryId) -> bool {

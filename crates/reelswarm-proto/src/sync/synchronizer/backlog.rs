@@ -53,8 +53,8 @@ impl Synchronizer {
     }
 
     fn flood_notice(&mut self, nonce: u32, source_site: SiteId, sender: Option<DeviceId>) {
-        // Only the first notice suppresses sessions. After that the entries do, so a session that stalls is replaced.
-        if self.precedence.is_silent(source_site, self.now) && !self.has_backlog() {
+        // Once entries arrive, only they suppress other sessions, so that one that has become slow gets help.
+        if self.precedence.is_silent(source_site, self.now) {
             self.reconciler.suppress_candidates(source_site, &self.peers);
         }
         if self.precedence.handle_notice(nonce, self.now) {

@@ -61,10 +61,16 @@ impl Synchronizer {
                     self.probe_peer(peer);
                 }
             }
-            SyncMessage::Push { entries } => self.handle_push(peer, entries),
+            SyncMessage::Push { entries } => {
+                self.pulls.handle_push(peer, &entries);
+                self.handle_push(peer, entries);
+            }
             SyncMessage::Announce { .. } if self.peers.is_muted(peer) => {}
             SyncMessage::Announce { mut short_ids } => {
-                short_ids.retain(|&short_id| self.index.resolve_short_id(short_id).is_none());
+                short_ids.retain(|&short_id| {
+                    self.index.resolve_short_id(short_id).is_none()
+                        && !self.verification.superseded_ids.contains_short_id(short_id)
+                });
                 self.pulls.handle_announcement(peer, &short_ids);
             }
             SyncMessage::Pull { short_ids } => {

@@ -263,6 +263,7 @@ impl Synchronizer {
         self.peers.record_presence(peer, Presence::Unreachable, now);
         self.neighbours.remove_peer(peer, now);
         self.reconciler.remove_peer(peer);
+        self.pulls.handle_disconnect(peer);
     }
 
     /// Runs the timers and returns everything that the inputs since the last call have caused.
@@ -272,6 +273,7 @@ impl Synchronizer {
         self.poll_backlog();
         self.update_state();
         let (summary, needs_ready_peer) = (self.summarize_set(), self.needs_ready_peer());
+        self.neighbours.is_backlog_queued = self.has_backlog();
         self.neighbours.poll_timers(summary, needs_ready_peer, &mut self.peers, &mut self.outbox, now);
         self.relay.poll_queues(reader, &mut self.peers, &mut self.outbox, now);
         self.gossip.flush_queues(reader, &self.neighbours, &self.peers, &mut self.outbox, now);

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::cluster::{Cluster, Traffic, get_device_id};
+use super::cluster::{Cluster, Node, Traffic, encode_entry, get_device_id, summarize_entry};
 use super::start_cluster;
 use super::storms::{run_storm, start_partitioned_cluster};
 use crate::sync::EntryClass::{Background, Urgent};
-use crate::sync::{ShortId, SiteId, SyncMessage};
+use crate::sync::{PushedEntry, ShortId, SiteId, SyncAction, SyncMessage};
 
 fn count_backlogs(cluster: &Cluster, site_index: usize) -> usize {
     cluster.nodes.iter().skip(site_index).step_by(2).filter(|node| node.synchronizer.has_backlog()).count()
@@ -105,4 +105,67 @@ fn device_that_still_awaits_its_backlog_keeps_the_precedence() {
         cluster.advance_seconds(6);
         assert_eq!(cluster.nodes[0].synchronizer.has_backlog(), expected, "missing_count={missing_count}");
     }
+}
+
+#[test]
+fn neighbour_that_answers_late_keeps_its_link_during_a_backlog() {
+    for has_backlog in [false, true] {
+        let mut cluster = start_cluster(2, 1);
+        cluster.nodes[1].is_frozen = true;
+        for nonce in 0..10 {
+            if has_backlog {
+                send_notice(&mut cluster, 1, 0, nonce);
+            }
+            cluster.advance_seconds(1);
+        }
+        assert_eq!(cluster.nodes[0].synchronizer.list_neighbours().len(), usize::from(has_backlog));
+    }
+}
+
+/// Returns a node to which two peers have announced `entry_count` entries, and those entries.
+fn announce_entries(entry_count: u32, superseded_count: usize) -> (Node, Vec<PushedEntry>) {
+    let mut node = Cluster::new(3, 1, 1).nodes.swap_remove(0);
+    let mut entries = Vec::new();
+    for encoding in (0..entry_count).map(|number| encode_entry(1, Background, number)) {
+        let entry_id = summarize_entry(&encoding).unwrap().entry_id;
+        if entries.len() < superseded_count {
+            node.synchronizer.record_superseded_entry(entry_id);
+        }
+        entries.push(PushedEntry { short_id: entry_id.into(), encoding: encoding.into() });
+    }
+    for sender in [1, 2] {
+        let message = SyncMessage::Announce { short_ids: entries.iter().map(|entry| entry.short_id).collect() };
+        node.synchronizer.handle_message(get_device_id(sender), message, &node.entries, Duration::ZERO);
+    }
+    (node, entries)
+}
+
+fn count_pulled_entries(node: &mut Node, time_ms: u64) -> usize {
+    let (now, mut pulled_count) = (Duration::from_millis(time_ms), 0);
+    for action in node.synchronizer.poll_actions(&node.entries, now) {
+        match action {
+            SyncAction::Send { message: SyncMessage::Pull { short_ids }, .. } => pulled_count += short_ids.len(),
+            SyncAction::Verify { batch_id, entries } => node.apply_batch(batch_id, entries, now),
+            _ => {}
+        }
+    }
+    pulled_count
+}
+
+#[test]
+fn superseded_entries_are_not_pulled() {
+    let (mut node, entries) = announce_entries(10, 3);
+    assert_eq!(count_pulled_entries(&mut node, 0), 7);
+    let message = SyncMessage::Push { entries: entries[5..].to_vec() };
+    node.synchronizer.handle_message(get_device_id(1), message, &node.entries, Duration::ZERO);
+    assert_eq!([0, 900].map(|time_ms| count_pulled_entries(&mut node, time_ms)), [0, 0]);
+    assert_eq!(node.entries.len(), 5);
+}
+
+#[test]
+fn pulls_that_are_lost_with_a_link_go_to_another_source_at_once() {
+    let (mut node, _) = announce_entries(10, 0);
+    assert_eq!(count_pulled_entries(&mut node, 0), 10);
+    node.synchronizer.handle_disconnect(get_device_id(1), Duration::ZERO);
+    assert_eq!(count_pulled_entries(&mut node, 1), 10);
 }
