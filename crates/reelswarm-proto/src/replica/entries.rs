@@ -30,7 +30,12 @@ impl VerificationJob {
 
     /// Needs no access to the replica, so jobs can run in parallel.
     pub fn run(self, rng: &mut impl CryptoRng) -> VerifiedBatch {
-        let entries: Vec<_> = verify_entries(&self.encodings, self.group_id, rng).into_iter().flatten().collect();
+        self.run_with(|encodings, group_id| verify_entries(encodings, group_id, rng).into_iter().flatten().collect())
+    }
+
+    /// `verify` returns the valid ones of the encodings, in order. A driver of many replicas can cache its results.
+    pub fn run_with(self, verify: impl FnOnce(&[Vec<u8>], GroupId) -> Vec<VerifiedEntry>) -> VerifiedBatch {
+        let entries = verify(&self.encodings, self.group_id);
         VerifiedBatch { batch_id: self.batch_id, invalid_count: self.encodings.len() - entries.len(), entries }
     }
 }

@@ -62,7 +62,7 @@ impl<S: Scenario> World<S> {
                 self.count_event("fault.DroppedWrite");
             }
         }
-        for copy in self.machines[machine_index].disk.copies.values_mut().filter(|copy| !copy.is_committed) {
+        for (_, copy) in self.machines[machine_index].disk.copies.iter_mut().filter(|(_, copy)| !copy.is_committed) {
             copy.pieces.retain(|_| self.rng.random());
         }
         for link_id in process.links.into_values() {
@@ -196,7 +196,8 @@ impl<S: Scenario> World<S> {
                 }
             }
             Action::VerifyEntries(job) => {
-                let (batch, delay) = (job.run(&mut self.rng), self.draw_delay(1, 50));
+                let batch = job.run_with(|encodings, group_id| self.entry_cache.verify_entries(encodings, group_id));
+                let delay = self.draw_delay(1, 50);
                 self.schedule_process_event(machine_index, delay, ProcessEvent::Replica(Event::EntriesVerified(batch)));
             }
             Action::Persist(batch) => {

@@ -1,6 +1,7 @@
 //! A simulated computer: its keys, the disk that survives a crash, and the process that does not.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
@@ -23,9 +24,40 @@ pub(crate) struct StoredCopy {
     pub is_committed: bool,
 }
 
-impl StoredCopy {
-    pub fn new(layout: PieceLayout) -> Self {
-        Self { layout, pieces: BTreeSet::new(), prefix_bytes: 0, is_committed: false }
+/// A copy is preallocated, so it occupies its full size from its creation.
+#[derive(Clone, Default)]
+pub(crate) struct CopyStore {
+    copies: BTreeMap<FileId, StoredCopy>,
+    allocated_bytes: u64,
+}
+
+impl CopyStore {
+    /// Has no effect if the copy exists.
+    pub fn create_copy(&mut self, file_id: FileId, layout: PieceLayout) {
+        self.copies.entry(file_id).or_insert_with(|| {
+            self.allocated_bytes += layout.size_bytes();
+            StoredCopy { layout, pieces: BTreeSet::new(), prefix_bytes: 0, is_committed: false }
+        });
+    }
+
+    pub fn update_copy(&mut self, file_id: FileId, update: impl FnOnce(&mut StoredCopy)) {
+        self.copies.entry(file_id).and_modify(update);
+    }
+
+    pub fn delete_copy(&mut self, file_id: FileId) {
+        self.allocated_bytes -= self.copies.remove(&file_id).map_or(0, |copy| copy.layout.size_bytes());
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&FileId, &mut StoredCopy)> {
+        self.copies.iter_mut()
+    }
+}
+
+impl Deref for CopyStore {
+    type Target = BTreeMap<FileId, StoredCopy>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.copies
     }
 }
 
@@ -33,14 +65,14 @@ impl StoredCopy {
 pub(crate) struct Disk {
     pub entries: BTreeMap<EntryId, VerifiedEntry>,
     pub local_records: BTreeMap<Vec<u8>, Vec<u8>>,
-    pub copies: BTreeMap<FileId, StoredCopy>,
+    pub copies: CopyStore,
 }
 
 impl Disk {
     /// Returns the inserted entries.
     pub fn apply_batch(&mut self, batch: WriteBatch) -> Vec<VerifiedEntry> {
         let entries = batch.inserted_entries;
-        self.entries.retain(|entry_id, _| !batch.deleted_entries.contains(entry_id));
+        batch.deleted_entries.iter().for_each(|entry_id| _ = self.entries.remove(entry_id));
         self.entries.extend(entries.iter().map(|entry| (entry.id(), entry.clone())));
         for (key, value) in batch.local_records {
             match value {
@@ -159,15 +191,13 @@ impl<S: Scenario> Machine<S> {
         self.process.as_mut().expect("the machine has a process")
     }
 
-    /// A copy is preallocated, so it occupies its full size from its creation.
     pub fn get_free_bytes(&self) -> u64 {
-        let copy_bytes: u64 = self.disk.copies.values().map(|copy| copy.layout.size_bytes()).sum();
-        if self.is_disk_full { 0 } else { self.volume_bytes - self.user_bytes - copy_bytes }
+        if self.is_disk_full { 0 } else { self.volume_bytes - self.user_bytes - self.disk.copies.allocated_bytes }
     }
 
     /// With `is_disk_full` the volume has no size and hence no reserve: it refuses new copies and evicts nothing.
     pub fn measure_volume(&self) -> VolumeSpace {
-        let allocated_bytes = self.disk.copies.values().map(|copy| copy.layout.size_bytes()).sum();
+        let allocated_bytes = self.disk.copies.allocated_bytes;
         let total_bytes = if self.is_disk_full { 0 } else { self.volume_bytes };
         VolumeSpace { free_bytes: self.get_free_bytes(), allocated_bytes, ..VolumeSpace::new_empty(total_bytes) }
     }

@@ -1,6 +1,7 @@
 //! Machines, a network and a driver for the production `Replica`, on which a [`Scenario`] runs.
 
 mod driver;
+mod entry_cache;
 mod machine;
 mod network;
 mod scenario;

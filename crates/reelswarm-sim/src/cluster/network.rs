@@ -193,10 +193,12 @@ impl<S: Scenario> World<S> {
         let mut entries = list_credentials(guest.log(), guest.device_id());
         entries.retain(|entry| !host_log.contains_entry(entry.id()));
         let mut authors = entries.iter().map(VerifiedEntry::author).chain([guest.device_id()]);
-        let (receiver_index, entries) = match authors.find(|&author| host_log.is_removed(author)) {
+        let (receiver_index, mut entries) = match authors.find(|&author| host_log.is_removed(author)) {
             Some(removed_id) => (guest_index, host_log.list_removal_proof(removed_id)),
             None => (host_index, entries),
         };
+        // A removed machine dials for days, and the verification of known entries would take a third of a run.
+        entries.retain(|entry| !self.machines[receiver_index].get_replica().log().contains_entry(entry.id()));
         let event = Event::EntriesReceived(entries.iter().map(|entry| entry.as_bytes().to_vec()).collect());
         let delay = self.draw_delay(10, 500);
         self.schedule_process_event(receiver_index, delay, ProcessEvent::Replica(event));

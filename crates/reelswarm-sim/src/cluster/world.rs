@@ -11,6 +11,7 @@ use reelswarm_crypto::{AgreementKey, FileId, SigningKey};
 use reelswarm_log::{GroupId, Invitation, JoinRequest, MemberId, create_group};
 use reelswarm_proto::replica::{Event, Identity};
 
+use super::entry_cache::EntryCache;
 use super::machine::{Device, Disk, Machine};
 use super::network::{Network, Packet};
 use super::{CheckResult, Scenario};
@@ -47,6 +48,7 @@ pub(crate) struct World<S: Scenario> {
     pub convergence_time: Duration,
     pub events: Schedule<WorldEvent<S>>,
     pub site_count: usize,
+    pub(super) entry_cache: EntryCache,
     last_id: u64,
     should_trace: bool,
 }
@@ -82,6 +84,7 @@ impl<S: Scenario> World<S> {
             event_counts: BTreeMap::new(),
             convergence_time: Duration::ZERO,
             events: Schedule::default(),
+            entry_cache: EntryCache::default(),
             last_id: 0,
             should_trace,
         };

@@ -185,7 +185,7 @@ impl World {
             (Some(_), _) => return self.fail_job(machine_index, (file_id, kind), true),
         }
         let layout = PieceLayout::new(self.oracle.files[&file_id].description.size_bytes).expect("the file is small");
-        self.machines[machine_index].disk.copies.entry(file_id).or_insert(StoredCopy::new(layout));
+        self.machines[machine_index].disk.copies.create_copy(file_id, layout);
         self.open_file(machine_index, file_id);
     }
 
@@ -208,7 +208,7 @@ impl World {
 
     pub fn delete_copy(&mut self, machine_index: usize, file_id: FileId) {
         self.get_transfers(machine_index).verifications.remove(&file_id);
-        self.machines[machine_index].disk.copies.remove(&file_id);
+        self.machines[machine_index].disk.copies.delete_copy(file_id);
         self.close_file(machine_index, file_id);
     }
 
@@ -279,7 +279,7 @@ impl World {
     }
 
     fn store_piece(&mut self, machine_index: usize, file_id: FileId, piece_index: u32) {
-        self.machines[machine_index].disk.copies.entry(file_id).and_modify(|copy| _ = copy.pieces.insert(piece_index));
+        self.machines[machine_index].disk.copies.update_copy(file_id, |copy| _ = copy.pieces.insert(piece_index));
         let (process, now) = self.enter_process(machine_index);
         process.transfers.swarm.handle_stored_pieces(file_id.into(), [piece_index], now);
     }
@@ -343,7 +343,7 @@ impl World {
         self.trace_event(machine_index, format_args!("commits {file_id:?} after {kind:?}"));
         self.count_event(format!("completed.{kind:?}"));
         let machine = &mut self.machines[machine_index];
-        machine.disk.copies.entry(file_id).and_modify(|copy| copy.is_committed = true);
+        machine.disk.copies.update_copy(file_id, |copy| copy.is_committed = true);
         let file = self.oracle.get_file(file_id);
         file.past_holders.insert(machine.device.device_id);
         if kind == JobKind::Seal {

@@ -1,48 +1,61 @@
 //! Checks that each saved file keeps its copies, from the machines' disks.
 //!
-//! A deadline counts only the time in which the product could have acted, so that a vacation or a long queue of
-//! transfers is no violation.
+//! A deadline counts only the time in which the product could have acted, so that a vacation is no violation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 
+use super::fleet::MachineKind;
+use super::loss_checks::Failure;
 use super::oracle::SAMPLE_INTERVAL;
 use super::space_checks::Usage;
 use super::world::World;
-use super::{HOUR, MINUTE, ViolationKind};
+use super::{HOUR, ViolationKind};
 use crate::cluster::FOUNDER_INDEX;
 
-/// The documented defaults, repeated here so that a change of the product does not move the check.
-const REPAIR_DELAY: Duration = Duration::from_hours(72);
-const STORAGE_REPAIR_DELAY: Duration = HOUR;
-/// The time for which a save, a repair or a report may be possible and due without occurring.
-const ACTION_TIMEOUT: Duration = Duration::from_hours(4);
-/// The same for the move of a pin to a storage device.
-const SETTLING_TIMEOUT: Duration = Duration::from_hours(24);
 /// The sharer and the two other members that store the entry.
 const SAVING_MEMBER_COUNT: usize = 3;
 /// Of one copy in one day. A handover needs one or two.
 const MAX_REREAD_COUNT: u32 = 48;
+/// Over a whole run.
+const MAX_REREAD_BYTES_PER_SEALED_BYTE: u64 = 3;
 /// Upper bounds of the histogram of shortage durations.
 const SHORTAGE_HOURS: [u32; 6] = [2, 8, 24, 80, 168, 720];
+
+/// The conditions that the product could end at present.
+type DueConditions = Vec<(FileId, ViolationKind)>;
 
 #[derive(Default)]
 pub(super) struct CopyHistory {
     shortage: Option<Shortage>,
     /// The machines that pinned the file at the last sample.
-    pinners: Vec<usize>,
-    /// The disks with a pin or the last copy that were destroyed since the file last had all its pins.
-    failure_count: usize,
-    /// For each condition that holds, the time in which the product could have ended it.
-    overdue_times: BTreeMap<ViolationKind, Duration>,
+    pub pinners: Vec<usize>,
+    /// The losses of a pin or of the last copy since the file last had enough intact pins.
+    pub failures: Vec<Failure>,
+}
+
+impl CopyHistory {
+    /// Returns for how long the file has lacked a pin while a machine without one had room.
+    pub fn get_repairable_time(&self) -> Duration {
+        self.shortage.map_or(Duration::ZERO, |shortage| shortage.repairable_time)
+    }
 }
 
 #[derive(Clone, Copy)]
 struct Shortage {
     start_time: Duration,
     repair_time: Duration,
+    repairable_time: Duration,
+}
+
+/// The documented defaults, repeated here so that a change of the product does not move the check.
+fn get_repair_delay(kind: MachineKind) -> Duration {
+    match kind {
+        MachineKind::Laptop | MachineKind::Workstation => Duration::from_hours(72),
+        MachineKind::Storage => HOUR,
+    }
 }
 
 /// The members' machines that have a complete copy of one file.
@@ -53,36 +66,9 @@ struct Holders {
 }
 
 impl World {
-    /// Includes removed machines, which can upload their pins.
-    fn count_copies(&self, file_id: FileId) -> usize {
-        self.machines.iter().filter(|machine| machine.disk.has_committed_copy(file_id)).count()
-    }
-
-    /// Must precede the destruction of the disk. Erasing a removed machine never excuses the loss of the last copy.
-    pub fn record_disk_loss(&mut self, machine_index: usize) {
-        let is_member = self.is_member(machine_index);
-        for file_id in self.oracle.list_protected_files() {
-            if self.machines[machine_index].disk.has_committed_copy(file_id) {
-                // A repair may have ended since the last sample.
-                let pinners = self.list_machines(|index| self.is_member(index) && self.has_pin(index, file_id));
-                self.update_shortage(file_id, &pinners);
-                let is_last_copy = self.count_copies(file_id) == 1;
-                let is_failure = if is_last_copy { is_member } else { self.has_pin(machine_index, file_id) };
-                self.oracle.get_file(file_id).copies.failure_count += usize::from(is_failure);
-                if is_last_copy {
-                    self.record_file_loss(
-                        file_id,
-                        format!("machine {machine_index} (is_member={is_member}) is destroyed"),
-                    );
-                }
-            }
-        }
-    }
-
-    pub fn check_deletion(&mut self, machine_index: usize, file_id: FileId) {
-        if self.oracle.files[&file_id].is_protected() && self.count_copies(file_id) == 0 {
-            self.record_file_loss(file_id, format!("machine {machine_index} deletes it"));
-        }
+    /// Returns the members' machines that pin `file_id`.
+    pub fn list_pinners(&self, file_id: FileId) -> Vec<usize> {
+        self.list_machines(|index| self.is_member(index) && self.has_pin(index, file_id))
     }
 
     pub fn check_reread(&mut self, machine_index: usize, file_id: FileId) {
@@ -94,24 +80,21 @@ impl World {
         }
     }
 
-    fn record_file_loss(&mut self, file_id: FileId, cause: String) {
-        let file = self.oracle.get_file(file_id);
-        file.is_lost = true;
-        let failure_count = file.copies.failure_count;
-        if failure_count >= file.description.copy_count.into() {
-            return self.count_event("check.LostToSeveralFailures");
+    pub fn check_reread_ratio(&mut self) {
+        let [reread_bytes, sealed_bytes] =
+            ["reread", "seal"].map(|cause| *self.oracle.traffic_bytes.get(cause).unwrap_or(&0));
+        if reread_bytes > MAX_REREAD_BYTES_PER_SEALED_BYTE * sealed_bytes {
+            let description = format!("{reread_bytes} bytes were reread for {sealed_bytes} sealed bytes");
+            self.report_run_violation(ViolationKind::ExcessiveRereads, description);
         }
-        let description = format!("loses its last copy after {failure_count} failures: {cause}");
-        self.report_file_violation(ViolationKind::FileLost, file_id, description);
     }
 
     /// Names the cause for which a replica receives `file_id`.
     pub fn classify_replication(&self, file_id: FileId) -> &'static str {
         let file = &self.oracle.files[&file_id];
-        let count_pins = || self.list_machines(|index| self.is_member(index) && self.has_pin(index, file_id)).len();
         match file.is_saved {
             false => "save",
-            true if count_pins() < file.description.copy_count.into() => "repair",
+            true if self.list_pinners(file_id).len() < file.description.copy_count.into() => "repair",
             true => "move",
         }
     }
@@ -127,14 +110,19 @@ impl World {
                 }
             }
         }
+        let mut conditions = DueConditions::new();
         for (file_id, holders) in holders_by_file {
-            self.update_shortage(file_id, &holders.pinners);
-            self.check_repair(file_id, &holders, usages);
-            self.check_settling(file_id, &holders.pinners, usages);
+            self.update_pinners(file_id, holders.pinners.clone());
+            self.check_repair(file_id, &holders, usages, &mut conditions);
+            self.check_settling(file_id, &holders.pinners, usages, &mut conditions);
+            self.check_pin_count(file_id, &holders.pinners, usages, &mut conditions);
         }
-        for (machine_index, file_id) in self.oracle.pending_shares.clone() {
-            self.check_pending_share(machine_index, file_id, usages);
+        for &(machine_index, file_id) in &self.oracle.pending_shares {
+            if self.can_save_share(machine_index, file_id, usages) {
+                conditions.push((file_id, ViolationKind::ShareNotSaved));
+            }
         }
+        self.advance_deadlines(&conditions);
     }
 
     /// Returns the members' machines that `machine_index` reaches, including itself if it is online.
@@ -142,51 +130,33 @@ impl World {
         self.list_machines(|index| self.is_reachable(machine_index, index) && self.is_member(index))
     }
 
-    /// While any replica receives bytes, other files may be waiting for their turn.
-    fn is_replication_idle(&self) -> bool {
-        self.now > self.oracle.last_replication_time + MINUTE
-    }
-
-    /// Adds this sample to the time for which `kind` is overdue, and returns the total.
-    fn add_overdue_sample(&mut self, file_id: FileId, kind: ViolationKind) -> Duration {
-        let time = self.oracle.get_file(file_id).copies.overdue_times.entry(kind).or_default();
-        *time += SAMPLE_INTERVAL;
-        *time
-    }
-
-    fn check_pending_share(&mut self, machine_index: usize, file_id: FileId, usages: &[Usage]) {
+    fn can_save_share(&self, machine_index: usize, file_id: FileId, usages: &[Usage]) -> bool {
         let (peers, size_bytes) = (self.list_reachable_members(machine_index), self.oracle.get_size(file_id));
         let members: BTreeSet<_> = peers.iter().map(|&index| self.machines[index].device.member_id).collect();
-        if self.is_member(machine_index)
+        self.is_member(machine_index)
             && members.len() >= SAVING_MEMBER_COUNT
             && peers.iter().any(|&index| index != machine_index && usages[index].room_bytes >= size_bytes)
-            && self.is_replication_idle()
-            && self.add_overdue_sample(file_id, ViolationKind::ShareNotSaved) > ACTION_TIMEOUT
-        {
-            let status = self.machines[machine_index].get_replica().get_share_status(file_id);
-            self.report_file_violation(
-                ViolationKind::ShareNotSaved,
-                file_id,
-                format!("is {status:?} on machine {machine_index}"),
-            );
-        }
     }
 
-    fn update_shortage(&mut self, file_id: FileId, pinners: &[usize]) {
-        let (now, file) = (self.now, self.oracle.get_file(file_id));
-        let history = &mut file.copies;
-        let mut lost_pinners = std::mem::replace(&mut history.pinners, pinners.to_vec());
-        lost_pinners.retain(|index| !pinners.contains(index));
-        if pinners.len() < file.description.copy_count.into() {
-            let is_storage = |&index: &usize| self.machines[index].info.is_storage;
-            let is_storage_loss = !lost_pinners.is_empty() && lost_pinners.iter().all(is_storage);
-            let repair_time = now + if is_storage_loss { STORAGE_REPAIR_DELAY } else { REPAIR_DELAY };
-            history.shortage.get_or_insert(Shortage { start_time: now, repair_time });
-            return;
+    /// Starts or ends the shortage of `file_id`.
+    pub fn update_pinners(&mut self, file_id: FileId, pinners: Vec<usize>) {
+        if self.oracle.files[&file_id].copies.pinners != pinners {
+            self.trace_file(FOUNDER_INDEX, file_id, format!("observes the pins {pinners:?}"));
         }
-        history.failure_count = 0;
-        if let Some(Shortage { start_time, .. }) = history.shortage.take() {
-            history.overdue_times.clear();
+        let intact_count = pinners.iter().filter(|&&index| !self.is_corrupt(index, file_id)).count();
+        let (now, file) = (self.now, self.oracle.get_file(file_id));
+        let (history, copy_count) = (&mut file.copies, usize::from(file.description.copy_count));
+        let mut lost_pinners = std::mem::replace(&mut history.pinners, pinners);
+        lost_pinners.retain(|index| !history.pinners.contains(index));
+        if intact_count >= copy_count {
+            history.failures.clear();
+        }
+        if history.pinners.len() < copy_count {
+            let delays = lost_pinners.iter().map(|&index| get_repair_delay(self.scenario.profiles[index].kind));
+            let repair_time = now + delays.max().unwrap_or(get_repair_delay(MachineKind::Laptop));
+            history.shortage.get_or_insert(Shortage { start_time: now, repair_time, repairable_time: Duration::ZERO });
+        } else if let Some(Shortage { start_time, .. }) = history.shortage.take() {
+            file.deadlines.clear();
             match SHORTAGE_HOURS.into_iter().find(|&hours| now - start_time <= HOUR * hours) {
                 Some(hours) => self.count_event(format!("repaired.within_{hours:03}_hours")),
                 None => self.count_event("repaired.later"),
@@ -194,35 +164,62 @@ impl World {
         }
     }
 
-    fn check_repair(&mut self, file_id: FileId, holders: &Holders, usages: &[Usage]) {
+    fn check_repair(&mut self, file_id: FileId, holders: &Holders, usages: &[Usage], conditions: &mut DueConditions) {
         let file = &self.oracle.files[&file_id];
-        let Some(shortage) = file.copies.shortage.filter(|shortage| self.now >= shortage.repair_time) else { return };
+        let (Some(mut shortage), size_bytes) = (file.copies.shortage, file.description.size_bytes) else { return };
+        let has_room = |index: usize| !holders.pinners.contains(&index) && usages[index].room_bytes >= size_bytes;
+        if (0..usages.len()).any(|index| self.is_member(index) && has_room(index)) {
+            shortage.repairable_time += SAMPLE_INTERVAL;
+            self.oracle.get_file(file_id).copies.shortage = Some(shortage);
+        }
+        if self.now < shortage.repair_time {
+            return;
+        }
         let sources = if holders.pinners.is_empty() { &holders.caches } else { &holders.pinners };
         let list_peers =
             |&source: &usize| self.list_reachable_members(source).into_iter().filter(move |&index| index != source);
         let peers: Vec<_> = sources.iter().flat_map(list_peers).collect();
-        let is_repairable = peers.iter().any(|&index| usages[index].room_bytes >= file.description.size_bytes);
         let is_reporting =
             |&index: &usize| !self.machines[index].get_replica().list_files_at_risk(&[file_id]).is_empty();
         let is_unreported = match sources.is_empty() {
             true => !is_reporting(&FOUNDER_INDEX),
             false => !peers.is_empty() && !sources.iter().any(is_reporting),
         };
-        let conditions = [
-            (ViolationKind::RepairLate, is_repairable && self.is_replication_idle()),
-            (ViolationKind::CopyShortageUnreported, is_unreported),
-        ];
-        for (kind, is_overdue) in conditions {
-            if is_overdue && self.add_overdue_sample(file_id, kind) > ACTION_TIMEOUT {
-                let hours = (self.now - shortage.start_time).as_secs() / HOUR.as_secs();
-                self.report_file_violation(kind, file_id, format!("has lacked a pin for {hours} hours: {holders:?}"));
-            }
+        conditions.extend(peers.into_iter().any(has_room).then_some((file_id, ViolationKind::RepairLate)));
+        conditions.extend(is_unreported.then_some((file_id, ViolationKind::CopyShortageUnreported)));
+    }
+
+    fn are_connected(&self, machine_indexes: &[usize]) -> bool {
+        machine_indexes.iter().all(|&index| self.is_reachable(machine_indexes[0], index))
+    }
+
+    /// Expects one spare pin if no storage device has a pin, and allows it unless storage devices have enough.
+    fn check_pin_count(
+        &mut self,
+        file_id: FileId,
+        pinners: &[usize],
+        usages: &[Usage],
+        conditions: &mut DueConditions,
+    ) {
+        let description = &self.oracle.files[&file_id].description;
+        let (copy_count, size_bytes) = (usize::from(description.copy_count), description.size_bytes);
+        let storage_count = pinners.iter().filter(|&&index| self.machines[index].info.is_storage).count();
+        if pinners.len() <= copy_count + usize::from(storage_count < copy_count) {
+            self.clear_deadline(file_id, ViolationKind::SurplusPin);
+        } else if self.are_connected(pinners) {
+            conditions.push((file_id, ViolationKind::SurplusPin));
+        }
+        let has_room = |index: &usize| !pinners.contains(index) && usages[*index].room_bytes >= size_bytes;
+        if storage_count > 0 || pinners.len() != copy_count {
+            self.clear_deadline(file_id, ViolationKind::SpareCopyMissing);
+        } else if self.are_connected(pinners) && self.list_reachable_members(pinners[0]).iter().any(has_room) {
+            conditions.push((file_id, ViolationKind::SpareCopyMissing));
         }
     }
 
     /// Expects a pin on one storage device of each site that has one with room, up to the copy count. If the group has
     /// one site, each storage device counts.
-    fn check_settling(&mut self, file_id: FileId, pinners: &[usize], usages: &[Usage]) {
+    fn check_settling(&mut self, file_id: FileId, pinners: &[usize], usages: &[Usage], conditions: &mut DueConditions) {
         let description = &self.oracle.files[&file_id].description;
         let is_storage = |index: usize| self.machines[index].info.is_storage;
         let count_locations = |indexes: &[usize]| {
@@ -238,19 +235,10 @@ impl World {
             let location_count = count_locations(pinners);
             location_count == count_locations(&machines) && location_count < description.copy_count.into()
         };
-        let kind = ViolationKind::PinNotOnStorage;
         if is_settled {
-            self.oracle.get_file(file_id).copies.overdue_times.remove(&kind);
-        } else if machines.iter().all(|&index| self.is_reachable(machines[0], index))
-            && self.is_replication_idle()
-            && self.add_overdue_sample(file_id, kind) > SETTLING_TIMEOUT
-        {
-            machines.retain(|index| !pinners.contains(index));
-            self.report_file_violation(
-                kind,
-                file_id,
-                format!("is pinned on {pinners:?}, and storage devices {machines:?} have room"),
-            );
+            self.clear_deadline(file_id, ViolationKind::PinNotOnStorage);
+        } else if self.are_connected(&machines) {
+            conditions.push((file_id, ViolationKind::PinNotOnStorage));
         }
     }
 

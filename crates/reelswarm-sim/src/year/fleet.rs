@@ -9,8 +9,9 @@ use reelswarm_crypto::DeviceId;
 use reelswarm_log::DeviceInfo;
 use reelswarm_proto::replica::Settings;
 
+use super::trace::MachineTrace;
 use super::world::{World, YearEvent};
-use super::{DAY, GIGABYTE, HOUR, MINUTE};
+use super::{DAY, GIGABYTE, HOUR, MINUTE, studio};
 use crate::cluster::{CheckResult, Device, FOUNDER_INDEX, Machine};
 
 const WORKING_TIME: Duration = Duration::from_hours(8);
@@ -41,6 +42,7 @@ pub(super) struct Profile {
     pub is_leaving: bool,
     /// Its `drain` command has succeeded.
     pub is_draining: bool,
+    pub trace: MachineTrace,
     is_offline: bool,
     sleep_start_time: Duration,
     vacation_end_time: Duration,
@@ -51,9 +53,13 @@ impl World {
         let drawn_count = self.rng.random_range(12..=22);
         let machine_count = usize::from(self.scenario.options.machine_count.unwrap_or(drawn_count));
         let workstation_count = machine_count / self.rng.random_range(2..=3);
+        let storage_count = match self.scenario.options.is_studio {
+            true => studio::STORAGE_COUNT,
+            false => [0, 2, 3, 1][self.scenario.seed as usize % 4],
+        };
         let counts = [
             (MachineKind::Laptop, machine_count - workstation_count),
-            (MachineKind::Storage, [0, 2, 3, 1][self.scenario.seed as usize % 4]),
+            (MachineKind::Storage, storage_count),
             (MachineKind::Workstation, workstation_count - 1),
         ];
         for kind in counts.into_iter().flat_map(|(kind, count)| std::iter::repeat_n(kind, count)) {
@@ -73,6 +79,11 @@ impl World {
             MachineKind::Storage => ([2000, 8000, 32_000], 0.0),
         };
         let volume_bytes = sizes.choose(&mut self.rng).expect("the array is not empty") * GIGABYTE;
+        let (site_index, volume_bytes) = match (self.scenario.options.is_studio, kind) {
+            (true, MachineKind::Storage) => (machine_index % self.site_count, studio::STORAGE_VOLUME_BYTES),
+            (true, _) => (site_index, volume_bytes * studio::EDITOR_VOLUME_FACTOR),
+            (false, _) => (site_index, volume_bytes),
+        };
         let (site, is_storage) = (format!("site-{site_index}"), kind == MachineKind::Storage);
         let (device_id, member_id) = (device.device_id, device.member_id);
         self.trace_event(
@@ -90,6 +101,7 @@ impl World {
             output_bytes: 0,
             is_leaving: false,
             is_draining: false,
+            trace: MachineTrace::new(),
             is_offline: false,
             sleep_start_time: Duration::ZERO,
             vacation_end_time: Duration::ZERO,
@@ -117,13 +129,14 @@ impl World {
         self.is_online(machine_index) && self.is_online(peer_index) && !self.is_blocked(machine_index, peer_index)
     }
 
-    /// Schedules the working hours and the operations of every user. Nobody works on two days of seven.
+    /// Schedules the working hours and the operations of every user. Only a studio works on all days of the week.
     pub fn schedule_day(&mut self) {
         self.schedule_after(DAY, YearEvent::StartDay);
-        if self.now.as_secs() / DAY.as_secs() % 7 >= 5 {
+        if self.now.as_secs() / DAY.as_secs() % 7 >= 5 && !self.scenario.options.is_studio {
             return;
         }
         self.schedule_within(2 * HOUR..WORKING_TIME, YearEvent::AdmitMachine);
+        let mut editors = Vec::new();
         for machine_index in self.list_machines(|index| self.scenario.profiles[index].kind != MachineKind::Storage) {
             let profile = &mut self.scenario.profiles[machine_index];
             if self.now < profile.vacation_end_time {
@@ -146,7 +159,11 @@ impl World {
                     );
                 }
             }
-            self.schedule_operations(machine_index, working_hours);
+            self.schedule_operations(machine_index, working_hours.clone());
+            editors.push((machine_index, working_hours));
+        }
+        if self.scenario.options.is_studio {
+            self.schedule_studio_shares(&editors);
         }
     }
 
@@ -155,7 +172,7 @@ impl World {
         if machine.process.is_none() || machine.is_running() != is_asleep {
             return Ok(());
         }
-        self.trace_event(machine_index, format_args!("is_asleep={is_asleep}"));
+        self.trace_machine(machine_index, format!("is_asleep={is_asleep}"));
         self.start_sync_clocks();
         let (process, profile) =
             (self.machines[machine_index].get_process(), &mut self.scenario.profiles[machine_index]);
@@ -173,7 +190,7 @@ impl World {
     pub fn set_offline(&mut self, machine_index: usize, is_offline: bool) {
         self.scenario.profiles[machine_index].is_offline = is_offline;
         if self.machines[machine_index].is_running() {
-            self.trace_event(machine_index, format_args!("is_offline={is_offline}"));
+            self.trace_machine(machine_index, format!("is_offline={is_offline}"));
             self.count_event(if is_offline { "machine.Offline" } else { "machine.Online" });
             self.update_links();
         }
@@ -181,7 +198,9 @@ impl World {
 
     /// Separates `side` from the other present machines for `duration`.
     pub fn partition_network(&mut self, side: &[usize], duration: Duration) {
-        self.trace_event(FOUNDER_INDEX, format_args!("partition of {side:?} for {duration:?}"));
+        for machine_index in self.list_machines(|_| true) {
+            self.trace_machine(machine_index, format!("sees a partition of {side:?} for {duration:.0?}"));
+        }
         self.count_event("network.Partition");
         let mut pairs = BTreeSet::new();
         for other_index in self.list_machines(|index| !side.contains(&index)) {

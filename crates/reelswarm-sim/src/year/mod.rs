@@ -4,15 +4,20 @@
 //! violation: it counts them by kind. `docs/simulator.md` describes the workload and the checks.
 
 mod copy_checks;
+mod corruption;
+mod deadlines;
 mod fleet;
 mod history_checks;
 mod key_checks;
+mod loss_checks;
 mod operations;
 mod oracle;
 mod removal;
 mod space_checks;
 mod staff;
+mod studio;
 mod sync_clock;
+mod trace;
 mod transfer;
 mod world;
 
@@ -20,6 +25,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
+pub use self::loss_checks::{Failure, FailureCause, Loss};
 pub use self::oracle::ViolationKind;
 use self::world::{World, Year};
 use crate::cluster::{SeedOptions, run_each_seed};
@@ -41,6 +47,12 @@ pub struct YearOptions {
     /// The mean number of days between two incidents: deaths, departures and partitions.
     #[arg(long = "incident-days", default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..=365))]
     pub incident_interval_days: u32,
+    /// How many of 1,000 new copies become corrupt within 30 days, without an error or a change of their metadata.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(0..=1000))]
+    pub corruption_per_mille: u32,
+    /// Shares 530 files a day onto three storage devices. The only incident cuts one of them off for 6 hours each week.
+    #[arg(long = "studio", conflicts_with = "incident_interval_days")]
+    pub is_studio: bool,
     /// Never stops the synchronizers' clocks. It is off because it is far slower; turn it on to check that a result
     /// does not depend on the omitted probes (journal/simulated-year.md).
     #[arg(long = "every-probe")]
@@ -53,6 +65,10 @@ pub struct YearReport {
     pub seed_count: u64,
     /// For each kind, the number of affected files or machines in each seed.
     pub violations: BTreeMap<ViolationKind, BTreeMap<u64, usize>>,
+    /// Every saved file that was lost, also to failures that no product could survive.
+    pub losses: Vec<Loss>,
+    /// For each kind of deadline, the longest time for which one file's condition was due and could have been ended.
+    pub max_due_hours: BTreeMap<ViolationKind, u64>,
     /// How often each command, incident and checked event occurred.
     pub event_counts: BTreeMap<String, u64>,
     /// The bytes that were sealed, transferred or reread, by cause.
@@ -64,13 +80,19 @@ pub fn run_seeds(options: &YearOptions) -> YearReport {
     run_each_seed(&options.seeds, |seed| {
         let mut world = World::new(Year::new(options.clone(), seed), seed, options.seeds.should_trace);
         if let Err(error) = world.run_scenario() {
-            world.report_violation(ViolationKind::RunAborted, "the run".into(), error);
+            world.report_run_violation(ViolationKind::RunAborted, error);
         }
         world.event_counts.insert("scheduled_events".into(), world.events.event_count());
         let mut report = report.lock().expect("merging a report cannot panic");
         report.seed_count += 1;
         for (kind, subjects) in world.oracle.violations {
             report.violations.entry(kind).or_default().insert(seed, subjects.len());
+        }
+        report.losses.append(&mut world.oracle.losses);
+        report.losses.sort_by_key(|loss| loss.seed);
+        for (kind, hours) in world.oracle.max_due_hours {
+            let max_hours = report.max_due_hours.entry(kind).or_default();
+            *max_hours = hours.max(*max_hours);
         }
         for (name, count) in world.event_counts {
             *report.event_counts.entry(name).or_default() += count;
@@ -94,6 +116,8 @@ mod tests {
             day_count,
             machine_count,
             incident_interval_days: 1,
+            corruption_per_mille: 50,
+            is_studio: false,
             should_run_every_probe: false,
         })
     }

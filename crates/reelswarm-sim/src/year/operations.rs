@@ -50,6 +50,9 @@ pub(super) enum Operation {
     },
     /// A power loss, and an immediate start.
     Restart,
+    Corrupt(FileId),
+    /// The background scrub reaches the copy.
+    Scrub(FileId),
     Remove(Removal),
     Drain,
     /// What the daemon of a removed machine does by itself.
@@ -126,11 +129,14 @@ impl World {
             Operation::WriteUserFiles { remaining_bytes } => self.write_user_files(machine_index, remaining_bytes),
             Operation::Restart => {
                 self.count_event("machine.Restart");
+                self.trace_machine(machine_index, "restarts".into());
                 self.start_sync_clocks();
                 self.crash_process(machine_index);
                 self.oracle.views.remove(&machine_index);
                 self.start_process(machine_index)?;
             }
+            Operation::Corrupt(file_id) => self.corrupt_copy(machine_index, file_id),
+            Operation::Scrub(file_id) => _ = self.detect_corruption(machine_index, file_id, "Scrub"),
             Operation::Remove(removal) => self.request_removal(machine_index, removal),
             Operation::Drain => self.submit_command(machine_index, Command::SetDraining(true), Continuation::Drain),
             Operation::OfferPins => self.offer_pins(machine_index)?,

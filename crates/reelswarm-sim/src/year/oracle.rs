@@ -7,16 +7,21 @@ use reelswarm_crypto::FileId;
 use reelswarm_log::{FileDescription, Log, Manifest};
 use reelswarm_proto::replica::ShareState;
 
-use super::DAY;
 use super::copy_checks::CopyHistory;
+use super::deadlines::Deadline;
 use super::history_checks::View;
+use super::loss_checks::Loss;
+use super::trace::FileTrace;
 use super::world::World;
+use super::{DAY, GIGABYTE};
 use crate::cluster::FOUNDER_INDEX;
 
 /// The interval between the checks of conditions that may hold for some hours.
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_mins(30);
 /// For each kind and seed.
 const MAX_PRINTED_VIOLATIONS: usize = 3;
+/// A run prints its progress at the start of a day, after this many further shares.
+const PROGRESS_SHARE_COUNT: usize = 100;
 
 /// `docs/simulator.md` defines each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
@@ -27,8 +32,12 @@ pub enum ViolationKind {
     CopyShortageUnreported,
     KeyShortageUnreported,
     PinNotOnStorage,
+    SpareCopyMissing,
+    SurplusPin,
+    UnverifiedRelease,
     ReplicaWhileDraining,
     RepeatedReread,
+    ExcessiveRereads,
     VolumeFull,
     SpaceHeldByCache,
     RemovalUndone,
@@ -47,6 +56,8 @@ pub(super) struct FileRecord {
     pub is_retraction_requested: bool,
     pub is_lost: bool,
     pub copies: CopyHistory,
+    pub deadlines: BTreeMap<ViolationKind, Deadline>,
+    pub trace: FileTrace,
     /// Whether each machine that was tested can unwrap the file key.
     pub key_access: BTreeMap<usize, bool>,
 }
@@ -62,6 +73,8 @@ impl FileRecord {
             is_retraction_requested: false,
             is_lost: false,
             copies: CopyHistory::default(),
+            deadlines: BTreeMap::new(),
+            trace: FileTrace::default(),
             key_access: BTreeMap::new(),
         }
     }
@@ -87,7 +100,15 @@ pub(super) struct Oracle {
     pub reread_counts: BTreeMap<(usize, FileId), u32>,
     /// When any replica last received bytes.
     pub last_replication_time: Duration,
+    /// When each corrupt copy that its machine has not found was damaged, by file and machine index.
+    pub corruption_times: BTreeMap<(FileId, usize), Duration>,
+    pub losses: Vec<Loss>,
+    pub max_due_hours: BTreeMap<ViolationKind, u64>,
+    /// The number of files at the last line of progress.
+    printed_file_count: usize,
     pub traffic_bytes: BTreeMap<&'static str, u64>,
+    /// When each kind last affected a new file or machine.
+    violation_times: BTreeMap<ViolationKind, Duration>,
     /// The affected files and machines.
     pub violations: BTreeMap<ViolationKind, BTreeSet<String>>,
 }
@@ -132,7 +153,7 @@ impl World {
         for (_, file_id) in shares.copied().collect::<Vec<_>>() {
             let state = self.machines[machine_index].get_replica().get_share_status(file_id).map(|status| status.state);
             if state == Some(ShareState::Saved) {
-                self.trace_event(machine_index, format_args!("saved {file_id:?}"));
+                self.trace_file(machine_index, file_id, "reports it saved".into());
                 self.count_completion(machine_index, "Save");
                 self.oracle.get_file(file_id).is_saved = true;
             }
@@ -148,23 +169,48 @@ impl World {
         self.check_copies(&usages);
     }
 
+    pub fn print_progress(&mut self) {
+        let Oracle { files, traffic_bytes, violations, printed_file_count, .. } = &self.oracle;
+        if files.len() >= printed_file_count + PROGRESS_SHARE_COUNT {
+            let gigabytes = BTreeMap::from_iter(traffic_bytes.iter().map(|(cause, bytes)| (cause, bytes / GIGABYTE)));
+            let violations = BTreeMap::from_iter(violations.iter().map(|(kind, subjects)| (kind, subjects.len())));
+            let (file_count, event_count) = (files.len(), self.events.event_count());
+            self.print_line(format_args!(
+                "{file_count} files, {event_count} events, GB {gigabytes:?}, violations {violations:?}"
+            ));
+            self.oracle.printed_file_count = file_count;
+        }
+    }
+
     pub fn report_file_violation(&mut self, kind: ViolationKind, file_id: FileId, description: String) {
-        self.report_violation(
-            kind,
-            format!("{} ({file_id:?})", self.oracle.files[&file_id].description.name),
-            description,
-        );
+        let subject = format!("{} ({file_id:?})", self.oracle.files[&file_id].description.name);
+        if self.record_violation(kind, &subject) {
+            self.print_line(format_args!("{kind:?}: {subject} {description}{}", self.describe_file(file_id)));
+        }
     }
 
     pub fn report_machine_violation(&mut self, kind: ViolationKind, machine_index: usize, description: String) {
-        self.report_violation(kind, format!("machine {machine_index}"), description);
+        let subject = format!("machine {machine_index}");
+        if self.record_violation(kind, &subject) {
+            let history = self.describe_machine_history(machine_index);
+            self.print_line(format_args!("{kind:?}: {subject} {description}{history}"));
+        }
     }
 
-    pub fn report_violation(&mut self, kind: ViolationKind, subject: String, description: String) {
-        let subjects = self.oracle.violations.entry(kind).or_default();
-        if subjects.insert(subject.clone()) && subjects.len() <= MAX_PRINTED_VIOLATIONS {
-            let (seed, day, seconds) = (self.scenario.seed, self.now.div_duration_f64(DAY), self.now.as_secs());
-            eprintln!("seed {seed}, day {day:.2} ({seconds} s): {kind:?}: {subject} {description}");
+    pub fn report_run_violation(&mut self, kind: ViolationKind, description: String) {
+        if self.record_violation(kind, "the run") {
+            self.print_line(format_args!("{kind:?}: {description}"));
         }
+    }
+
+    /// Returns whether the violation is to be printed. Besides the first few of a kind, those are the first of each
+    /// later incident.
+    fn record_violation(&mut self, kind: ViolationKind, subject: &str) -> bool {
+        let subjects = self.oracle.violations.entry(kind).or_default();
+        if !subjects.insert(subject.into()) {
+            return false;
+        }
+        let previous_time = self.oracle.violation_times.insert(kind, self.now);
+        subjects.len() <= MAX_PRINTED_VIOLATIONS || previous_time.is_none_or(|time| self.now > time + DAY)
     }
 }

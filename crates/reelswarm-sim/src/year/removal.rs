@@ -160,6 +160,10 @@ impl World {
         self.count_completion(admin_index, "Remove");
         self.count_event(if removal.is_forced() { "removal.Forced" } else { "removal.Unforced" });
         for machine_index in self.list_targets(removal) {
+            self.trace_machine(
+                machine_index,
+                format!("is removed by machine {admin_index}, is_forced={}", removal.is_forced()),
+            );
             self.oracle.removed_machines.insert(machine_index);
             self.schedule_after(MINUTE, YearEvent::Operation(machine_index, Operation::OfferPins));
             let remaining_hours =

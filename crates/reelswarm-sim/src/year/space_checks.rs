@@ -29,7 +29,7 @@ pub(super) struct Usage {
 }
 
 impl Usage {
-    fn describe_space(&self) -> String {
+    pub fn describe_space(&self) -> String {
         format!("{} bytes free, {} cached and {} pinned", self.free_bytes, self.cache_bytes, self.pinned_bytes)
     }
 }
@@ -39,7 +39,7 @@ impl World {
         let machine = &self.machines[machine_index];
         let Some(process) = &machine.process else { return Usage::default() };
         let mut usage = Usage { free_bytes: machine.get_free_bytes(), ..Usage::default() };
-        for (&file_id, copy) in &machine.disk.copies {
+        for (&file_id, copy) in machine.disk.copies.iter() {
             let is_pinned = process.replica.get_local_copy(file_id).is_some_and(|copy| copy.is_pinned);
             usage.copies.extend(copy.is_committed.then_some((file_id, is_pinned)));
             if is_pinned {

@@ -119,8 +119,9 @@ impl World {
     }
 
     pub fn destroy_machine(&mut self, machine_index: usize) {
-        self.trace_event(machine_index, format_args!("is destroyed"));
+        self.trace_machine(machine_index, "is destroyed".into());
         self.record_disk_loss(machine_index);
+        self.oracle.corruption_times.retain(|&(_, index), _| index != machine_index);
         self.crash_process(machine_index);
         self.machines[machine_index].disk = Default::default();
         self.update_links();

@@ -8,15 +8,16 @@ use reelswarm_log::{FileState, Manifest};
 use reelswarm_proto::replica::{Command, CommandOutput, Event, SpaceLease, SpacePurpose};
 
 use super::DAY;
+use super::loss_checks::FailureCause;
 use super::operations::{Continuation, Operation};
 use super::world::{World, YearEvent};
-use crate::cluster::{ProcessEvent, StoredCopy};
+use crate::cluster::ProcessEvent;
 
 /// Well below the time after which a requester replaces a replica that reports no progress.
 const TICK_INTERVAL: Duration = Duration::from_secs(4);
 const DISK_BYTES_PER_SECOND: u64 = 500_000_000;
-const SITE_BYTES_PER_SECOND: u64 = 110_000_000;
-const WAN_BYTES_PER_SECOND: u64 = 40_000_000;
+pub(super) const SITE_BYTES_PER_SECOND: u64 = 110_000_000;
+pub(super) const WAN_BYTES_PER_SECOND: u64 = 40_000_000;
 /// Ends a user's fetch without a source, and an upload whose uploader is gone.
 const JOB_TIMEOUT: Duration = DAY;
 
@@ -44,6 +45,8 @@ struct Job {
     phase: JobPhase,
     start_time: Duration,
     lease: Option<SpaceLease>,
+    /// The key under which its bytes are counted.
+    cause: &'static str,
 }
 
 #[derive(Default)]
@@ -51,6 +54,8 @@ pub(super) struct Transfers {
     jobs: BTreeMap<JobKey, Job>,
     /// The bytes that each running reread has yet to read.
     verifications: BTreeMap<FileId, u64>,
+    /// The bytes that jobs have written in the present tick.
+    written_bytes: u64,
     is_tick_scheduled: bool,
 }
 
@@ -80,8 +85,15 @@ impl World {
         self.report_event(machine_index, Event::VolumeMeasured(space));
     }
 
-    pub fn start_job(&mut self, machine_index: usize, key: JobKey) {
-        let job = Job { phase: JobPhase::AwaitingEntry, start_time: self.now, lease: None };
+    pub fn start_job(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) {
+        self.trace_file(machine_index, file_id, format!("starts a {kind:?}"));
+        let cause = match kind {
+            JobKind::Seal => "seal",
+            JobKind::UserFetch => "user_fetch",
+            JobKind::Rescue => "rescue",
+            JobKind::ReplicaFetch => self.classify_replication(file_id),
+        };
+        let job = Job { phase: JobPhase::AwaitingEntry, start_time: self.now, lease: None, cause };
         self.get_transfers(machine_index).jobs.entry(key).or_insert(job);
     }
 
@@ -98,6 +110,7 @@ impl World {
             self.check_space_failure(machine_index, &format!("{kind:?}"), self.get_required_bytes(machine_index, key));
         }
         self.count_event(format!("failed.{kind:?}"));
+        self.trace_file(machine_index, file_id, format!("fails a {kind:?}, is_out_of_space={is_out_of_space}"));
         self.end_job(machine_index, key);
         match kind {
             JobKind::Seal => self
@@ -140,7 +153,7 @@ impl World {
             return self.fail_job(machine_index, key, true);
         }
         let layout = PieceLayout::new(size_bytes).expect("the size is below the limit");
-        machine.disk.copies.entry(file_id).or_insert(StoredCopy::new(layout));
+        machine.disk.copies.create_copy(file_id, layout);
         if kind == JobKind::UserFetch {
             machine.user_bytes += size_bytes;
             self.scenario.profiles[machine_index].output_bytes += size_bytes;
@@ -154,8 +167,9 @@ impl World {
     pub fn delete_copy(&mut self, machine_index: usize, file_id: FileId) {
         self.count_event("copy.Deleted");
         self.get_transfers(machine_index).verifications.remove(&file_id);
-        self.machines[machine_index].disk.copies.remove(&file_id);
-        self.check_deletion(machine_index, file_id);
+        self.record_copy_loss(machine_index, file_id, FailureCause::Deletion);
+        self.oracle.corruption_times.remove(&(file_id, machine_index));
+        self.machines[machine_index].disk.copies.delete_copy(file_id);
         // The daemon measures the volume only after all queued deletions, as the next tick does.
         self.request_transfer_tick(machine_index);
     }
@@ -163,6 +177,7 @@ impl World {
     pub fn start_verification(&mut self, machine_index: usize, file_id: FileId) {
         let size_bytes = self.oracle.get_size(file_id);
         self.get_transfers(machine_index).verifications.insert(file_id, size_bytes);
+        self.trace_file(machine_index, file_id, "starts a reread".into());
         self.check_reread(machine_index, file_id);
     }
 
@@ -182,22 +197,25 @@ impl World {
     pub fn advance_transfers(&mut self, machine_index: usize) {
         self.report_free_space(machine_index);
         let transfers = self.get_transfers(machine_index);
-        transfers.is_tick_scheduled = false;
+        (transfers.is_tick_scheduled, transfers.written_bytes) = (false, 0);
         let keys: Vec<_> = transfers.jobs.keys().copied().collect();
-        self.advance_verifications(machine_index);
         keys.into_iter().for_each(|key| self.advance_job(machine_index, key));
+        self.advance_verifications(machine_index);
     }
 
+    /// Rereads share the bandwidth of the disk that the jobs leave, which is at least a fifth.
     fn advance_verifications(&mut self, machine_index: usize) {
         let verifications = std::mem::take(&mut self.get_transfers(machine_index).verifications);
-        let step_bytes = DISK_BYTES_PER_SECOND * TICK_INTERVAL.as_secs() / verifications.len().max(1) as u64;
+        let disk_bytes = DISK_BYTES_PER_SECOND * TICK_INTERVAL.as_secs();
+        let idle_bytes = disk_bytes.saturating_sub(self.get_transfers(machine_index).written_bytes).max(disk_bytes / 5);
+        let step_bytes = idle_bytes / verifications.len().max(1) as u64;
         for (file_id, remaining_bytes) in verifications {
             self.oracle.count_traffic("reread", step_bytes.min(remaining_bytes));
             if remaining_bytes > step_bytes {
                 self.get_transfers(machine_index).verifications.insert(file_id, remaining_bytes - step_bytes);
-            } else if self.machines[machine_index].disk.has_committed_copy(file_id) {
+            } else if self.has_intact_copy(machine_index, file_id) {
                 self.report_event(machine_index, Event::CopyVerified(file_id));
-            } else {
+            } else if !self.detect_corruption(machine_index, file_id, "Reread") {
                 self.report_event(machine_index, Event::CopyDamaged(file_id));
             }
         }
@@ -234,8 +252,8 @@ impl World {
         }
     }
 
-    /// Returns the rate and the stored bytes of the fastest machine that serves more than `stored_bytes` of the file.
-    fn find_source(&self, machine_index: usize, file_id: FileId, stored_bytes: u64) -> Option<(u64, u64)> {
+    /// Returns the rate, the stored bytes and the index of the fastest machine that serves more than `stored_bytes` of the file.
+    fn find_source(&self, machine_index: usize, file_id: FileId, stored_bytes: u64) -> Option<(u64, u64, usize)> {
         let machine = &self.machines[machine_index];
         let log = machine.get_replica().log();
         let holders = log.list_holders(file_id).into_iter().map(|(device_id, _)| device_id);
@@ -247,47 +265,56 @@ impl World {
             let (replica, copy) = (source.get_replica(), source.disk.copies.get(&file_id)?);
             let rate = if source.info.site == machine.info.site { SITE_BYTES_PER_SECOND } else { WAN_BYTES_PER_SECOND };
             let is_serving = replica.log().is_current(machine.device.device_id) && replica.may_serve(file_id);
-            (is_serving && copy.prefix_bytes > stored_bytes).then_some((rate, copy.prefix_bytes))
+            (is_serving && copy.prefix_bytes > stored_bytes).then_some((rate, copy.prefix_bytes, source_index))
         };
         holders.chain(sharer).filter_map(describe_source).max()
     }
 
-    /// Returns the bytes that the copy has after one tick. The jobs of a machine share its bandwidth.
-    fn copy_bytes(&mut self, machine_index: usize, (file_id, kind): JobKey) -> u64 {
-        let stored_bytes = self.machines[machine_index].disk.copies[&file_id].prefix_bytes;
+    /// Returns the bytes that the copy has after one tick.
+    fn copy_bytes(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) -> u64 {
+        let (stored_bytes, size_bytes) =
+            (self.machines[machine_index].disk.copies[&file_id].prefix_bytes, self.oracle.get_size(file_id));
+        if kind == JobKind::UserFetch && self.detect_corruption(machine_index, file_id, "Decryption") {
+            return 0;
+        }
         let source = match kind {
-            JobKind::Seal => Some((DISK_BYTES_PER_SECOND, self.oracle.get_size(file_id))),
+            JobKind::Seal => Some((DISK_BYTES_PER_SECOND, size_bytes, machine_index)),
             JobKind::Rescue => {
-                let is_uploader = |index| {
+                let is_uploader = |&index: &usize| {
                     self.is_reachable(machine_index, index) && !self.is_member(index) && self.has_pin(index, file_id)
                 };
-                (0..self.machines.len()).any(is_uploader).then(|| (WAN_BYTES_PER_SECOND, self.oracle.get_size(file_id)))
+                (0..self.machines.len()).find(is_uploader).map(|index| (WAN_BYTES_PER_SECOND, size_bytes, index))
             }
             JobKind::ReplicaFetch | JobKind::UserFetch => self.find_source(machine_index, file_id, stored_bytes),
         };
-        let Some((bytes_per_second, source_bytes)) = source else { return stored_bytes };
-        let step_bytes =
-            bytes_per_second * TICK_INTERVAL.as_secs() / self.get_transfers(machine_index).jobs.len() as u64;
-        let completed_bytes = source_bytes.min(stored_bytes + step_bytes);
-        self.machines[machine_index].disk.copies.entry(file_id).and_modify(|copy| copy.prefix_bytes = completed_bytes);
-        let cause = match kind {
-            JobKind::Seal => "seal",
-            JobKind::UserFetch => "user_fetch",
-            JobKind::Rescue => "rescue",
-            JobKind::ReplicaFetch => {
-                self.report_event(machine_index, Event::CopyProgress { file_id, completed_bytes });
-                self.oracle.last_replication_time = self.now;
-                self.classify_replication(file_id)
+        let source = source.filter(|&(.., index)| !self.detect_corruption(index, file_id, "Upload"));
+        let Some((source_rate, source_bytes, _)) = source else { return stored_bytes };
+        let has_fast_link = self.scenario.options.is_studio && self.machines[machine_index].info.is_storage;
+        let transfers = self.get_transfers(machine_index);
+        // The jobs of a machine share its link. Only the disk limits a studio's storage device, and rereads get a share.
+        let bytes_per_second = match has_fast_link {
+            true => {
+                source_rate.min(DISK_BYTES_PER_SECOND / (transfers.jobs.len() + transfers.verifications.len()) as u64)
             }
+            false => source_rate / transfers.jobs.len() as u64,
         };
+        let completed_bytes = source_bytes.min(stored_bytes + bytes_per_second * TICK_INTERVAL.as_secs());
+        transfers.written_bytes += completed_bytes - stored_bytes;
+        let cause = transfers.jobs[&key].cause;
         self.oracle.count_traffic(cause, completed_bytes - stored_bytes);
+        self.machines[machine_index].disk.copies.update_copy(file_id, |copy| copy.prefix_bytes = completed_bytes);
+        if kind == JobKind::ReplicaFetch {
+            self.report_event(machine_index, Event::CopyProgress { file_id, completed_bytes });
+            self.oracle.last_replication_time = self.now;
+        }
         completed_bytes
     }
 
     fn commit_copy(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) {
-        self.trace_event(machine_index, format_args!("commits {file_id:?} after {kind:?}"));
+        self.trace_file(machine_index, file_id, format!("completes a {kind:?}"));
+        self.schedule_corruption(machine_index, file_id);
         self.count_event(format!("completed.{kind:?}"));
-        self.machines[machine_index].disk.copies.entry(file_id).and_modify(|copy| copy.is_committed = true);
+        self.machines[machine_index].disk.copies.update_copy(file_id, |copy| copy.is_committed = true);
         if kind == JobKind::Seal {
             let Manifest { root: manifest_root, sealed_digest } = self.oracle.files[&file_id].manifest;
             self.set_job_phase(machine_index, key, JobPhase::Publishing);

@@ -17,7 +17,7 @@ use super::oracle::{Oracle, SAMPLE_INTERVAL};
 use super::removal::OfferRound;
 use super::sync_clock::SyncClock;
 use super::transfer::{JobKind, Transfers};
-use super::{DAY, YearOptions};
+use super::{DAY, YearOptions, studio};
 use crate::cluster::{self, CheckResult, Device, FOUNDER_INDEX, Scenario, WorldEvent};
 
 pub(super) type World = cluster::World<Year>;
@@ -43,6 +43,7 @@ pub(super) enum YearEvent {
     Operation(usize, Operation),
     AdmitMachine,
     Incident,
+    StorageOutage,
     Departure {
         is_race: bool,
     },
@@ -76,9 +77,13 @@ impl World {
         for event in [YearEvent::StartDay, YearEvent::Sample] {
             self.schedule_after(Duration::ZERO, event);
         }
-        self.schedule_after(DAY * self.scenario.options.incident_interval_days, YearEvent::Incident);
+        match self.scenario.options.is_studio {
+            true => self.schedule_after(studio::FIRST_OUTAGE_TIME, YearEvent::StorageOutage),
+            false => self.schedule_after(DAY * self.scenario.options.incident_interval_days, YearEvent::Incident),
+        }
         self.advance_clock(DAY * self.scenario.options.day_count)?;
         self.count_final_pins();
+        self.check_reread_ratio();
         Ok(())
     }
 
@@ -106,6 +111,9 @@ impl Scenario for Year {
     const CLOCK_RATES: Range<f64> = 0.9999..1.0001;
 
     fn add_founder(world: &mut World, device: Device) {
+        if world.scenario.options.is_studio {
+            world.site_count = studio::STORAGE_COUNT;
+        }
         world.add_machine(device, MachineKind::Workstation);
     }
 
@@ -113,6 +121,7 @@ impl Scenario for Year {
         match event {
             YearEvent::StartDay => {
                 world.oracle.reread_counts.clear();
+                world.print_progress();
                 world.check_key_holders();
                 world.schedule_day();
             }
@@ -121,6 +130,7 @@ impl Scenario for Year {
             YearEvent::Operation(machine_index, operation) => world.run_operation(machine_index, operation)?,
             YearEvent::AdmitMachine => world.admit_missing_machine()?,
             YearEvent::Incident => world.start_incident(),
+            YearEvent::StorageOutage => world.start_storage_outage(),
             YearEvent::Departure { is_race } => world.start_departure(is_race),
             YearEvent::HolderDeath => world.kill_latest_holder(),
             YearEvent::HealPartition { partition_id } => world.heal_partition(partition_id),
@@ -146,6 +156,7 @@ impl Scenario for Year {
     fn handle_change(world: &mut World, machine_index: usize, log_changes: &[LogChange]) -> CheckResult {
         world.record_replica_change(machine_index);
         world.record_saved_shares(machine_index);
+        world.check_releases(machine_index);
         world.check_history(machine_index, log_changes);
         Ok(())
     }
@@ -164,6 +175,7 @@ impl Scenario for Year {
     }
 
     fn cancel_fetch(world: &mut World, machine_index: usize, file_id: FileId) {
+        world.trace_file(machine_index, file_id, "cancels its replica".into());
         world.end_job(machine_index, (file_id, JobKind::ReplicaFetch));
     }
 
@@ -189,11 +201,8 @@ impl Scenario for Year {
     }
 
     fn check_message(world: &mut World, machine_index: usize, peer: DeviceId, bytes: &[u8]) -> CheckResult {
-        if world.scenario.options.seeds.should_trace
-            && let Some(ControlMessage::Durability(message)) = ControlMessage::from_bytes(bytes)
-        {
-            let peer_index = world.find_machine(peer);
-            world.trace_event(machine_index, format_args!("sends to machine {peer_index} {message:?}"));
+        if let Some(ControlMessage::Durability(message)) = ControlMessage::from_bytes(bytes) {
+            world.trace_message(machine_index, world.find_machine(peer), &message);
         }
         Ok(())
     }

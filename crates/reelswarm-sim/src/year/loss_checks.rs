@@ -1,0 +1,99 @@
+//! Records every saved file that loses its last intact copy, and decides whether the product could have prevented that.
+
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+
+use super::world::World;
+use super::{DAY, HOUR, ViolationKind};
+
+/// A file that has lacked a pin for this long, while a member had room, must survive the next failure.
+const FAILURE_INTERVAL: Duration = DAY;
+
+/// A saved file that nobody has retracted, and of which no machine has an intact copy.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Loss {
+    pub seed: u64,
+    pub name: String,
+    /// What has destroyed its copies since it last had enough intact pins, in order.
+    pub failures: Vec<Failure>,
+    /// For how long it had lacked a pin while another member's machine had room, whether or not that was reachable.
+    pub repairable_hours: u64,
+    pub is_violation: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Failure {
+    /// Since the start of the run.
+    pub hour: u64,
+    pub machine: String,
+    pub cause: FailureCause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub enum FailureCause {
+    Death,
+    Corruption,
+    /// A removed machine is erased.
+    Erasure,
+    /// The product deletes the copy.
+    Deletion,
+}
+
+impl World {
+    pub fn has_intact_copy(&self, machine_index: usize, file_id: FileId) -> bool {
+        self.machines[machine_index].disk.has_committed_copy(file_id) && !self.is_corrupt(machine_index, file_id)
+    }
+
+    /// Must precede the destruction of the disk.
+    pub fn record_disk_loss(&mut self, machine_index: usize) {
+        let cause = if self.is_member(machine_index) { FailureCause::Death } else { FailureCause::Erasure };
+        for file_id in Vec::from_iter(self.machines[machine_index].disk.copies.keys().copied()) {
+            self.record_copy_loss(machine_index, file_id, cause);
+        }
+    }
+
+    /// Must precede the destruction of the copy.
+    pub fn record_copy_loss(&mut self, machine_index: usize, file_id: FileId, cause: FailureCause) {
+        self.trace_file(machine_index, file_id, format!("loses its copy: {cause:?}"));
+        if !(self.oracle.files[&file_id].is_protected() && self.has_intact_copy(machine_index, file_id)) {
+            return;
+        }
+        // A repair may have ended since the last sample.
+        self.update_pinners(file_id, self.list_pinners(file_id));
+        // Removed machines count, because they can upload their pins.
+        let is_last_copy = self.list_machines(|index| self.has_intact_copy(index, file_id)).len() == 1;
+        if is_last_copy || self.has_pin(machine_index, file_id) {
+            let machine = format!("{:?} {machine_index}", self.scenario.profiles[machine_index].kind);
+            let failure = Failure { hour: self.now.as_secs() / HOUR.as_secs(), machine, cause };
+            self.oracle.get_file(file_id).copies.failures.push(failure);
+        }
+        if is_last_copy {
+            self.record_file_loss(file_id, cause);
+        }
+    }
+
+    fn record_file_loss(&mut self, file_id: FileId, last_cause: FailureCause) {
+        let file = self.oracle.get_file(file_id);
+        file.is_lost = true;
+        let (failures, repairable_time) = (file.copies.failures.clone(), file.copies.get_repairable_time());
+        let (name, copy_count) = (file.description.name.clone(), usize::from(file.description.copy_count));
+        let is_violation = repairable_time >= FAILURE_INTERVAL
+            || match last_cause {
+                FailureCause::Death | FailureCause::Corruption => failures.len() < copy_count,
+                // Only pins that are corrupt without the product's knowledge excuse giving up the last intact copy.
+                FailureCause::Erasure | FailureCause::Deletion => {
+                    self.list_pinners(file_id).iter().filter(|&&index| self.is_corrupt(index, file_id)).count()
+                        < copy_count
+                }
+            };
+        let repairable_hours = repairable_time.as_secs() / HOUR.as_secs();
+        let loss = Loss { seed: self.scenario.seed, name, failures, repairable_hours, is_violation };
+        if is_violation {
+            self.report_file_violation(ViolationKind::FileLost, file_id, format!("is lost: {loss:?}"));
+        } else {
+            self.print_line(format_args!("{loss:?}"));
+        }
+        self.oracle.losses.push(loss);
+    }
+}
