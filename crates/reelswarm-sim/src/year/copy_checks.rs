@@ -193,7 +193,7 @@ impl World {
         machine_indexes.iter().all(|&index| self.is_reachable(machine_indexes[0], index))
     }
 
-    /// Expects one spare pin if no storage device has a pin, and allows it unless storage devices have enough.
+    /// Expects exactly one spare pin unless storage devices have the requested number, and otherwise none.
     fn check_pin_count(
         &mut self,
         file_id: FileId,
@@ -210,7 +210,7 @@ impl World {
             conditions.push((file_id, ViolationKind::SurplusPin));
         }
         let has_room = |index: &usize| !pinners.contains(index) && usages[*index].room_bytes >= size_bytes;
-        if storage_count > 0 || pinners.len() != copy_count {
+        if storage_count >= copy_count || pinners.len() != copy_count {
             self.clear_deadline(file_id, ViolationKind::SpareCopyMissing);
         } else if self.are_connected(pinners) && self.list_reachable_members(pinners[0]).iter().any(has_room) {
             conditions.push((file_id, ViolationKind::SpareCopyMissing));
