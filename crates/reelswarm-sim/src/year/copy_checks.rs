@@ -32,6 +32,8 @@ pub(super) struct CopyHistory {
     shortage: Option<Shortage>,
     /// The machines that pinned the file at the last sample.
     pub pinners: Vec<usize>,
+    /// When the product must have noticed each death or removal of a holder so far.
+    detection_time: Duration,
     /// The losses of a pin or of the last copy since the file last had enough intact pins.
     pub failures: Vec<Failure>,
 }
@@ -144,10 +146,17 @@ impl World {
             self.trace_file(FOUNDER_INDEX, file_id, format!("observes the pins {pinners:?}"));
         }
         let intact_count = pinners.iter().filter(|&&index| !self.is_corrupt(index, file_id)).count();
-        let (now, file) = (self.now, self.oracle.get_file(file_id));
+        let (now, file) = (self.now, self.oracle.files.get_mut(&file_id).expect("the simulator began this share"));
+        let is_removed = |index| self.oracle.removed_machines.contains(&index);
         let (history, copy_count) = (&mut file.copies, usize::from(file.description.copy_count));
         let mut lost_pinners = std::mem::replace(&mut history.pinners, pinners);
         lost_pinners.retain(|index| !history.pinners.contains(index));
+        for &index in &lost_pinners {
+            if self.machines[index].process.is_none() || is_removed(index) {
+                let delay = get_repair_delay(self.scenario.profiles[index].kind);
+                history.detection_time = history.detection_time.max(now + delay);
+            }
+        }
         if intact_count >= copy_count {
             history.failures.clear();
         }
@@ -212,7 +221,7 @@ impl World {
         let has_room = |index: &usize| !pinners.contains(index) && usages[*index].room_bytes >= size_bytes;
         if storage_count >= copy_count || pinners.len() != copy_count {
             self.clear_deadline(file_id, ViolationKind::SpareCopyMissing);
-        } else if self.are_connected(pinners) && self.list_reachable_members(pinners[0]).iter().any(has_room) {
+        } else if self.now >= self.oracle.files[&file_id].copies.detection_time && self.are_connected(pinners) && self.list_reachable_members(pinners[0]).iter().any(has_room) {
             conditions.push((file_id, ViolationKind::SpareCopyMissing));
         }
     }
