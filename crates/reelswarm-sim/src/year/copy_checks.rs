@@ -2,6 +2,7 @@
 //!
 //! A deadline counts only the time in which the product could have acted, so that a vacation is no violation.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use super::fleet::MachineKind;
 use super::loss_checks::Failure;
 use super::oracle::SAMPLE_INTERVAL;
 use super::space_checks::Usage;
+use super::transfer::JobKind;
 use super::world::World;
 use super::{HOUR, ViolationKind};
 use crate::cluster::FOUNDER_INDEX;
@@ -93,11 +95,18 @@ impl World {
 
     /// Names the cause for which a replica receives `file_id`.
     pub fn classify_replication(&self, file_id: FileId) -> &'static str {
-        let file = &self.oracle.files[&file_id];
-        match file.is_saved {
-            false => "save",
-            true if self.list_pinners(file_id).len() < file.description.copy_count.into() => "repair",
-            true => "move",
+        let (file, pinners) = (&self.oracle.files[&file_id], self.list_pinners(file_id));
+        let replica_count = self
+            .list_machines(|index| self.is_member(index) && self.has_job(index, (file_id, JobKind::ReplicaFetch)))
+            .len();
+        let storage_count = pinners.iter().filter(|&&index| self.machines[index].info.is_storage).count();
+        let copy_count = usize::from(file.description.copy_count);
+        match (pinners.len() + replica_count).cmp(&copy_count) {
+            _ if !file.is_saved => "save",
+            Ordering::Less => "repair",
+            Ordering::Equal if storage_count < copy_count => "spare",
+            _ if replica_count > 0 => "concurrent_move",
+            _ => "move",
         }
     }
 
@@ -221,7 +230,10 @@ impl World {
         let has_room = |index: &usize| !pinners.contains(index) && usages[*index].room_bytes >= size_bytes;
         if storage_count >= copy_count || pinners.len() != copy_count {
             self.clear_deadline(file_id, ViolationKind::SpareCopyMissing);
-        } else if self.now >= self.oracle.files[&file_id].copies.detection_time && self.are_connected(pinners) && self.list_reachable_members(pinners[0]).iter().any(has_room) {
+        } else if self.now >= self.oracle.files[&file_id].copies.detection_time
+            && self.are_connected(pinners)
+            && self.list_reachable_members(pinners[0]).iter().any(has_room)
+        {
             conditions.push((file_id, ViolationKind::SpareCopyMissing));
         }
     }

@@ -83,6 +83,9 @@ pub fn run_seeds(options: &YearOptions) -> YearReport {
             world.report_run_violation(ViolationKind::RunAborted, error);
         }
         world.event_counts.insert("scheduled_events".into(), world.events.event_count());
+        world
+            .event_counts
+            .extend(world.oracle.message_counts.iter().map(|(kind, &count)| (format!("message.{kind}"), count)));
         let mut report = report.lock().expect("merging a report cannot panic");
         report.seed_count += 1;
         for (kind, subjects) in world.oracle.violations {

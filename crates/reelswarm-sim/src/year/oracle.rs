@@ -20,8 +20,8 @@ use crate::cluster::FOUNDER_INDEX;
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_mins(30);
 /// For each kind and seed.
 const MAX_PRINTED_VIOLATIONS: usize = 3;
-/// A run prints its progress at the start of a day, after this many further shares.
-const PROGRESS_SHARE_COUNT: usize = 100;
+/// A run prints its progress at the start of a day, after this many further events.
+const PROGRESS_EVENT_COUNT: u64 = 3_000_000;
 
 /// `docs/simulator.md` defines each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
@@ -104,8 +104,10 @@ pub(super) struct Oracle {
     pub corruption_times: BTreeMap<(FileId, usize), Duration>,
     pub losses: Vec<Loss>,
     pub max_due_hours: BTreeMap<ViolationKind, u64>,
-    /// The number of files at the last line of progress.
-    printed_file_count: usize,
+    /// The number of events at the last line of progress.
+    printed_event_count: u64,
+    /// By kind.
+    pub message_counts: BTreeMap<&'static str, u64>,
     pub traffic_bytes: BTreeMap<&'static str, u64>,
     /// When each kind last affected a new file or machine.
     violation_times: BTreeMap<ViolationKind, Duration>,
@@ -170,15 +172,15 @@ impl World {
     }
 
     pub fn print_progress(&mut self) {
-        let Oracle { files, traffic_bytes, violations, printed_file_count, .. } = &self.oracle;
-        if files.len() >= printed_file_count + PROGRESS_SHARE_COUNT {
+        let Oracle { files, traffic_bytes, message_counts, violations, printed_event_count, .. } = &self.oracle;
+        let (file_count, event_count) = (files.len(), self.events.event_count());
+        if event_count >= printed_event_count + PROGRESS_EVENT_COUNT {
             let gigabytes = BTreeMap::from_iter(traffic_bytes.iter().map(|(cause, bytes)| (cause, bytes / GIGABYTE)));
             let violations = BTreeMap::from_iter(violations.iter().map(|(kind, subjects)| (kind, subjects.len())));
-            let (file_count, event_count) = (files.len(), self.events.event_count());
             self.print_line(format_args!(
-                "{file_count} files, {event_count} events, GB {gigabytes:?}, violations {violations:?}"
+                "{file_count} files, {event_count} events, GB {gigabytes:?}, violations {violations:?}, messages {message_counts:?}"
             ));
-            self.oracle.printed_file_count = file_count;
+            self.oracle.printed_event_count = event_count;
         }
     }
 

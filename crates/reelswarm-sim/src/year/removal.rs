@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use reelswarm_crypto::FileId;
 use reelswarm_log::{FileState, KeyHolderIndex, MIN_COPY_COUNT, RemovalTarget};
 use reelswarm_proto::replica::Command;
@@ -10,7 +11,7 @@ use reelswarm_proto::replica::Command;
 use super::operations::{Continuation, Operation};
 use super::transfer::JobKind;
 use super::world::{World, YearEvent};
-use super::{DAY, HOUR, MINUTE};
+use super::{DAY, GIGABYTE, HOUR, MINUTE};
 use crate::cluster::CheckResult;
 
 /// An admin passes `--force` after this many refusals.
@@ -19,6 +20,8 @@ const MAX_REFUSAL_COUNT: u32 = 3;
 const OFFER_INTERVAL: Duration = Duration::from_mins(10);
 /// As in the daemon, a round of offers ends once this many receivers need no file. One without space does not count.
 const DECLINING_RECEIVER_COUNT: usize = 2;
+/// The daemon's limit on the unconfirmed shares of one member.
+const MAX_UNCONFIRMED_BYTES: u64 = 200 * GIGABYTE;
 
 #[derive(Debug)]
 pub(super) struct OfferRound {
@@ -137,16 +140,13 @@ impl World {
             let needed_ids =
                 Vec::from_iter(self.machines[uploader_index].disk.copies.keys().copied().filter(|&file_id| {
                     self.has_pin(uploader_index, file_id)
-                        && is_kept(receiver.get_replica().log().get_file_state(file_id))
+                        && receiver.get_replica().log().is_rescuable(file_id, MAX_UNCONFIRMED_BYTES)
                         && !peers.iter().any(|&index| self.confirms_copy(index, file_id))
                 }));
             round.decline_count += usize::from(needed_ids.is_empty());
-            // The lowest ID, so that a running upload is not joined by another.
-            if let Some(file_id) = needed_ids
-                .into_iter()
-                .filter(|&file_id| self.oracle.get_size(file_id) < receiver.get_free_bytes())
-                .min()
-            {
+            let running_id =
+                needed_ids.iter().find(|&&file_id| self.has_job(receiver_index, (file_id, JobKind::Rescue)));
+            if let Some(&file_id) = running_id.or_else(|| needed_ids.choose(&mut self.rng)) {
                 self.scenario.offer_rounds.insert((receiver_index, file_id), round);
                 self.start_job(receiver_index, (file_id, JobKind::Rescue));
                 return self.drain_actions(receiver_index);

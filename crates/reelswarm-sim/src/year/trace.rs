@@ -43,6 +43,18 @@ fn append_line(lines: &mut VecDeque<Line>, max_line_count: usize, line: Line) {
     lines.push_back(line);
 }
 
+fn classify_message(message: &DurabilityMessage) -> &'static str {
+    match message {
+        DurabilityMessage::Request { .. } => "Request",
+        DurabilityMessage::Reply { status: HolderStatus::Fetching { .. }, .. } => "Fetching",
+        DurabilityMessage::Reply { status: HolderStatus::Verifying, .. } => "Verifying",
+        DurabilityMessage::Reply { status: HolderStatus::Refused(_), .. } => "Refused",
+        DurabilityMessage::Reply { .. } => "OtherReply",
+        DurabilityMessage::Ping => "Ping",
+        _ => "Other",
+    }
+}
+
 impl World {
     pub fn print_line(&self, text: fmt::Arguments) {
         let (seed, day, seconds) = (self.scenario.seed, self.now.div_duration_f64(DAY), self.now.as_secs());
@@ -63,6 +75,7 @@ impl World {
 
     pub fn trace_message(&mut self, machine_index: usize, peer_index: usize, message: &DurabilityMessage) {
         self.trace_event(machine_index, format_args!("sends to machine {peer_index} {message:?}"));
+        *self.oracle.message_counts.entry(classify_message(message)).or_default() += 1;
         let (file_id, summary, content): (_, _, &dyn fmt::Debug) = match message {
             DurabilityMessage::Request { file_id, operation, .. } => {
                 (file_id, MessageSummary::Request(*operation), operation)

@@ -70,6 +70,10 @@ impl World {
         &mut self.machines[machine_index].get_process().transfers
     }
 
+    pub fn has_job(&self, machine_index: usize, key: JobKey) -> bool {
+        self.machines[machine_index].process.as_ref().is_some_and(|process| process.transfers.jobs.contains_key(&key))
+    }
+
     fn set_job_phase(&mut self, machine_index: usize, key: JobKey, phase: JobPhase) {
         self.get_transfers(machine_index).jobs.entry(key).and_modify(|job| job.phase = phase);
     }
