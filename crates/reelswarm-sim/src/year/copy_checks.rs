@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 
-use super::fleet::MachineKind;
+use super::fleet::{MachineKind, Profile};
 use super::loss_checks::Failure;
 use super::oracle::SAMPLE_INTERVAL;
 use super::space_checks::Usage;
@@ -17,6 +17,9 @@ use super::world::World;
 use super::{HOUR, ViolationKind};
 use crate::cluster::FOUNDER_INDEX;
 
+const MAX_REPAIR_DELAY: Duration = Duration::from_hours(72);
+/// A machine counts as normally on after a week without isolation. The further hours let the others learn that.
+const NORMALLY_ON_AGE: Duration = Duration::from_hours(7 * 24 + 4);
 /// The sharer and the two other members that store the entry.
 const SAVING_MEMBER_COUNT: usize = 3;
 /// Of one copy in one day. A handover needs one or two.
@@ -55,10 +58,11 @@ struct Shortage {
 }
 
 /// The documented defaults, repeated here so that a change of the product does not move the check.
-fn get_repair_delay(kind: MachineKind) -> Duration {
-    match kind {
-        MachineKind::Laptop | MachineKind::Workstation => Duration::from_hours(72),
+fn get_repair_delay(profile: &Profile, now: Duration) -> Duration {
+    match profile.kind {
         MachineKind::Storage => HOUR,
+        MachineKind::Workstation if now >= profile.isolation_time + NORMALLY_ON_AGE => 6 * HOUR,
+        MachineKind::Workstation | MachineKind::Laptop => MAX_REPAIR_DELAY,
     }
 }
 
@@ -115,6 +119,9 @@ impl World {
         let mut holders_by_file: BTreeMap<_, _> =
             self.oracle.list_protected_files().into_iter().map(|file_id| (file_id, Holders::default())).collect();
         for machine_index in self.list_machines(|index| self.is_member(index)) {
+            if self.list_reachable_members(machine_index).len() < 2 {
+                self.scenario.profiles[machine_index].isolation_time = self.now;
+            }
             for (file_id, is_pinned) in &usages[machine_index].copies {
                 if let Some(Holders { pinners, caches }) = holders_by_file.get_mut(file_id) {
                     if *is_pinned { pinners.push(machine_index) } else { caches.push(machine_index) }
@@ -162,7 +169,7 @@ impl World {
         lost_pinners.retain(|index| !history.pinners.contains(index));
         for &index in &lost_pinners {
             if self.machines[index].process.is_none() || is_removed(index) {
-                let delay = get_repair_delay(self.scenario.profiles[index].kind);
+                let delay = get_repair_delay(&self.scenario.profiles[index], now);
                 history.detection_time = history.detection_time.max(now + delay);
             }
         }
@@ -170,8 +177,8 @@ impl World {
             history.failures.clear();
         }
         if history.pinners.len() < copy_count {
-            let delays = lost_pinners.iter().map(|&index| get_repair_delay(self.scenario.profiles[index].kind));
-            let repair_time = now + delays.max().unwrap_or(get_repair_delay(MachineKind::Laptop));
+            let delays = lost_pinners.iter().map(|&index| get_repair_delay(&self.scenario.profiles[index], now));
+            let repair_time = now + delays.max().unwrap_or(MAX_REPAIR_DELAY);
             history.shortage.get_or_insert(Shortage { start_time: now, repair_time, repairable_time: Duration::ZERO });
         } else if let Some(Shortage { start_time, .. }) = history.shortage.take() {
             file.deadlines.clear();

@@ -42,6 +42,8 @@ pub(super) struct Profile {
     pub is_leaving: bool,
     /// Its `drain` command has succeeded.
     pub is_draining: bool,
+    /// When it joined, or last reached no other member at a sample.
+    pub isolation_time: Duration,
     pub trace: MachineTrace,
     is_offline: bool,
     sleep_start_time: Duration,
@@ -101,6 +103,7 @@ impl World {
             output_bytes: 0,
             is_leaving: false,
             is_draining: false,
+            isolation_time: self.now,
             trace: MachineTrace::new(),
             is_offline: false,
             sleep_start_time: Duration::ZERO,
