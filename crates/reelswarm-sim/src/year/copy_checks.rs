@@ -201,6 +201,10 @@ impl World {
             return;
         }
         let sources = if holders.pinners.is_empty() { &holders.caches } else { &holders.pinners };
+        let copy_count = self.oracle.files[&file_id].description.copy_count.into();
+        if !sources.is_empty() && sources.iter().all(|&index| self.count_current_pins(index, file_id) >= copy_count) {
+            return;
+        }
         let list_peers =
             |&source: &usize| self.list_reachable_members(source).into_iter().filter(move |&index| index != source);
         let peers: Vec<_> = sources.iter().flat_map(list_peers).collect();
@@ -212,6 +216,16 @@ impl World {
         };
         conditions.extend(peers.into_iter().any(has_room).then_some((file_id, ViolationKind::RepairLate)));
         conditions.extend(is_unreported.then_some((file_id, ViolationKind::CopyShortageUnreported)));
+    }
+
+    /// Counts the existing pins of the devices that are current in the log of `machine_index`. A removal that has not
+    /// reached it cannot start a repair, and `NotConverged` checks that the removal arrives as soon as it can.
+    fn count_current_pins(&self, machine_index: usize, file_id: FileId) -> usize {
+        let log = self.machines[machine_index].get_replica().log();
+        self.list_machines(|index| {
+            self.has_pin(index, file_id) && log.is_current(self.machines[index].device.device_id)
+        })
+        .len()
     }
 
     fn are_connected(&self, machine_indexes: &[usize]) -> bool {
@@ -239,6 +253,7 @@ impl World {
             self.clear_deadline(file_id, ViolationKind::SpareCopyMissing);
         } else if self.now >= self.oracle.files[&file_id].copies.detection_time
             && self.are_connected(pinners)
+            && self.count_current_pins(pinners[0], file_id) <= copy_count
             && self.list_reachable_members(pinners[0]).iter().any(has_room)
         {
             conditions.push((file_id, ViolationKind::SpareCopyMissing));
