@@ -1,16 +1,40 @@
 //! Fixed-length public values. Each is hexadecimal in text formats and a byte string in binary formats.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::CryptoError;
 
+/// The lexicographic order. The derived one calls `memcmp`, which took a fifth of a busy replica's time.
+#[inline]
+fn compare_bytes<const LENGTH: usize>(left: &[u8; LENGTH], right: &[u8; LENGTH]) -> Ordering {
+    let ((left_words, left_rest), (right_words, right_rest)) = (left.as_chunks::<8>(), right.as_chunks::<8>());
+    match left_words.iter().zip(right_words).find(|(left, right)| left != right) {
+        Some((left, right)) => u64::from_be_bytes(*left).cmp(&u64::from_be_bytes(*right)),
+        None => left_rest.cmp(right_rest),
+    }
+}
+
 macro_rules! define_byte_string {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         pub struct $name([u8; $length]);
+
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                compare_bytes(&self.0, &other.0)
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl $name {
             pub const LENGTH: usize = $length;

@@ -180,3 +180,13 @@ fn mutated_signed_hash_never_verifies() {
         }
     }
 }
+
+#[test]
+fn identifiers_are_ordered_like_their_bytes() {
+    let with_byte = |(index, value): (usize, u8)| std::array::from_fn(|other| if other == index { value } else { 1 });
+    let changes = (0..FileId::LENGTH).flat_map(|index| [(index, 0), (index, 1), (index, 255)]);
+    let arrays: Vec<[u8; FileId::LENGTH]> = changes.map(with_byte).collect();
+    for (left, right) in arrays.iter().flat_map(|left| arrays.iter().map(move |right| (left, right))) {
+        assert_eq!(FileId::from_bytes(*left).cmp(&FileId::from_bytes(*right)), left.cmp(right));
+    }
+}
