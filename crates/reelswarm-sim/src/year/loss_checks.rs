@@ -78,15 +78,10 @@ impl World {
         file.is_lost = true;
         let (failures, repairable_time) = (file.copies.failures.clone(), file.copies.get_repairable_time());
         let (name, copy_count) = (file.description.name.clone(), usize::from(file.description.copy_count));
-        let is_violation = repairable_time >= FAILURE_INTERVAL
-            || match last_cause {
-                FailureCause::Death | FailureCause::Corruption => failures.len() < copy_count,
-                // Only pins that are corrupt without the product's knowledge excuse giving up the last intact copy.
-                FailureCause::Erasure | FailureCause::Deletion => {
-                    self.list_pinners(file_id).iter().filter(|&&index| self.is_corrupt(index, file_id)).count()
-                        < copy_count
-                }
-            };
+        // Erasing a removed machine, or deleting a copy, is no failure that excuses the loss of the last one.
+        let failure_count =
+            failures.len().saturating_sub(matches!(last_cause, FailureCause::Erasure | FailureCause::Deletion).into());
+        let is_violation = failure_count < copy_count || repairable_time >= FAILURE_INTERVAL;
         let repairable_hours = repairable_time.as_secs() / HOUR.as_secs();
         let loss = Loss { seed: self.scenario.seed, name, failures, repairable_hours, is_violation };
         if is_violation {
