@@ -9,6 +9,10 @@ use super::{HolderStatus, Nonce, Operation, PinId, Receipt, Refusal, RequestOpti
 
 /// Interval between repetitions of a request that is unanswered or in progress.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// After this many replies, a fetch or a reread is long, and nothing but its next poll has to wake the collection.
+const STEADY_REPLY_COUNT: u32 = 15;
+/// Replaces `POLL_INTERVAL` for a long fetch or reread that no user waits for. Its end is reported without a poll.
+const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_secs(8);
 /// A device that leaves requests unanswered for this long is unreachable. Round trips reach 2 s on saturated links.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long the reply to a probe qualifies its sender as a replica.
@@ -48,6 +52,8 @@ pub(super) struct Contact {
     /// The options of the last request.
     pub options: RequestOptions,
     last_progress_time: Duration,
+    /// The consecutive replies that have reported a running fetch or reread.
+    progress_reply_count: u32,
 }
 
 impl Contact {
@@ -69,6 +75,7 @@ impl Contact {
             pin_id: None,
             options: RequestOptions::default(),
             last_progress_time: now,
+            progress_reply_count: 0,
         }
     }
 
@@ -179,6 +186,8 @@ impl Contact {
         if has_pin_receipt && (is_first_read || matches!(self.operation, Operation::Takeover | Operation::Reread)) {
             self.reread_time = Some(now);
         }
+        let is_in_progress = matches!(status, HolderStatus::Fetching { .. } | HolderStatus::Verifying);
+        self.progress_reply_count = if is_in_progress { self.progress_reply_count.saturating_add(1) } else { 0 };
         self.status = Some(status);
         (self.is_unreachable, self.unanswered_since, self.last_reply_time) = (false, None, now);
         self.has_confirmed_pin |= has_pin_receipt;
@@ -204,12 +213,27 @@ impl Contact {
         self.is_replica() || self.is_awaiting_reply() || self.is_verifying()
     }
 
+    fn is_steady(&self) -> bool {
+        self.is_polled() && self.status.is_some() && self.progress_reply_count >= STEADY_REPLY_COUNT
+    }
+
+    fn get_poll_time(&self) -> Duration {
+        self.last_request_time
+            + match self.is_awaiting_reply() {
+                false if self.is_queue_full() => BUSY_POLL_INTERVAL,
+                false if self.is_steady() && self.options.is_background => BACKGROUND_POLL_INTERVAL,
+                _ => POLL_INTERVAL,
+            }
+    }
+
+    /// Returns the time of the next request, if only a long fetch or reread is in progress.
+    pub fn get_steady_poll_time(&self) -> Option<Duration> {
+        (self.is_steady() || self.is_queue_full()).then(|| self.get_poll_time())
+    }
+
     /// Returns whether a request is due, and records it as sent.
     pub fn poll_request(&mut self, now: Duration) -> bool {
-        let interval =
-            if self.is_queue_full() && !self.is_awaiting_reply() { BUSY_POLL_INTERVAL } else { POLL_INTERVAL };
-        let is_due =
-            std::mem::take(&mut self.needs_request) || (self.is_polled() && now >= self.last_request_time + interval);
+        let is_due = std::mem::take(&mut self.needs_request) || (self.is_polled() && now >= self.get_poll_time());
         if is_due {
             self.last_request_time = now;
             self.unanswered_since.get_or_insert(now);

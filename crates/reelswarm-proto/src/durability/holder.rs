@@ -284,7 +284,9 @@ impl Durability {
             if std::mem::replace(&mut self.requests.get_request(file_id, peer).last_answer, answer) != answer {
                 let nonce = request.nonce;
                 let scope = ReceiptScope { group_id: context.log.group_id(), requester: peer, file_id, nonce };
-                let receipt = claim.map(|claim| {
+                // Only a save counts a receipt without a pin, and a signature costs more than all the rest of a probe.
+                let is_useful = |claim: &Claim| claim.pin_id.is_some() || !request.options.is_background;
+                let receipt = claim.filter(is_useful).map(|claim| {
                     let unchanged = request.last_receipt.filter(|receipt| receipt.claim == claim);
                     unchanged.unwrap_or_else(|| Receipt::sign(context.signing_key, scope, claim))
                 });

@@ -29,6 +29,7 @@ mod queries;
 mod queue;
 mod reachability;
 mod records;
+mod refusals;
 mod release;
 mod release_check;
 mod risk;
@@ -69,6 +70,7 @@ use self::queue::RepairQueue;
 use self::reachability::ReachabilityTable;
 pub(crate) use self::records::encode_value;
 use self::records::{ClockReading, DeviceRecord, PresenceRecord, RecordKey, ShareRecord, decode_record};
+use self::refusals::RefusalHistory;
 pub use self::shares::MIN_SAVING_MEMBER_COUNT;
 use self::spare_capacity::Displacement;
 pub use self::status::{
@@ -170,6 +172,7 @@ pub(crate) struct Durability {
     requests: RequestTable,
     detector: FailureDetector,
     reachability: ReachabilityTable,
+    refusals: RefusalHistory,
     report_limiter: RateLimiter,
     /// The devices against which each pin is compared, to find out whether a better holder may exist.
     representatives: Vec<(DeviceId, Location)>,
@@ -242,6 +245,7 @@ impl Durability {
             collecting_files: BTreeSet::new(),
             queue: RepairQueue::default(),
             reachability: ReachabilityTable::default(),
+            refusals: RefusalHistory::default(),
             timers: TimerSet::default(),
         })
     }
@@ -351,6 +355,7 @@ impl Durability {
     pub fn record_contact(&mut self, peer: DeviceId, now: Duration) {
         self.detector.record_contact(peer);
         self.reachability.record_contact(peer, now);
+        self.refusals.record_contact(peer);
     }
 
     pub fn set_wall_time(&mut self, unix_time: Duration, now: Duration) {

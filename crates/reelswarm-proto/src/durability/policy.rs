@@ -29,7 +29,7 @@ const MAX_COSTLY_RETRY_DELAY: Duration = Duration::from_hours(1);
 /// The delay of a rebalancing doubles after each attempt, up to both of these bounds.
 const MAX_REBALANCE_BACKOFF_EXPONENT: u32 = 9;
 const MAX_REBALANCE_DELAY: Duration = Duration::from_hours(8);
-/// The same for a surplus pin, whose release has to find the hours in which the other holders are awake.
+/// The same for a pin that is surplus or lacks room, whose release has to find the hours in which the others are awake.
 const MAX_SURPLUS_DELAY: Duration = Duration::from_mins(20);
 /// How long a holder leaves a missing spare pin to another holder that answers pings.
 const BACKUP_DELAY: Duration = Duration::from_hours(2);
@@ -269,6 +269,9 @@ impl Durability {
                 Purpose::Release => !self.is_draining && !self.declined_files.is_declined(file_id),
                 Purpose::Repair | Purpose::Rebalance => true,
             };
+            if collection.search.is_background && (collection.search.is_optional || step.purpose == Purpose::Release) {
+                collection.search.excluded_ids = self.refusals.list_excluded_devices(size_bytes, context.now);
+            }
             plan.collection = Some(Box::new(collection));
         }
     }
@@ -307,16 +310,24 @@ impl Durability {
             }
             let has_rereads = purpose == Purpose::Release && collection.contacts.values().any(Contact::has_pin);
             let is_precaution = purpose == Purpose::Repair && is_optional;
-            let max_delay = if has_rereads || is_precaution { MAX_COSTLY_RETRY_DELAY } else { MAX_BACKOFF_INTERVAL };
+            let max_delay = match purpose {
+                _ if has_rereads || is_precaution => MAX_COSTLY_RETRY_DELAY,
+                Purpose::Release if collection.search.is_background => MAX_SURPLUS_DELAY,
+                _ => MAX_BACKOFF_INTERVAL,
+            };
+            self.refusals.record_answers(collection, now);
             self.end_collection(file_id, plan);
             plan.backoff = Some(self.extend_backoff(purpose, plan.get_backoff(purpose), max_delay, now));
             self.mark_file(file_id);
         } else {
             self.queue.set_transferring(file_id, collection.has_replicas());
             collection.send_requests(&mut self.outputs, now);
-            let is_polling = collection.contacts.values().any(Contact::is_polled);
+            let get_tick_interval = |contact: &Contact| match contact.get_steady_poll_time() {
+                Some(poll_time) => Some(poll_time.saturating_sub(now).max(COLLECTION_TICK_INTERVAL / 10)),
+                None => contact.is_polled().then_some(COLLECTION_TICK_INTERVAL),
+            };
             let idle_interval = IDLE_COLLECTION_TICK_INTERVAL.max(collection.search.get_probe_interval(now));
-            let interval = if is_polling { COLLECTION_TICK_INTERVAL } else { idle_interval };
+            let interval = collection.contacts.values().filter_map(get_tick_interval).min().unwrap_or(idle_interval);
             self.timers.schedule_timer(file_id, now + interval);
         }
     }

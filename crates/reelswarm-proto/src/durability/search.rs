@@ -58,6 +58,8 @@ pub(super) struct Search {
     pub is_optional: bool,
     /// No user waits for the result.
     pub is_background: bool,
+    /// The devices that are not probed.
+    pub excluded_ids: BTreeSet<DeviceId>,
     /// Since when the demand has been unmet.
     start_time: Option<Duration>,
     next_probe_time: Duration,
@@ -222,7 +224,11 @@ impl Collection {
                     && claim.is_none_or(|claim| claim.pin_id.is_none() || (demand.needs_receipts && !claim.has_key))
                     && now >= contact.last_request_time + interval * REPROBE_INTERVAL_COUNT
             }
-            None => !all_holders.contains(&device_id) && is_useful(device_id),
+            None => {
+                !all_holders.contains(&device_id)
+                    && !self.search.excluded_ids.contains(&device_id)
+                    && is_useful(device_id)
+            }
         };
         let own_member_id = context.log.get_member_id(context.device_id);
         let mut candidates: Vec<DeviceId> = context.log.iter_current_device_ids().filter(is_candidate).collect();

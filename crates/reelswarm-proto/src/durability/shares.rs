@@ -200,6 +200,12 @@ impl Durability {
         }
         if !is_offered {
             pin_cached_copies(collection, shortfall.copy_count, &tally.pinning_devices, context);
+            let cached = collection.contacts.values().filter(|contact| contact.status == Some(HolderStatus::Cached));
+            for time in
+                cached.map(|contact| contact.last_reply_time + CACHED_COPY_DELAY).filter(|&time| context.now < time)
+            {
+                self.timers.schedule_timer(file_id, time);
+            }
         }
         let mut holders = tally.pinning_devices;
         holders.extend(is_own_pin_expected.then_some(self.device_id));

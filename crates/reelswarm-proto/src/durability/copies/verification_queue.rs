@@ -12,8 +12,8 @@ const MAX_WAITING_COUNT: usize = 64;
 const MAX_WAITING_BYTES: u64 = 200_000_000_000;
 /// Beyond this bound, an urgent read is refused too.
 const MAX_URGENT_WAITING_COUNT: usize = 4 * MAX_WAITING_COUNT;
-/// Requesters poll every 2 s. A waiting read that nobody has requested for this long is dropped.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Requesters poll every 8 s at least. A waiting read that nobody has requested for this long is dropped.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
 struct WaitingRead {
     file_id: FileId,
