@@ -14,7 +14,7 @@ use crate::piece_stream::{run_step, send_pieces};
 use crate::transport::{Transport, UploadStream};
 
 /// The pause after a round doubles between these values. It is multiplied by the number of offers in the round, so that
-/// a device with many pins causes no more traffic than one with few.
+/// a device with many copies causes no more traffic than one with few.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(30);
 /// Receivers that have to decline an offer. One alone may be cut off from the group, and not know the file.
@@ -41,7 +41,9 @@ impl Uploader {
         let mut interval = MIN_ROUND_INTERVAL;
         loop {
             let copies = self.control.lock_replica().list_local_copies().into_iter();
-            let file_ids: Vec<_> = copies.filter(|copy| copy.is_pinned).map(|copy| copy.file_id).collect();
+            // A cached copy is the last one if both holders have died.
+            let file_ids: Vec<_> =
+                copies.filter(|copy| copy.is_pinned || copy.is_complete).map(|copy| copy.file_id).collect();
             for file_ids in file_ids.chunks(MAX_OFFERED_FILE_COUNT) {
                 self.offer_to_group(self.select_stored_copies(file_ids.to_vec()).await).await;
             }
@@ -65,7 +67,7 @@ impl Uploader {
         for receiver in self.rank_receivers() {
             match self.offer_to_device(receiver, &mut file_ids).await {
                 Ok(()) => decline_count += 1,
-                Err(error) => tracing::debug!(%receiver, %error, "cannot offer the pinned copies"),
+                Err(error) => tracing::debug!(%receiver, %error, "cannot offer the stored copies"),
             }
             if file_ids.is_empty() || decline_count == DECLINING_RECEIVER_COUNT {
                 return;
@@ -86,7 +88,7 @@ impl Uploader {
                         (last_position, retry_count) = (Some((file_id, first_index)), 0);
                     }
                     let Err(error) = self.upload_copy(stream, file_id, first_index).await else {
-                        tracing::info!(%file_id, %receiver, "uploaded a pinned copy that the group lacked");
+                        tracing::info!(%file_id, %receiver, "uploaded a copy that the group lacked");
                         file_ids.retain(|other_id| *other_id != file_id);
                         last_position = None;
                         continue;

@@ -243,6 +243,8 @@ impl Durability {
             && let Some(refusal) = self.find_rebalance_refusal(file_id, context.now)
         {
             Some(refusal)
+        } else if is_takeover && let Some(refusal) = self.find_takeover_refusal(file_id) {
+            Some(refusal)
         } else if is_takeover && !request.is_accepted && self.copies.is_reread_refused(file_id) {
             // A transfer would only add to the copies that wait for their rereads.
             Some(Refusal::Busy)

@@ -122,14 +122,17 @@ impl PlacementPlanner {
         self.locations.len()
     }
 
-    /// Like [`Self::compute_desired_holders`], with a spare holder if the desired ones need it.
+    /// Like [`Self::compute_desired_holders`], with a spare holder if the desired ones need it. No pin moves only to
+    /// improve the spare: a third site is not worth a transfer, and its only machine is often a small laptop.
     pub(super) fn compute_target_holders(&self, placement: Placement) -> Vec<DeviceId> {
         let desired = self.compute_desired_holders(placement);
         let copy_count = self.compute_target_count(placement.copy_count, &desired);
         if copy_count == placement.copy_count {
             return desired;
         }
-        self.compute_desired_holders(Placement { copy_count, ..placement })
+        let new_holders = desired.into_iter().filter(|device_id| !placement.holders.contains(device_id));
+        let holders = &Vec::from_iter(placement.holders.iter().copied().chain(new_holders));
+        self.compute_desired_holders(Placement { copy_count, holders, movable_holders: &[], ..placement })
     }
 
     /// Returns the number of pins that the group keeps, where there is room, of a file that has `holders`.

@@ -35,6 +35,9 @@ const MAX_SURPLUS_DELAY: Duration = Duration::from_mins(20);
 const BACKUP_DELAY: Duration = Duration::from_hours(2);
 /// Lets a crowd finish, and a storage device answer, before a spare pin goes to a workstation.
 const MAX_SPARE_DELAY: Duration = Duration::from_mins(5);
+/// A spare pin waits for this fraction of the absence delay, 12 hours by default, if an absent holder would make it
+/// surplus. Most partitions end sooner, and the file is protected again before a failure that follows a day later.
+const RETURN_DELAY_DIVISOR: u32 = 6;
 /// A message that precedes an attempt to place a spare pin by at most this much confirms its sender.
 const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(5);
 
@@ -46,6 +49,8 @@ pub(super) struct Plan {
     step: Option<(Step, Duration)>,
     /// Since when the file has had fewer pins than its target.
     shortage_time: Option<Duration>,
+    /// From when on a spare pin may end that shortage.
+    spare_time: Option<Duration>,
     backoff: Option<Backoff>,
     standby: Standby,
     source_watch: SourceWatch,
@@ -185,6 +190,7 @@ impl Durability {
             let shortage_time = *plan.shortage_time.insert(previous_shortage_time.unwrap_or(now));
             self.reachability.refresh_devices(&other_holders, shortage_time, now);
         }
+        plan.spare_time = plan.shortage_time.map(|time| time + self.get_return_delay(&facts, context));
         let is_new_shortage = plan.shortage_time.is_some() && previous_shortage_time.is_none();
         if is_new_shortage || (step.is_none() && !facts.should_release) {
             plan.reset_backoff();
@@ -196,7 +202,9 @@ impl Durability {
         plan.step = step.map(|step| (step, start_time));
 
         let due_step = step.filter(|&step| {
-            let due_time = plan.get_due_time(step, start_time);
+            let due_time = plan
+                .get_due_time(step, start_time)
+                .max(plan.spare_time.filter(|_| step.adds_only_spare()).unwrap_or_default());
             if now < due_time {
                 self.timers.schedule_timer(file_id, due_time);
             }
@@ -212,6 +220,16 @@ impl Durability {
             Purpose::Rebalance => !facts.should_release && (!plan.needs_repair() || collection.has_replicas()),
         });
         running.map(|collection| Step::new(collection.purpose, Risk::None, collection.required_copy_count)).or(due_step)
+    }
+
+    fn get_return_delay(&self, facts: &Facts, context: Context) -> Duration {
+        let mut listed_holders = context.list_other_pinners(facts.file_id);
+        let unlisted = facts.other_holders.iter().copied().filter(|device_id| !listed_holders.contains(device_id));
+        listed_holders.extend(Vec::from_iter(unlisted));
+        match (Facts { other_holders: &listed_holders, ..*facts }).lacks_pins(context.planner) {
+            true => Duration::ZERO,
+            false => self.settings.absence_delay / RETURN_DELAY_DIVISOR,
+        }
     }
 
     fn get_spare_delay(&self) -> Duration {
@@ -248,7 +266,9 @@ impl Durability {
                 (self.list_present_pinners(file_id, context), context.now.saturating_sub(CONFIRMATION_VALIDITY));
             self.reachability.refresh_devices(&holders, min_time, context.now);
         }
-        if (step.purpose, step.role) == (Purpose::Rebalance, Role::Backup) && shortage_age < Some(BACKUP_DELAY) {
+        if (step.purpose, step.role) == (Purpose::Rebalance, Role::Backup)
+            && plan.spare_time.is_none_or(|time| context.now < time + BACKUP_DELAY)
+        {
             plan.backoff = Some(self.extend_backoff(step.purpose, backoff, MAX_BACKOFF_INTERVAL, context.now));
             self.mark_file(file_id);
             return self.queue.remove_file(file_id);

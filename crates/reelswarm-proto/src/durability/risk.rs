@@ -79,6 +79,10 @@ impl Step {
     pub fn new(purpose: Purpose, risk: Risk, copy_count: usize) -> Self {
         Self { purpose, risk, delay: Duration::ZERO, copy_count, role: Role::Keeper }
     }
+
+    pub fn adds_only_spare(self) -> bool {
+        self.purpose == Purpose::Rebalance && matches!(self.role, Role::Keeper | Role::Backup)
+    }
 }
 
 impl Facts<'_> {

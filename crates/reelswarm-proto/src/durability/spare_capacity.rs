@@ -8,7 +8,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use super::policy::get_required_copy_count;
 use super::{Context, Durability, Refusal, is_replicated};
 
-/// Running fetches at which this device refuses a rebalancing as `Busy`. The others stay free for saves and repairs.
+/// Running fetches at which this device refuses a rebalancing or a takeover as `Busy`. The others stay free for saves and repairs.
 const MAX_REBALANCE_FETCHES: usize = 8;
 /// How long spare pins are given up for one request, and the room that they leave is closed to other spare pins.
 const DISPLACEMENT_DURATION: Duration = Duration::from_mins(10);
@@ -44,9 +44,18 @@ impl Durability {
         } else if now < self.displacement.end_time {
             Some(Refusal::NoSpace)
         } else {
-            let is_busy = !self.copies.has_copy(file_id) && self.copies.fetch_count() >= MAX_REBALANCE_FETCHES;
-            is_busy.then_some(Refusal::Busy)
+            self.find_takeover_refusal(file_id)
         }
+    }
+
+    /// Returns why this device would not start on a pin of `file_id` that replaces an intact one.
+    pub(super) fn find_takeover_refusal(&self, file_id: FileId) -> Option<Refusal> {
+        if self.displacement.has_file(file_id) {
+            // It would release that pin at once, and then be asked again.
+            return Some(Refusal::NoSpace);
+        }
+        let is_busy = !self.copies.has_copy(file_id) && self.copies.fetch_count() >= MAX_REBALANCE_FETCHES;
+        is_busy.then_some(Refusal::Busy)
     }
 
     /// Whether this device would replace the pin of `peer` as soon as it ended. That happens if `peer` counts a holder
