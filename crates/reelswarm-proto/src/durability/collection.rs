@@ -217,10 +217,11 @@ impl Collection {
     pub fn send_requests(&mut self, outputs: &mut Vec<Output>, now: Duration) {
         let (file_id, size_bytes, purpose, nonce) = (self.file_id, self.size_bytes, self.purpose, self.round.nonce());
         let lacks_room = !self.search.is_optional && self.search.get_age(now) >= RESERVE_DELAY;
+        let verification_level = self.get_verification_level();
         let may_use_reserve = purpose == Purpose::Repair && lacks_room;
         for (&peer, contact) in &mut self.contacts {
             if contact.poll_request(now) {
-                contact.options.verification_level = purpose.get_verification_level();
+                contact.options.verification_level = verification_level;
                 contact.options.may_use_reserve |= may_use_reserve;
                 contact.options.is_rebalance = purpose == Purpose::Rebalance;
                 (contact.options.is_background, contact.options.lacks_room) = (self.search.is_background, lacks_room);

@@ -121,7 +121,7 @@ impl Contact {
     fn has_background_reread(&self) -> bool {
         match self.operation {
             Operation::Query => self.options.verification_level != VerificationLevel::Recent,
-            Operation::Store => false,
+            Operation::Store => self.options.is_background,
             Operation::Takeover | Operation::Reread => true,
         }
     }
@@ -183,7 +183,9 @@ impl Contact {
         }
         let is_first_read = self.status == Some(HolderStatus::Verifying)
             && self.options.verification_level == VerificationLevel::ReadFromDrive;
-        if has_pin_receipt && (is_first_read || matches!(self.operation, Operation::Takeover | Operation::Reread)) {
+        let is_reread = self.operation == Operation::Reread
+            || (self.operation == Operation::Takeover && !self.options.is_background);
+        if has_pin_receipt && (is_first_read || is_reread) {
             self.reread_time = Some(now);
         }
         let is_in_progress = matches!(status, HolderStatus::Fetching { .. } | HolderStatus::Verifying);

@@ -11,7 +11,7 @@ use super::announcements::BackgroundChange;
 use super::copies::Requirement;
 use super::{
     Claim, Context, Durability, DurabilityMessage, HolderStatus, Nonce, Operation, Output, Receipt, ReceiptScope,
-    Refusal, RequestOptions, SpacePurpose, is_replicated,
+    Refusal, RequestOptions, SpacePurpose, VerificationLevel, is_replicated,
 };
 
 /// Open requests of one peer. Further ones are refused as `Busy`.
@@ -50,7 +50,12 @@ impl OpenRequest {
         match self.operation {
             Operation::Query => Requirement::Level(self.options.verification_level),
             Operation::Store if self.has_fetched => Requirement::Level(self.options.verification_level),
-            // A cached copy may have decayed since it was checked.
+            // A cached copy may have decayed since it was checked. That matters less for a pin that the file can do without.
+            Operation::Store if self.options.is_rebalance => Requirement::Level(self.options.verification_level),
+            Operation::Takeover if self.options.is_background => Requirement::Level(self.options.verification_level),
+            Operation::Store | Operation::Reread if self.options.is_background => {
+                Requirement::Level(VerificationLevel::ReadFromDrive)
+            }
             Operation::Store => Requirement::RECENT,
             // The sender may delete an intact copy on the receipt. No user waits for it, so it can await a reread.
             Operation::Takeover | Operation::Reread => Requirement::RereadSince(self.arrival_time),

@@ -1,8 +1,13 @@
 //! Decides which verification each request demands of the receiver's copy.
 //!
-//! A release deletes an intact copy, so one remaining copy must have just been read from its drive. The others need
-//! only a recorded verification. That reread is requested last, when nothing else can make the release fail.
+//! A release gives up an intact copy, so one remaining copy must have been read from its drive. The others need only a
+//! recorded verification. That read is requested last, when nothing else can make the release fail.
+//!
+//! For `unseed` and `drain` the read is a new one. For a background release the holder reads only a copy that it has
+//! never read, which finds a faulty write, and leaves later decay to the scrub: partitions and changes of free space
+//! release each file several times a year (`journal/simulated-year.md`).
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -15,17 +20,15 @@ use super::{Context, VerificationLevel};
 /// For how long after its end a reread supports a release.
 const REREAD_VALIDITY: Duration = Duration::from_mins(20);
 
-impl Purpose {
-    pub fn get_verification_level(self) -> VerificationLevel {
-        match self {
-            Self::Save => VerificationLevel::Recent,
-            Self::Release => VerificationLevel::ReadFromDrive,
-            Self::Repair | Self::Rebalance => VerificationLevel::Recorded,
+impl Collection {
+    pub fn get_verification_level(&self) -> VerificationLevel {
+        match self.purpose {
+            Purpose::Save => VerificationLevel::Recent,
+            Purpose::Release if !self.search.is_background => VerificationLevel::ReadFromDrive,
+            Purpose::Release | Purpose::Repair | Purpose::Rebalance => VerificationLevel::Recorded,
         }
     }
-}
 
-impl Collection {
     /// Returns whether confirmed receipts satisfy `is_sufficient`, and one of their copies has just been reread.
     pub fn confirm_release(
         &mut self,
@@ -39,22 +42,25 @@ impl Collection {
         let has_reread = |tally: &Tally| tally.pinning_devices.iter().any(|device_id| reread_ids.contains(device_id));
         let tally = self.tally_receipts(context);
         if is_sufficient(&tally) && !has_reread(&tally) {
-            self.request_reread(&tally.pinning_devices, rng, context.now);
+            self.request_reread(&tally.pinning_devices, rng, context);
             return false;
         }
         self.confirm_receipts(|tally| is_sufficient(tally) && has_reread(tally), rng, context).is_some()
     }
 
     /// Asks one of `holders` for a reread, unless one can be expected already.
-    fn request_reread(&mut self, holders: &[DeviceId], rng: &mut StdRng, now: Duration) {
-        let (file_id, size_bytes) = (self.file_id, self.size_bytes);
+    fn request_reread(&mut self, holders: &[DeviceId], rng: &mut StdRng, context: Context) {
+        let (file_id, size_bytes, now) = (self.file_id, self.size_bytes, context.now);
         if self.contacts.values().any(|contact| contact.is_reread_expected(size_bytes, now)) {
             return;
         }
-        // A copy that this collection has placed was never read from its drive.
+        // A copy that this collection has placed was never read. On a storage device it stays, so its read is worth most.
+        // Otherwise the order is the same for each release, which therefore tends to choose a copy that has been read.
         let is_new = |device_id| self.contacts.get(&device_id).is_some_and(|contact| contact.selection_count > 0);
-        let holder =
-            holders.iter().min_by_key(|&&device_id| (!is_new(device_id), compute_affinity(file_id, device_id)));
+        let holder = holders.iter().max_by_key(|&&device_id| {
+            let is_storage = context.is_storage(device_id);
+            (is_storage, is_new(device_id) == is_storage, Reverse(compute_affinity(file_id, device_id)))
+        });
         if let Some(contact) = holder.and_then(|device_id| self.contacts.get_mut(device_id)) {
             contact.request_reread(now);
             // A late answer to an earlier query must not pass for the result of the reread.
