@@ -15,7 +15,7 @@ use crate::cluster::ProcessEvent;
 
 /// The daemon's default.
 const SCRUB_INTERVAL: Duration = Duration::from_hours(30 * 24);
-/// A release may rely on a reread that is this old.
+/// The release of a draining machine may rely on a reread that is this old, and any other release on an older one.
 const MAX_REREAD_AGE: Duration = HOUR;
 
 impl World {
@@ -48,7 +48,9 @@ impl World {
             self.count_event(format!("corruption_found.{reader_name}"));
             self.trace_file(machine_index, file_id, format!("finds damage in a {reader_name}"));
             let copies = &mut self.machines[machine_index].disk.copies;
-            copies.update_copy(file_id, |copy| (copy.is_committed, copy.prefix_bytes) = (false, 0));
+            copies.update_copy(file_id, |copy| {
+                (copy.is_committed, copy.was_reread, copy.prefix_bytes) = (false, false, 0)
+            });
             let event = ProcessEvent::Replica(Event::CopyDamaged(file_id));
             self.schedule_process_event(machine_index, Duration::ZERO, event);
         }
@@ -72,8 +74,13 @@ impl World {
                     .is_some_and(|&time| self.now > time + MAX_REREAD_AGE)
             };
             if had_pin && self.has_intact_copy(machine_index, file_id) && pinners.iter().all(has_old_damage) {
-                let description = format!("is released by machine {machine_index}, and pins {pinners:?} are corrupt");
-                self.report_file_violation(ViolationKind::UnverifiedRelease, file_id, description);
+                self.count_event("check.ReleaseLeftOnlyCorruptPins");
+                let was_reread = |&index: &usize| self.machines[index].disk.copies[&file_id].was_reread;
+                if self.scenario.profiles[machine_index].is_draining || !pinners.iter().any(was_reread) {
+                    let description =
+                        format!("is released by machine {machine_index}, and pins {pinners:?} are corrupt");
+                    self.report_file_violation(ViolationKind::UnverifiedRelease, file_id, description);
+                }
             }
             self.update_pinners(file_id, pinners);
         }

@@ -40,7 +40,7 @@ impl World {
     }
 
     fn check_file_state(&mut self, machine_index: usize, file_id: FileId) {
-        let Some(file) = self.oracle.files.get(&file_id) else { return };
+        let Some(file) = self.oracle.files.get_mut(&file_id) else { return };
         let log = self.machines[machine_index].get_replica().log();
         let state = log.get_file_state(file_id);
         let lacks_share = match state {
@@ -55,6 +55,10 @@ impl World {
         };
         let view = self.oracle.views.entry(machine_index).or_default();
         let previous_state = view.file_states.insert(file_id, state).unwrap_or(FileState::Unknown);
+        if let Some(machines) = file.relisting_machines.as_mut().filter(|machines| !machines.contains(&machine_index)) {
+            // This machine has yet to receive the rejection, or is receiving it now.
+            return machines.extend(state.is_listed().then_some(machine_index));
+        }
         let is_awaiting_share = lacks_share && previous_state != FileState::Live;
         let kind = if previous_state.is_retracted() && state.is_listed() {
             ViolationKind::RetractionUndone

@@ -6,6 +6,7 @@
 mod copy_checks;
 mod corruption;
 mod deadlines;
+mod decisions;
 mod fleet;
 mod history_checks;
 mod key_checks;

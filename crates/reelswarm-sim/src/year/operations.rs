@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use reelswarm_crypto::{Digest, FileId, ShareKind};
-use reelswarm_log::{FileDescription, FileState, Manifest};
+use reelswarm_log::{FileDescription, FileState, Manifest, RemovalTarget};
 use reelswarm_proto::replica::{Command, CommandOutput, ReplicaError};
 use reelswarm_proto::sync::SyncState;
 
@@ -54,6 +54,7 @@ pub(super) enum Operation {
     /// The background scrub reaches the copy.
     Scrub(FileId),
     Remove(Removal),
+    Review(RemovalTarget),
     Drain,
     /// What the daemon of a removed machine does by itself.
     OfferPins,
@@ -75,6 +76,8 @@ pub(super) enum Continuation {
     Drain,
     Admit(Box<Device>, MachineKind),
     Remove(Removal),
+    /// The name of the command.
+    Decide(&'static str),
 }
 
 impl World {
@@ -102,6 +105,7 @@ impl World {
             {
                 return Ok(());
             }
+            Operation::Review(_) => sync_state == SyncState::Ready && self.network.partitions.is_empty(),
             Operation::Fetch => sync_state == SyncState::Ready,
             Operation::Share | Operation::Retract(_) | Operation::Remove(_) => sync_state != SyncState::Syncing,
             // The oracle could not tell whether an interrupted command took effect.
@@ -117,6 +121,7 @@ impl World {
             Operation::Share => self.begin_share(machine_index),
             Operation::Fetch => self.fetch_random_file(machine_index),
             Operation::Retract(file_id) => {
+                self.trace_file(machine_index, file_id, "retracts it".into());
                 self.oracle.get_file(file_id).is_retraction_requested = true;
                 self.submit_command(machine_index, Command::Retract(file_id), Continuation::Retract);
             }
@@ -138,6 +143,7 @@ impl World {
             Operation::Corrupt(file_id) => self.corrupt_copy(machine_index, file_id),
             Operation::Scrub(file_id) => _ = self.detect_corruption(machine_index, file_id, "Scrub"),
             Operation::Remove(removal) => self.request_removal(machine_index, removal),
+            Operation::Review(target) => self.review_entries(target),
             Operation::Drain => self.submit_command(machine_index, Command::SetDraining(true), Continuation::Drain),
             Operation::OfferPins => self.offer_pins(machine_index)?,
             Operation::Erase { remaining_hours: 0 } => {
@@ -247,6 +253,8 @@ impl World {
             (Continuation::Admit(_, kind), Err(_)) => self.scenario.missing_machines.push(kind),
             (Continuation::Remove(removal), Ok(_)) => self.complete_removal(machine_index, removal),
             (Continuation::Remove(_), Err(_)) => self.count_event("failed.Remove"),
+            (Continuation::Decide(name), Ok(_)) => self.count_event(format!("completed.{name}")),
+            (Continuation::Decide(name), Err(error)) => return Err(format!("the founder's {name} fails: {error}")),
             (Continuation::Drain, Ok(_)) => self.scenario.profiles[machine_index].is_draining = true,
             (Continuation::None | Continuation::BeginShare(_) | Continuation::Drain, _) => {}
         }

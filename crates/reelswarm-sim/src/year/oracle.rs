@@ -54,6 +54,9 @@ pub(super) struct FileRecord {
     pub share_time: Duration,
     pub is_saved: bool,
     pub is_retraction_requested: bool,
+    pub is_share_rejected: bool,
+    /// The machines that have listed the file since an admin rejected its retraction. `None` without such a rejection.
+    pub relisting_machines: Option<BTreeSet<usize>>,
     pub is_lost: bool,
     pub copies: CopyHistory,
     pub deadlines: BTreeMap<ViolationKind, Deadline>,
@@ -71,6 +74,8 @@ impl FileRecord {
             share_time,
             is_saved: false,
             is_retraction_requested: false,
+            is_share_rejected: false,
+            relisting_machines: None,
             is_lost: false,
             copies: CopyHistory::default(),
             deadlines: BTreeMap::new(),
@@ -81,7 +86,7 @@ impl FileRecord {
 
     /// Whether the group has to keep the file.
     pub fn is_protected(&self) -> bool {
-        self.is_saved && !self.is_retraction_requested && !self.is_lost
+        self.is_saved && !self.is_retraction_requested && !self.is_share_rejected && !self.is_lost
     }
 }
 

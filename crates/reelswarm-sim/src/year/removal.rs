@@ -130,7 +130,7 @@ impl World {
         self.continue_offers(OfferRound { uploader_index: machine_index, receivers, decline_count: 0 })
     }
 
-    /// Offers the pins to the remaining receivers of `round`, until one starts an upload. Its failure resumes the round.
+    /// Offers the copies to the remaining receivers of `round`, until one starts an upload. Its failure resumes the round.
     pub fn continue_offers(&mut self, mut round: OfferRound) -> CheckResult {
         let uploader_index = round.uploader_index;
         while round.decline_count < DECLINING_RECEIVER_COUNT
@@ -139,7 +139,7 @@ impl World {
             let (peers, receiver) = (self.list_answering_machines(receiver_index), &self.machines[receiver_index]);
             let needed_ids =
                 Vec::from_iter(self.machines[uploader_index].disk.copies.keys().copied().filter(|&file_id| {
-                    self.has_pin(uploader_index, file_id)
+                    self.machines[uploader_index].disk.has_committed_copy(file_id)
                         && receiver.get_replica().log().is_rescuable(file_id, MAX_UNCONFIRMED_BYTES)
                         && !peers.iter().any(|&index| self.confirms_copy(index, file_id))
                 }));
@@ -159,6 +159,7 @@ impl World {
     pub fn complete_removal(&mut self, admin_index: usize, removal: Removal) {
         self.count_completion(admin_index, "Remove");
         self.count_event(if removal.is_forced() { "removal.Forced" } else { "removal.Unforced" });
+        self.schedule_review(removal.target);
         for machine_index in self.list_targets(removal) {
             self.trace_machine(
                 machine_index,

@@ -218,6 +218,7 @@ impl World {
             if remaining_bytes > step_bytes {
                 self.get_transfers(machine_index).verifications.insert(file_id, remaining_bytes - step_bytes);
             } else if self.has_intact_copy(machine_index, file_id) {
+                self.machines[machine_index].disk.copies.update_copy(file_id, |copy| copy.was_reread = true);
                 self.report_event(machine_index, Event::CopyVerified(file_id));
             } else if !self.detect_corruption(machine_index, file_id, "Reread") {
                 self.report_event(machine_index, Event::CopyDamaged(file_id));
@@ -285,7 +286,9 @@ impl World {
             JobKind::Seal => Some((DISK_BYTES_PER_SECOND, size_bytes, machine_index)),
             JobKind::Rescue => {
                 let is_uploader = |&index: &usize| {
-                    self.is_reachable(machine_index, index) && !self.is_member(index) && self.has_pin(index, file_id)
+                    self.is_reachable(machine_index, index)
+                        && !self.is_member(index)
+                        && self.machines[index].disk.has_committed_copy(file_id)
                 };
                 (0..self.machines.len()).find(is_uploader).map(|index| (WAN_BYTES_PER_SECOND, size_bytes, index))
             }
