@@ -62,6 +62,10 @@ impl OpenRequest {
         }
     }
 
+    fn is_save(&self) -> bool {
+        self.operation == Operation::Store && !self.options.is_background
+    }
+
     fn get_space_purpose(&self) -> SpacePurpose {
         if self.options.may_use_reserve { SpacePurpose::Rescue } else { SpacePurpose::Store }
     }
@@ -131,6 +135,13 @@ impl RequestTable {
 
     pub fn has_accepted_request(&self, file_id: FileId) -> bool {
         self.requests.get(&file_id).is_some_and(|requests| requests.values().any(|request| request.is_accepted))
+    }
+
+    /// Returns the arrival of the oldest accepted request of a share that is being saved.
+    pub fn find_oldest_save(&self) -> Option<Duration> {
+        let requests = self.requests.values().flat_map(BTreeMap::values);
+        let saves = requests.filter(|request| request.is_accepted && request.is_save());
+        saves.map(|request| request.arrival_time).min()
     }
 
     pub fn iter_files(&self) -> impl Iterator<Item = FileId> {
@@ -243,6 +254,8 @@ impl Durability {
         } else if self.is_draining || is_declined {
             Some(Refusal::Releasing)
         } else if !self.copies.has_copy(file_id) && self.copies.fetch_count() >= MAX_REPLICA_FETCHES {
+            Some(Refusal::Busy)
+        } else if (is_takeover || request.options.is_background) && self.is_busy_for_background(file_id, context.now) {
             Some(Refusal::Busy)
         } else if request.options.is_rebalance
             && let Some(refusal) = self.find_rebalance_refusal(file_id, context.now)

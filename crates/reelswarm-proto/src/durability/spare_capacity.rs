@@ -10,6 +10,11 @@ use super::{Context, Durability, Refusal, is_replicated};
 
 /// Running fetches at which this device refuses a rebalancing or a takeover as `Busy`. The others stay free for saves and repairs.
 const MAX_REBALANCE_FETCHES: usize = 8;
+/// Running fetches at which this device also refuses repairs.
+const MAX_BACKGROUND_FETCHES: usize = 16;
+/// The lower bound applies once the replica of a pending share has been fetching for this long.
+const SLOW_SAVE_DURATION: Duration = Duration::from_mins(30);
+const MAX_FETCHES_DURING_SLOW_SAVE: usize = 3;
 /// How long spare pins are given up for one request, and the room that they leave is closed to other spare pins.
 const DISPLACEMENT_DURATION: Duration = Duration::from_mins(10);
 /// Limits the passes over all copies that requests without room cause.
@@ -35,6 +40,15 @@ impl Displacement {
 }
 
 impl Durability {
+    /// Whether a further fetch that no sharer waits for would take too much of the link from the saves.
+    pub(super) fn is_busy_for_background(&self, file_id: FileId, now: Duration) -> bool {
+        let fetch_count = self.copies.fetch_count();
+        let has_slow_save = || self.requests.find_oldest_save().is_some_and(|time| now >= time + SLOW_SAVE_DURATION);
+        !self.copies.has_copy(file_id)
+            && (fetch_count >= MAX_BACKGROUND_FETCHES
+                || (fetch_count >= MAX_FETCHES_DURING_SLOW_SAVE && has_slow_save()))
+    }
+
     /// Returns why this device would not start on a pin of `file_id` that the file can do without.
     pub(super) fn find_rebalance_refusal(&self, file_id: FileId, now: Duration) -> Option<Refusal> {
         if self.declined_files.is_declined(file_id) {
