@@ -211,7 +211,13 @@ impl World {
         let is_reporting =
             |&index: &usize| !self.machines[index].get_replica().list_files_at_risk(&[file_id]).is_empty();
         let is_unreported = match sources.is_empty() {
-            true => !is_reporting(&FOUNDER_INDEX),
+            // The founder has no copy, so it pings no holder, and learns of each loss only after that holder's delay.
+            true => {
+                self.now >= self.oracle.files[&file_id].copies.detection_time
+                    && list_peers(&FOUNDER_INDEX).next().is_some()
+                    && self.count_current_pins(FOUNDER_INDEX, file_id) < copy_count
+                    && !is_reporting(&FOUNDER_INDEX)
+            }
             false => !peers.is_empty() && !sources.iter().any(is_reporting),
         };
         conditions.extend(peers.into_iter().any(has_room).then_some((file_id, ViolationKind::RepairLate)));
