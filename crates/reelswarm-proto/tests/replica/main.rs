@@ -2,6 +2,7 @@
 
 mod absence;
 mod availability;
+mod churn;
 mod cluster;
 mod delayed_frees;
 mod flood;

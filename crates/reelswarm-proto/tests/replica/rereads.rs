@@ -40,17 +40,39 @@ fn move_rereads_only_the_successor_even_after_restarts() {
     assert_eq!([0, 1, replica].map(|index| cluster.nodes[index].successful_verification_count), [0, 1, 0]);
 }
 
-#[test]
-fn surplus_pin_is_released_against_exactly_one_reread() {
-    let mut cluster = Cluster::new("aaba", 2);
+/// Saves a file on the storage nodes 1 and 2, and then gives node 3 a surplus pin four times.
+fn release_surplus_pins(rng_seed: u64) -> (Cluster, FileId) {
+    let mut cluster = Cluster::new("aaba", rng_seed);
     cluster.reconfigure_nodes([1, 2], |node| node.info.is_storage = true);
-    let (file_id, _) = cluster.save_file(0);
-    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [1, 2]);
-    let initial_count = count_rereads(&cluster);
+    let (file_id, _) = cluster.save_file(1);
+    for _ in 0..4 {
+        cluster.send_event(3, build_request(&cluster, file_id, Operation::Store));
+        cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 3);
+        cluster.advance_clock(2 * TIMEOUT);
+        assert_eq!(cluster.list_pinners(file_id), [1, 2]);
+    }
+    (cluster, file_id)
+}
+
+#[test]
+fn surplus_pins_are_released_against_exactly_one_reread() {
+    let (cluster, _) = release_surplus_pins(2);
+    assert_eq!(cluster.nodes[1].successful_verification_count + cluster.nodes[2].successful_verification_count, 1);
+}
+
+#[test]
+fn unseed_does_not_rely_on_an_earlier_reread() {
+    let (mut cluster, file_id) = release_surplus_pins(7);
     cluster.send_event(3, build_request(&cluster, file_id, Operation::Store));
     cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 3);
-    cluster.advance_clock(4 * TIMEOUT);
-    assert_eq!((cluster.list_pinners(file_id), count_rereads(&cluster) - initial_count), (vec![1, 2], 1));
+    for index in [1, 2] {
+        cluster.nodes[index].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
+    }
+    cluster.run_command(3, Command::Unseed(file_id)).unwrap();
+    for _ in 0..TIMEOUT.as_millis() / STEP.as_millis() {
+        cluster.run_step();
+        assert!(!cluster.list_pinners(file_id).is_empty(), "no intact copy is pinned at {:?}", cluster.now);
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A removed device uploads the pinned copies that the group needs, and returns if its removal is undone.
+//! A removed device uploads the copies that the group needs, and returns if its removal is undone.
 
 use serde_json::json;
 
@@ -61,6 +61,24 @@ fn restarted_removed_device_uploads_only_after_the_other_holder_dies_and_learns_
     workspace.assert_equal_files("output", "cut.mov");
     let status = holder.run_json(&["status"]);
     assert_eq!([&status["index_digest"], &status["pinned_bytes"]], [&initial_digest, &json!(1_000_000)]);
+}
+
+#[test]
+fn cached_copy_of_a_removed_device_survives_both_holders() {
+    let workspace = Workspace::new();
+    let [admin, mut sharer, mut holder, viewer] = workspace.start_group(["admin", "sharer", "holder", "viewer"]);
+    admin.run_json(&["drain"]);
+    viewer.run_json(&["drain"]);
+    workspace.write_source("cut.mov", 1_000_000);
+    let file_id = sharer.save_file("cut.mov");
+    viewer.fetch_file(&file_id, "viewed").expect_json();
+    admin.run_json(&["remove", "viewer", "--force"]);
+    viewer.wait_for_json(&["status"], |status| status["is_removed"] == true && status["pinned_bytes"] == 0);
+    [&mut sharer, &mut holder].into_iter().for_each(Node::kill_daemon);
+    admin.run_json(&["remove", "sharer", "--force"]);
+    admin.run_json(&["remove", "holder", "--force"]);
+    admin.fetch_file(&file_id, "output").expect_json();
+    workspace.assert_equal_files("output", "cut.mov");
 }
 
 #[test]

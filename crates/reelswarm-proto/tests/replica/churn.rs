@@ -1,0 +1,103 @@
+//! Background work that a simulated year showed to be futile or repeated.
+
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+use reelswarm_proto::durability::{DurabilityMessage, HolderStatus, Nonce, Operation, Refusal, RequestOptions};
+use reelswarm_proto::replica::{ControlMessage, Event};
+use reelswarm_proto::version::Appended;
+
+use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT};
+use crate::repair::save_files;
+
+fn send_request(cluster: &mut Cluster, index: usize, file_id: FileId, operation: Operation, options: RequestOptions) {
+    let (nonce, options) = (Nonce([0; 16]), Appended(Some(options)));
+    let request = DurabilityMessage::Request { file_id, nonce, size_bytes: FILE_BYTES, operation, options };
+    let bytes = ControlMessage::Durability(request).to_bytes();
+    cluster.send_event(index, Event::Message { peer: cluster.get_device_id(0), bytes });
+}
+
+#[test]
+fn full_devices_are_not_probed_for_each_file_that_lacks_a_spare_pin() {
+    let mut cluster = Cluster::new("aaa", 1);
+    cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = Some(0));
+    let file_ids = save_files(&mut cluster, 0, 40, FILE_BYTES);
+    cluster.advance_clock(Duration::from_mins(7));
+    cluster.sent_messages.clear();
+    cluster.advance_clock(Duration::from_mins(10));
+    let is_refusal = |(_, message): &&(usize, ControlMessage)| {
+        matches!(
+            message,
+            ControlMessage::Durability(DurabilityMessage::Reply {
+                status: HolderStatus::Refused(Refusal::NoSpace),
+                receipt: None,
+                ..
+            })
+        )
+    };
+    let refusal_count = cluster.sent_messages.iter().filter(is_refusal).count();
+    assert!((1..=8).contains(&refusal_count), "refusal_count={refusal_count}");
+
+    cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = None);
+    cluster.advance_clock(Duration::from_mins(20));
+    assert!(file_ids.iter().all(|&file_id| cluster.list_pinners(file_id).len() == 3));
+}
+
+#[test]
+fn spare_pin_waits_for_an_absent_holder_but_not_for_a_removed_one() {
+    let mut cluster = Cluster::new("abcd", 2);
+    cluster.reconfigure_nodes(0..4, |node| node.settings.storage_absence_delay = TIMEOUT);
+    cluster.reconfigure_nodes([1, 2], |node| node.info.is_storage = true);
+    let (file_id, _) = cluster.save_file(1);
+    cluster.stop_node(2);
+    cluster.advance_clock(Duration::from_mins(8));
+    assert_eq!(cluster.list_pinners(file_id).len(), 2);
+    cluster.remove_device(2);
+    cluster.advance_clock(Duration::from_mins(6));
+    assert_eq!(cluster.list_pinners(file_id), [0, 1, 3]);
+}
+
+#[test]
+fn spare_pin_does_not_move_to_a_third_site() {
+    let mut cluster = Cluster::new("aab", 3);
+    let (file_id, _) = cluster.save_file(0);
+    cluster.advance_clock(Duration::from_mins(6));
+    cluster.add_member("c");
+    cluster.advance_clock(4 * TIMEOUT);
+    assert_eq!((cluster.list_pinners(file_id), cluster.count_started_fetches()), (vec![0, 1, 2], 2));
+}
+
+#[test]
+fn displaced_pin_is_not_taken_over_again() {
+    let mut cluster = Cluster::new("aaa", 4);
+    cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = Some(FILE_BYTES));
+    let (file_id, _) = cluster.save_file(0);
+    cluster.advance_clock(Duration::from_mins(6));
+    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2]);
+    let options = RequestOptions { lacks_room: true, ..RequestOptions::default() };
+    send_request(&mut cluster, 2, FileId::from_bytes([1; FileId::LENGTH]), Operation::Query, options);
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 1]);
+    cluster.advance_clock(Duration::from_secs(5));
+    send_request(&mut cluster, 2, file_id, Operation::Takeover, RequestOptions::default());
+    for _ in 0..200 {
+        cluster.run_step();
+        assert_eq!(cluster.list_pinners(file_id), [0, 1]);
+    }
+}
+
+#[test]
+fn slow_save_shares_its_link_with_only_two_repairs() {
+    let mut cluster = Cluster::new("aaaa", 5);
+    cluster.reconfigure_nodes([0, 2], |node| {
+        (node.info.is_storage, node.settings.quota_bytes) = (true, Some(5 * FILE_BYTES));
+    });
+    let file_ids = save_files(&mut cluster, 0, 5, FILE_BYTES);
+    cluster.nodes[1].fetch_bytes_per_second = 100_000;
+    let slow_id = cluster.begin_share(3, 40 * FILE_BYTES, 2);
+    cluster.finish_share(3, slow_id);
+    cluster.advance_clock(Duration::from_mins(31));
+    let options = RequestOptions { is_background: true, ..RequestOptions::default() };
+    file_ids.iter().for_each(|&file_id| send_request(&mut cluster, 1, file_id, Operation::Store, options));
+    cluster.advance_clock(Duration::from_secs(1));
+    assert_eq!(cluster.nodes[1].started_fetch_count, 3);
+}
