@@ -50,12 +50,11 @@ impl OpenRequest {
         match self.operation {
             Operation::Query => Requirement::Level(self.options.verification_level),
             Operation::Store if self.has_fetched => Requirement::Level(self.options.verification_level),
-            // A cached copy may have decayed since it was checked. That matters less for a pin that the file can do without.
-            Operation::Store if self.options.is_rebalance => Requirement::Level(self.options.verification_level),
-            Operation::Takeover if self.options.is_background => Requirement::Level(self.options.verification_level),
-            Operation::Store | Operation::Reread if self.options.is_background => {
-                Requirement::Level(VerificationLevel::ReadFromDrive)
+            Operation::Store | Operation::Takeover if self.options.is_background => {
+                Requirement::Level(self.options.verification_level)
             }
+            Operation::Reread if self.options.is_background => Requirement::Level(VerificationLevel::ReadFromDrive),
+            // A cached copy may have decayed since it was checked.
             Operation::Store => Requirement::RECENT,
             // The sender may delete an intact copy on the receipt. No user waits for it, so it can await a reread.
             Operation::Takeover | Operation::Reread => Requirement::RereadSince(self.arrival_time),

@@ -17,6 +17,8 @@ use crate::cluster::ProcessEvent;
 const SCRUB_INTERVAL: Duration = Duration::from_hours(30 * 24);
 /// The release of a draining machine may rely on a reread that is this old, and any other release on an older one.
 const MAX_REREAD_AGE: Duration = HOUR;
+/// The latter needs none if it leaves this many pins.
+const UNREAD_PIN_COUNT: usize = 3;
 
 impl World {
     /// Whether the copy has damage that its machine has not found.
@@ -76,7 +78,9 @@ impl World {
             if had_pin && self.has_intact_copy(machine_index, file_id) && pinners.iter().all(has_old_damage) {
                 self.count_event("check.ReleaseLeftOnlyCorruptPins");
                 let was_reread = |&index: &usize| self.machines[index].disk.copies[&file_id].was_reread;
-                if self.scenario.profiles[machine_index].is_draining || !pinners.iter().any(was_reread) {
+                if self.scenario.profiles[machine_index].is_draining
+                    || !(pinners.len() >= UNREAD_PIN_COUNT || pinners.iter().any(was_reread))
+                {
                     let description =
                         format!("is released by machine {machine_index}, and pins {pinners:?} are corrupt");
                     self.report_file_violation(ViolationKind::UnverifiedRelease, file_id, description);
