@@ -37,7 +37,7 @@ pub(super) struct CopyHistory {
     shortage: Option<Shortage>,
     /// The machines that pinned the file at the last sample.
     pub pinners: Vec<usize>,
-    /// When the product must have noticed each death or removal of a holder so far.
+    /// When the product must have noticed each loss of a pin that its holder could not announce.
     detection_time: Duration,
     /// The losses of a pin or of the last copy since the file last had enough intact pins.
     pub failures: Vec<Failure>,
@@ -162,17 +162,20 @@ impl World {
             self.trace_file(FOUNDER_INDEX, file_id, format!("observes the pins {pinners:?}"));
         }
         let intact_count = pinners.iter().filter(|&&index| !self.is_corrupt(index, file_id)).count();
+        let is_silent =
+            |index: usize| !self.is_member(index) || pinners.iter().all(|&other| !self.is_reachable(index, other));
+        let silent_pinners = self.oracle.files[&file_id]
+            .copies
+            .pinners
+            .iter()
+            .filter(|&&index| !pinners.contains(&index) && is_silent(index));
+        let detection_time =
+            silent_pinners.map(|&index| self.now + get_repair_delay(&self.scenario.profiles[index], self.now)).max();
         let (now, file) = (self.now, self.oracle.files.get_mut(&file_id).expect("the simulator began this share"));
-        let is_removed = |index| self.oracle.removed_machines.contains(&index);
         let (history, copy_count) = (&mut file.copies, usize::from(file.description.copy_count));
         let mut lost_pinners = std::mem::replace(&mut history.pinners, pinners);
         lost_pinners.retain(|index| !history.pinners.contains(index));
-        for &index in &lost_pinners {
-            if self.machines[index].process.is_none() || is_removed(index) {
-                let delay = get_repair_delay(&self.scenario.profiles[index], now);
-                history.detection_time = history.detection_time.max(now + delay);
-            }
-        }
+        history.detection_time = history.detection_time.max(detection_time.unwrap_or_default());
         if intact_count >= copy_count {
             history.failures.clear();
         }

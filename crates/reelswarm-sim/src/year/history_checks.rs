@@ -6,7 +6,9 @@ use reelswarm_crypto::FileId;
 use reelswarm_log::{EntryKind, FileState, LogChange};
 
 use super::ViolationKind;
+use super::oracle::FileRecord;
 use super::world::World;
+use crate::cluster::FOUNDER_INDEX;
 
 /// What the log of one process has shown so far.
 #[derive(Default)]
@@ -39,8 +41,26 @@ impl World {
         }
     }
 
+    /// A rejected retraction hides its file on a machine until the rejection and the preserved share have both arrived.
+    /// So such a file is checked in the founder's log, which `NotConverged` compares with the others.
+    pub fn check_rejected_retractions(&mut self) {
+        // The rejection may be waiting for its write.
+        if !self.machines[FOUNDER_INDEX].get_process().commands.is_empty() {
+            return;
+        }
+        let is_hidden = |&(&file_id, file): &(&FileId, &FileRecord)| {
+            file.is_retraction_rejected
+                && file.is_protected()
+                && self.get_founder_log().get_file_state(file_id) != FileState::Live
+        };
+        for file_id in Vec::from_iter(self.oracle.files.iter().filter(is_hidden).map(|(&file_id, _)| file_id)) {
+            let description = "is not live after the rejection of its retraction".into();
+            self.report_file_violation(ViolationKind::SavedShareHidden, file_id, description);
+        }
+    }
+
     fn check_file_state(&mut self, machine_index: usize, file_id: FileId) {
-        let Some(file) = self.oracle.files.get_mut(&file_id) else { return };
+        let Some(file) = self.oracle.files.get(&file_id).filter(|file| !file.is_retraction_rejected) else { return };
         let log = self.machines[machine_index].get_replica().log();
         let state = log.get_file_state(file_id);
         let lacks_share = match state {
@@ -55,10 +75,6 @@ impl World {
         };
         let view = self.oracle.views.entry(machine_index).or_default();
         let previous_state = view.file_states.insert(file_id, state).unwrap_or(FileState::Unknown);
-        if let Some(machines) = file.relisting_machines.as_mut().filter(|machines| !machines.contains(&machine_index)) {
-            // This machine has yet to receive the rejection, or is receiving it now.
-            return machines.extend(state.is_listed().then_some(machine_index));
-        }
         let is_awaiting_share = lacks_share && previous_state != FileState::Live;
         let kind = if previous_state.is_retracted() && state.is_listed() {
             ViolationKind::RetractionUndone

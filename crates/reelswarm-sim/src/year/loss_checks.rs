@@ -76,7 +76,7 @@ impl World {
     /// Undoes the retraction of `file_id`, which was never confirmed and must therefore have deleted no copy.
     pub fn protect_file_again(&mut self, file_id: FileId) {
         let file = self.oracle.get_file(file_id);
-        (file.is_retraction_requested, file.relisting_machines) = (false, Some(Default::default()));
+        (file.is_retraction_requested, file.is_retraction_rejected) = (false, true);
         (file.copies, file.deadlines) = Default::default();
         if file.is_protected() && self.list_machines(|index| self.has_intact_copy(index, file_id)).is_empty() {
             self.record_file_loss(file_id, FailureCause::Deletion);

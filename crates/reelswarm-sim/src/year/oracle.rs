@@ -55,8 +55,7 @@ pub(super) struct FileRecord {
     pub is_saved: bool,
     pub is_retraction_requested: bool,
     pub is_share_rejected: bool,
-    /// The machines that have listed the file since an admin rejected its retraction. `None` without such a rejection.
-    pub relisting_machines: Option<BTreeSet<usize>>,
+    pub is_retraction_rejected: bool,
     pub is_lost: bool,
     pub copies: CopyHistory,
     pub deadlines: BTreeMap<ViolationKind, Deadline>,
@@ -75,7 +74,7 @@ impl FileRecord {
             is_saved: false,
             is_retraction_requested: false,
             is_share_rejected: false,
-            relisting_machines: None,
+            is_retraction_rejected: false,
             is_lost: false,
             copies: CopyHistory::default(),
             deadlines: BTreeMap::new(),
@@ -174,6 +173,7 @@ impl World {
         let usages: Vec<_> = (0..self.machines.len()).map(|index| self.measure_usage(index)).collect();
         self.check_volumes(&usages);
         self.check_copies(&usages);
+        self.check_rejected_retractions();
     }
 
     pub fn print_progress(&mut self) {
