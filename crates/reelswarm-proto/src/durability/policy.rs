@@ -28,7 +28,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(10);
 const MAX_COSTLY_RETRY_DELAY: Duration = Duration::from_hours(1);
 /// The delay of a rebalancing doubles after each attempt, up to both of these bounds.
 const MAX_REBALANCE_BACKOFF_EXPONENT: u32 = 9;
-const MAX_REBALANCE_DELAY: Duration = Duration::from_hours(8);
+const MAX_REBALANCE_DELAY: Duration = Duration::from_hours(2);
 /// The same for a pin that is surplus or lacks room, whose release has to find the hours in which the others are awake.
 const MAX_SURPLUS_DELAY: Duration = Duration::from_mins(20);
 /// How long a holder leaves a missing spare pin to another holder that answers pings.

@@ -14,7 +14,7 @@ use super::oracle::SAMPLE_INTERVAL;
 use super::space_checks::Usage;
 use super::transfer::JobKind;
 use super::world::World;
-use super::{HOUR, ViolationKind};
+use super::{GIGABYTE, HOUR, ViolationKind};
 use crate::cluster::FOUNDER_INDEX;
 
 const MAX_REPAIR_DELAY: Duration = Duration::from_hours(72);
@@ -24,6 +24,8 @@ const NORMALLY_ON_AGE: Duration = Duration::from_hours(7 * 24 + 4);
 const SAVING_MEMBER_COUNT: usize = 3;
 /// Of one copy in one day. A handover needs one or two.
 const MAX_REREAD_COUNT: u32 = 48;
+/// Spare pins give way to required ones, so a machine has room for a spare only if the largest file fits as well.
+const REQUIRED_PIN_BYTES: u64 = 80 * GIGABYTE;
 /// Over a whole run.
 const MAX_REREAD_BYTES_PER_SEALED_BYTE: u64 = 3;
 /// Upper bounds of the histogram of shortage durations.
@@ -257,7 +259,8 @@ impl World {
         } else if self.are_connected(pinners) {
             conditions.push((file_id, ViolationKind::SurplusPin));
         }
-        let has_room = |index: &usize| !pinners.contains(index) && usages[*index].room_bytes >= size_bytes;
+        let has_room =
+            |index: &usize| !pinners.contains(index) && usages[*index].room_bytes >= size_bytes + REQUIRED_PIN_BYTES;
         if storage_count >= copy_count || pinners.len() != copy_count {
             self.clear_deadline(file_id, ViolationKind::SpareCopyMissing);
         } else if self.now >= self.oracle.files[&file_id].copies.detection_time
