@@ -304,7 +304,9 @@ impl Durability {
                 let nonce = request.nonce;
                 let scope = ReceiptScope { group_id: context.log.group_id(), requester: peer, file_id, nonce };
                 // Only a save counts a receipt without a pin, and a signature costs more than all the rest of a probe.
-                let is_useful = |claim: &Claim| claim.pin_id.is_some() || !request.options.is_background;
+                let is_useful = |claim: &Claim| {
+                    claim.pin_id.is_some() || request.options.verification_level == VerificationLevel::Recent
+                };
                 let receipt = claim.filter(is_useful).map(|claim| {
                     let unchanged = request.last_receipt.filter(|receipt| receipt.claim == claim);
                     unchanged.unwrap_or_else(|| Receipt::sign(context.signing_key, scope, claim))

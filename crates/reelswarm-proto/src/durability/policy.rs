@@ -23,6 +23,8 @@ const IDLE_COLLECTION_TICK_INTERVAL: Duration = Duration::from_secs(4);
 const PREEMPTION_AGE: Duration = Duration::from_secs(2);
 /// The mean delay before a background collection is repeated.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// It grows to this bound, which it reaches after 22 minutes of failures.
+const MAX_RETRY_DELAY: Duration = Duration::from_mins(10);
 /// The bound of that delay for a release that keeps failing although it makes other holders reread their copies, and for
 /// the replacement of a holder that is probably asleep.
 const MAX_COSTLY_RETRY_DELAY: Duration = Duration::from_hours(1);
@@ -289,9 +291,7 @@ impl Durability {
                 Purpose::Release => !self.is_draining && !self.declined_files.is_declined(file_id),
                 Purpose::Repair | Purpose::Rebalance => true,
             };
-            if collection.search.is_background && (collection.search.is_optional || step.purpose == Purpose::Release) {
-                collection.search.excluded_ids = self.refusals.list_excluded_devices(size_bytes, context.now);
-            }
+            collection.search.excluded_ids = self.refusals.list_excluded_devices(&collection, context.now);
             plan.collection = Some(Box::new(collection));
         }
     }
@@ -333,7 +333,8 @@ impl Durability {
             let max_delay = match purpose {
                 _ if has_rereads || is_precaution => MAX_COSTLY_RETRY_DELAY,
                 Purpose::Release if collection.search.is_background => MAX_SURPLUS_DELAY,
-                _ => MAX_BACKOFF_INTERVAL,
+                Purpose::Release | Purpose::Repair => MAX_RETRY_DELAY,
+                Purpose::Save | Purpose::Rebalance => MAX_BACKOFF_INTERVAL,
             };
             self.refusals.record_answers(collection, now);
             self.end_collection(file_id, plan);
