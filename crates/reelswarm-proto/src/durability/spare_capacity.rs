@@ -86,7 +86,7 @@ impl Durability {
     }
 
     /// Starts to release as many spare pins as a replica of `size_bytes` needs, unless even all of them are too few.
-    pub(super) fn displace_spare_pins(&mut self, size_bytes: u64, context: Context) {
+    pub fn displace_spare_pins(&mut self, size_bytes: u64, context: Context) {
         // The pin of a storage device is never the spare one.
         if context.now < self.displacement.next_selection_time || context.is_storage(self.device_id) {
             return;

@@ -5,7 +5,9 @@
 use reelswarm_crypto::{FileId, FileKey, MAX_FILE_BYTES, SigningKey};
 use reelswarm_log::{Author, AuthorError, FileDescription, FileState, Manifest, RemovalTarget, VerifiedEntry};
 
-use super::{Action, Command, CommandId, CommandOutput, MAX_COPY_COUNT, MIN_COPY_COUNT, Replica, ReplicaError};
+use super::{
+    Action, Command, CommandId, CommandOutput, MAX_COPY_COUNT, MIN_COPY_COUNT, Replica, ReplicaError, SpacePurpose,
+};
 use crate::durability::SeedIntent;
 
 /// Commands that wait for the disk. Further ones fail.
@@ -133,8 +135,12 @@ impl Replica {
                 author.set_device_info(info)?
             }
             Command::ReserveSpace { file_id, size_bytes, purpose } => {
-                let lease = self.durability.copies.reserve_space(file_id, size_bytes, purpose, self.core.now)?;
-                return Ok((CommandOutput::SpaceReserved(lease), Vec::new()));
+                let result = self.durability.copies.reserve_space(file_id, size_bytes, purpose, self.core.now);
+                if result.is_err() && purpose == SpacePurpose::Rescue {
+                    // The removed device offers its copy again.
+                    self.durability.displace_spare_pins(size_bytes, self.core.get_context());
+                }
+                return Ok((CommandOutput::SpaceReserved(result?), Vec::new()));
             }
             Command::ReserveOutput { file_id, size_bytes, purpose } => {
                 let lease = self.durability.copies.reserve_output(file_id, size_bytes, purpose, self.core.now)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 use reelswarm_proto::durability::{DurabilityMessage, HolderStatus, Nonce, Operation, Refusal, RequestOptions};
-use reelswarm_proto::replica::{ControlMessage, Event};
+use reelswarm_proto::replica::{ControlMessage, Event, SpacePurpose};
 use reelswarm_proto::version::Appended;
 
 use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT};
@@ -83,6 +83,18 @@ fn displaced_pin_is_not_taken_over_again() {
         cluster.run_step();
         assert_eq!(cluster.list_pinners(file_id), [0, 1]);
     }
+}
+
+#[test]
+fn spare_pin_gives_way_to_the_upload_of_a_removed_device() {
+    let mut cluster = Cluster::new("aaa", 6);
+    cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = Some(FILE_BYTES));
+    cluster.save_file(0);
+    cluster.advance_clock(Duration::from_mins(6));
+    let file_id = FileId::from_bytes([1; FileId::LENGTH]);
+    assert!(cluster.reserve_space(2, file_id, FILE_BYTES, SpacePurpose::Rescue).is_err());
+    cluster.advance_clock(Duration::from_secs(10));
+    assert!(cluster.reserve_space(2, file_id, FILE_BYTES, SpacePurpose::Rescue).is_ok());
 }
 
 #[test]
