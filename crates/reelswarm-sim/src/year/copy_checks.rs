@@ -41,7 +41,7 @@ pub(super) struct CopyHistory {
     pub pinners: Vec<usize>,
     /// When the product must have noticed each loss of a pin that its holder could not announce.
     detection_time: Duration,
-    /// The losses of a pin or of the last copy since the file last had enough intact pins.
+    /// The losses of a pin or of the last copy since the file last had enough intact pins, and its corrupt pins.
     pub failures: Vec<Failure>,
 }
 
@@ -163,7 +163,10 @@ impl World {
         if self.oracle.files[&file_id].copies.pinners != pinners {
             self.trace_file(FOUNDER_INDEX, file_id, format!("observes the pins {pinners:?}"));
         }
-        let intact_count = pinners.iter().filter(|&&index| !self.is_corrupt(index, file_id)).count();
+        let corrupt_names = Vec::from_iter(
+            pinners.iter().filter(|&&index| self.is_corrupt(index, file_id)).map(|&index| self.name_machine(index)),
+        );
+        let intact_count = pinners.len() - corrupt_names.len();
         let is_silent =
             |index: usize| !self.is_member(index) || pinners.iter().all(|&other| !self.is_reachable(index, other));
         let silent_pinners = self.oracle.files[&file_id]
@@ -179,7 +182,7 @@ impl World {
         lost_pinners.retain(|index| !history.pinners.contains(index));
         history.detection_time = history.detection_time.max(detection_time.unwrap_or_default());
         if intact_count >= copy_count {
-            history.failures.clear();
+            history.failures.retain(|failure| corrupt_names.contains(&failure.machine));
         }
         if history.pinners.len() < copy_count {
             let delays = lost_pinners.iter().map(|&index| get_repair_delay(&self.scenario.profiles[index], now));
@@ -229,14 +232,15 @@ impl World {
         conditions.extend(is_unreported.then_some((file_id, ViolationKind::CopyShortageUnreported)));
     }
 
-    /// Counts the existing pins of the devices that are current in the log of `machine_index`. A removal that has not
+    /// Counts the existing pins, and the running replicas on removed machines, of the devices that are current in the log of `machine_index`. A removal that has not
     /// reached it cannot start a repair, and `NotConverged` checks that the removal arrives as soon as it can.
     fn count_current_pins(&self, machine_index: usize, file_id: FileId) -> usize {
         let log = self.machines[machine_index].get_replica().log();
-        self.list_machines(|index| {
-            self.has_pin(index, file_id) && log.is_current(self.machines[index].device.device_id)
-        })
-        .len()
+        let is_holder = |index| {
+            self.has_pin(index, file_id)
+                || (!self.is_member(index) && self.has_job(index, (file_id, JobKind::ReplicaFetch)))
+        };
+        self.list_machines(|index| is_holder(index) && log.is_current(self.machines[index].device.device_id)).len()
     }
 
     fn are_connected(&self, machine_indexes: &[usize]) -> bool {

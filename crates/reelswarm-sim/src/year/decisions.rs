@@ -36,7 +36,10 @@ impl World {
         let mut kept_targets = Vec::new();
         for effect in &effects {
             match effect.effect {
-                Effect::Suspension(target) => kept_targets.push(target),
+                Effect::Suspension(target) => {
+                    kept_targets.push(target);
+                    self.oracle.kept_removals.extend(self.list_targets(target));
+                }
                 Effect::Share(file_id) => {
                     self.trace_file(FOUNDER_INDEX, file_id, "rejects its share".into());
                     self.oracle.get_file(file_id).is_share_rejected = true;

@@ -31,10 +31,12 @@ impl World {
         for removed_index in self.oracle.removed_machines.clone() {
             let (log, device_id) =
                 (self.machines[machine_index].get_replica().log(), self.machines[removed_index].device.device_id);
+            // The rejection of its admin can arrive before the founder's own removal. It gets no keys in between.
+            let is_restricted = self.oracle.kept_removals.contains(&removed_index) && !log.may_receive_keys(device_id);
             let view = self.oracle.views.entry(machine_index).or_default();
             if log.is_removed(device_id) {
                 view.removed_machines.insert(removed_index);
-            } else if log.is_current(device_id) && view.removed_machines.contains(&removed_index) {
+            } else if log.is_current(device_id) && !is_restricted && view.removed_machines.contains(&removed_index) {
                 let description = format!("is current again on machine {machine_index}");
                 self.report_machine_violation(ViolationKind::RemovalUndone, removed_index, description);
             }
@@ -42,11 +44,20 @@ impl World {
     }
 
     /// A rejected retraction hides its file on a machine until the rejection and the preserved share have both arrived.
-    /// So such a file is checked in the founder's log, which `NotConverged` compares with the others.
-    pub fn check_rejected_retractions(&mut self) {
+    /// So such a file, and a removal that a rejection keeps, is checked in the founder's log, which `NotConverged` compares with the others.
+    pub fn check_rejections(&mut self) {
         // The rejection may be waiting for its write.
         if !self.machines[FOUNDER_INDEX].get_process().commands.is_empty() {
             return;
+        }
+        for index in self.oracle.kept_removals.clone() {
+            if self.get_founder_log().is_current(self.machines[index].device.device_id) {
+                self.report_machine_violation(
+                    ViolationKind::RemovalUndone,
+                    index,
+                    "is current after a rejection".into(),
+                );
+            }
         }
         let is_hidden = |&(&file_id, file): &(&FileId, &FileRecord)| {
             file.is_retraction_rejected

@@ -45,6 +45,10 @@ impl World {
         self.machines[machine_index].disk.has_committed_copy(file_id) && !self.is_corrupt(machine_index, file_id)
     }
 
+    pub fn name_machine(&self, machine_index: usize) -> String {
+        format!("{:?} {machine_index}", self.scenario.profiles[machine_index].kind)
+    }
+
     /// Must precede the destruction of the disk.
     pub fn record_disk_loss(&mut self, machine_index: usize) {
         let cause = if self.is_member(machine_index) { FailureCause::Death } else { FailureCause::Erasure };
@@ -64,7 +68,7 @@ impl World {
         // Removed machines count, because they can upload their pins.
         let is_last_copy = self.list_machines(|index| self.has_intact_copy(index, file_id)).len() == 1;
         if is_last_copy || self.has_pin(machine_index, file_id) {
-            let machine = format!("{:?} {machine_index}", self.scenario.profiles[machine_index].kind);
+            let machine = self.name_machine(machine_index);
             let failure = Failure { hour: self.now.as_secs() / HOUR.as_secs(), machine, cause };
             self.oracle.get_file(file_id).copies.failures.push(failure);
         }

@@ -38,6 +38,7 @@ pub enum ViolationKind {
     ReplicaWhileDraining,
     RepeatedReread,
     ExcessiveRereads,
+    MessageLoop,
     VolumeFull,
     SpaceHeldByCache,
     RemovalUndone,
@@ -96,6 +97,8 @@ pub(super) struct Oracle {
     pub pending_shares: BTreeSet<(usize, FileId)>,
     /// The machines whose removal has succeeded on an admin's machine.
     pub removed_machines: BTreeSet<usize>,
+    /// Those of them whose removal the founder has repeated, because it rejected the admin.
+    pub kept_removals: BTreeSet<usize>,
     /// By machine index.
     pub views: BTreeMap<usize, View>,
     /// By machine index: the online time for which its volume has been full.
@@ -173,7 +176,7 @@ impl World {
         let usages: Vec<_> = (0..self.machines.len()).map(|index| self.measure_usage(index)).collect();
         self.check_volumes(&usages);
         self.check_copies(&usages);
-        self.check_rejected_retractions();
+        self.check_rejections();
     }
 
     pub fn print_progress(&mut self) {

@@ -20,13 +20,15 @@ const MAX_REFUSAL_COUNT: u32 = 3;
 const OFFER_INTERVAL: Duration = Duration::from_mins(10);
 /// As in the daemon, a round of offers ends once this many receivers need no file. One without space does not count.
 const DECLINING_RECEIVER_COUNT: usize = 2;
+const RESUMPTION_DELAY: Duration = Duration::from_secs(1);
 /// The daemon's limit on the unconfirmed shares of one member.
 const MAX_UNCONFIRMED_BYTES: u64 = 200 * GIGABYTE;
 
 #[derive(Debug)]
 pub(super) struct OfferRound {
     uploader_index: usize,
-    receivers: std::vec::IntoIter<usize>,
+    /// The next receiver is the last element.
+    receivers: Vec<usize>,
     decline_count: usize,
 }
 
@@ -53,17 +55,17 @@ fn is_kept(state: FileState) -> bool {
 
 impl World {
     /// Includes dead machines.
-    fn list_targets(&self, removal: Removal) -> Vec<usize> {
+    pub fn list_targets(&self, target: RemovalTarget) -> Vec<usize> {
         let is_target = |&index: &usize| {
             let device = &self.machines[index].device;
-            [RemovalTarget::Device(device.device_id), RemovalTarget::Member(device.member_id)].contains(&removal.target)
+            [RemovalTarget::Device(device.device_id), RemovalTarget::Member(device.member_id)].contains(&target)
         };
         (0..self.machines.len()).filter(is_target).collect()
     }
 
     /// After a refusal, the targets drain and the admin tries again.
     pub fn request_removal(&mut self, admin_index: usize, mut removal: Removal) {
-        let target_indexes = self.list_targets(removal);
+        let target_indexes = self.list_targets(removal.target);
         if removal.is_forced() || self.is_removal_safe(admin_index, &target_indexes) {
             let command = Command::Remove { targets: vec![removal.target], root_key: self.get_root_key(admin_index) };
             return self.submit_command(admin_index, command, Continuation::Remove(removal));
@@ -115,7 +117,12 @@ impl World {
     pub fn offer_pins(&mut self, machine_index: usize) -> CheckResult {
         self.schedule_after(OFFER_INTERVAL, YearEvent::Operation(machine_index, Operation::OfferPins));
         let machine = &self.machines[machine_index];
-        if !machine.get_replica().is_removed() {
+        let is_uploading = |(&(index, file_id), round): (&(usize, FileId), &OfferRound)| {
+            round.uploader_index == machine_index
+                && self.is_reachable(machine_index, index)
+                && self.has_job(index, (file_id, JobKind::Rescue))
+        };
+        if !machine.get_replica().is_removed() || self.scenario.offer_rounds.iter().any(is_uploading) {
             return Ok(());
         }
         let mut receivers = self.list_answering_machines(machine_index);
@@ -126,16 +133,19 @@ impl World {
         receivers.sort_by_key(|&index| {
             (!self.machines[index].info.is_storage, self.machines[index].info.site != machine.info.site)
         });
-        let receivers = receivers.into_iter();
+        receivers.reverse();
         self.continue_offers(OfferRound { uploader_index: machine_index, receivers, decline_count: 0 })
     }
 
-    /// Offers the copies to the remaining receivers of `round`, until one starts an upload. Its failure resumes the round.
+    /// Offers the copies to the remaining receivers of `round`, until one starts an upload. Its end resumes the round.
     pub fn continue_offers(&mut self, mut round: OfferRound) -> CheckResult {
         let uploader_index = round.uploader_index;
         while round.decline_count < DECLINING_RECEIVER_COUNT
-            && let Some(receiver_index) = round.receivers.find(|&index| self.is_reachable(uploader_index, index))
+            && let Some(receiver_index) = round.receivers.pop()
         {
+            if !self.is_reachable(uploader_index, receiver_index) {
+                continue;
+            }
             let (peers, receiver) = (self.list_answering_machines(receiver_index), &self.machines[receiver_index]);
             let needed_ids =
                 Vec::from_iter(self.machines[uploader_index].disk.copies.keys().copied().filter(|&file_id| {
@@ -155,12 +165,20 @@ impl World {
         Ok(())
     }
 
+    /// After a complete upload, the daemon offers its other copies to the same receiver.
+    pub fn resume_offers(&mut self, receiver_index: usize, file_id: FileId, is_complete: bool) {
+        if let Some(mut round) = self.scenario.offer_rounds.remove(&(receiver_index, file_id)) {
+            round.receivers.extend(is_complete.then_some(receiver_index));
+            self.schedule_after(RESUMPTION_DELAY, YearEvent::ContinueOffers(round));
+        }
+    }
+
     /// A machine is erased at once only if the command has found that safe.
     pub fn complete_removal(&mut self, admin_index: usize, removal: Removal) {
         self.count_completion(admin_index, "Remove");
         self.count_event(if removal.is_forced() { "removal.Forced" } else { "removal.Unforced" });
         self.schedule_review(removal.target);
-        for machine_index in self.list_targets(removal) {
+        for machine_index in self.list_targets(removal.target) {
             self.trace_machine(
                 machine_index,
                 format!("is removed by machine {admin_index}, is_forced={}", removal.is_forced()),

@@ -9,13 +9,15 @@ use reelswarm_crypto::FileId;
 use reelswarm_proto::durability::{DurabilityMessage, HolderStatus, Operation};
 
 use super::world::World;
-use super::{DAY, GIGABYTE, HOUR};
+use super::{DAY, GIGABYTE, HOUR, ViolationKind};
 
 /// Of the events of one file, and of its messages.
 const MAX_FILE_LINE_COUNT: usize = 50;
 const MAX_MACHINE_LINE_COUNT: usize = 8;
 /// A message that equals the last one of its kind between two machines is recorded once in this time.
 const REPETITION_INTERVAL: Duration = HOUR;
+/// About one file in one hour. Polls of a transfer are 3,600.
+const MAX_HOURLY_MESSAGE_COUNT: usize = 30_000;
 
 /// A time, a machine index and a description.
 type Line = (Duration, usize, String);
@@ -30,6 +32,8 @@ enum MessageSummary {
 pub(super) struct FileTrace {
     events: VecDeque<Line>,
     messages: VecDeque<Line>,
+    /// The present hour, and its number of messages.
+    hourly_count: (u64, usize),
     /// By the indexes of the sender and the receiver, and whether the message is a reply.
     last_messages: BTreeMap<(usize, usize, bool), (MessageSummary, Duration)>,
 }
@@ -87,6 +91,12 @@ impl World {
         };
         let (now, trace) = (self.now, &mut self.oracle.get_file(*file_id).trace);
         let is_reply = matches!(summary, MessageSummary::Reply(_));
+        let hour = now.as_secs() / HOUR.as_secs();
+        let message_count = if trace.hourly_count.0 == hour { trace.hourly_count.1 + 1 } else { 1 };
+        trace.hourly_count = (hour, message_count);
+        if message_count.abs_diff(MAX_HOURLY_MESSAGE_COUNT) < MAX_FILE_LINE_COUNT {
+            trace.last_messages.clear();
+        }
         let key = (machine_index, peer_index, is_reply);
         if trace
             .last_messages
@@ -96,6 +106,10 @@ impl World {
             trace.last_messages.insert(key, (summary, now));
             let description = format!("{} {peer_index}: {content:?}", if is_reply { "answers" } else { "asks" });
             append_line(&mut trace.messages, MAX_FILE_LINE_COUNT, (now, machine_index, description));
+        }
+        if message_count == MAX_HOURLY_MESSAGE_COUNT {
+            let description = format!("has {message_count} messages in one hour");
+            self.report_file_violation(ViolationKind::MessageLoop, *file_id, description);
         }
     }
 
@@ -132,12 +146,15 @@ impl World {
         text + &format_lines(lines)
     }
 
+    /// Describes each machine, and then the last events of `machine_index` and the last messages about its pins.
     pub fn describe_machine_history(&self, machine_index: usize) -> String {
-        format!(
-            "\n  {}{}",
-            self.describe_machine(machine_index),
-            format_lines(&self.scenario.profiles[machine_index].trace)
-        )
+        let file_ids = self.machines[machine_index].disk.copies.keys().filter(|&&id| self.has_pin(machine_index, id));
+        let last_lines = file_ids.flat_map(|id| self.oracle.files[id].trace.messages.iter().rev().take(3));
+        let mut lines = Vec::from_iter(last_lines.chain(&self.scenario.profiles[machine_index].trace));
+        lines.sort_by_key(|line| line.0);
+        let machines =
+            self.list_machines(|_| true).into_iter().map(|index| format!("\n  {}", self.describe_machine(index)));
+        String::from_iter(machines) + &format_lines(lines.split_off(lines.len().saturating_sub(MAX_FILE_LINE_COUNT)))
     }
 
     fn describe_machine(&self, machine_index: usize) -> String {

@@ -10,7 +10,7 @@ use reelswarm_proto::replica::{Command, CommandOutput, Event, SpaceLease, SpaceP
 use super::DAY;
 use super::loss_checks::FailureCause;
 use super::operations::{Continuation, Operation};
-use super::world::{World, YearEvent};
+use super::world::World;
 use crate::cluster::ProcessEvent;
 
 /// Well below the time after which a requester replaces a replica that reports no progress.
@@ -120,11 +120,7 @@ impl World {
             JobKind::Seal => self
                 .submit_simple_command(machine_index, Command::FailShare { file_id, reason: "sealing failed".into() }),
             JobKind::ReplicaFetch => self.report_event(machine_index, Event::FetchFailed { file_id, is_out_of_space }),
-            JobKind::Rescue => {
-                if let Some(round) = self.scenario.offer_rounds.remove(&(machine_index, file_id)) {
-                    self.schedule_after(Duration::ZERO, YearEvent::ContinueOffers(round));
-                }
-            }
+            JobKind::Rescue => self.resume_offers(machine_index, file_id, false),
             JobKind::UserFetch => {}
         }
     }
@@ -257,6 +253,11 @@ impl World {
         }
     }
 
+    fn get_link_rate(&self, machine_index: usize, peer_index: usize) -> u64 {
+        let is_same_site = self.machines[machine_index].info.site == self.machines[peer_index].info.site;
+        if is_same_site { SITE_BYTES_PER_SECOND } else { WAN_BYTES_PER_SECOND }
+    }
+
     /// Returns the rate, the stored bytes and the index of the fastest machine that serves more than `stored_bytes` of the file.
     fn find_source(&self, machine_index: usize, file_id: FileId, stored_bytes: u64) -> Option<(u64, u64, usize)> {
         let machine = &self.machines[machine_index];
@@ -268,7 +269,7 @@ impl World {
                 Some(self.find_machine(device_id)).filter(|&index| self.is_reachable(machine_index, index))?;
             let source = &self.machines[source_index];
             let (replica, copy) = (source.get_replica(), source.disk.copies.get(&file_id)?);
-            let rate = if source.info.site == machine.info.site { SITE_BYTES_PER_SECOND } else { WAN_BYTES_PER_SECOND };
+            let rate = self.get_link_rate(machine_index, source_index);
             let is_serving = replica.log().is_current(machine.device.device_id) && replica.may_serve(file_id);
             (is_serving && copy.prefix_bytes > stored_bytes).then_some((rate, copy.prefix_bytes, source_index))
         };
@@ -290,7 +291,9 @@ impl World {
                         && !self.is_member(index)
                         && self.machines[index].disk.has_committed_copy(file_id)
                 };
-                (0..self.machines.len()).find(is_uploader).map(|index| (WAN_BYTES_PER_SECOND, size_bytes, index))
+                (0..self.machines.len())
+                    .find(is_uploader)
+                    .map(|index| (self.get_link_rate(machine_index, index), size_bytes, index))
             }
             JobKind::ReplicaFetch | JobKind::UserFetch => self.find_source(machine_index, file_id, stored_bytes),
         };
@@ -331,6 +334,7 @@ impl World {
             let should_seed = kind != JobKind::ReplicaFetch;
             self.report_event(machine_index, Event::CopyCompleted { file_id, should_seed });
             self.end_job(machine_index, key);
+            self.resume_offers(machine_index, file_id, true);
         }
     }
 }
