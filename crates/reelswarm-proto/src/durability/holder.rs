@@ -24,6 +24,8 @@ const MAX_REPLICA_FETCHES: usize = 32;
 pub(super) const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
 /// The same for an accepted request to pin. Progress of the fetch also renews it.
 const ACCEPTED_REQUEST_LIFETIME: Duration = Duration::from_mins(10);
+/// A move or a surplus pin, whose copy stays as cache, is released against a read of at most this age.
+const MAX_REBALANCE_READ_AGE: Duration = Duration::from_hours(23);
 
 /// A request whose answer may still change.
 #[derive(Clone, Copy)]
@@ -46,14 +48,15 @@ pub(super) struct OpenRequest {
 }
 
 impl OpenRequest {
-    fn get_requirement(&self) -> Requirement {
+    /// `min_read_time` is the earliest start of a read on which a rebalancing may rely.
+    fn get_requirement(&self, min_read_time: Duration) -> Requirement {
         match self.operation {
             Operation::Query => Requirement::Level(self.options.verification_level),
             Operation::Store if self.has_fetched => Requirement::Level(self.options.verification_level),
-            Operation::Store | Operation::Takeover if self.options.is_background => {
-                Requirement::Level(self.options.verification_level)
-            }
-            Operation::Reread if self.options.is_background => Requirement::Level(VerificationLevel::ReadFromDrive),
+            // The file can do without this pin, or the release that follows demands a read of one of the pins.
+            Operation::Store if self.options.is_rebalance => Requirement::Level(self.options.verification_level),
+            Operation::Takeover if self.options.is_background => Requirement::Level(self.options.verification_level),
+            Operation::Reread if self.options.is_rebalance => Requirement::ReadSince(min_read_time),
             // A cached copy may have decayed since it was checked.
             Operation::Store => Requirement::RECENT,
             // The sender may delete an intact copy on the receipt. No user waits for it, so it can await a reread.
@@ -183,6 +186,11 @@ impl Durability {
         }
     }
 
+    fn ensure_verified(&mut self, file_id: FileId, request: &OpenRequest, now: Duration) -> bool {
+        let min_read_time = now.saturating_sub(MAX_REBALANCE_READ_AGE).max(self.last_unready_time);
+        self.copies.ensure_verified(file_id, request.get_requirement(min_read_time), now)
+    }
+
     fn refuse_request(&mut self, file_id: FileId, peer: DeviceId, nonce: Nonce, refusal: Refusal) {
         let status = HolderStatus::Refused(refusal);
         self.outputs.push(Output::Send(peer, DurabilityMessage::Reply { file_id, nonce, status, receipt: None }));
@@ -227,9 +235,7 @@ impl Durability {
                 self.copies.allocate_replica(file_id, size_bytes, request.get_space_purpose(), context.now);
             }
             let is_takeover = request.operation == Operation::Takeover;
-            if context.log.has_dependencies(file_id)
-                && self.copies.ensure_verified(file_id, request.get_requirement(), context.now)
-            {
+            if context.log.has_dependencies(file_id) && self.ensure_verified(file_id, &request, context.now) {
                 self.copies.create_pin(file_id, is_takeover.then_some((peer, request.nonce)));
                 if request.options.is_background {
                     let change = match request.options.is_rebalance {
@@ -349,7 +355,7 @@ impl Durability {
         {
             HolderStatus::Refused(Refusal::Releasing)
         } else if copy.is_some_and(|copy| copy.get_complete_pin_id().is_some()) {
-            if self.copies.ensure_verified(file_id, request.get_requirement(), context.now) {
+            if self.ensure_verified(file_id, request, context.now) {
                 HolderStatus::Pinned
             } else if !request.operation.requests_pin()
                 && self.copies.is_reread_refused(file_id)

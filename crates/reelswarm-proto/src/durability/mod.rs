@@ -173,6 +173,8 @@ pub(crate) struct Durability {
     detector: FailureDetector,
     reachability: ReachabilityTable,
     refusals: RefusalHistory,
+    /// The clock stands still during sleep, which ends in such a time. The age of any earlier read is unknown.
+    last_unready_time: Duration,
     report_limiter: RateLimiter,
     /// The devices against which each pin is compared, to find out whether a better holder may exist.
     representatives: Vec<(DeviceId, Location)>,
@@ -246,6 +248,7 @@ impl Durability {
             queue: RepairQueue::default(),
             reachability: ReachabilityTable::default(),
             refusals: RefusalHistory::default(),
+            last_unready_time: now,
             timers: TimerSet::default(),
         })
     }
@@ -416,6 +419,9 @@ impl Durability {
         for device_id in self.detector.poll_changes(&mut self.rng, &mut self.outputs, context) {
             self.mark_held_files(device_id, context.log);
             (self.has_device_change, self.has_visible_change) = (true, true);
+        }
+        if !context.is_ready() {
+            self.last_unready_time = context.now;
         }
         if !context.is_connected() {
             // Silence says nothing about another device while this one is offline.

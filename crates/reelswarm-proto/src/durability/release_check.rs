@@ -1,11 +1,8 @@
 //! Decides which verification each request demands of the receiver's copy.
 //!
-//! A release gives up an intact copy, so one remaining copy must have been read from its drive. The others need only a
-//! recorded verification. That read is requested last, when nothing else can make the release fail.
-//!
-//! For `unseed` and `drain` the read is a new one. For a background release the holder reads only a copy that it has
-//! never read, which finds a faulty write, and leaves later decay to the scrub: partitions and changes of free space
-//! release each file several times a year (`journal/simulated-year.md`).
+//! A release gives up an intact copy, so one remaining copy must have just been read from its drive. The others need
+//! only a recorded verification. That read is requested last, when nothing else can make the release fail. For a
+//! rebalancing, which leaves its copy as cache, the holder may answer from a read of the last day.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -19,9 +16,6 @@ use super::{Context, VerificationLevel};
 
 /// For how long after its end a reread supports a release.
 const REREAD_VALIDITY: Duration = Duration::from_mins(20);
-/// A background release that leaves this many pins needs no read: it is less likely that all are corrupt than that one
-/// of two is, and the other fails.
-const UNREAD_PIN_COUNT: usize = 3;
 
 impl Collection {
     pub fn get_verification_level(&self) -> VerificationLevel {
@@ -42,11 +36,7 @@ impl Collection {
         let is_reread = |time: Duration| context.now < time + REREAD_VALIDITY;
         let contacts = self.contacts.iter().filter(|(_, contact)| contact.reread_time.is_some_and(is_reread));
         let reread_ids: Vec<DeviceId> = contacts.map(|(&device_id, _)| device_id).collect();
-        let is_background = self.search.is_background;
-        let has_reread = |tally: &Tally| {
-            (is_background && tally.copy_count >= UNREAD_PIN_COUNT)
-                || tally.pinning_devices.iter().any(|device_id| reread_ids.contains(device_id))
-        };
+        let has_reread = |tally: &Tally| tally.pinning_devices.iter().any(|device_id| reread_ids.contains(device_id));
         let tally = self.tally_receipts(context);
         if is_sufficient(&tally) && !has_reread(&tally) {
             self.request_reread(&tally.pinning_devices, rng, context);

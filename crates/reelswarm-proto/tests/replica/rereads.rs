@@ -61,14 +61,21 @@ fn surplus_pins_are_released_against_exactly_one_reread() {
 }
 
 #[test]
-fn unseed_does_not_rely_on_an_earlier_reread() {
+fn release_that_deletes_its_copy_does_not_rely_on_an_earlier_reread() {
+    check_release_after_corruption(|cluster, file_id| _ = cluster.run_command(3, Command::Unseed(file_id)).unwrap());
+    check_release_after_corruption(|cluster, _| {
+        cluster.reconfigure_nodes([3], |node| node.settings.quota_bytes = Some(0))
+    });
+}
+
+fn check_release_after_corruption(start_release: impl Fn(&mut Cluster, FileId)) {
     let (mut cluster, file_id) = release_surplus_pins(7);
     cluster.send_event(3, build_request(&cluster, file_id, Operation::Store));
     cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 3);
     for index in [1, 2] {
         cluster.nodes[index].disk.copies.get_mut(&file_id).unwrap().is_corrupt = true;
     }
-    cluster.run_command(3, Command::Unseed(file_id)).unwrap();
+    start_release(&mut cluster, file_id);
     for _ in 0..TIMEOUT.as_millis() / STEP.as_millis() {
         cluster.run_step();
         assert!(!cluster.list_pinners(file_id).is_empty(), "no intact copy is pinned at {:?}", cluster.now);

@@ -22,8 +22,6 @@ pub(crate) struct StoredCopy {
     pub prefix_bytes: u64,
     /// Every piece is present and synced.
     pub is_committed: bool,
-    /// A reread has found it intact.
-    pub was_reread: bool,
 }
 
 /// A copy is preallocated, so it occupies its full size from its creation.
@@ -38,7 +36,7 @@ impl CopyStore {
     pub fn create_copy(&mut self, file_id: FileId, layout: PieceLayout) {
         self.copies.entry(file_id).or_insert_with(|| {
             self.allocated_bytes += layout.size_bytes();
-            StoredCopy { layout, pieces: BTreeSet::new(), prefix_bytes: 0, is_committed: false, was_reread: false }
+            StoredCopy { layout, pieces: BTreeSet::new(), prefix_bytes: 0, is_committed: false }
         });
     }
 

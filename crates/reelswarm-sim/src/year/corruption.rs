@@ -10,15 +10,14 @@ use reelswarm_proto::replica::Event;
 use super::loss_checks::FailureCause;
 use super::operations::Operation;
 use super::world::{World, YearEvent};
-use super::{HOUR, ViolationKind};
+use super::{DAY, HOUR, ViolationKind};
 use crate::cluster::ProcessEvent;
 
 /// The daemon's default.
 const SCRUB_INTERVAL: Duration = Duration::from_hours(30 * 24);
-/// The release of a draining machine may rely on a reread that is this old, and any other release on an older one.
+/// A release may rely on a reread that is this old, and one that leaves its copy as cache on one of the last day.
 const MAX_REREAD_AGE: Duration = HOUR;
-/// The latter needs none if it leaves this many pins.
-const UNREAD_PIN_COUNT: usize = 3;
+const MAX_REBALANCE_REREAD_AGE: Duration = DAY;
 
 impl World {
     /// Whether the copy has damage that its machine has not found.
@@ -50,9 +49,7 @@ impl World {
             self.count_event(format!("corruption_found.{reader_name}"));
             self.trace_file(machine_index, file_id, format!("finds damage in a {reader_name}"));
             let copies = &mut self.machines[machine_index].disk.copies;
-            copies.update_copy(file_id, |copy| {
-                (copy.is_committed, copy.was_reread, copy.prefix_bytes) = (false, false, 0)
-            });
+            copies.update_copy(file_id, |copy| (copy.is_committed, copy.prefix_bytes) = (false, 0));
             let event = ProcessEvent::Replica(Event::CopyDamaged(file_id));
             self.schedule_process_event(machine_index, Duration::ZERO, event);
         }
@@ -62,31 +59,31 @@ impl World {
     /// Checks the pins that `machine_index` has released, of the files that have a corrupt copy.
     pub fn check_releases(&mut self, machine_index: usize) {
         for (file_id, _) in Vec::from_iter(self.oracle.corruption_times.keys().copied()) {
-            let file = &self.oracle.files[&file_id];
-            let had_pin = file.copies.pinners.contains(&machine_index);
-            if !file.is_protected() || !self.is_member(machine_index) || had_pin == self.has_pin(machine_index, file_id)
-            {
-                continue;
-            }
-            let pinners = self.list_pinners(file_id);
-            let has_old_damage = |&index: &usize| {
-                self.oracle
-                    .corruption_times
-                    .get(&(file_id, index))
-                    .is_some_and(|&time| self.now > time + MAX_REREAD_AGE)
-            };
-            if had_pin && self.has_intact_copy(machine_index, file_id) && pinners.iter().all(has_old_damage) {
-                self.count_event("check.ReleaseLeftOnlyCorruptPins");
-                let was_reread = |&index: &usize| self.machines[index].disk.copies[&file_id].was_reread;
-                if self.scenario.profiles[machine_index].is_draining
-                    || !(pinners.len() >= UNREAD_PIN_COUNT || pinners.iter().any(was_reread))
-                {
-                    let description =
-                        format!("is released by machine {machine_index}, and pins {pinners:?} are corrupt");
-                    self.report_file_violation(ViolationKind::UnverifiedRelease, file_id, description);
-                }
-            }
-            self.update_pinners(file_id, pinners);
+            self.check_release(machine_index, file_id, self.scenario.profiles[machine_index].is_draining);
         }
+    }
+
+    /// Has no effect unless the machine's pin has begun or ended since the last call or sample.
+    pub fn check_release(&mut self, machine_index: usize, file_id: FileId, is_copy_leaving: bool) {
+        let file = &self.oracle.files[&file_id];
+        let had_pin = file.copies.pinners.contains(&machine_index);
+        if !file.is_protected() || !self.is_member(machine_index) || had_pin == self.has_pin(machine_index, file_id) {
+            return;
+        }
+        let (pinners, max_age) =
+            (self.list_pinners(file_id), if is_copy_leaving { MAX_REREAD_AGE } else { MAX_REBALANCE_REREAD_AGE });
+        let has_old_damage = |&index: &usize| {
+            self.oracle.corruption_times.get(&(file_id, index)).is_some_and(|&time| self.now > time + max_age)
+        };
+        // Without a pin, the release has relied on machines that were removed meanwhile.
+        if had_pin
+            && self.has_intact_copy(machine_index, file_id)
+            && !pinners.is_empty()
+            && pinners.iter().all(has_old_damage)
+        {
+            let description = format!("is released by machine {machine_index}, and pins {pinners:?} are corrupt");
+            self.report_file_violation(ViolationKind::UnverifiedRelease, file_id, description);
+        }
+        self.update_pinners(file_id, pinners);
     }
 }

@@ -92,9 +92,9 @@ impl World {
         file.is_lost = true;
         let (failures, repairable_time) = (file.copies.failures.clone(), file.copies.get_repairable_time());
         let (name, copy_count) = (file.description.name.clone(), usize::from(file.description.copy_count));
-        // Erasing a removed machine, or deleting a copy, is no failure that excuses the loss of the last one.
-        let failure_count =
-            failures.len().saturating_sub(matches!(last_cause, FailureCause::Erasure | FailureCause::Deletion).into());
+        // The product's own deletion is no failure, and erasing a removed machine never excuses the loss of the last copy.
+        let failure_count = failures.iter().filter(|failure| failure.cause != FailureCause::Deletion).count()
+            - usize::from(last_cause == FailureCause::Erasure);
         let is_violation = failure_count < copy_count || repairable_time >= FAILURE_INTERVAL;
         let repairable_hours = repairable_time.as_secs() / HOUR.as_secs();
         let loss = Loss { seed: self.scenario.seed, name, failures, repairable_hours, is_violation };

@@ -167,6 +167,7 @@ impl World {
     pub fn delete_copy(&mut self, machine_index: usize, file_id: FileId) {
         self.count_event("copy.Deleted");
         self.get_transfers(machine_index).verifications.remove(&file_id);
+        self.check_release(machine_index, file_id, true);
         self.record_copy_loss(machine_index, file_id, FailureCause::Deletion);
         self.oracle.corruption_times.remove(&(file_id, machine_index));
         self.machines[machine_index].disk.copies.delete_copy(file_id);
@@ -214,7 +215,6 @@ impl World {
             if remaining_bytes > step_bytes {
                 self.get_transfers(machine_index).verifications.insert(file_id, remaining_bytes - step_bytes);
             } else if self.has_intact_copy(machine_index, file_id) {
-                self.machines[machine_index].disk.copies.update_copy(file_id, |copy| copy.was_reread = true);
                 self.report_event(machine_index, Event::CopyVerified(file_id));
             } else if !self.detect_corruption(machine_index, file_id, "Reread") {
                 self.report_event(machine_index, Event::CopyDamaged(file_id));

@@ -21,6 +21,8 @@ pub(crate) enum Requirement {
     Level(VerificationLevel),
     /// A valid reread that began at or after this time.
     RereadSince(Duration),
+    /// The same, although the reread may have expired.
+    ReadSince(Duration),
 }
 
 impl Requirement {
@@ -34,6 +36,7 @@ impl Requirement {
                 copy.record.verification == RecordedVerification::ReadFromDrive
             }
             Self::Level(VerificationLevel::Recent) => verification.is_some(),
+            Self::ReadSince(time) => copy.verification.is_some_and(|other| other.reread_start_time >= Some(time)),
             Self::RereadSince(time) => verification.is_some_and(|other| other.reread_start_time >= Some(time)),
         }
     }
