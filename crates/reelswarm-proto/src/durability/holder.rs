@@ -263,7 +263,7 @@ impl Durability {
         } else if (is_takeover || request.options.is_background) && self.is_busy_for_background(file_id, context.now) {
             Some(Refusal::Busy)
         } else if request.options.is_rebalance
-            && let Some(refusal) = self.find_rebalance_refusal(file_id, context.now)
+            && let Some(refusal) = self.find_rebalance_refusal(file_id, context)
         {
             Some(refusal)
         } else if is_takeover && let Some(refusal) = self.find_takeover_refusal(file_id) {

@@ -7,7 +7,7 @@ use rand::RngExt;
 use reelswarm_crypto::{DeviceId, FileId};
 
 use super::announcements::BackgroundChange;
-use super::collection::{Collection, Tally};
+use super::collection::{Collection, Purpose, Tally};
 use super::contact::{Contact, POLL_INTERVAL};
 use super::planner::compute_affinity;
 use super::risk::is_pin_surplus;
@@ -178,6 +178,9 @@ impl Durability {
         if is_confirmed {
             self.copies.end_pin(collection.file_id);
             if collection.search.is_background {
+                if collection.purpose == Purpose::Release {
+                    self.displacement.release_time = Some(self.read_clocks(context).unix_time);
+                }
                 self.announcements.defer_change(
                     collection.file_id,
                     BackgroundChange::Release,

@@ -17,6 +17,9 @@ const SLOW_SAVE_DURATION: Duration = Duration::from_mins(30);
 const MAX_FETCHES_DURING_SLOW_SAVE: usize = 3;
 /// How long spare pins are given up for one request, and the room that they leave is closed to other spare pins.
 const DISPLACEMENT_DURATION: Duration = Duration::from_mins(10);
+/// A workstation that has released a pin for lack of space takes no spare pin for this long, by the wall clock. In a full
+/// group, spare pins would otherwise fill all room at once, and leave again at the next share or write.
+const SPARE_PAUSE: Duration = Duration::from_hours(7 * 24);
 /// Limits the passes over all copies that requests without room cause.
 const MIN_SELECTION_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -26,6 +29,8 @@ pub(super) struct Displacement {
     file_ids: BTreeSet<FileId>,
     end_time: Duration,
     next_selection_time: Duration,
+    /// The Unix time of the last release for lack of space.
+    pub release_time: Option<Duration>,
 }
 
 impl Displacement {
@@ -50,12 +55,15 @@ impl Durability {
     }
 
     /// Returns why this device would not start on a pin of `file_id` that the file can do without.
-    pub(super) fn find_rebalance_refusal(&self, file_id: FileId, now: Duration) -> Option<Refusal> {
+    pub(super) fn find_rebalance_refusal(&self, file_id: FileId, context: Context) -> Option<Refusal> {
+        let is_paused = |time: Duration| {
+            !context.is_storage(self.device_id) && self.read_clocks(context).unix_time.abs_diff(time) < SPARE_PAUSE
+        };
         if self.declined_files.is_declined(file_id) {
             Some(Refusal::Releasing)
         } else if self.requests.has_accepted_request(file_id) {
             None
-        } else if now < self.displacement.end_time {
+        } else if context.now < self.displacement.end_time || self.displacement.release_time.is_some_and(is_paused) {
             Some(Refusal::NoSpace)
         } else {
             self.find_takeover_refusal(file_id)

@@ -67,9 +67,9 @@ fn spare_pin_does_not_move_to_a_third_site() {
     assert_eq!((cluster.list_pinners(file_id), cluster.count_started_fetches()), (vec![0, 1, 2], 2));
 }
 
-#[test]
-fn displaced_pin_is_not_taken_over_again() {
-    let mut cluster = Cluster::new("aaa", 4);
+/// Node 2 gives up its spare pin, and keeps the copy as cache.
+fn displace_spare_pin(rng_seed: u64) -> (Cluster, FileId) {
+    let mut cluster = Cluster::new("aaa", rng_seed);
     cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = Some(FILE_BYTES));
     let (file_id, _) = cluster.save_file(0);
     cluster.advance_clock(Duration::from_mins(6));
@@ -77,12 +77,31 @@ fn displaced_pin_is_not_taken_over_again() {
     let options = RequestOptions { lacks_room: true, ..RequestOptions::default() };
     send_request(&mut cluster, 2, FileId::from_bytes([1; FileId::LENGTH]), Operation::Query, options);
     cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 1]);
+    (cluster, file_id)
+}
+
+#[test]
+fn displaced_pin_is_not_taken_over_again() {
+    let (mut cluster, file_id) = displace_spare_pin(4);
     cluster.advance_clock(Duration::from_secs(5));
     send_request(&mut cluster, 2, file_id, Operation::Takeover, RequestOptions::default());
     for _ in 0..200 {
         cluster.run_step();
         assert_eq!(cluster.list_pinners(file_id), [0, 1]);
     }
+}
+
+#[test]
+fn room_that_a_displaced_pin_leaves_takes_no_spare_pin_for_a_week() {
+    let (mut cluster, file_id) = displace_spare_pin(7);
+    cluster.advance_clock(Duration::from_mins(20));
+    assert_eq!(cluster.list_pinners(file_id), [0, 1]);
+    let unix_time = cluster.nodes[2].wall_clock_offset + cluster.now + Duration::from_hours(7 * 24);
+    let now = cluster.now;
+    cluster.nodes[2].wall_clock_offset = unix_time - now;
+    cluster.get_process(2).replica.set_wall_time(unix_time, now);
+    cluster.advance_clock(Duration::from_mins(20));
+    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2]);
 }
 
 #[test]

@@ -24,8 +24,9 @@ const NORMALLY_ON_AGE: Duration = Duration::from_hours(7 * 24 + 4);
 const SAVING_MEMBER_COUNT: usize = 3;
 /// Of one copy in one day. A handover needs one or two.
 const MAX_REREAD_COUNT: u32 = 48;
-/// Spare pins give way to required ones, so a machine has room for a spare only if the largest file fits as well.
-const REQUIRED_PIN_BYTES: u64 = 80 * GIGABYTE;
+/// Spare pins give way to required ones, so a machine has room for a spare only if the largest file has fitted for a week.
+const MAX_FILE_BYTES: u64 = 80 * GIGABYTE;
+const SPARE_PAUSE: Duration = Duration::from_hours(7 * 24);
 /// Over a whole run.
 const MAX_REREAD_BYTES_PER_SEALED_BYTE: u64 = 3;
 /// Upper bounds of the histogram of shortage durations.
@@ -121,6 +122,9 @@ impl World {
         let mut holders_by_file: BTreeMap<_, _> =
             self.oracle.list_protected_files().into_iter().map(|file_id| (file_id, Holders::default())).collect();
         for machine_index in self.list_machines(|index| self.is_member(index)) {
+            if usages[machine_index].room_bytes < MAX_FILE_BYTES {
+                self.scenario.profiles[machine_index].low_room_time = Some(self.now);
+            }
             if self.list_reachable_members(machine_index).len() < 2 {
                 self.scenario.profiles[machine_index].isolation_time = self.now;
             }
@@ -263,8 +267,11 @@ impl World {
         } else if self.are_connected(pinners) {
             conditions.push((file_id, ViolationKind::SurplusPin));
         }
-        let has_room =
-            |index: &usize| !pinners.contains(index) && usages[*index].room_bytes >= size_bytes + REQUIRED_PIN_BYTES;
+        let has_room = |index: &usize| {
+            !pinners.contains(index)
+                && usages[*index].room_bytes >= size_bytes
+                && self.scenario.profiles[*index].low_room_time.is_none_or(|time| self.now > time + SPARE_PAUSE)
+        };
         if storage_count >= copy_count || pinners.len() != copy_count {
             self.clear_deadline(file_id, ViolationKind::SpareCopyMissing);
         } else if self.now >= self.oracle.files[&file_id].copies.detection_time

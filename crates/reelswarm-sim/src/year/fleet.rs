@@ -44,6 +44,8 @@ pub(super) struct Profile {
     pub is_draining: bool,
     /// When it joined, or last reached no other member at a sample.
     pub isolation_time: Duration,
+    /// The last sample at which the largest file would not have fitted.
+    pub low_room_time: Option<Duration>,
     pub trace: MachineTrace,
     is_offline: bool,
     sleep_start_time: Duration,
@@ -104,6 +106,7 @@ impl World {
             is_leaving: false,
             is_draining: false,
             isolation_time: self.now,
+            low_room_time: None,
             trace: MachineTrace::new(),
             is_offline: false,
             sleep_start_time: Duration::ZERO,
