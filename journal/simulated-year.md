@@ -106,10 +106,70 @@ seeds 32 to 47 came on day 193. [testing.md](../docs/testing.md#simulator-result
 - **`CopyShortageUnreported`, seed 35, is probably the oracle.** A laptop removed a member during a partition. The founder later repaired onto that member's
   workstation, and repaired again in the second in which the laptop next answered. The oracle counts a removal from its signing. The check is unchanged.
 
+## A stricter oracle
+
+A review of 3583b36 found that the oracle excused every loss to two failures, once 59 hours apart, and paused all deadlines while any replica received bytes.
+
+| Check | Options | Chosen |
+|---|---|---|
+| Deadlines | No pause at all fails any product: a storage device's 3 TB need 21 hours at 40 MB/s. A pause for the file's own transfer fails any product with a queue (both reasoned) | A fixed allowance from the bytes that became due together. The old limit on idle time stays, so nothing that failed before passes |
+| Failures a day apart | Count only the time in which the holder was awake | Count all time. That showed at once that one storage device and one laptop are not enough, so such files keep three pins too |
+| Corruption | One bad piece, which two damaged holders can repair between them | The whole copy, which is simpler and worse |
+
+On 3583b36 the new oracle found three losses to failures 24 and 90 hours apart (seeds 40 and 100), and 23 bytes reread for each sealed byte in the one
+year without another violation (seed 103). The studio's month was stopped after 3 days and 8 minutes.
+
+Some new checks were wrong at first. Each now waits for something that the product cannot know or do earlier.
+
+| Check | False report | Correction |
+|---|---|---|
+| `SpareCopyMissing` | 24 hours after a laptop's death, which is noticed after 72; on a machine that had just given its room to required pins | It waits for the holder's delay, and needs a week of room |
+| `RepairLate`, `CopyShortageUnreported` | A removal that only sleeping laptops knew, as in seed 35 above | A pin counts while the holder's log shows its device as current |
+| `RetractionUndone`, `RemovalUndone` | A waking laptop received a rejection before the preserved share, or before the founder's repeated removal | Those files and machines are checked in the founder's log. In between, the machine must get no keys |
+| `FileLost` | A release had left one intact and one corrupt pin, and the corruption was forgotten as a failure | It counts until it is repaired |
+
+## What the stricter years found
+
+Traffic is in bytes for each sealed byte, over 12 to 16 seeds that ran for 60 to 365 days. The steps were not measured one by one.
+
+| Product | Spare pins | Moves | Rereads |
+|---|---|---|---|
+| Three pins, a repair queue, and the old rereads | With the moves, 2.5 to 4.3 | | 14 to 38 |
+| One reread for each release, and one for each takeover | 1.2 to 4 | 2 to 4.5 | 6 to 13 |
+| No reread on arrival; spare pins give way to required ones | 1.5 to 16 | 5 to 17 | 11 to 60 |
+| The first five changes below, relying on any earlier read | 1.6 to 8 | 4 to 11 | 2.4 to 11 |
+
+| Finding | Cause | Change |
+|---|---|---|
+| One file was reread 49 times a day | A device took over a pin that it was displacing, released it at once, and was asked again | It refuses |
+| Each partition made up to four surplus pins of each file | Each side restored three pins | A spare pin waits 12 hours for an absent holder |
+| Pins went to a small laptop and left again | It was the only machine of a third site | No move improves only the spare |
+| A year of a full group would have taken over an hour | Millions of probes a week, each refused with a signed receipt | `RefusalHistory`; no receipt without a pin, except for a save |
+| A share stayed pending for 5 hours | Its replica shared a link with 30 repairs | A slow save closes its device to further replicas |
+| A file was lost after both storage devices died an hour apart | Its last copy was cache on a removed machine, which offered only pins | It offers cache too |
+| Spare pins took up to 8 bytes for each sealed byte in full groups | By reading: one request without room displaced spares on every device, and they returned 10 minutes later | No spare pin for a week after a release for space |
+| A dead workstation counted for 72 hours instead of 6 | Reports travel along the overlay, which does not cross sites | Some reports cross sites |
+| Two holders each placed a spare | The second waited 10 s, and a transfer takes minutes | It waits 2 hours |
+| Three files were lost with a removed machine | Model: it paused for up to 10 minutes after each upload, and always at the rate between sites | It follows the daemon. Spare pins also give way to an upload |
+
+## Rereads
+
+The limit of 3 bytes reread for each sealed byte came from a year without corruption, spare pins or a read for each release. The number of releases alone
+exceeds it. Each file moves once to the storage devices; about 20 partitions a year outlast a storage device's hour, and each makes a surplus pin of every
+live file, which are about 12% of the year's bytes: 3.4 in all (reasoned). In a full group, each growth of a user's files adds releases.
+
+| A background release needs | Seed 45 | Seed 106 with 10% corrupt copies | Verdict |
+|---|---|---|---|
+| A new read of one remaining copy | 16.2 after 360 days | 9.6 after 246 days; one file lost to corruption and a death | Too costly |
+| One remaining copy that was read at any time | 3.3 | 3.5; two files lost to corruption; no release left only corrupt pins, of 1,129 corrupt copies | Rejected by a second reader: a release can delete the last intact copy, and the oracle had been changed to allow that |
+| The same, and no read if three pins remain | Not run | | Rejected with it |
+| **A read of the last day for a move or a surplus pin, and a new one if the copy is deleted** | [testing.md](../docs/testing.md#simulator-result) | | Chosen: a loss outranks the budget |
+
+The second row is the commit "Let a background release rely on an earlier read of the drive". It missed the limit too in five of seven complete years (2.4 to 4.8).
+
 ## Cost
 
-The aim was a minute or two for each seed, and it is missed. A release build without LTO takes 10.5 s for the first 12 days of 14 machines on
-the busy 2-core machine, and more than 38 s for 25 days, so a year takes at least 5 to 10 minutes there. Curve arithmetic is 46% of that.
-
-A holder now reuses its signed receipt for each poll of a transfer, and the requester verifies it once. That gain was not measured by itself. At
-c1ebd08, with one seed on each core of an 8-core machine, 14 seeds took 3 to 29 minutes, and two were stopped after 33.
+The guess that curve arithmetic was the main cost held only in part. Verifying each entry once for all machines removed most of it, and a third of the rest was
+removed machines that verified the same proof of removal at each dial: 25 days of seed 101 went from 34 s to 17 s with that and without debug assertions. What remains
+is the product's own background work. A fifth of that was `memcmp` in comparisons of IDs, and a studio's day went from about 90 s to 20 s when those were inlined
+and long transfers no longer woke their collection twice a second (measured together with fewer duplicate replicas, on a machine with varying load).
