@@ -61,10 +61,11 @@ impl Durability {
             && compute_affinity(file_id, peer) < compute_affinity(file_id, self.device_id)
     }
 
-    /// Another device may rely on a pin that was just confirmed, so only later receipts may release it.
+    /// Another device may rely on a pin that was just confirmed, so only later receipts may release it. A rebalancing
+    /// that still adds holders withholds no pin, so a restart of its round could restart a releaser's without end.
     pub(super) fn restart_release_round(&mut self, file_id: FileId, now: Duration) {
         let collection = self.plans.get_mut(&file_id).and_then(|plan| plan.collection.as_deref_mut());
-        if let Some(collection) = collection.filter(|collection| collection.purpose.is_release()) {
+        if let Some(collection) = collection.filter(|collection| collection.is_releasing) {
             collection.round.handle_own_confirmation(Nonce(self.rng.random()), now);
             collection.repeat_requests(now);
             self.mark_file(file_id);
@@ -161,6 +162,8 @@ impl Durability {
                 return !collection.search.is_running() || collection.search.get_age(context.now) >= SEARCH_TIMEOUT;
             }
             collection.is_releasing = true;
+            // This device may have confirmed its pin since the last nonce was drawn.
+            collection.start_round(&mut self.rng, context.now);
         }
         collection.query_holders(&holders, context.now);
         let is_sufficient = |tally: &Tally| tally.pinning_members.len() >= 2 && is_surplus(&tally.pinning_devices);
