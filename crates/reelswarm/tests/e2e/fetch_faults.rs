@@ -1,7 +1,7 @@
 //! Faults at the destination of a fetch, and interrupted fetches.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixListener;
 
@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::api::send_request;
 use crate::harness::{SlowTransfer, Workspace};
+use crate::versions::accept_request;
 
 #[test]
 fn existing_output_is_never_replaced() {
@@ -131,8 +132,8 @@ fn fetch_waits_past_its_timeout_for_the_result_of_a_responsive_daemon() {
         let (mut delayed_streams, mut probe_count) = (Vec::new(), 0);
         // These probes take longer than the client's grace period.
         while probe_count < 12 {
-            let (mut stream, _) = listener.accept().unwrap();
-            if BufReader::new(&stream).lines().next().unwrap().unwrap().contains("/v1/status") {
+            let (mut stream, request_line) = accept_request(&listener);
+            if request_line.contains("/v1/status") {
                 stream.write_all(response.as_bytes()).unwrap();
                 probe_count += 1;
             } else {

@@ -1,8 +1,8 @@
 //! Devices that were stopped, suspended or cut off, and commands whose effect has not left the device.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
-use std::os::unix::net::{UnixListener, UnixStream};
+use std::io::Write;
+use std::os::unix::net::UnixListener;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::api::send_request;
 use crate::harness::{Node, Relay, Workspace, collect_field, get_string, wait_for_equal_indexes, wait_until};
+use crate::versions::accept_request;
 
 const SHORT_SUSPENSION: Duration = Duration::from_secs(2);
 
@@ -211,10 +212,9 @@ fn fetch_waits_for_a_daemon_that_is_suspended_during_the_publication() {
     node.init_group();
     let listener = UnixListener::bind(node.data_directory.join("api.sock")).unwrap();
     let fetch = node.spawn_command(&["fetch", "cut.mov", "--output", "output", "--timeout", "0"]);
-    let is_fetch = |stream: &UnixStream| BufReader::new(stream).lines().next().unwrap().unwrap().contains("/v1/fetch");
-    let mut streams = Vec::new();
-    while !streams.last().is_some_and(is_fetch) {
-        streams.push(listener.accept().unwrap().0);
+    let mut requests = vec![accept_request(&listener)];
+    while !requests.last().unwrap().1.contains("/v1/fetch") {
+        requests.push(accept_request(&listener));
     }
     let ticket_name = workspace.list_directory("alice.data").into_iter().find(|name| name.starts_with("ticket-"));
     fs::remove_file(node.data_directory.join(ticket_name.unwrap())).unwrap();
@@ -222,6 +222,6 @@ fn fetch_waits_for_a_daemon_that_is_suspended_during_the_publication() {
     sleep(Duration::from_secs(13));
     let body = json!({"error": {"kind": "output_exists", "message": "a late result"}}).to_string();
     let response = format!("HTTP/1.1 409 Conflict\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-    streams.last().unwrap().write_all(response.as_bytes()).unwrap();
+    requests.last_mut().unwrap().0.write_all(response.as_bytes()).unwrap();
     fetch.wait_for_exit().expect_failure(4, "a late result");
 }

@@ -1,9 +1,20 @@
 //! A daemon or a group of another version. `mixed_builds.rs` has the tests with real earlier builds.
 
 use std::io::{BufRead, BufReader, Write};
-use std::os::unix::net::UnixListener;
+use std::os::unix::net::{UnixListener, UnixStream};
 
 use crate::harness::Workspace;
+
+/// For a mock daemon: accepts a connection, answers its version check, and returns it with the next request line.
+pub fn accept_request(listener: &UnixListener) -> (UnixStream, String) {
+    let stream = listener.accept().unwrap().0;
+    let mut lines = BufReader::new(&stream).lines().map(Result::unwrap);
+    lines.find(String::is_empty).unwrap();
+    let body = concat!(r#"{"version":""#, env!("CARGO_PKG_VERSION"), r#""}"#);
+    write!(&stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+    let request_line = lines.next().unwrap();
+    (stream, request_line)
+}
 
 /// Answers every request on the first connection with `status_line` and `body`, and returns the request lines.
 fn serve_connection(listener: &UnixListener, status_line: &str, body: &str) -> Vec<String> {
