@@ -115,7 +115,7 @@ impl Author<'_> {
         for chunk in ranges.as_slice().chunks(if has_guards { MAX_RETRACT_RANGES / 2 } else { MAX_RETRACT_RANGES }) {
             let mut ranges: ShareRanges = chunk.iter().copied().collect();
             // A removed device can also retract the guard numbers, which compacts this `Retract`, and then be rejected.
-            if !self.log.is_current(device_id) {
+            if !self.log.may_receive_keys(device_id) {
                 let retract = Retract { device_id, ranges: ranges.clone() };
                 entries.push(self.sign_payload(&Payload::PersistentRetract(retract))?);
             } else if has_guards {

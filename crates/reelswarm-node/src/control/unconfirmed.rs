@@ -69,15 +69,26 @@ pub struct DecisionRequest<'a> {
 
 type Effects = Vec<(UnconfirmedEffect, EffectSummary)>;
 
-/// The IDs of the unconfirmed effects that this daemon has shown since its start.
+/// What this daemon has shown since its start.
 #[derive(Default)]
-pub struct EffectReview(Mutex<BTreeSet<Digest>>);
+pub struct EffectReview {
+    shown_ids: Mutex<BTreeSet<Digest>>,
+    /// The removed devices that a review has covered, also if they had no effects then.
+    reviewed_ids: Mutex<BTreeSet<DeviceId>>,
+}
 
 impl EffectReview {
     /// Also forgets the effects that have ended, which bounds the set.
-    pub fn record_shown_effects(&self, control: &Control, effects: &[EffectSummary]) {
+    pub fn record_shown_effects(
+        &self,
+        control: &Control,
+        effects: &[EffectSummary],
+        mut device_ids: BTreeSet<DeviceId>,
+    ) {
+        device_ids.retain(|&device_id| control.lock_replica().log().has_valid_removal(device_id));
+        self.reviewed_ids.lock().extend(device_ids);
         let current_ids = BTreeSet::from_iter(list_unconfirmed_effects(control).iter().map(|effect| effect.effect_id));
-        let mut shown_ids = self.0.lock();
+        let mut shown_ids = self.shown_ids.lock();
         shown_ids.extend(effects.iter().filter(|effect| !effect.is_kept).map(|effect| effect.effect_id));
         shown_ids.retain(|effect_id| current_ids.contains(effect_id));
     }
@@ -123,11 +134,6 @@ impl EffectReview {
     ) -> Result<DecisionOutcome, NodeError> {
         let root_key = control.load_root_key(request.root_key_path).await?;
         let (target, effects) = list_target_effects(control, request.target)?;
-        let mut shown_effects = self.select_shown_effects(&effects, request.effect_ids);
-        // The reaction to a theft needs no review.
-        if shown_effects.is_empty() && request.effect_ids.is_none() {
-            shown_effects.extend(effects.iter().map(|(effect, _)| *effect));
-        }
         let get_target = |effect| if let Effect::Suspension(target) = effect { Some(target) } else { None };
         let kept_targets = select_subjects(&effects, request.exceptions, "suspension", get_target)?;
         let (device_ids, was_rejected) = {
@@ -137,6 +143,11 @@ impl EffectReview {
             let was_rejected = device_ids.iter().all(|&device_id| log.has_valid_reject(device_id));
             (device_ids, was_rejected)
         };
+        let mut shown_effects = self.select_shown_effects(&effects, request.effect_ids);
+        // The reaction to a theft needs no review.
+        if request.effect_ids.is_none() && !device_ids.iter().any(|id| self.reviewed_ids.lock().contains(id)) {
+            shown_effects.extend(effects.iter().map(|(effect, _)| *effect));
+        }
         let changes = undone.select_changes(control, &device_ids).await?;
         let undone = changes.iter().map(|kept| kept.change).collect();
         let effects_to_end = shown_effects.into_iter().collect();
@@ -156,7 +167,7 @@ impl EffectReview {
     }
 
     fn select_shown_effects(&self, effects: &Effects, effect_ids: Option<&[Digest]>) -> BTreeSet<UnconfirmedEffect> {
-        let shown_ids = effect_ids.map_or_else(|| self.0.lock().clone(), |ids| ids.iter().copied().collect());
+        let shown_ids = effect_ids.map_or_else(|| self.shown_ids.lock().clone(), |ids| ids.iter().copied().collect());
         effects
             .iter()
             .filter(|(_, summary)| shown_ids.contains(&summary.effect_id))
@@ -171,12 +182,12 @@ pub fn list_unconfirmed_effects(control: &Control) -> Vec<EffectSummary> {
 }
 
 /// Returns the unconfirmed effects of the devices that a removal of `selector` covers or would cover, followed by their
-/// kept changes that `kept` selects. Without a target, these are all removed devices.
+/// kept changes that `kept` selects. Without a target, these are all removed devices. Also returns the devices.
 pub async fn review_effects(
     control: &Control,
     selector: TargetSelector<'_>,
     kept: ChangeSelector<'_>,
-) -> Result<Vec<EffectSummary>, NodeError> {
+) -> Result<(Vec<EffectSummary>, BTreeSet<DeviceId>), NodeError> {
     let (effects, device_ids) = {
         let replica = control.lock_replica();
         let log = replica.log();
@@ -195,7 +206,7 @@ pub async fn review_effects(
         (Vec::from_iter(effects.iter().map(|effect| summarize_effect(log, effect))), device_ids)
     };
     let changes = kept.select_changes(control, &device_ids).await?;
-    Ok([effects, summarize_changes(control, &changes)].concat())
+    Ok(([effects, summarize_changes(control, &changes)].concat(), device_ids))
 }
 
 fn list_target_effects(control: &Control, selector: TargetSelector) -> Result<(RemovalTarget, Effects), NodeError> {

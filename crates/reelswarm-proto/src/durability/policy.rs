@@ -194,7 +194,12 @@ impl Durability {
         }
         plan.spare_time = plan.shortage_time.map(|time| time + self.get_return_delay(&facts, context));
         let is_new_shortage = plan.shortage_time.is_some() && previous_shortage_time.is_none();
-        if is_new_shortage || (step.is_none() && !facts.should_release) {
+        // A repair that only was a precaution may have backed off for an hour.
+        let get_repair_count = |step: Step| (step.purpose == Purpose::Repair).then_some(step.copy_count);
+        let repair_counts =
+            previous_step.and_then(|(step, _)| get_repair_count(step)).zip(step.and_then(get_repair_count));
+        let has_lost_pin = repair_counts.is_some_and(|(previous_count, count)| count < previous_count);
+        if is_new_shortage || has_lost_pin || (step.is_none() && !facts.should_release) {
             plan.reset_backoff();
         }
         let previous_purpose = previous_step.map(|(previous, _)| previous.purpose);

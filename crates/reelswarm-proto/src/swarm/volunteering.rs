@@ -43,7 +43,7 @@ impl<D: SwarmDirectory> Swarm<D> {
         };
         let Recruitment { file_id, stripe, .. } = recruitment;
         let Some(layout) = layout.filter(|_| self.can_relay(now) && !self.files.contains_key(&file_id.into())) else {
-            return self.environment.create_context(now).send(coordinator, SwarmMessage::Leave(file_id.into()));
+            return self.refuse_recruitment(coordinator, file_id, now);
         };
         self.insert_file(file_id, layout, &[], Role::Fetcher(TrafficClass::Repair), Stripes(1 << stripe), now);
         self.volunteer.state = VolunteerState::Relaying(file_id, StripeRelay::new(coordinator, stripe, now));
@@ -67,7 +67,14 @@ impl<D: SwarmDirectory> Swarm<D> {
                 self.volunteer.state = VolunteerState::Loading(coordinator, recruitment);
                 context.actions.push_back(SwarmAction::LoadRelayedFile(file_id));
             }
-            _ => context.send(coordinator, SwarmMessage::Leave(file_id.into())),
+            _ => self.refuse_recruitment(coordinator, file_id, now),
+        }
+    }
+
+    /// A fetcher of the file does not answer, since `Leave` would also end its registration as a fetcher.
+    fn refuse_recruitment(&mut self, coordinator: DeviceId, file_id: FileId, now: Duration) {
+        if self.files.get(&file_id.into()).is_none_or(|file| file.discovery.is_none()) {
+            self.environment.create_context(now).send(coordinator, SwarmMessage::Leave(file_id.into()));
         }
     }
 

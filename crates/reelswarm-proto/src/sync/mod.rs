@@ -70,7 +70,15 @@ pub struct EntrySummary {
 
 impl From<&VerifiedEntry> for EntrySummary {
     fn from(entry: &VerifiedEntry) -> Self {
-        let class = match entry.kind() {
+        let class = EntryClass::from(entry.kind());
+        Self { entry_id: entry.id(), author: entry.author(), class, size_bytes: entry.as_bytes().len() }
+    }
+}
+
+impl From<EntryKind> for EntryClass {
+    /// No new kind may be `Membership`: earlier releases reconcile it as `Unknown`, in the other partition.
+    fn from(kind: EntryKind) -> Self {
+        match kind {
             EntryKind::Genesis
             | EntryKind::Admit
             | EntryKind::Remove
@@ -80,7 +88,6 @@ impl From<&VerifiedEntry> for EntrySummary {
             | EntryKind::Machine
             | EntryKind::ConfirmRetractions
             | EntryKind::Reject
-            | EntryKind::Revoke
             | EntryKind::Finalize => EntryClass::Membership,
             EntryKind::Offer
             | EntryKind::Abandon
@@ -88,11 +95,11 @@ impl From<&VerifiedEntry> for EntrySummary {
             | EntryKind::Grant
             | EntryKind::Retract
             | EntryKind::Preserve
-            | EntryKind::Withhold
-            | EntryKind::PersistentRetract => EntryClass::Urgent,
+            | EntryKind::PersistentRetract
+            | EntryKind::Revoke
+            | EntryKind::Withhold => EntryClass::Urgent,
             EntryKind::Holdings | EntryKind::Unknown => EntryClass::Background,
-        };
-        Self { entry_id: entry.id(), author: entry.author(), class, size_bytes: entry.as_bytes().len() }
+        }
     }
 }
 

@@ -74,6 +74,26 @@ fn member_stays_removed_although_its_remover_is_removed_until_an_admin_rejects_t
 }
 
 #[test]
+fn rejection_keeps_a_suspension_that_arrived_after_an_empty_review() {
+    let workspace = Workspace::new();
+    let [mut founder, mut carol, mut dave] = workspace.start_group(["founder", "carol", "dave"]);
+    let mut admin = workspace.add_node("admin", &founder, &["admin", "--admin"]);
+    wait_for_equal_indexes(&[&founder, &admin, &carol, &dave]);
+    [&mut founder, &mut dave].into_iter().for_each(Node::stop_daemon);
+    admin.run_json(&["remove", "--force", "dave"]);
+    wait_for_equal_indexes(&[&admin, &carol]);
+    [&mut admin, &mut carol].into_iter().for_each(Node::stop_daemon);
+    remove_in_isolation(&mut founder, &mut [], &["admin"]);
+    assert!(collect_field(&founder.run_json(&["unconfirmed"])["effects"], "kind").is_empty());
+
+    carol.start_daemon();
+    founder.wait_for_json(&["status"], |status| status["state"] == "ready" && status["device_count"] == 2);
+    let reply = founder.run_json(&["reject", "admin"]);
+    assert_eq!(collect_field(&reply["remaining_effects"], "kind"), ["suspension"]);
+    assert_eq!(list_member_names(&founder), "carol founder");
+}
+
+#[test]
 fn missed_retractions_keep_their_files_hidden_until_an_admin_decides() {
     let workspace = Workspace::new();
     let [mut admin, mut bob, mut carol] = workspace.start_group(["admin", "bob", "carol"]);

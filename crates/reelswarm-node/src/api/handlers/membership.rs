@@ -44,10 +44,10 @@ pub async fn remove_member(services: &Services, request: RemoveMember) -> Result
 
 pub async fn list_unconfirmed(services: &Services, request: ListUnconfirmed) -> Result<EffectList, NodeError> {
     let target = TargetSelector { member: request.member.as_deref(), device: request.device.as_deref() };
-    let effects =
+    let (effects, device_ids) =
         review_effects(&services.control, target, build_change_selector(services, request.since_seconds, &[])).await?;
     if !request.is_preview {
-        services.effect_review.record_shown_effects(&services.control, &effects);
+        services.effect_review.record_shown_effects(&services.control, &effects, device_ids);
     }
     Ok(EffectList { effects })
 }

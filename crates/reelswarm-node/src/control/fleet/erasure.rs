@@ -21,18 +21,18 @@ pub struct RemovedDevice {
     pub dependent_file_count: usize,
 }
 
-/// The dependent files of each removed device. A set only shrinks, since the device can have no later share, and a file
-/// that has had all of its copies again is a matter for repair.
+/// The dependent files of each removed device. The set of a finalized device only shrinks, since the log no longer
+/// says what it holds.
 #[derive(Default)]
 pub(super) struct ErasureTracker(BTreeMap<DeviceId, Vec<FileId>>);
 
 impl ErasureTracker {
     /// The log must be up to date.
     pub async fn update_devices(&mut self, control: &Control, probes: &ProbeTable) {
-        let new_devices = self.list_new_devices(control.lock_replica().log());
-        let new_file_ids = new_devices.iter().flat_map(|(_, file_ids)| file_ids.iter().flatten());
-        let mut file_ids = BTreeSet::from_iter(self.0.values().flatten().chain(new_file_ids).copied());
-        if new_devices.iter().any(|(_, file_ids)| file_ids.is_none()) {
+        let devices = self.list_changeable_devices(control.lock_replica().log());
+        let held_ids = devices.iter().flat_map(|(_, file_ids)| file_ids.iter().flatten());
+        let mut file_ids = BTreeSet::from_iter(self.0.values().flatten().chain(held_ids).copied());
+        if devices.iter().any(|(_, file_ids)| file_ids.is_none()) {
             file_ids.extend(control.lock_replica().log().iter_files(|_| true).map(|file| file.file_id));
         }
         let mut exposed_ids = BTreeSet::new();
@@ -40,7 +40,7 @@ impl ErasureTracker {
             exposed_ids.extend(is_exposed(replica, file_id, probes).then_some(file_id));
         })
         .await;
-        for (device_id, file_ids) in new_devices {
+        for (device_id, file_ids) in devices {
             self.0.insert(device_id, file_ids.unwrap_or_else(|| exposed_ids.iter().copied().collect()));
         }
         self.0.values_mut().for_each(|file_ids| file_ids.retain(|file_id| exposed_ids.contains(file_id)));
@@ -58,9 +58,9 @@ impl ErasureTracker {
         devices
     }
 
-    /// Returns the removed devices that are not tracked yet, each with its files. Finalization drops a device's
-    /// holdings, so such a device has `None` and may hold any file.
-    fn list_new_devices(&mut self, log: &Log) -> Vec<(DeviceId, Option<Vec<FileId>>)> {
+    /// Returns the removed devices that are not finalized or not tracked yet, each with its files. Finalization drops
+    /// a device's holdings, so such a device has `None` and may hold any file.
+    fn list_changeable_devices(&mut self, log: &Log) -> Vec<(DeviceId, Option<Vec<FileId>>)> {
         self.0.retain(|&device_id, _| log.has_valid_removal(device_id));
         let device_ids = log.iter_member_names().map(|(device_id, _)| device_id);
         let list_files = |device_id| {
@@ -68,7 +68,7 @@ impl ErasureTracker {
             // A `Share` can arrive without the holdings of its sharer.
             BTreeSet::from_iter(held_ids.chain(log.list_device_files(device_id))).into_iter().collect()
         };
-        (device_ids.filter(|id| log.has_valid_removal(*id) && !self.0.contains_key(id)))
+        (device_ids.filter(|id| log.has_valid_removal(*id) && !(log.is_finalized(*id) && self.0.contains_key(id))))
             .map(|device_id| (device_id, (!log.is_finalized(device_id)).then(|| list_files(device_id))))
             .collect()
     }
@@ -76,6 +76,10 @@ impl ErasureTracker {
 
 fn is_exposed(replica: &Replica, file_id: FileId, probes: &ProbeTable) -> bool {
     let state = replica.log().get_file_state(file_id);
+    // Such a retraction has compacted the `Share`, and no holder has preserved it.
+    if state == FileState::Retracted {
+        return !replica.log().is_validly_retracted(file_id);
+    }
     let Some(file) = replica.get_file_durability(file_id) else { return false };
     let mut pinners = file.copies.iter().filter(|copy| copy.is_pinned).peekable();
     // An admin has voided the share, and the group has never taken a copy of it.

@@ -3,6 +3,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use reelswarm_log::EntryId;
 
+use crate::sync::EntryClass;
 use crate::sync::index::{EntryIndex, Partition};
 
 fn build_index(ids: &[EntryId]) -> EntryIndex {
@@ -38,4 +39,10 @@ fn root_depends_on_the_set_and_not_on_its_history() {
             assert_eq!(index.get_root(), build_index(&ids).get_root(), "rng_seed={rng_seed}");
         }
     }
+}
+
+#[test]
+fn kinds_that_release_3583b36_does_not_know_are_outside_the_membership_partition() {
+    use reelswarm_log::EntryKind::{Revoke, Unknown, Withhold};
+    assert!([Revoke, Withhold, Unknown].into_iter().all(|kind| EntryClass::from(kind) != EntryClass::Membership));
 }
