@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from faulttest import relays, settings
 from faulttest.checker.report import report_history
-from faulttest.driver import Driver
+from faulttest.driver import RandomDriver, RoundDriver
 from faulttest.group import Group, create_group
 from faulttest.history import HISTORY_FILE_NAME, HistoryWriter
 from faulttest.theft import TheftDriver
@@ -24,7 +24,7 @@ from faulttest.volume import enter_private_mount_namespace
 
 
 class Scenario(NamedTuple):
-    create_driver: Callable[[Group, int], Driver | turnover.TurnoverDriver | TheftDriver | relays.RelayDriver]
+    create_driver: Callable[[Group, int], RoundDriver]
     select_profile: Callable[[int], settings.MachineProfile]
     min_node_count: int
     max_site_count: int = 6
@@ -32,7 +32,7 @@ class Scenario(NamedTuple):
 
 SCENARIOS = {
     # With one member removed and two at their quota, three machines can still hold a file shared with --copies 3.
-    "random": Scenario(Driver, settings.select_profile, 6),
+    "random": Scenario(RandomDriver, settings.select_profile, 6),
     # It needs a removable admin and two storage devices.
     "turnover": Scenario(turnover.TurnoverDriver, turnover.select_profile, 12),
     # It needs three editors that have one device each.

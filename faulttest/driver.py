@@ -4,8 +4,11 @@ import itertools
 import random
 import sys
 import time
+from abc import ABC, abstractmethod
 from collections import deque
+from collections.abc import Iterator
 from functools import partial
+from typing import NamedTuple
 
 from bench.concurrency import map_concurrently
 from faulttest import storage_probes
@@ -25,32 +28,59 @@ from faulttest.workload import Workload
 BACKUP_AGE_ROUNDS = 2
 
 
-class Driver:
+class RoundResult(NamedTuple):
+    description: str
+    fault_count: int
+
+
+class RoundDriver(ABC):
     def __init__(self, group: Group, seed: int) -> None:
-        self._group, self._history, self._seed = group, group.history, seed
-        self._workload = Workload(group)
+        self._group, self._seed, self._workload = group, seed, Workload(group)
         self._recovery = Recovery(group, self._workload, random.Random(f"{seed}/recovery"))
-        self._nodes_by_activity = random.Random(f"{seed}/activity").sample(group.machines, len(group.machines))
+
+    @abstractmethod
+    def iterate_rounds(self) -> Iterator[RoundResult]:
+        """An infinite generator that runs one round per item."""
 
     def run_rounds(self, duration_s: float, min_fault_count: int) -> None:
         """Runs until both limits are reached, then verifies every saved file."""
         self._recovery.measure_convergence("start")
         deadline, fault_count = time.monotonic() + duration_s, 0
+        rounds = self.iterate_rounds()
+        while time.monotonic() < deadline or fault_count < min_fault_count:
+            result = next(rounds)
+            fault_count += result.fault_count
+            print(
+                f"{self._group.history.get_time():.0f} s: {result.description}, {fault_count} faults", file=sys.stderr
+            )
+        self.verify_final_state()
+
+    def verify_final_state(self) -> None:
+        group, recovery = self._group, self._recovery
+        recovery.confirm_remaining_entries()
+        recovery.wait_for_repair(group.list_current_nodes())
+        recovery.verify_files(is_exhaustive=True)
+        storage_probes.wait_for_expiry(group)
+        recovery.measure_convergence("repair")
+
+
+class RandomDriver(RoundDriver):
+    def __init__(self, group: Group, seed: int) -> None:
+        super().__init__(group, seed)
+        self._nodes_by_activity = random.Random(f"{seed}/activity").sample(group.machines, len(group.machines))
+
+    def iterate_rounds(self) -> Iterator[RoundResult]:
         plans = plan_rounds(self._seed, len(self._group.machines) - 1)
         upcoming_plans = deque(itertools.islice(plans, BACKUP_AGE_ROUNDS))
-        while time.monotonic() < deadline or fault_count < min_fault_count:
+        while True:
             upcoming_plans.append(next(plans))
             for plan in upcoming_plans:
                 self._create_backup(plan.destructive_fault)
             plan = upcoming_plans.popleft()
             self._run_round(plan)
-            fault_count += 1 + sum(fault.name not in OPERATIONS for fault in plan.node_faults)
-            print(
-                f"{self._history.get_time():.0f} s: round {plan.index} ({plan.partition.name}, "
-                f"{plan.destructive_fault.name} on node {plan.destructive_fault.nodes[0]}), {fault_count} faults",
-                file=sys.stderr,
-            )
-        verify_final_state(self._group, self._recovery)
+            damage = f"{plan.destructive_fault.name} on node {plan.destructive_fault.nodes[0]}"
+            fault_count = 1 + sum(fault.name not in OPERATIONS for fault in plan.node_faults)
+            yield RoundResult(f"round {plan.index} ({plan.partition.name}, {damage})", fault_count)
 
     def _create_backup(self, fault: Fault) -> None:
         node = self._group.machines[fault.nodes[0]]
@@ -99,11 +129,3 @@ class Driver:
             load.run_partition(plan.partition)
             # Requests in flight and background repair continue during the measurement.
             self._recovery.measure_convergence("heal")
-
-
-def verify_final_state(group: Group, recovery: Recovery) -> None:
-    recovery.confirm_remaining_entries()
-    recovery.wait_for_repair(group.list_current_nodes())
-    recovery.verify_files(is_exhaustive=True)
-    storage_probes.wait_for_expiry(group)
-    recovery.measure_convergence("repair")

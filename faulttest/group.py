@@ -16,7 +16,13 @@ from bench.network import Link, Network, Site
 from faulttest.catalog import Catalog
 from faulttest.history import Call, HistoryWriter, Phase, get_member_name
 from faulttest.node import Node, VolumeCluster
-from faulttest.settings import PERMANENT_NODE_COUNT, MachineProfile, has_admin_role, list_sibling_pairs
+from faulttest.settings import (
+    PERMANENT_NODE_COUNT,
+    MachineProfile,
+    has_admin_role,
+    has_storage_role,
+    list_sibling_pairs,
+)
 
 # Slow enough that the larger transfers last seconds, so that faults interrupt them.
 NODE_LINK = Link(50, 50)
@@ -47,6 +53,15 @@ class Group:
     def list_current_nodes(self) -> list[Node]:
         removed_nodes = [self.removed_node, *self.removal_targets]
         return [node for node in self.machines[:-1] if node.device and node not in removed_nodes]
+
+    def list_single_device_editors(self) -> list[Node]:
+        nodes = self.list_current_nodes()
+        return [
+            node
+            for node in nodes
+            if not (has_admin_role(node.index) or has_storage_role(node.index))
+            and sum(other.member == node.member for other in nodes) == 1
+        ]
 
     def list_audited_nodes(self) -> list[Node]:
         return self.list_current_nodes() + self.removal_targets

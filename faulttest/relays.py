@@ -3,21 +3,20 @@
 import itertools
 import random
 import re
-import sys
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from bench.concurrency import map_concurrently
 from faulttest.catalog import SharedFile
-from faulttest.driver import verify_final_state
+from faulttest.driver import RoundDriver, RoundResult
 from faulttest.faults import inject_fault
-from faulttest.group import Group
 from faulttest.history import Phase
 from faulttest.node import Node
-from faulttest.recovery import VERIFY_TIMEOUT_S, Recovery, poll_until
+from faulttest.recovery import VERIFY_TIMEOUT_S, poll_until
 from faulttest.schedule import Fault
-from faulttest.workload import Workload, retract_file
+from faulttest.workload import retract_file
 
 # A site recruits relays only for several fetchers of its own.
 SITE_COUNT = 2
@@ -32,21 +31,10 @@ PEAK_FRACTION_RANGE = (0.1, 0.7)
 RELAYED_BYTES_METRIC = re.compile(r"(?m)^reelswarm_relayed_bytes_total (\d+)")
 
 
-class RelayDriver:
-    def __init__(self, group: Group, seed: int) -> None:
-        self._group, self._seed, self._workload = group, seed, Workload(group)
-        self._recovery = Recovery(group, self._workload, random.Random(f"{seed}/recovery"))
-
-    def run_rounds(self, duration_s: float, min_fault_count: int) -> None:
-        """Runs until both limits are reached, then verifies every saved file."""
-        self._recovery.measure_convergence("start")
-        deadline, fault_count = time.monotonic() + duration_s, 0
+class RelayDriver(RoundDriver):
+    def iterate_rounds(self) -> Iterator[RoundResult]:
         for index, fraction in enumerate(itertools.cycle(FAILING_FRACTIONS)):
-            fault_count += self._run_round(fraction, random.Random(f"{self._seed}/{index}"))
-            print(f"{self._group.history.get_time():.0f} s: round {index}, {fault_count} faults", file=sys.stderr)
-            if time.monotonic() >= deadline and fault_count >= min_fault_count:
-                break
-        verify_final_state(self._group, self._recovery)
+            yield RoundResult(f"round {index}", self._run_round(fraction, random.Random(f"{self._seed}/{index}")))
 
     def _run_round(self, failing_fraction: float, rng: random.Random) -> int:
         """Returns the number of faults. Neither the sharer nor a fetcher fails, so every fetch has to succeed."""

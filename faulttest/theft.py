@@ -2,8 +2,8 @@
 
 import itertools
 import random
-import sys
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -11,7 +11,7 @@ from pathlib import Path
 from bench.concurrency import map_concurrently
 from faulttest.catalog import SharedFile
 from faulttest.content import delete_path
-from faulttest.driver import verify_final_state
+from faulttest.driver import RoundDriver, RoundResult
 from faulttest.group import Group
 from faulttest.history import ABSENT, Phase
 from faulttest.load import Load, start_load
@@ -20,7 +20,7 @@ from faulttest.outputs import describe_content
 from faulttest.partitions import isolate_hosts
 from faulttest.recovery import CONVERGENCE_TIMEOUT_S, VERIFY_TIMEOUT_S, Recovery, poll_until
 from faulttest.schedule import ROUND_DURATION_S, TRANSIENT_FAULTS, Fault, plan_rounds
-from faulttest.settings import GRACE_PERIOD_S, has_admin_role, has_storage_role
+from faulttest.settings import GRACE_PERIOD_S
 from faulttest.storage_probes import probe_recovery
 from faulttest.stores import hash_copy
 from faulttest.volume import sync_path
@@ -35,25 +35,16 @@ DELETION_DELAY_S = 3
 FAULT_NAMES = {"group_power_loss", *(name for name in TRANSIENT_FAULTS if "disk" not in name)}
 
 
-class TheftDriver:
-    def __init__(self, group: Group, seed: int) -> None:
-        self._group, self._seed, self._workload = group, seed, Workload(group)
-        self._recovery = Recovery(group, self._workload, random.Random(f"{seed}/recovery"))
-
-    def run_rounds(self, duration_s: float, min_fault_count: int) -> None:
-        """Runs until both limits are reached, then verifies every saved file."""
-        self._recovery.measure_convergence("start")
-        deadline, fault_count = time.monotonic() + duration_s, 0
+class TheftDriver(RoundDriver):
+    def iterate_rounds(self) -> Iterator[RoundResult]:
         decisions = itertools.islice(itertools.cycle(["reject", "confirm"]), self._seed % 2, None)
         plans = plan_rounds(self._seed, len(self._group.machines) - 1)
-        while time.monotonic() < deadline or fault_count < min_fault_count:
+        while True:
             plan = next(plan for plan in plans if plan.duration_s == ROUND_DURATION_S)
             faults = [fault for fault in plan.node_faults if fault.name in FAULT_NAMES]
             theft = TheftRound(self._group, self._workload, self._recovery, f"{self._seed}/{plan.index}")
             theft.run_round(faults, next(decisions))
-            fault_count += 1 + len(faults)
-            print(f"{self._group.history.get_time():.0f} s: round {plan.index}, {fault_count} faults", file=sys.stderr)
-        verify_final_state(self._group, self._recovery)
+            yield RoundResult(f"round {plan.index}", 1 + len(faults))
 
 
 @dataclass(frozen=True)
@@ -68,14 +59,8 @@ class TheftRound:
         self._group, self._history, self._workload, self._recovery = group, group.history, workload, recovery
         self._seed, self._rng, self._tag = seed, random.Random(seed), f"theft-{group.allocate_number()}"
         nodes = group.list_current_nodes()
-        editors = [
-            node
-            for node in nodes
-            if not (has_admin_role(node.index) or has_storage_role(node.index))
-            and sum(other.member == node.member for other in nodes) == 1
-        ]
         # With two other members, the thief's shares become saved.
-        self._thief, *self._lagging_nodes = self._rng.sample(editors, 3)
+        self._thief, *self._lagging_nodes = self._rng.sample(group.list_single_device_editors(), 3)
         self._informed_nodes = [node for node in nodes if node not in (self._thief, *self._lagging_nodes)]
         self._cut_name, self._shared_name = f"{self._tag}-cut.mov", f"{self._tag}-shared.mov"
         self._late_files: list[SharedFile] = []

@@ -27,8 +27,8 @@ def check_unforced_removals(model: Model) -> Iterator[Violation]:
     for call in model.calls["remove"]:
         if call.is_success and call.context.get("is_cut_off") and "--force" not in call.arguments:
             yield Violation(call, "a device that reached nobody removed a member without --force")
-        if call.context.get("ends_member") and call.exit_code != ExitCode.OTHER:
-            yield Violation(call, f"remove --device exited {call.exit_code}, although it includes all of a member")
+        if call.context.get("ends_member") and not _is_refusal(call, "would have no device left"):
+            yield Violation(call, f"remove --device of all of a member exited {call.exit_code}: {call.stderr}")
 
 
 def check_decisions(model: Model) -> Iterator[Violation]:
@@ -67,14 +67,24 @@ def check_decision_results(model: Model) -> Iterator[Violation]:
         listings = [item for item in model.calls["unconfirmed"] if item.node == call.node and item.end <= call.start]
         covered_ids, effects = list_covered_ids(call), call.reply.get("effects", [])
         shown_effects = [effect for effect in listings[-1].reply["effects"] if effect["device_id"] in covered_ids]
-        open_ids = {effect["subject_id"] for effect in shown_effects}.difference(*map(list_subject_ids, earlier_calls))
+        shown_ids = {effect["effect_id"] for effect in shown_effects}
+        open_ids = shown_ids.difference(*map(_list_effect_ids, earlier_calls))
+        rejections = [
+            earlier
+            for earlier in earlier_calls
+            if call.command == earlier.command == "reject" and covered_ids <= list_covered_ids(earlier)
+        ]
         # The first rejection of a device also voids the entries that have yet to arrive.
-        is_first_rejection = call.command == "reject" and not any(
-            earlier.command == "reject" and covered_ids <= list_covered_ids(earlier) for earlier in earlier_calls
-        )
-        if not call.is_success and (open_ids or is_first_rejection or call.exit_code != ExitCode.OTHER):
+        is_first_rejection = call.command == "reject" and not rejections
+        if not call.is_success and (open_ids or is_first_rejection or not _is_refusal(call, "nothing was")):
             yield Violation(call, f"{call.command} exited {call.exit_code} without faults: {call.stderr}")
-        unseen_ids = list_subject_ids(call) - {effect["subject_id"] for effect in shown_effects}
+        # Another admin's rejection may still be in transit.
+        is_known_as_rejected = any(
+            earlier.node == call.node or model.get_propagation_time(earlier.end) < call.start for earlier in rejections
+        )
+        if call.is_success and is_known_as_rejected and not effects:
+            yield Violation(call, "reject exited 0 without effects, although its target was already rejected")
+        unseen_ids = _list_effect_ids(call) - shown_ids
         if call.is_success and call.command == "confirm" and (unseen_ids or not effects):
             yield Violation(call, f"confirm exited 0 with {effects}, after `unconfirmed` showed {shown_effects}")
         if any(effect["device_id"] not in covered_ids for effect in effects):
@@ -132,6 +142,14 @@ def count_removal_events(model: Model) -> dict[str, Any]:
         "reinstated_device_count": sum(len(call.context.get("reinstated_devices", [])) for call in rejections),
         "rescued_copy_count": len(model.events["rescue"]),
     }
+
+
+def _is_refusal(call: Call, reason: str) -> bool:
+    return call.exit_code == ExitCode.OTHER and reason in call.stderr
+
+
+def _list_effect_ids(call: Call) -> set[str]:
+    return {effect["effect_id"] for effect in call.reply.get("effects", [])}
 
 
 def _is_member(model: Model, device: str, call: Call) -> bool:

@@ -7,6 +7,7 @@ from faulttest.history import Phase
 from faulttest.tests.builder import DEVICES, FILE_ID, CheckerTestCase, HistoryBuilder, build_list
 
 ISOLATION_WARNING = "warning: this device is isolated"
+NO_CHANGE_ERROR = "error: nothing was changed"
 MEGABYTE = 1_000_000
 
 
@@ -26,6 +27,10 @@ class RemovalTests(CheckerTestCase):
     def reject_sharer(self, kind: str = "", file_id: str = FILE_ID, **context: Any) -> None:
         effects = [{"kind": kind, "subject_id": file_id}] if kind else []
         self.history.add_call(1, "reject --device id0", {"effects": effects}, device=DEVICES[0], **context)
+
+    def decide_entries(self, admin: int, command: str, node: int, exit_code: int, effects: list[Any]) -> None:
+        result = ({"effects": effects}, exit_code, Phase.RESOLVE, NO_CHANGE_ERROR if exit_code else "")
+        self.history.add_call(admin, f"{command} --device id{node}", *result, device=DEVICES[node])
 
     def agree_on_members(self, *nodes: int) -> None:
         self.history.add_convergence(("members", [build_members(*nodes)] * len(DEVICES)))
@@ -150,7 +155,7 @@ class RemovalTests(CheckerTestCase):
             self.assert_failed_checks(*expected)
 
     def test_decision_fails_exactly_if_it_changes_nothing(self) -> None:
-        effect = {"device_id": "id2", "kind": "share", "subject_id": "f2"}
+        effect = {"effect_id": "e1", "device_id": "id2", "kind": "share", "subject_id": "f2"}
         cases: list[tuple[str, list[dict[str, str]], list[dict[str, str]], int, bool]] = [
             ("confirm", [effect], [effect], 0, True),
             ("confirm", [], [], 1, True),
@@ -158,6 +163,7 @@ class RemovalTests(CheckerTestCase):
             ("confirm", [], [], 0, False),
             ("confirm", [], [effect], 0, False),
             ("confirm", [effect], [effect | {"device_id": "id0"}], 0, False),
+            ("confirm", [effect], [effect | {"effect_id": "e2", "kind": "retraction"}], 0, False),
             ("reject", [], [], 0, True),
             ("reject", [], [], 1, False),
         ]
@@ -165,8 +171,25 @@ class RemovalTests(CheckerTestCase):
             self.setUp()
             self.remove_device(1, 2)
             self.history.add_call(1, "unconfirmed", {"effects": shown_effects})
-            reply = {"effects": effects}
-            self.history.add_call(1, f"{command} --device id2", reply, exit_code, Phase.RESOLVE, device=DEVICES[2])
+            self.decide_entries(1, command, 2, exit_code, effects)
+            self.assert_failed_checks(*([] if is_correct else ["decision_results"]))
+
+    def test_decision_fails_for_another_reason(self) -> None:
+        self.remove_device(1, 2)
+        self.history.add_call(1, "unconfirmed", {"effects": []})
+        self.history.add_call(1, "confirm --device id2", {}, 1, Phase.RESOLVE, "error: database is locked")
+        self.assert_failed_checks("decision_results")
+
+    def test_repeated_rejection_succeeds_without_effects(self) -> None:
+        for admin, is_converged, is_correct in ((1, False, False), (0, False, True), (0, True, False)):
+            self.setUp()
+            self.remove_device(1, 2)
+            for node in (0, 1):
+                self.history.add_call(node, "unconfirmed", {"effects": []})
+            self.decide_entries(1, "reject", 2, 0, [])
+            if is_converged:
+                self.history.agree_on_list(FILE_ID)
+            self.decide_entries(admin, "reject", 2, 0, [])
             self.assert_failed_checks(*([] if is_correct else ["decision_results"]))
 
     def test_rejection_covers_an_admitted_sibling(self) -> None:
@@ -177,15 +200,15 @@ class RemovalTests(CheckerTestCase):
             self.history.add_call(1, "remove ann --force", devices=[DEVICES[0], DEVICES[4]])
             self.history.add_call(1, "unconfirmed", {"effects": []})
             for node, exit_code in ((0, 0), (4, 1)):
-                self.history.add_call(
-                    1, f"reject --device id{node}", {}, exit_code, Phase.RESOLVE, device=DEVICES[node]
-                )
+                self.decide_entries(1, "reject", node, exit_code, [])
             self.assert_failed_checks(*expected)
 
     def test_removal_of_a_device_ends_its_member(self) -> None:
-        for exit_code, expected in ((1, []), (0, ["unforced_removals"])):
-            self.history.add_call(1, "remove --device id2 --force", exit_code=exit_code, devices=[], ends_member=True)
-            self.assert_failed_checks(*expected)
+        for exit_code, stderr, is_correct in ((1, "would have no device left", True), (1, "", False), (0, "", False)):
+            self.setUp()
+            command = "remove --device id2 --force"
+            self.history.add_call(1, command, exit_code=exit_code, stderr=stderr, devices=[], ends_member=True)
+            self.assert_failed_checks(*([] if is_correct else ["unforced_removals"]))
 
     def test_only_the_receiver_of_a_rescued_copy_seeds_it(self) -> None:
         for node, file_id, expected in ((2, FILE_ID, []), (1, FILE_ID, ["seeders"]), (2, "f2", ["seeders"])):

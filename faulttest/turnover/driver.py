@@ -1,19 +1,16 @@
 """Repeats a removal round, an absence round and a space round on machines without a quota."""
 
-import random
-import sys
-import time
+import itertools
+from collections.abc import Iterator
 
 from bench.concurrency import map_concurrently
-from faulttest.driver import verify_final_state
+from faulttest.driver import RoundDriver, RoundResult
 from faulttest.group import Group
-from faulttest.recovery import Recovery
 from faulttest.schedule import ROUND_DURATION_S, TRANSIENT_FAULTS, Fault, Round, plan_rounds
 from faulttest.settings import COMMON_SETTINGS, LARGE_IMAGE_BYTES, MachineProfile, has_storage_role
 from faulttest.turnover.absences import run_absence_round
 from faulttest.turnover.removals import RemovalRounds
 from faulttest.turnover.space import run_space_round, sample_free_space
-from faulttest.workload import Workload
 
 # It outlasts a partition and the convergence after it, so each unconfirmed retraction can be undone.
 GRACE_PERIOD_S = 75
@@ -32,24 +29,20 @@ def select_profile(node_index: int) -> MachineProfile:
     return MachineProfile(settings, SMALL_IMAGE_BYTES if node_index % 3 == 2 else LARGE_IMAGE_BYTES)
 
 
-class TurnoverDriver:
+class TurnoverDriver(RoundDriver):
     def __init__(self, group: Group, seed: int) -> None:
-        self._group, self._seed, self._workload = group, seed, Workload(group)
-        self._recovery = Recovery(group, self._workload, random.Random(f"{seed}/recovery"))
+        super().__init__(group, seed)
+        self._removals = RemovalRounds(group, self._workload, self._recovery, seed)
 
-    def run_rounds(self, duration_s: float, min_fault_count: int) -> None:
-        """Runs until both limits are reached, then verifies every saved file."""
+    def iterate_rounds(self) -> Iterator[RoundResult]:
         group, workload, recovery = self._group, self._workload, self._recovery
-        recovery.measure_convergence("start")
-        deadline, fault_count, cycle_index = time.monotonic() + duration_s, 0, 0
         plans = plan_rounds(self._seed, len(group.machines) - 1)
         plans = (plan for plan in plans if plan.duration_s == ROUND_DURATION_S)
-        removals = RemovalRounds(group, workload, recovery, self._seed)
-        while time.monotonic() < deadline or fault_count < min_fault_count:
+        for cycle_index in itertools.count():
             plan, seed = next(plans), f"{self._seed}/{cycle_index}"
             faults = _list_transient_faults(plan)
             with sample_free_space(group):
-                removals.run_round(plan.partition, faults, f"{seed}/removal")
+                self._removals.run_round(plan.partition, faults, f"{seed}/removal")
                 run_absence_round(group, workload, recovery, f"{seed}/absence")
                 if cycle_index % SPACE_ROUND_PERIOD == 0:
                     # A filled volume would empty the cache that this round has to accumulate.
@@ -57,11 +50,11 @@ class TurnoverDriver:
                     run_space_round(group, workload, recovery, space_faults, f"{seed}/space")
                     faults += space_faults
             map_concurrently(workload.outputs.inspect_directory, group.machines, 2)
-            fault_count += 1 + len(faults)
-            print(f"{group.history.get_time():.0f} s: cycle {cycle_index}, {fault_count} faults", file=sys.stderr)
-            cycle_index += 1
-        removals.reject_undecided_devices()
-        verify_final_state(group, recovery)
+            yield RoundResult(f"cycle {cycle_index}", 1 + len(faults))
+
+    def verify_final_state(self) -> None:
+        self._removals.reject_undecided_devices()
+        super().verify_final_state()
 
 
 def _list_transient_faults(plan: Round) -> list[Fault]:

@@ -95,9 +95,10 @@ class RemovalRounds:
             case "device":
                 return [RemovalRequest(admins[0], [first], ["--device", first.device_id, "--keep-admitted"])]
             case "device_and_admitted":
-                # This would leave the member without a device, so the admin has to name the member.
+                third = self._add_third_device(second, rng)
+                # The first device has admitted the second, and that the third, so its removal has to be refused.
                 admins[0].run_command("remove", "--device", first.device_id, "--force", devices=[], ends_member=True)
-                return [RemovalRequest(admins[0], [first, second], [first.member])]
+                return [RemovalRequest(admins[0], [second, third], ["--device", second.device_id])]
             case "holders":
                 holders = rng.sample([node for node in candidates if has_storage_role(node.index)], len(admins))
                 return list(map(plan_member_removal, admins, holders))
@@ -105,6 +106,21 @@ class RemovalRounds:
                 admin = rng.choice([node for node in candidates if has_admin_role(node.index)])
                 editor = rng.choice([node for node in candidates if not has_admin_role(node.index)])
                 return [plan_member_removal(self._group.admin, admin), plan_member_removal(admin, editor)]
+
+    def _add_third_device(self, inviter: Node, rng: random.Random) -> Node:
+        """Removes an editor that has one device. After the repair, its machine joins the member of `inviter`."""
+        group, recovery = self._group, self._recovery
+        node = rng.choice(group.list_single_device_editors())
+        recovery.measure_convergence("preparation")
+        group.removal_targets = [node]
+        RemovalRequest(group.admin, [node], [node.member]).send_request("--force", phase=Phase.VERIFY)
+        recovery.measure_convergence("removal")
+        recovery.restore_group()
+        node.retire_device()
+        group.removal_targets = []
+        group.admit_vacant_nodes({node.index: inviter.index})
+        recovery.measure_convergence("admission")
+        return node
 
     def _prepare_retractions(self, targets: list[Node], rng: random.Random) -> list[tuple[Node, SharedFile]]:
         """Saves a file for each ordered pair of devices of an affected member. Returns who retracts which."""
