@@ -307,3 +307,18 @@ A second reading of the earlier adaptations, by a model that had not written the
 
 Two product changes make `copy_counts` less sensitive, because it counts copies and cannot see pins: many files now have a third pin, and the cache of a
 retracted file stays for the grace period. Either can hide a pin that ended too early.
+
+## Stricter removal checks, and a rejection that stops a rescue
+
+A review found that `59f94b8` had loosened two checks. `7e5b4ae` restores them.
+
+| Before | Now |
+|---|---|
+| The `device_and_admitted` round removed a member, like the `member` round | An editor's machine first joins a member as its third device. The second device is removed, which includes the third. The other rounds keep their topology |
+| Any exit code 1 passed for a refusal, and effects were compared by subject | The error must give the reason, and effects are compared by `effect_id` |
+| A repeated `reject` could succeed without effects | Only on the other admin before the next convergence, since the first may be in transit |
+
+`turnover` with seed 7 then failed `repairs` on `148376e`, in a `holders` round that these changes do not affect. A share was saved at 236.5 s on the two storage
+devices, across a partition. Both were removed by 253.3 s. Uploads began at 257.0 s, about three a second, and `reject` voided the share at 259.0 s, before its turn.
+Since `dde307e` a void share is not rescued, so no current device had a copy for the 120 s of the check. `at-risk` was empty. The upload came 5 s after `restore`,
+and about a second before the tool erased both machines, only because a fetch waited for it.
