@@ -9,6 +9,7 @@ use reelswarm_log::{FileDescription, FileState, MAX_COPY_COUNT, MIN_COPY_COUNT};
 use super::collection::{Collection, Purpose};
 use super::contact::Contact;
 use super::queue::QueuePosition;
+use super::reachability::PING_TIMEOUT;
 use super::release::SuccessorSearch;
 use super::risk::{Facts, Risk, Role, Step, derive_step};
 use super::search::{BACKOFF_START_AGE, Demand, MAX_BACKOFF_INTERVAL, SEARCH_TIMEOUT};
@@ -172,7 +173,7 @@ impl Durability {
             plan.reset_backoff();
             return None;
         };
-        let other_holders = self.list_present_pinners(file_id, context);
+        let (other_holders, rescue_time) = (self.list_present_pinners(file_id, context), copy.rescue_time);
         let mut reachable_holders = other_holders.clone();
         reachable_holders.retain(|&device_id| !self.reachability.is_unreachable(device_id));
         let facts = Facts {
@@ -181,6 +182,7 @@ impl Durability {
             required_count: get_required_count()?,
             is_complete: copy.is_complete(),
             should_release: self.should_release_pin(file_id),
+            is_rescued: rescue_time.is_some(),
             other_holders: &other_holders,
             reachable_holders: &reachable_holders,
             candidates: &Vec::from_iter(self.representatives.iter().map(|&(device_id, _)| device_id)),
@@ -188,6 +190,13 @@ impl Durability {
         };
         other_holders.iter().for_each(|&device_id| self.detector.monitor_device(device_id, context));
         let step = derive_step(&facts, context.planner);
+        if let Some(time) = rescue_time {
+            if !self.reachability.refresh_devices(&other_holders, time, now) {
+                self.timers.schedule_timer(file_id, now + PING_TIMEOUT);
+            } else if step.is_none_or(|step| step.purpose != Purpose::Repair) {
+                self.copies.set_rescue_time(file_id, None);
+            }
+        }
         if facts.lacks_pins(context.planner) {
             let shortage_time = *plan.shortage_time.insert(previous_shortage_time.unwrap_or(now));
             self.reachability.refresh_devices(&other_holders, shortage_time, now);

@@ -1,7 +1,7 @@
 //! Derives a file's risk and its next step from its present pins.
 //!
-//! Invariant: [`derive_step`] is a pure function. How a pin appeared or disappeared has no effect, so a restart, a
-//! rescue and the loss of a disk all lead to the same step.
+//! Invariant: [`derive_step`] is a pure function. How a pin disappeared has no effect, so a restart, a removal and the
+//! loss of a disk all lead to the same step.
 
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub(super) struct Facts<'a> {
     pub required_count: usize,
     pub is_complete: bool,
     pub should_release: bool,
+    /// A removed device has uploaded this copy, because the other holders did not confirm theirs.
+    pub is_rescued: bool,
     /// The other devices that have a pin and are not absent.
     pub other_holders: &'a [DeviceId],
     /// Those of `other_holders` that are not known to be unreachable.
@@ -110,7 +112,7 @@ pub(super) fn derive_step(facts: &Facts, planner: &PlacementPlanner) -> Option<S
     let lacks_pins = facts.is_complete && pin_count < target_count;
 
     // The holders of a file that has all its pins may sleep until they are absent.
-    if lacks_pins && confirmed_count < required_count {
+    if (lacks_pins || (facts.is_rescued && facts.is_complete)) && confirmed_count < required_count {
         let risk = if confirmed_count == 1 { Risk::SingleCopy } else { Risk::MissingCopy };
         let predecessor_count = count_predecessors(file_id, device_id, reachable_holders) as u32;
         // A release goes first, because it replaces the pin as well. Every candidate may decline it but accept a repair.

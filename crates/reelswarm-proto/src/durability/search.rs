@@ -153,7 +153,10 @@ impl Collection {
         let candidates = self.contacts.iter().filter_map(|(&id, contact)| contact.to_candidate(id, context.now));
         let candidates = &Vec::from_iter(candidates.filter(|candidate| match self.purpose {
             // A handover cannot join another requester's replica, because it needs a pin of its own.
-            Purpose::Release => !candidate.is_replicating,
+            // A device can answer a query and still refuse the takeover, so the background does not ask it twice.
+            Purpose::Release => {
+                !candidate.is_replicating && (candidate.failure_count == 0 || !self.search.is_background)
+            }
             Purpose::Rebalance => candidate.failure_count == 0,
             Purpose::Repair => {
                 candidate.is_replicating

@@ -92,6 +92,19 @@ fn displaced_pin_is_not_taken_over_again() {
 }
 
 #[test]
+fn refused_takeover_is_not_requested_at_each_probe() {
+    let (mut cluster, _) = displace_spare_pin(4);
+    cluster.reconfigure_nodes([1], |node| node.settings.quota_bytes = Some(0));
+    cluster.sent_messages.clear();
+    cluster.advance_clock(Duration::from_mins(2));
+    let is_takeover = |(_, message): &&(usize, ControlMessage)| {
+        matches!(message, ControlMessage::Durability(DurabilityMessage::Request { operation: Operation::Takeover, .. }))
+    };
+    let request_count = cluster.sent_messages.iter().filter(is_takeover).count();
+    assert!((1..=8).contains(&request_count), "request_count={request_count}");
+}
+
+#[test]
 fn room_that_a_displaced_pin_leaves_takes_no_spare_pin_for_a_week() {
     let (mut cluster, file_id) = displace_spare_pin(7);
     cluster.advance_clock(Duration::from_mins(20));

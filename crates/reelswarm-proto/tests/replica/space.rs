@@ -251,3 +251,15 @@ fn rescued_copy_is_repaired_although_the_log_lists_a_holder_that_has_just_died()
     cluster.wait_until(|cluster| !cluster.get_replica(0).list_files_at_risk(&[file_id]).is_empty());
     cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 2]);
 }
+
+#[test]
+fn rescued_copy_is_repaired_although_the_log_lists_enough_silent_holders() {
+    let mut cluster = Cluster::new("aaa", 15);
+    let (file_id, _) = cluster.save_file_on_three_nodes(0);
+    let [receiver, successor] = [(); 2].map(|()| cluster.add_member("a"));
+    cluster.wait_until_converged();
+    (0..3).for_each(|index| cluster.stop_node(index));
+    complete_copy(&mut cluster, receiver, file_id, SpacePurpose::Rescue).unwrap();
+    let elapsed_time = cluster.wait_until(|cluster| cluster.list_pinners(file_id).contains(&successor));
+    assert!(elapsed_time < Duration::from_mins(1), "elapsed_time={elapsed_time:?}");
+}

@@ -336,7 +336,12 @@ impl CopyTable {
         if self.get_copy(file_id).is_some_and(|copy| copy.rescue_lease_count > 0) {
             // No current device has confirmed a copy. A pin survives a restart, and ends only against receipts.
             self.create_pin(file_id, None);
+            self.set_rescue_time(file_id, Some(context.now));
         }
+    }
+
+    pub(super) fn set_rescue_time(&mut self, file_id: FileId, time: Option<Duration>) {
+        self.copies.entry(file_id).and_modify(|copy| copy.rescue_time = time);
     }
 
     pub fn handle_copy_verified(&mut self, file_id: FileId, now: Duration) {

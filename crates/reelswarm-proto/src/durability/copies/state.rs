@@ -96,6 +96,8 @@ pub struct CopyState {
     pub(super) lease_count: u32,
     /// Those of the leases that belong to uploads of removed devices.
     pub(super) rescue_lease_count: u32,
+    /// When such an upload created the pin, until enough other holders have answered since.
+    pub rescue_time: Option<Duration>,
     /// The copy was found without a record. The log tells after reconciliation whether it was pinned.
     pub(super) is_unrecorded: bool,
     /// The file is retracted for good, so its pin may end without a handover.
