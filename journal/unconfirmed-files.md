@@ -61,7 +61,9 @@ With one running holder and four seeders, the test counts one `Preserve`.
 The 200 GB are a judgement: two files of 80 GB, with slack. A share that already has a current holder is always accepted, since it may be saved.
 Devices that have not seen the removal still accept anything, and a device that lags behind the holdings can exceed the bound by what it has missed.
 
-A void share is no longer rescued. The price is that its last copy may leave with the removed device before an admin thinks of `restore`.
+Void shares were first refused altogether. The fault test then saved a share on two storage devices, removed both, and rejected it before either had
+uploaded it: `restore` found its copy a second before the machines were erased. A void share is now taken from a device of another member, which can
+have it only because it accepted the share, under a bound of its own. A rejected laptop still gets no pin, and two colluding ones get 200 GB each.
 
 ## Recovery
 

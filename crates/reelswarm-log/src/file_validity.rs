@@ -1,9 +1,9 @@
 //! Which files depend on an unconfirmed entry, and how much of them the group takes from removed devices (I13).
 
-use reelswarm_crypto::FileId;
+use reelswarm_crypto::{DeviceId, FileId};
 
 use crate::decisions::Validity;
-use crate::{EntryKind, FileState, Keyring, Log, VerifiedEntry};
+use crate::{EntryKind, FileState, Keyring, Log, RemovalTarget, VerifiedEntry};
 
 impl Log {
     /// Whether an unconfirmed `Share` lists `file_id`, or an unconfirmed retraction or decision hides it.
@@ -25,26 +25,31 @@ impl Log {
             || self.get_share_validity(file_id).is_some_and(|validity| validity != Validity::Valid)
     }
 
-    /// Whether a current device takes a copy of `file_id` from a removed one. It takes no void share. The unconfirmed
-    /// shares of one member that the group holds or takes total at most `max_unconfirmed_bytes`, unless current devices
-    /// held more before.
-    pub fn is_rescuable(&self, file_id: FileId, max_unconfirmed_bytes: u64) -> bool {
-        (matches!(self.get_file_state(file_id), FileState::Live | FileState::Withdrawn)
-            || self.is_share_disputed(file_id))
-            && match self.get_share_validity(file_id) {
-                Some(Validity::Valid) => true,
-                Some(Validity::Unconfirmed) => self.fits_unconfirmed_limit(file_id, max_unconfirmed_bytes),
-                Some(Validity::Void) | None => false,
-            }
+    /// Whether a current device takes a copy of `file_id` from the removed `uploader`. It takes a void share only from
+    /// another member, whose copy shows that the share may have been saved. The unconfirmed shares of one member that
+    /// the group holds or takes total at most `max_bytes`, unless current devices held more before. So do the void ones.
+    pub fn is_rescuable(&self, file_id: FileId, uploader: DeviceId, max_bytes: u64) -> bool {
+        let state = self.get_file_state(file_id);
+        (state == FileState::Live || state.is_restorable())
+            && self.get_share_validity(file_id).is_some_and(|validity| {
+                validity == Validity::Valid
+                    || (!self.is_own_void_share(file_id, uploader) && self.fits_limit(file_id, validity, max_bytes))
+            })
+    }
+
+    /// Whether an admin has voided the share of `file_id`, and `device_id` belongs to its sharer.
+    pub fn is_own_void_share(&self, file_id: FileId, device_id: DeviceId) -> bool {
+        self.get_share_validity(file_id) == Some(Validity::Void)
+            && self.get_member_id(device_id) == self.get_member_id(file_id.device())
     }
 
     /// Charges the shares that have a holder first, and the others by ID. Every device thus accepts the same files, and
     /// concurrent uploads to many devices gain nothing.
-    fn fits_unconfirmed_limit(&self, file_id: FileId, max_unconfirmed_bytes: u64) -> bool {
-        let member_id = self.get_member_id(file_id.device());
-        let file_ids = self.iter_unconfirmed_files().filter(|&other_id| {
-            self.get_member_id(other_id.device()) == member_id
-                && self.get_share_validity(other_id) == Some(Validity::Unconfirmed)
+    fn fits_limit(&self, file_id: FileId, validity: Validity, max_bytes: u64) -> bool {
+        let target = self.get_member_id(file_id.device()).map(RemovalTarget::Member);
+        let device_ids = target.into_iter().flat_map(|target| self.list_covered_devices(target));
+        let file_ids = device_ids.flat_map(|device_id| self.list_device_files(device_id)).filter(|&other_id| {
+            self.get_share_validity(other_id) == Some(validity) && self.get_file_state(other_id) != FileState::Retracted
         });
         let mut files = Vec::from_iter(file_ids.map(|other_id| (self.list_holders(other_id).is_empty(), other_id)));
         files.sort_unstable();
@@ -53,7 +58,7 @@ impl Log {
             // A second `Share` with a smaller size must not lower the charge.
             let sizes = self.iter_shares(other_id).filter_map(|share| Some(share.view_file()?.size_bytes));
             let total_bytes = charged_bytes.saturating_add(sizes.max().unwrap_or(0));
-            let is_accepted = !lacks_holder || total_bytes <= max_unconfirmed_bytes;
+            let is_accepted = !lacks_holder || total_bytes <= max_bytes;
             if other_id == file_id {
                 return is_accepted;
             } else if is_accepted {

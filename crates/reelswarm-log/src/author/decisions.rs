@@ -68,7 +68,7 @@ impl Author<'_> {
 
     /// Voids the present and future unconfirmed entries of the devices that a decision about `target` covers. Of their
     /// removals, only the suspensions in `effects` end, and the others become restrictions. The suspended `kept_targets` are
-    /// removed first, so that they never become current.
+    /// removed. They stay restricted too, so they get no keys from a device that receives the `Reject` first.
     pub fn reject_entries(
         &self,
         target: RemovalTarget,
@@ -84,7 +84,8 @@ impl Author<'_> {
         }
         let mut entries =
             self.remove_suspended_targets(kept_targets.iter().copied().collect(), &mut BTreeSet::new())?;
-        let effects = effects.iter().copied().collect();
+        let is_kept = |effect| matches!(effect, Effect::Suspension(target) if kept_targets.contains(&target));
+        let effects = effects.iter().copied().filter(|effect| !is_kept(effect.effect)).collect();
         for device_id in device_ids {
             entries.extend(self.reject_device(signing_key, device_id, &effects)?);
         }

@@ -135,6 +135,26 @@ fn decision_applies_only_to_the_given_effects() {
 }
 
 #[test]
+fn kept_target_gets_no_keys_while_only_the_rejection_has_arrived() {
+    let mut group = Group::new(9, 2);
+    let admin = group.add_member(ADMIN, Role::Admin).unwrap();
+    group.sync_all();
+    group.remove_device(admin, 1).unwrap();
+    group.remove_device(ADMIN, admin).unwrap();
+    group.sync_all();
+    let (target, kept_target) = (get_target(&group, admin), get_target(&group, 1));
+    let effects = group.nodes[ADMIN].log.list_target_effects(target);
+    let mut entries =
+        group.publish(ADMIN, |author, _| author.reject_entries(target, &effects, &[kept_target])).unwrap();
+    entries.retain(|entry| entry.kind() == EntryKind::Reject);
+    group.nodes[2].insert_entries(&entries);
+    let device_id = group.nodes[1].device_id;
+    assert!(group.nodes[2].log.is_restricted(device_id));
+    let log = group.fold_history();
+    assert!(log.has_valid_removal(device_id) && list_effects(&log).is_empty());
+}
+
+#[test]
 fn rejection_that_the_removal_of_its_author_missed_keeps_the_share_void() {
     for has_root_seen_removal in [true, false] {
         let mut group = Group::new(5, 2);
@@ -156,7 +176,10 @@ fn rejection_that_the_removal_of_its_author_missed_keeps_the_share_void() {
         let log = group.fold_history();
         assert!(list_effects(&log).contains(&Effect::Rejection(fake_id.device())));
         let resolution = log.snapshot_files().resolve_file(&fake_id.to_string()[..12]);
-        assert!(matches!(resolution, Err(ResolveError::Unconfirmed { .. })) && log.is_rescuable(fake_id, u64::MAX));
+        assert!(
+            matches!(resolution, Err(ResolveError::Unconfirmed { .. }))
+                && log.is_rescuable(fake_id, fake_id.device(), u64::MAX)
+        );
 
         group.sync_all();
         group.confirm_target(ADMIN, get_target(&group, admin), &[]).unwrap();

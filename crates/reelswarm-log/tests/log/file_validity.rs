@@ -84,7 +84,7 @@ fn key_from_a_late_grant_is_unconfirmed_only_for_those_who_lacked_it() {
 }
 
 #[test]
-fn rescue_takes_unconfirmed_shares_up_to_the_limit_of_their_member_and_no_void_one() {
+fn rescue_takes_unconfirmed_shares_up_to_the_limit_of_their_member_and_void_ones_only_from_another_member() {
     let mut group = Group::new(4, 3);
     let sibling = group.add_sibling(1).unwrap();
     let valid_id = group.share_file(1);
@@ -93,14 +93,15 @@ fn rescue_takes_unconfirmed_shares_up_to_the_limit_of_their_member_and_no_void_o
     let mut late_ids = [1, 1, sibling, sibling].map(|index| group.share_file(index));
     late_ids.sort();
     let other_id = group.share_file(2);
-    let list_results = |group: &mut Group| {
-        let log = group.fold_history();
-        assert!([valid_id, other_id].iter().all(|&file_id| log.is_rescuable(file_id, 2 * FILE_BYTES)));
-        late_ids.map(|file_id| log.is_rescuable(file_id, 2 * FILE_BYTES))
+    let list_results = |group: &mut Group, uploader_index: usize| {
+        let (log, uploader) = (group.fold_history(), group.nodes[uploader_index].device_id);
+        assert!([valid_id, other_id].iter().all(|&file_id| log.is_rescuable(file_id, uploader, 2 * FILE_BYTES)));
+        late_ids.map(|file_id| log.is_rescuable(file_id, uploader, 2 * FILE_BYTES))
     };
-    assert_eq!(list_results(&mut group), [true, true, false, false]);
+    assert_eq!(list_results(&mut group, 1), [true, true, false, false]);
     group.set_holding(3, late_ids[3], PINNED).unwrap();
-    assert_eq!(list_results(&mut group), [true, false, false, true]);
+    assert_eq!(list_results(&mut group, 1), [true, false, false, true]);
     reject_member(&mut group, 1);
-    assert_eq!(list_results(&mut group), [false; 4]);
+    assert_eq!(list_results(&mut group, sibling), [false; 4]);
+    assert_eq!(list_results(&mut group, 2), [true, false, false, true]);
 }

@@ -76,7 +76,7 @@ async fn answer_offer(
     let mut file_ids = offer.map_err(NodeError::other)?.map_err(NodeError::other)?;
     file_ids.truncate(MAX_OFFERED_FILE_COUNT);
     let sizes: HashMap<_, _> =
-        file_ids.into_iter().filter_map(|id| Some((id, get_rescuable_size(control, id)?))).collect();
+        file_ids.into_iter().filter_map(|id| Some((id, get_rescuable_size(control, id, stream.peer())?))).collect();
     let needed_ids = control.list_unavailable_files(sizes.keys().copied().collect(), &Default::default()).await;
     let previous_upload = *unfinished_upload.lock();
     let Some(file_id) = select_file(&needed_ids, previous_upload.map(|(id, time)| (id, time.elapsed())))? else {
@@ -88,7 +88,7 @@ async fn answer_offer(
     run_step(stream.write_message(OfferReply::Accepted { file_id, first_index: import.next_index() })).await?;
     receive_pieces(&mut stream, &mut import).await?;
     // An upload can take hours, in which an admin may reject the share or other devices may use up the limit.
-    get_rescuable_size(control, file_id)
+    get_rescuable_size(control, file_id, stream.peer())
         .ok_or_else(|| NodeError::other(format!("the group no longer takes {file_id}")))?;
     run_step(import.commit_copy()).await?;
     *unfinished_upload.lock() = None;
@@ -96,11 +96,11 @@ async fn answer_offer(
     run_step(stream.write_message(())).await
 }
 
-/// Returns `None` if the group does not take `file_id` from a removed device.
-fn get_rescuable_size(control: &Control, file_id: FileId) -> Option<u64> {
+/// Returns `None` if the group does not take `file_id` from `uploader`.
+fn get_rescuable_size(control: &Control, file_id: FileId, uploader: DeviceId) -> Option<u64> {
     let replica = control.lock_replica();
     let file = replica.log().get_file(file_id)?;
-    replica.log().is_rescuable(file_id, MAX_UNCONFIRMED_BYTES).then_some(file.description.size_bytes)
+    replica.log().is_rescuable(file_id, uploader, MAX_UNCONFIRMED_BYTES).then_some(file.description.size_bytes)
 }
 
 /// `unfinished_upload` is a file and the time since the uploader last began it.

@@ -216,7 +216,8 @@ impl Collection {
 
     pub fn send_requests(&mut self, outputs: &mut Vec<Output>, now: Duration) {
         let (file_id, size_bytes, purpose, nonce) = (self.file_id, self.size_bytes, self.purpose, self.round.nonce());
-        let lacks_room = !self.search.is_optional && self.search.get_age(now) >= RESERVE_DELAY;
+        let lacks_room =
+            !self.search.is_optional && !self.search.is_spare_release && self.search.get_age(now) >= RESERVE_DELAY;
         let verification_level = self.get_verification_level();
         let may_use_reserve = purpose == Purpose::Repair && lacks_room;
         for (&peer, contact) in &mut self.contacts {

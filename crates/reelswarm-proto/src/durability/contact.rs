@@ -34,6 +34,8 @@ pub(super) struct Contact {
     pub is_holder: bool,
     /// The device has sent a receipt for a pin during this collection.
     pub has_confirmed_pin: bool,
+    /// It was available, and then did not begin the takeover. Asking it again would keep the search from timing out.
+    pub has_refused_takeover: bool,
     pub is_unreachable: bool,
     pub status: Option<HolderStatus>,
     pub needs_request: bool,
@@ -62,6 +64,7 @@ impl Contact {
             operation: Operation::Query,
             is_holder: false,
             has_confirmed_pin: false,
+            has_refused_takeover: false,
             is_unreachable: false,
             status: None,
             needs_request: true,
@@ -181,6 +184,10 @@ impl Contact {
         } else if !self.is_replica() && self.status != Some(status) {
             self.last_progress_time = now;
         }
+        // A replica that restarts is syncing for a moment, and then resumes with the pieces that it has.
+        let is_refused = matches!(status, HolderStatus::Refused(refusal) if refusal != Refusal::Syncing);
+        self.has_refused_takeover |=
+            is_refused && self.operation == Operation::Takeover && self.progress_reply_count == 0;
         let is_first_read = self.status == Some(HolderStatus::Verifying)
             && self.options.verification_level == VerificationLevel::ReadFromDrive;
         let is_reread = self.operation == Operation::Reread
@@ -194,8 +201,6 @@ impl Contact {
         (self.is_unreachable, self.unanswered_since, self.last_reply_time) = (false, None, now);
         self.has_confirmed_pin |= has_pin_receipt;
         self.is_holder |= has_pin_receipt;
-        // A replica that restarts is syncing for a moment, and then resumes with the pieces that it has.
-        let is_refused = matches!(status, HolderStatus::Refused(refusal) if refusal != Refusal::Syncing);
         if (is_refused && (self.is_replica() || !self.is_queue_full())) || has_pin_receipt {
             self.operation = Operation::Query;
         }

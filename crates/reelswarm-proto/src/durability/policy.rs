@@ -41,6 +41,8 @@ const MAX_SPARE_DELAY: Duration = Duration::from_mins(5);
 /// A spare pin waits for this fraction of the absence delay, 12 hours by default, if an absent holder would make it
 /// surplus. Most partitions end sooner, and the file is protected again before a failure that follows a day later.
 const RETURN_DELAY_DIVISOR: u32 = 6;
+/// Another holder makes a move to a storage device after this fraction of the absence delay, 6 hours by default.
+const MOVER_TIMEOUT_DIVISOR: u32 = 12;
 /// A message that precedes an attempt to place a spare pin by at most this much confirms its sender.
 const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(5);
 
@@ -115,7 +117,10 @@ impl Durability {
         let mut backlog = Backlog::default();
         for (&file_id, plan) in &self.plans {
             let size_bytes = self.copies.get_copy(file_id).map_or(0, |copy| copy.size_bytes());
-            let purpose = plan.get_step().filter(|step| step.role != Role::Backup).map(|step| step.purpose);
+            let purpose = plan
+                .get_step()
+                .filter(|step| !matches!(step.role, Role::Backup | Role::BackupMover))
+                .map(|step| step.purpose);
             if purpose == Some(Purpose::Repair) {
                 backlog.repair_file_count += 1;
                 backlog.repair_bytes += size_bytes;
@@ -187,6 +192,7 @@ impl Durability {
             reachable_holders: &reachable_holders,
             candidates: &Vec::from_iter(self.representatives.iter().map(|&(device_id, _)| device_id)),
             spare_delay: self.get_spare_delay(),
+            mover_timeout: self.settings.absence_delay / MOVER_TIMEOUT_DIVISOR,
         };
         other_holders.iter().for_each(|&device_id| self.detector.monitor_device(device_id, context));
         let step = derive_step(&facts, context.planner);

@@ -56,7 +56,7 @@ impl RefusalHistory {
             let (key, size_bytes) = ((device_id, kind), (!contact.is_unreachable).then_some(collection.size_bytes));
             // Only a request with `lacks_room` makes its receiver look for all the room that it has.
             let lacks_space = contact.status == Some(HolderStatus::Refused(Refusal::NoSpace))
-                && (kind == PinKind::Optional || contact.options.lacks_room);
+                && (kind == PinKind::Optional || collection.search.is_spare_release || contact.options.lacks_room);
             if (contact.is_unreachable || lacks_space) && !contact.is_holder {
                 let first_time = self.0.get(&key).map_or(now, |series| series.first_time);
                 self.0.insert(key, Series { size_bytes, first_time, last_time: now });

@@ -82,6 +82,8 @@ impl Durability {
     ) -> bool {
         let (file_id, required_count) = (collection.file_id, collection.required_copy_count);
         let mut holders = self.list_present_pinners(file_id, context);
+        collection.search.is_spare_release =
+            collection.search.is_background && context.planner.count_machines(&holders) >= required_count;
         // A query can make a holder reread its copy, so none is asked while the release lacks a successor.
         let has_successor =
             collection.contacts.values().any(|contact| contact.selection_count > 0 || contact.is_holder);
@@ -105,15 +107,20 @@ impl Durability {
         }
         let expected_count = tally.copy_count + awaited_count;
         let may_be_surplus = is_surplus(&tally) || (awaited_count > 0 && expected_count >= required_count);
-        let replica_count =
-            if may_be_surplus { 0 } else { count_missing_successors(expected_count, tally.has_takeover) };
+        // The successor of a displaced pin would be displaced by the same request, and the pin would circulate.
+        let is_displaced = !self.is_draining && !self.copies.should_release_pin(file_id);
+        let replica_count = if may_be_surplus || is_displaced {
+            0
+        } else {
+            count_missing_successors(expected_count, tally.has_takeover)
+        };
         holders.extend(tally.pinning_devices);
         self.meet_demand(
             collection,
             &Demand { replica_count, needs_receipts: may_be_surplus, holders: &holders },
             context,
         );
-        false
+        is_displaced && !may_be_surplus
     }
 
     /// Counts `holders`, except those that have been silent since an earlier request. Those are pinged instead.

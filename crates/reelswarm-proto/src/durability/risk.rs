@@ -51,6 +51,8 @@ pub(super) struct Facts<'a> {
     pub candidates: &'a [DeviceId],
     /// How long a file waits for a spare pin on a device that is no better than its holders.
     pub spare_delay: Duration,
+    /// How long this device leaves a move to a storage device to the holder that it replaces.
+    pub mover_timeout: Duration,
 }
 
 /// This device's part in a step.
@@ -62,6 +64,8 @@ pub(super) enum Role {
     Backup,
     /// It adds a better holder, and then ends its own pin.
     Mover,
+    /// It adds a storage device if the mover has not, and keeps its own pin.
+    BackupMover,
     /// It only ends its own pin.
     Surplus,
 }
@@ -140,6 +144,10 @@ pub(super) fn derive_step(facts: &Facts, planner: &PlacementPlanner) -> Option<S
     }
     if facts.is_complete && !desired.contains(&device_id) {
         return Some(Step { role: Role::Mover, ..step });
+    }
+    // The holder that is to move may be asleep, or dead and not yet absent.
+    if !lacks_pins && facts.is_complete && desired.iter().any(|&id| planner.is_storage(id) && !holders.contains(&id)) {
+        return Some(Step { delay: facts.mover_timeout, role: Role::BackupMover, ..step });
     }
     if !lacks_pins || planner.device_count() <= holders.len() {
         return None;

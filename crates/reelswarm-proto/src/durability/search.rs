@@ -56,6 +56,8 @@ pub(super) struct Search {
     pub accepts_spare: bool,
     /// The file has its required number of pins on devices that are not absent, and loses none.
     pub is_optional: bool,
+    /// The pin that is to be released for space is a spare one, so no other spare pin gives way to it.
+    pub is_spare_release: bool,
     /// No user waits for the result.
     pub is_background: bool,
     /// The devices that are not probed.
@@ -153,10 +155,7 @@ impl Collection {
         let candidates = self.contacts.iter().filter_map(|(&id, contact)| contact.to_candidate(id, context.now));
         let candidates = &Vec::from_iter(candidates.filter(|candidate| match self.purpose {
             // A handover cannot join another requester's replica, because it needs a pin of its own.
-            // A device can answer a query and still refuse the takeover, so the background does not ask it twice.
-            Purpose::Release => {
-                !candidate.is_replicating && (candidate.failure_count == 0 || !self.search.is_background)
-            }
+            Purpose::Release => !candidate.is_replicating && !self.contacts[&candidate.device_id].has_refused_takeover,
             Purpose::Rebalance => candidate.failure_count == 0,
             Purpose::Repair => {
                 candidate.is_replicating

@@ -102,7 +102,9 @@ impl Durability {
         self.displacement.next_selection_time = context.now + MIN_SELECTION_INTERVAL;
         let is_spare = |file_id| {
             let file = context.log.get_file(file_id).filter(|file| is_replicated(file.state));
-            let other_count = context.planner.count_machines(&self.list_present_pinners(file_id, context));
+            let mut holders = self.list_present_pinners(file_id, context);
+            holders.retain(|&device_id| !self.reachability.is_unreachable(device_id));
+            let other_count = context.planner.count_machines(&holders);
             file.is_some_and(|file| other_count >= get_required_copy_count(&file.description))
         };
         let (mut file_ids, mut free_bytes) = (BTreeSet::new(), self.copies.get_available_bytes());

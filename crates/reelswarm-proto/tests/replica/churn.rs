@@ -105,6 +105,23 @@ fn refused_takeover_is_not_requested_at_each_probe() {
 }
 
 #[test]
+fn displaced_pin_waits_for_a_sleeping_holder_instead_of_moving() {
+    let mut cluster = Cluster::new("aaa", 4);
+    cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = Some(FILE_BYTES));
+    let (file_id, _) = cluster.save_file(0);
+    cluster.advance_clock(Duration::from_mins(6));
+    cluster.add_member("a");
+    cluster.wait_until_converged();
+    cluster.stop_node(1);
+    let options = RequestOptions { lacks_room: true, ..RequestOptions::default() };
+    send_request(&mut cluster, 2, FileId::from_bytes([1; FileId::LENGTH]), Operation::Query, options);
+    cluster.advance_clock(Duration::from_secs(40));
+    assert_eq!(cluster.list_pinners(file_id), [0, 2]);
+    cluster.start_node(1);
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [0, 1]);
+}
+
+#[test]
 fn room_that_a_displaced_pin_leaves_takes_no_spare_pin_for_a_week() {
     let (mut cluster, file_id) = displace_spare_pin(7);
     cluster.advance_clock(Duration::from_mins(20));

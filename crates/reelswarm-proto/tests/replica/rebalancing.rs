@@ -269,3 +269,19 @@ fn lists_are_identical_for_seconds_at_a_time_while_repairs_and_moves_continue() 
     assert!(cluster.get_replica(0).get_backlog().repair_file_count > 0);
     assert!(max_quiet_duration >= Duration::from_secs(7), "max_quiet_duration={max_quiet_duration:?}");
 }
+
+#[test]
+fn new_storage_device_gets_its_copy_while_any_one_holder_runs() {
+    for running_index in 0..3 {
+        let mut cluster = Cluster::new("aaa", 15);
+        cluster.reconfigure_nodes(0..3, |node| node.settings.absence_delay = Duration::from_hours(1));
+        let (file_id, _) = cluster.save_file(0);
+        cluster.advance_clock(Duration::from_mins(6));
+        let storage_index = cluster.add_member("a");
+        cluster.wait_until_converged();
+        (0..3).filter(|&index| index != running_index).for_each(|index| cluster.stop_node(index));
+        cluster.reconfigure_nodes([storage_index], |node| node.info.is_storage = true);
+        cluster.advance_clock(Duration::from_mins(7));
+        assert_eq!(cluster.list_pinners(file_id), [running_index, storage_index]);
+    }
+}

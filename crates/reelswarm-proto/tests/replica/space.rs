@@ -153,16 +153,16 @@ fn retracted_pins_end_early_only_on_a_nearly_full_volume_and_never_for_a_replica
 }
 
 #[test]
-fn partial_copy_outlives_a_full_volume_for_an_hour() {
-    let mut cluster = Cluster::new("a", 8);
-    let file_id = FileId::from_bytes([1; FileId::LENGTH]);
-    let lease = cluster.reserve_space(0, file_id, FILE_BYTES, SpacePurpose::Fetch).unwrap();
-    cluster.nodes[0].disk.copies.insert(file_id, StoredCopy { size_bytes: FILE_BYTES, ..StoredCopy::default() });
-    cluster.get_process(0).replica.release_lease(lease);
-    for (delay, is_expected) in [(Duration::from_mins(59), true), (Duration::from_mins(2), false)] {
-        cluster.now += delay;
-        set_capacity(&mut cluster, 0, 1);
-        assert_eq!(list_presence(&cluster, 0, [file_id]), [is_expected]);
+fn partial_copy_stays_in_the_reserve_for_an_hour_unless_the_volume_is_full() {
+    for (age_mins, capacity_file_count, is_expected) in [(59, 13, true), (61, 13, false), (0, 11, false)] {
+        let mut cluster = Cluster::new("a", 8);
+        let (file_id, size_bytes) = (FileId::from_bytes([1; FileId::LENGTH]), 10 * FILE_BYTES);
+        let lease = cluster.reserve_space(0, file_id, size_bytes, SpacePurpose::Fetch).unwrap();
+        cluster.nodes[0].disk.copies.insert(file_id, StoredCopy { size_bytes, ..StoredCopy::default() });
+        cluster.get_process(0).replica.release_lease(lease);
+        cluster.now += Duration::from_mins(age_mins);
+        set_capacity(&mut cluster, 0, capacity_file_count);
+        assert_eq!(list_presence(&cluster, 0, [file_id]), [is_expected], "age_mins={age_mins}");
     }
 }
 

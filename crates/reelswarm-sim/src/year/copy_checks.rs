@@ -14,7 +14,7 @@ use super::oracle::SAMPLE_INTERVAL;
 use super::space_checks::Usage;
 use super::transfer::JobKind;
 use super::world::World;
-use super::{GIGABYTE, HOUR, ViolationKind};
+use super::{DAY, GIGABYTE, HOUR, ViolationKind};
 use crate::cluster::FOUNDER_INDEX;
 
 const MAX_REPAIR_DELAY: Duration = Duration::from_hours(72);
@@ -47,6 +47,11 @@ pub(super) struct CopyHistory {
 }
 
 impl CopyHistory {
+    /// Whether the file has lacked a pin for less than a day.
+    pub fn has_new_shortage(&self, now: Duration) -> bool {
+        self.shortage.is_some_and(|shortage| now < shortage.start_time + DAY)
+    }
+
     /// Returns for how long the file has lacked a pin while a machine without one had room.
     pub fn get_repairable_time(&self) -> Duration {
         self.shortage.map_or(Duration::ZERO, |shortage| shortage.repairable_time)
@@ -150,7 +155,7 @@ impl World {
     }
 
     /// Returns the members' machines that `machine_index` reaches, including itself if it is online.
-    fn list_reachable_members(&self, machine_index: usize) -> Vec<usize> {
+    pub fn list_reachable_members(&self, machine_index: usize) -> Vec<usize> {
         self.list_machines(|index| self.is_reachable(machine_index, index) && self.is_member(index))
     }
 

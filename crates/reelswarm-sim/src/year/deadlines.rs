@@ -45,6 +45,12 @@ impl World {
                 *backlog_bytes.entry(kind).or_default() += file.description.size_bytes;
             }
         }
+        // A repair shares the link with those that began before they were due.
+        if let Some(repair_bytes) = backlog_bytes.get_mut(&ViolationKind::RepairLate) {
+            let files =
+                self.oracle.files.values().filter(|file| file.is_protected() && file.copies.has_new_shortage(self.now));
+            *repair_bytes = files.map(|file| file.description.size_bytes).sum::<u64>().max(*repair_bytes);
+        }
         let bytes_per_second = if self.site_count == 1 { SITE_BYTES_PER_SECOND } else { WAN_BYTES_PER_SECOND };
         let is_idle = self.now > self.oracle.last_replication_time + MINUTE;
         for &(file_id, kind) in conditions {

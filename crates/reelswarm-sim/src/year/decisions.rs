@@ -1,7 +1,7 @@
 //! The founder reviews the unconfirmed entries of a removed target, and confirms or rejects them.
 
 use rand::RngExt;
-use reelswarm_log::{Effect, RemovalTarget};
+use reelswarm_log::{Effect, FileChange, RemovalTarget};
 use reelswarm_proto::replica::Command;
 
 use super::DAY;
@@ -46,6 +46,9 @@ impl World {
                 }
                 Effect::Withdrawal(file_id) => {
                     self.trace_file(FOUNDER_INDEX, file_id, "rejects its retraction".into());
+                    // The rejection also voids a share that is unconfirmed itself.
+                    let share = FileChange { author: file_id.device(), file_id, is_retraction: false };
+                    self.oracle.get_file(file_id).is_share_rejected |= !self.get_founder_log().is_change_valid(share);
                     self.protect_file_again(file_id);
                 }
                 _ => {}

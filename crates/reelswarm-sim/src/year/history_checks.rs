@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::FileId;
 use reelswarm_log::{EntryKind, FileState, LogChange};
+use reelswarm_proto::sync::SyncState;
 
 use super::ViolationKind;
 use super::oracle::FileRecord;
@@ -33,8 +34,10 @@ impl World {
                 (self.machines[machine_index].get_replica().log(), self.machines[removed_index].device.device_id);
             // The rejection of its admin can arrive before the founder's own removal. It gets no keys in between.
             let is_restricted = self.oracle.kept_removals.contains(&removed_index) && !log.may_receive_keys(device_id);
+            // A machine that is catching up can have an admission without the entries that make it valid.
+            let is_syncing = self.machines[machine_index].get_replica().get_sync_state() == SyncState::Syncing;
             let view = self.oracle.views.entry(machine_index).or_default();
-            if log.is_removed(device_id) {
+            if log.has_valid_removal(device_id) || (log.is_removed(device_id) && !is_syncing) {
                 view.removed_machines.insert(removed_index);
             } else if log.is_current(device_id) && !is_restricted && view.removed_machines.contains(&removed_index) {
                 let description = format!("is current again on machine {machine_index}");

@@ -140,6 +140,7 @@ impl World {
     /// Offers the copies to the remaining receivers of `round`, until one starts an upload. Its end resumes the round.
     pub fn continue_offers(&mut self, mut round: OfferRound) -> CheckResult {
         let uploader_index = round.uploader_index;
+        let uploader_id = self.machines[uploader_index].device.device_id;
         while round.decline_count < DECLINING_RECEIVER_COUNT
             && let Some(receiver_index) = round.receivers.pop()
         {
@@ -150,7 +151,7 @@ impl World {
             let needed_ids =
                 Vec::from_iter(self.machines[uploader_index].disk.copies.keys().copied().filter(|&file_id| {
                     self.machines[uploader_index].disk.has_committed_copy(file_id)
-                        && receiver.get_replica().log().is_rescuable(file_id, MAX_UNCONFIRMED_BYTES)
+                        && receiver.get_replica().log().is_rescuable(file_id, uploader_id, MAX_UNCONFIRMED_BYTES)
                         && !peers.iter().any(|&index| self.confirms_copy(index, file_id))
                 }));
             round.decline_count += usize::from(needed_ids.is_empty());

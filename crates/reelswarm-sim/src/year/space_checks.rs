@@ -90,11 +90,29 @@ impl World {
         }
     }
 
+    /// Whether `machine_index` could free a copy without leaving a file short of pins.
+    fn can_free_space(&self, machine_index: usize, usages: &[Usage]) -> bool {
+        let mut peers = self.list_reachable_members(machine_index);
+        peers.retain(|&index| index != machine_index);
+        let can_leave = |&(file_id, is_pinned): &(FileId, bool)| {
+            let file = &self.oracle.files[&file_id];
+            let (pinners, others): (Vec<usize>, Vec<usize>) =
+                peers.iter().partition(|&&index| self.has_pin(index, file_id));
+            let has_successor = others.iter().any(|&index| usages[index].room_bytes >= file.description.size_bytes);
+            !is_pinned || pinners.len() + usize::from(has_successor) >= file.description.copy_count.into()
+        };
+        usages[machine_index].cache_bytes > 0 || usages[machine_index].copies.iter().any(can_leave)
+    }
+
     /// `usages` is indexed by machine.
     pub fn check_volumes(&mut self, usages: &[Usage]) {
         for machine_index in self.list_machines(|index| self.is_member(index) && self.is_online(index)) {
             let (usage, min_free_bytes) = (&usages[machine_index], self.get_min_free_bytes(machine_index));
             let is_full = usage.free_bytes < min_free_bytes && usage.cache_bytes + usage.pinned_bytes >= min_free_bytes;
+            if is_full && !self.can_free_space(machine_index, usages) {
+                self.count_event("volume.FullWithoutRoomElsewhere");
+                continue;
+            }
             let full_time = self.oracle.full_volume_times.entry(machine_index).or_default();
             *full_time = if is_full { *full_time + SAMPLE_INTERVAL } else { Duration::ZERO };
             if *full_time > HANDOVER_TIMEOUT {

@@ -44,6 +44,13 @@ impl ErasureTracker {
             self.0.insert(device_id, file_ids.unwrap_or_else(|| exposed_ids.iter().copied().collect()));
         }
         self.0.values_mut().for_each(|file_ids| file_ids.retain(|file_id| exposed_ids.contains(file_id)));
+        let replica = control.lock_replica();
+        for (&device_id, file_ids) in &mut self.0 {
+            // The group would not take that copy, and has no other.
+            file_ids.retain(|&id| {
+                !replica.log().is_own_void_share(id, device_id) || !replica.log().list_pinners(id).is_empty()
+            });
+        }
     }
 
     /// Sorted by member.
@@ -81,10 +88,8 @@ fn is_exposed(replica: &Replica, file_id: FileId, probes: &ProbeTable) -> bool {
         return !replica.log().is_validly_retracted(file_id);
     }
     let Some(file) = replica.get_file_durability(file_id) else { return false };
-    let mut pinners = file.copies.iter().filter(|copy| copy.is_pinned).peekable();
-    // An admin has voided the share, and the group has never taken a copy of it.
-    let is_rejected = state == FileState::Voided && pinners.peek().is_none();
+    let mut pinners = file.copies.iter().filter(|copy| copy.is_pinned);
     let has_healthy_holder = pinners.any(|copy| probes.get(&copy.device_id).is_some_and(Probe::is_healthy));
-    let is_kept = (state == FileState::Live || state.is_restorable()) && !is_rejected;
+    let is_kept = state == FileState::Live || state.is_restorable();
     is_kept && (file.pinned_copy_count < MIN_COPY_COUNT.into() || !has_healthy_holder)
 }

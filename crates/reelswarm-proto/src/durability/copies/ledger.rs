@@ -225,6 +225,10 @@ impl SpaceLedger {
         self.volume.get_limit(self.get_reserve(self.volume)).min(self.quota_bytes)
     }
 
+    pub fn is_in_min_reserve(&self) -> bool {
+        self.copy_bytes > self.volume.get_limit(self.volume.get_min_reserve())
+    }
+
     /// Returns the total size of copies up to which replicas are accepted.
     pub fn get_admission_limit(&self) -> u64 {
         self.volume.get_limit(self.get_admission_margin(self.volume)).min(self.quota_bytes)
