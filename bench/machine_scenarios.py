@@ -18,6 +18,7 @@ CUT_PRIORITY = 10
 BACKGROUND_SHARE_COUNT = 3
 BACKGROUND_SIZE_FACTOR = 0.35
 SLOW_DISK_MIB_S = 150
+LOSS_PERCENT = 0.3
 
 
 def generate_site_pairs(site_count: int, rng: Random) -> list[SitePair]:
@@ -74,12 +75,17 @@ def add_site_pair_limits(plan: CrowdPlan, size_bytes: int, rng: Random) -> None:
         plan.site_pairs[index] = dataclasses.replace(pair, mbit_s=factor * node_mbit_s, loss_percent=loss_percent)
 
 
+def add_loss(plan: CrowdPlan, size_bytes: int, rng: Random) -> None:
+    plan.site_pairs = [dataclasses.replace(pair, loss_percent=LOSS_PERCENT) for pair in plan.site_pairs]
+
+
 MACHINE_SCENARIOS: dict[str, Callable[[CrowdPlan, int, Random], None]] = {
     "idle": lambda *_: None,
     "working-day": add_background_shares,
     "slow-machines": add_slow_machines,
     "killed": add_kills,
     "limited-pairs": add_site_pair_limits,
+    "lossy": add_loss,
 }
 
 

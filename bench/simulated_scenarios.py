@@ -2,7 +2,7 @@
 
 import argparse
 import dataclasses
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
@@ -24,6 +24,8 @@ MACHINE_ENVIRONMENT: dict[str, float] = {
     "pause_fraction": 0.01,
     "commit_delay_ms": 300,
 }
+ETHERNET_ENVIRONMENT = {"segment_bytes": 1448, "uses_bbr": False, "allows_bbr": False}
+ETHERNET_ROUND_TRIPS_MS = (100, 70, 140)
 # Shares arrive for 90% of this time, and the crowd starts at 40% of it.
 STUDIO_DURATION_S = 1200
 STUDIO_SHARES_PER_HOUR = 300
@@ -52,6 +54,17 @@ def build_machines(
     site_sizes = [round(size / (1 - idle_fraction)) for size in SITE_SIZES[group_name]]
     plan = plan_machines(name, site_sizes, size_bytes, seed, seed, idle_fraction=idle_fraction)
     return SimulatedScenario(plan, size_bytes, 0, MACHINE_ENVIRONMENT)
+
+
+def build_ethernet(
+    name: str, site_sizes: Sequence[int], mbit_s: float, seed: int, size_mb: float = 2200, idle_fraction: float = 0
+) -> SimulatedScenario:
+    """Machines without BBR, at an MTU of 1,500, in sites that are 70 to 140 ms apart."""
+    size_bytes = round(size_mb * 1e6)
+    plan = plan_machines(name, site_sizes, size_bytes, seed, seed, mbit_s, idle_fraction)
+    pairs = zip(plan.site_pairs, ETHERNET_ROUND_TRIPS_MS, strict=False)
+    plan.site_pairs = [dataclasses.replace(pair, round_trip_ms=round_trip_ms) for pair, round_trip_ms in pairs]
+    return SimulatedScenario(plan, size_bytes, 0, MACHINE_ENVIRONMENT | ETHERNET_ENVIRONMENT)
 
 
 def build_crowd(name: str, scale_name: str, seed: int, size_mb: float | None = None) -> SimulatedScenario:
@@ -97,6 +110,8 @@ SIMULATED_SCENARIOS: dict[str, Callable[..., SimulatedScenario]] = {
         for prefix, group_name in (("", "full"), ("dozen-", "dozen"))
         for name in MACHINE_SCENARIOS
     },
+    **{f"ethernet-{name}": partial(build_ethernet, name, (7, 7, 6), 200) for name in ("idle", "lossy")},
+    **{f"ethernet-single-{name}": partial(build_ethernet, name, (1, 1), 200) for name in ("idle", "lossy")},
     **{f"small-{name}": partial(build_crowd, name, "small") for name in ("uniform", "uneven", "slow", "killed")},
     "probes": build_probes,
     "peak-hour": partial(build_peak_hour, "small"),

@@ -85,6 +85,7 @@ pub struct Environment {
     /// A piece is read from the disk once this much was written after it.
     pub page_cache_mb: f64,
     pub allows_relays: bool,
+    pub allows_bbr: bool,
 }
 
 impl Default for Environment {
@@ -106,6 +107,7 @@ impl Default for Environment {
             max_dirty_mb: 2400.0,
             page_cache_mb: 12_000.0,
             allows_relays: true,
+            allows_bbr: true,
         }
     }
 }

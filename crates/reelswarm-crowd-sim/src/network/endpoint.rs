@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use reelswarm_proto::link::{
-    LAN_LANE_COUNT, MAX_PRIMARY_PIECE_BYTES, MAX_UNSENT_BYTES, MAX_UNSENT_LANE_BYTES, WAN_LANE_COUNT,
+    MAX_PRIMARY_PIECE_BYTES, MAX_UNSENT_BYTES, count_additional_lanes, get_max_unsent_lane_bytes,
 };
 use reelswarm_proto::swarm::{PieceHeader, SwarmId, SwarmMessage};
 
@@ -18,7 +18,7 @@ const TLS_OVERHEAD_BYTES: usize = 22;
 /// TCP, TLS and the link's own greeting take three round trips.
 const HANDSHAKE_STEP_COUNT: u8 = 6;
 const HANDSHAKE_STEP_BYTES: usize = 150;
-/// From the first large piece of a link until its lanes are open.
+/// From a piece that finds no idle lane until further lanes are open.
 const LANE_SETUP_ROUND_TRIPS: f64 = 3.5;
 /// The kernel checks the limit on unsent bytes only before it allocates a buffer of up to this size.
 const SOCKET_BUFFER_BYTES: u32 = 64 << 10;
@@ -155,25 +155,27 @@ impl Endpoint {
         self.flush_connection(self.connections.len() - 1, context);
     }
 
-    /// Returns whether the lanes are open.
+    /// Returns whether a lane is open.
     fn request_lanes(&mut self, context: &mut Context<'_>) -> bool {
-        if self.connections.len() == 1 {
-            let setup_s = LANE_SETUP_ROUND_TRIPS * context.router.get_round_trip_s(self.peer_address.node);
-            if context.now_s < *self.lane_open_s.get_or_insert(context.now_s + setup_s) {
-                return false;
-            }
-            let is_local = context.router.is_local(self.peer_address.node);
-            for _ in 0..if is_local { LAN_LANE_COUNT } else { WAN_LANE_COUNT } {
-                self.add_connection(!is_local, context);
+        let (peer, now_s) = (self.peer_address.node, context.now_s);
+        if self.lane_open_s.take_if(|open_s| now_s >= *open_s).is_some() {
+            let is_local = context.router.is_local(peer);
+            for _ in 0..count_additional_lanes(is_local, self.connections.len() - 1) {
+                self.add_connection(!is_local && context.environment.allows_bbr, context);
             }
         }
-        true
+        if self.idle_lanes.is_empty() {
+            self.lane_open_s.get_or_insert(now_s + LANE_SETUP_ROUND_TRIPS * context.router.get_round_trip_s(peer));
+        }
+        self.connections.len() > 1
     }
 
     /// Writes frames to the socket, and sends its bytes, until both block.
     fn flush_connection(&mut self, flow_index: usize, context: &mut Context<'_>) {
         let (connection, now_s) = (&mut self.connections[flow_index], context.now_s);
-        let threshold_bytes = if flow_index == 0 { MAX_UNSENT_BYTES } else { MAX_UNSENT_LANE_BYTES };
+        let (node, peer) = (self.address.node, self.peer_address.node);
+        let is_local = context.router.is_local(peer);
+        let threshold_bytes = if flow_index == 0 { MAX_UNSENT_BYTES } else { get_max_unsent_lane_bytes(is_local) };
         let max_unsent_bytes = (threshold_bytes + threshold_bytes.min(SOCKET_BUFFER_BYTES)) as usize;
         loop {
             while connection.sender.count_unsent_bytes() > 0 && !connection.has_pacing_timer {
@@ -197,11 +199,7 @@ impl Endpoint {
                 return;
             }
             if let Some((swarm_id, index)) = connection.blocked_piece.take() {
-                context.peer_events.push_back((
-                    self.address.node,
-                    self.peer_address.node,
-                    PeerEvent::PieceSent(swarm_id, index),
-                ));
+                context.peer_events.push_back((node, peer, PeerEvent::PieceSent(swarm_id, index)));
             }
             let next_frame = match flow_index {
                 0 => self.primary_queues.iter_mut().find_map(VecDeque::pop_front),
@@ -214,8 +212,12 @@ impl Endpoint {
                 }
                 return;
             };
-            if let Frame::Piece(header) = &frame {
-                connection.blocked_piece = Some((header.swarm_id, header.index));
+            match &frame {
+                Frame::Piece(header) if flow_index > 0 && !is_local => {
+                    context.peer_events.push_back((node, peer, PeerEvent::PieceSent(header.swarm_id, header.index)));
+                }
+                Frame::Piece(header) => connection.blocked_piece = Some((header.swarm_id, header.index)),
+                _ => {}
             }
             connection.sender.write_frame(frame_bytes, frame);
         }
@@ -226,7 +228,7 @@ impl Endpoint {
         let batch = packet.batch.as_mut().expect("a data packet has a batch");
         if self.receivers.len() <= flow_index {
             self.receivers.resize_with(flow_index + 1, FlowReceiver::default);
-            if flow_index > 0 {
+            if flow_index >= self.connections.len() {
                 self.lane_open_s = Some(context.now_s);
             }
         }

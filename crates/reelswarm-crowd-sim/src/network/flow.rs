@@ -77,7 +77,15 @@ impl FlowSender {
         let range = self.sent_offset..self.sent_offset + batch_bytes;
         (self.sent_offset, self.last_send_s) = (range.end, now_s);
         let frame = self.frames.pop_front_if(|(end_offset, _)| *end_offset == range.end).map(|(_, frame)| frame);
-        Some(Batch { range, frame, delivery_state, first_send_s: now_s, send_s: now_s, retransmission_count: 0 })
+        Some(Batch {
+            range,
+            frame,
+            delivery_state,
+            first_send_s: now_s,
+            send_s: now_s,
+            has_lost_segment: false,
+            retransmission_count: 0,
+        })
     }
 
     pub fn handle_acknowledgement(&mut self, batch: &Batch, now_s: f64) {
@@ -92,7 +100,11 @@ impl FlowSender {
             state_at_send: batch.delivery_state.expect("a short message is not acknowledged"),
             delivered_bytes: state.delivered_bytes,
         };
-        self.round_trip_s = (self.round_trip_s + acknowledgement.round_trip_s) / 2.0;
+        if batch.has_lost_segment {
+            self.congestion.handle_loss(self.round_trip_s, now_s);
+        } else {
+            self.round_trip_s = (self.round_trip_s + acknowledgement.round_trip_s) / 2.0;
+        }
         self.unacknowledged_bytes -= batch.range.len();
         self.congestion.handle_acknowledgement(&acknowledgement, now_s);
     }

@@ -21,6 +21,8 @@ pub struct Batch {
     pub delivery_state: Option<DeliveryState>,
     pub first_send_s: f64,
     pub send_s: f64,
+    /// Whether one of its segments was lost and retransmitted on the way.
+    pub has_lost_segment: bool,
     pub retransmission_count: u32,
 }
 

@@ -168,6 +168,7 @@ impl Router {
                     }
                     // The other segments arrive, and cause a fast retransmission.
                     packet.tail_s += 2.0 * delay_s;
+                    packet.batch.iter_mut().for_each(|batch| batch.has_lost_segment = true);
                 }
                 return self.outbound_packets.push((destination_site, packet));
             }

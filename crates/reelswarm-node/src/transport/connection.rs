@@ -87,7 +87,8 @@ async fn read_frames(
             FrameKind::Control => shared.control_events.send(LinkEvent::Message(peer, bytes)).await.is_ok(),
             FrameKind::Swarm => shared.swarm_events.send(SwarmEvent::Message(peer, bytes)).await.is_ok(),
             FrameKind::PieceHeader => {
-                let mut payload = read_piece_payload(&mut reader, on_progress).await?;
+                let mut payload =
+                    state.transfer_piece(cipher.is_some(), read_piece_payload(&mut reader, on_progress)).await?;
                 open_payload(&mut cipher, &mut reader, FrameKind::PiecePayload, &mut payload).await?;
                 shared.received_bytes.pieces.fetch_add(payload.len() as u64, Ordering::Relaxed);
                 state.request_lanes(payload.len());
@@ -149,12 +150,16 @@ async fn write_frames(
                     payload = Arc::new(seal_payload(cipher, &second_prefix, &payload));
                 }
                 buffer = [&first_prefix[..], &header, &second_prefix].concat();
-                Some((piece, payload))
+                // Dropping the piece frees its slot. A slow path, unlike a full uplink, must not hold that.
+                let is_wan_lane = cipher.is_some() && !state.is_same_site.load(Ordering::Relaxed);
+                Some(((!is_wan_lane).then_some(piece), payload))
             }
         };
         let payload = piece.as_ref().map_or(&[][..], |(_, payload)| &payload[..]);
         state.needs_keepalive.store(false, Ordering::Relaxed);
-        writer.write_all_buf(&mut Buf::chain(buffer.as_slice(), payload)).await?;
+        state
+            .transfer_piece(cipher.is_some(), writer.write_all_buf(&mut Buf::chain(buffer.as_slice(), payload)))
+            .await?;
         writer.flush().await?;
         shared.sent_bytes.messages.fetch_add(buffer.len() as u64, Ordering::Relaxed);
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
-use reelswarm_proto::link::{LAN_LANE_COUNT, WAN_LANE_COUNT};
+use reelswarm_proto::link::{MAX_WAN_LANE_COUNT, count_additional_lanes};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -26,7 +26,7 @@ use super::{LinkEvent, OutgoingPiece, PeerLocation, Shared, SwarmEvent, spawn_on
 /// A peer that lets more than this accumulate is not reading, and its link is closed.
 const MAX_QUEUED_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_QUEUE_LENGTH: usize = 8192;
-const MAX_CONNECTION_COUNT: usize = 2 * (1 + WAN_LANE_COUNT);
+const MAX_CONNECTION_COUNT: usize = 2 * (1 + MAX_WAN_LANE_COUNT);
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// A peer that answers nothing for this many intervals is frozen or cut off. Closing its link
@@ -100,6 +100,7 @@ fn spawn_link(shared: &Arc<Shared>, peer: DeviceId, should_dial: bool) -> LinkHa
         dials: JoinSet::new(),
         connections: JoinSet::new(),
         can_dial_lanes: false,
+        dialed_lane_count: 0,
         silent_interval_count: 0,
         idle_interval_count: 0,
     };
@@ -129,6 +130,8 @@ struct Link {
     connections: JoinSet<io::Result<()>>,
     /// Only a side whose dial succeeded opens lanes, since it may accept no inbound connections.
     can_dial_lanes: bool,
+    /// Includes the failed dials, so a peer that accepts no further lane is not dialed without end.
+    dialed_lane_count: usize,
     silent_interval_count: u32,
     idle_interval_count: u32,
 }
@@ -178,11 +181,7 @@ impl Link {
                     let error = result.map_or_else(|error| Some(error.into()), Result::err);
                     return Err(error.map_or(CloseReason::Requested, CloseReason::Failed));
                 }
-                () = state.lanes_required.notified(), if self.can_dial_lanes => {
-                    self.can_dial_lanes = false;
-                    let lane_count = if self.update_site() { LAN_LANE_COUNT } else { WAN_LANE_COUNT };
-                    (0..lane_count.min(self.shared.lane_permits.available_permits())).for_each(|_| self.start_dial(true));
-                }
+                () = state.lanes_required.notified(), if self.can_dial_lanes && self.dials.is_empty() => self.dial_lanes(),
                 () = state.close_requested.notified() => return Err(CloseReason::Requested),
                 _ = checks.tick() => self.check_activity()?,
             }
@@ -195,6 +194,16 @@ impl Link {
             self.shared.directory.locate_peer(self.peer).is_some_and(|location| location.remote_site.is_none());
         self.handle.state.is_same_site.store(is_same_site, Ordering::Relaxed);
         is_same_site
+    }
+
+    fn dial_lanes(&mut self) {
+        if self.handle.state.are_all_lanes_busy() {
+            // One link leaves most descriptors to the others.
+            let max_count = self.shared.lane_permits.available_permits().div_ceil(4);
+            let count = count_additional_lanes(self.update_site(), self.dialed_lane_count).min(max_count);
+            self.dialed_lane_count += count;
+            (0..count).for_each(|_| self.start_dial(true));
+        }
     }
 
     fn check_membership(&self) -> Result<(), CloseReason> {
@@ -244,7 +253,7 @@ impl Link {
         let is_same_site = self.update_site();
         let queues = if is_lane {
             configure_lane(stream.get_ref().0.socket(), is_same_site).map_err(CloseReason::Failed)?;
-            self.handle.state.has_lanes.store(true, Ordering::Relaxed);
+            self.handle.state.lane_count.fetch_add(1, Ordering::Relaxed);
             Some(WriteQueues { messages: None, pieces: self.handle.lane_pieces.clone() })
         } else {
             self.can_dial_lanes |= !is_inbound;

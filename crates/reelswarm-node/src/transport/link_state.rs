@@ -15,7 +15,9 @@ pub struct LinkState {
     /// Whether data has arrived since the last write.
     pub needs_keepalive: AtomicBool,
     pub is_same_site: AtomicBool,
-    pub has_lanes: AtomicBool,
+    pub lane_count: AtomicUsize,
+    /// The pieces that lanes are writing or reading. The receiver counts too, since it may be the only side that can dial.
+    busy_lane_count: AtomicUsize,
     pub lanes_required: Notify,
     pub close_requested: Notify,
 }
@@ -23,10 +25,26 @@ pub struct LinkState {
 impl LinkState {
     /// Returns whether a piece of `piece_bytes` belongs on a lane and one is open.
     pub fn request_lanes(&self, piece_bytes: usize) -> bool {
-        let (is_large, has_lanes) = (piece_bytes > MAX_PRIMARY_PIECE_BYTES, self.has_lanes.load(Ordering::Relaxed));
+        let (is_large, has_lanes) =
+            (piece_bytes > MAX_PRIMARY_PIECE_BYTES, self.lane_count.load(Ordering::Relaxed) > 0);
         if is_large && !has_lanes {
             self.lanes_required.notify_one();
         }
         is_large && has_lanes
+    }
+
+    pub fn are_all_lanes_busy(&self) -> bool {
+        self.busy_lane_count.load(Ordering::Relaxed) >= self.lane_count.load(Ordering::Relaxed)
+    }
+
+    /// Runs the write or read of one piece. It is cancelled only together with the link.
+    pub async fn transfer_piece<T>(&self, is_lane: bool, transfer: impl Future<Output = T>) -> T {
+        self.busy_lane_count.fetch_add(is_lane.into(), Ordering::Relaxed);
+        if is_lane && !self.is_same_site.load(Ordering::Relaxed) && self.are_all_lanes_busy() {
+            self.lanes_required.notify_one();
+        }
+        let result = transfer.await;
+        self.busy_lane_count.fetch_sub(is_lane.into(), Ordering::Relaxed);
+        result
     }
 }

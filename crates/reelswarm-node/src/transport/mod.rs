@@ -96,7 +96,8 @@ pub struct GuestRequest {
 }
 
 /// A piece that is queued for a peer. It is loaded only when a connection is ready to write it, so
-/// queued pieces take no memory. It is dropped once it is written or its link has closed.
+/// queued pieces take no memory. It is dropped once it is written, a lane between sites has taken it, or its
+/// link has closed.
 pub trait OutgoingPiece: Send + Sync + 'static {
     /// Returns the piece if it is in memory. Does not block.
     fn get_cached(&self) -> Option<LoadedPiece>;

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use reelswarm_proto::link::{MAX_UNSENT_BYTES, MAX_UNSENT_LANE_BYTES};
+use reelswarm_proto::link::{MAX_UNSENT_BYTES, get_max_unsent_lane_bytes};
 use reelswarm_store::limit_unsent_bytes;
 use tokio::net::TcpStream;
 
@@ -14,7 +14,6 @@ pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)
 }
 
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
 pub fn configure_lane(socket: &TcpStream, is_same_site: bool) -> io::Result<()> {
     // BBR does not treat random loss as congestion. But its window follows the lowest round trip, which in a LAN is far
     // below that of a loaded link. A kernel without the algorithm keeps its default.
@@ -23,5 +22,5 @@ pub fn configure_lane(socket: &TcpStream, is_same_site: bool) -> io::Result<()> 
     if let Err(error) = socket2::SockRef::from(socket).set_tcp_congestion(algorithm.as_bytes()) {
         tracing::debug!(%error, algorithm, "the congestion control algorithm is not available");
     }
-    limit_unsent_bytes(socket, MAX_UNSENT_LANE_BYTES)
+    limit_unsent_bytes(socket, get_max_unsent_lane_bytes(is_same_site))
 }

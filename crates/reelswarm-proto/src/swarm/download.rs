@@ -11,6 +11,8 @@ use super::piece_set::Stripes;
 use super::window::Route;
 
 const MAX_CLAIM_IMBALANCE: usize = 2;
+/// One slow lane among many must not stop its peer. The claims of a frozen peer all become late.
+const CLAIMS_PER_LATE_CLAIM: usize = 2;
 /// A relay claims only pieces that at least this many of its neighbours lack.
 const MIN_RELAY_RECEIVER_COUNT: usize = 3;
 /// Once every piece is claimed, the downlink has room for duplicates, and claims time out after this part of the time.
@@ -58,7 +60,7 @@ impl Exchange {
         self.release_claim(index);
     }
 
-    /// Leaves an offer unanswered while the disk is behind, its sender has late claims, or the import window is full.
+    /// Leaves an offer unanswered while the disk is behind, many claims of its sender are late, or the import window is full.
     /// Imports come first, since the whole site waits for them.
     pub fn answer_offers(&mut self, context: &mut Context<'_>) {
         let mut claim_counts = self.count_by_route(|peer| peer.claims.len().saturating_sub(peer.is_source.into()));
@@ -89,7 +91,7 @@ impl Exchange {
     fn select_sender(&self, can_import: bool) -> Option<usize> {
         let can_answer = |peer: &Peer| {
             !peer.received_offers.is_empty()
-                && peer.late_claims.is_empty()
+                && peer.late_claims.len() * CLAIMS_PER_LATE_CLAIM <= peer.claims.len()
                 && (can_import || peer.is_mesh() || (peer.is_source && peer.claims.is_empty()))
         };
         let senders = self.peers.iter().enumerate().filter(|(_, peer)| can_answer(peer));

@@ -60,7 +60,7 @@ pub struct Peer {
     pub sent_relay_cost: u32,
     pub received_offers: VecDeque<Option<u32>>,
     pub claims: VecDeque<PieceInFlight>,
-    /// Claims that timed out. Their pieces may be claimed from other peers, and this peer gets no new claim.
+    /// Claims that timed out. Their pieces may be claimed from other peers, and with many this peer gets no new claim.
     pub late_claims: VecDeque<PieceInFlight>,
     /// The queueing delays of its latest piece and message, until an update reports them.
     pub piece_delay: Option<Duration>,

@@ -21,6 +21,10 @@ const QUEUE_SECONDS: f64 = 0.03;
 /// A slow link's window shrinks to its initial size as its queue approaches this delay.
 /// It also bounds the time in transit.
 const MAX_QUEUE_SECONDS: f64 = 0.45;
+/// A piece on a lane that loses packets takes up to this many further round trips. They count as transit only while
+/// the queue of the path is below `LOSSY_PATH_QUEUE_SECONDS`, since the losses are otherwise those of congestion.
+const LOSSY_PATH_ROUND_TRIPS: f64 = 20.0;
+const LOSSY_PATH_QUEUE_SECONDS: f64 = 0.05;
 /// A mesh that is limited by CPU time has no queue at its links, and would otherwise fill the memory with claims.
 const MAX_MESH_TRANSIT_WINDOWS: f64 = 3.0;
 const INITIAL_WINDOW_PIECES: f64 = 1.25;
@@ -82,13 +86,15 @@ impl Window {
         let latency_seconds = latency_seconds.min(self.compute_timeout(round_trip_seconds).as_secs_f64());
         self.latency.add_sample(latency_seconds);
         let max_transit_seconds = match self.route {
-            Route::Mesh => {
-                MAX_MESH_TRANSIT_WINDOWS * self.compute_min_bytes(piece_bytes, now) / self.rate.get_peak_rate(now)
+            Route::Mesh => MAX_QUEUE_SECONDS.min(
+                MAX_MESH_TRANSIT_WINDOWS * self.compute_min_bytes(piece_bytes, now) / self.rate.get_peak_rate(now),
+            ),
+            Route::Import => {
+                let headroom = (1.0 - self.queue_delay_seconds / LOSSY_PATH_QUEUE_SECONDS).max(0.0);
+                MAX_QUEUE_SECONDS + headroom * LOSSY_PATH_ROUND_TRIPS * round_trip_seconds
             }
-            Route::Import => f64::INFINITY,
         };
-        let transit_seconds =
-            (latency_seconds - self.queue_delay_seconds).clamp(0.0, max_transit_seconds.min(MAX_QUEUE_SECONDS));
+        let transit_seconds = (latency_seconds - self.queue_delay_seconds).clamp(0.0, max_transit_seconds);
         self.propagation.add_amount(piece_bytes * round_trip_seconds, now);
         self.transit.add_amount(piece_bytes * transit_seconds, now);
     }
