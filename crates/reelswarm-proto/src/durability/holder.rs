@@ -69,7 +69,7 @@ impl OpenRequest {
     }
 
     fn get_space_purpose(&self) -> SpacePurpose {
-        if self.options.may_use_reserve { SpacePurpose::Rescue } else { SpacePurpose::Store }
+        if self.options.may_use_reserve { SpacePurpose::Repair } else { SpacePurpose::Store }
     }
 
     fn get_expiry_time(&self) -> Duration {

@@ -35,6 +35,8 @@ const BETTER_CANDIDATE_DELAY: Duration = Duration::from_millis(500);
 const EQUAL_CANDIDATE_DELAY: Duration = Duration::from_millis(20);
 /// A repair takes a device that runs this many fetches only if no other one answers, because it would be slow there.
 const OVERLOAD_FETCH_COUNT: u32 = 16;
+/// A repair of a file whose holder is probably asleep leaves a device with this many to those whose holder is gone.
+const MAX_PRECAUTION_FETCH_COUNT: u32 = 8;
 /// Stalled replicas that keep fetching beside their replacements. If the source is the bottleneck, the one with the
 /// most bytes must not start over.
 const MAX_STALLED_REPLICAS: usize = 1;
@@ -157,6 +159,9 @@ impl Collection {
             // A handover cannot join another requester's replica, because it needs a pin of its own.
             Purpose::Release => !candidate.is_replicating && !self.contacts[&candidate.device_id].has_refused_takeover,
             Purpose::Rebalance => candidate.failure_count == 0,
+            Purpose::Repair if self.search.is_optional => {
+                candidate.is_replicating || candidate.fetch_count < MAX_PRECAUTION_FETCH_COUNT
+            }
             Purpose::Repair => {
                 candidate.is_replicating
                     || candidate.fetch_count < OVERLOAD_FETCH_COUNT

@@ -187,22 +187,22 @@ fn seed_unseed_and_drain_that_fail_have_no_later_effect() {
 }
 
 #[test]
-fn rescue_may_use_half_of_the_reserve_and_its_copy_is_pinned_across_a_restart() {
+fn rescue_may_use_all_but_the_smallest_reserve_and_its_copy_is_pinned_across_a_restart() {
     let mut cluster = Cluster::new("aab", 12);
-    let (file_ids, index) = add_empty_node::<7>(&mut cluster);
+    let (file_ids, index) = add_empty_node::<9>(&mut cluster);
     (0..index).for_each(|other_index| cluster.stop_node(other_index));
     for (file_index, file_id) in file_ids.into_iter().enumerate() {
-        // The reserve is 4 files.
-        set_capacity(&mut cluster, index, 8);
+        // The reserve is 5 files, and the smallest one 2.
+        set_capacity(&mut cluster, index, 10);
         let result = complete_copy(&mut cluster, index, file_id, SpacePurpose::Rescue);
-        assert_eq!(result.is_ok(), file_index < 6, "file_index={file_index}");
+        assert_eq!(result.is_ok(), file_index < 8, "file_index={file_index}");
     }
     cluster.advance_clock(Duration::from_secs(1));
     cluster.start_node(index);
     cluster.run_command(index, Command::CollectGarbage).unwrap();
     cluster.advance_clock(STEP * 2);
-    assert_eq!(cluster.get_replica(index).get_storage_status().pinned_copy_count, 6);
-    assert_eq!(list_presence(&cluster, index, file_ids), [true, true, true, true, true, true, false]);
+    assert_eq!(cluster.get_replica(index).get_storage_status().pinned_copy_count, 8);
+    assert_eq!(list_presence(&cluster, index, file_ids), std::array::from_fn(|index| index < 8));
 }
 
 #[test]

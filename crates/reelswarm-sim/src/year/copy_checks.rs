@@ -47,11 +47,6 @@ pub(super) struct CopyHistory {
 }
 
 impl CopyHistory {
-    /// Whether the file has lacked a pin for less than a day.
-    pub fn has_new_shortage(&self, now: Duration) -> bool {
-        self.shortage.is_some_and(|shortage| now < shortage.start_time + DAY)
-    }
-
     /// Returns for how long the file has lacked a pin while a machine without one had room.
     pub fn get_repairable_time(&self) -> Duration {
         self.shortage.map_or(Duration::ZERO, |shortage| shortage.repairable_time)
@@ -82,6 +77,17 @@ struct Holders {
 }
 
 impl World {
+    /// Returns the total size of the files that lack a pin since less than a day, or are receiving it.
+    pub fn sum_repair_bytes(&self) -> u64 {
+        let is_receiving =
+            |file_id| (0..self.machines.len()).any(|index| self.has_job(index, (file_id, JobKind::ReplicaFetch)));
+        let files = self.oracle.files.iter().filter(|&(&file_id, file)| {
+            let is_repaired = |shortage: Shortage| self.now < shortage.start_time + DAY || is_receiving(file_id);
+            file.is_protected() && file.copies.shortage.is_some_and(is_repaired)
+        });
+        files.map(|(_, file)| file.description.size_bytes).sum()
+    }
+
     /// Returns the members' machines that pin `file_id`.
     pub fn list_pinners(&self, file_id: FileId) -> Vec<usize> {
         self.list_machines(|index| self.is_member(index) && self.has_pin(index, file_id))

@@ -46,11 +46,7 @@ impl World {
             }
         }
         // A repair shares the link with those that began before they were due.
-        if let Some(repair_bytes) = backlog_bytes.get_mut(&ViolationKind::RepairLate) {
-            let files =
-                self.oracle.files.values().filter(|file| file.is_protected() && file.copies.has_new_shortage(self.now));
-            *repair_bytes = files.map(|file| file.description.size_bytes).sum::<u64>().max(*repair_bytes);
-        }
+        backlog_bytes.entry(ViolationKind::RepairLate).and_modify(|bytes| *bytes = self.sum_repair_bytes().max(*bytes));
         let bytes_per_second = if self.site_count == 1 { SITE_BYTES_PER_SECOND } else { WAN_BYTES_PER_SECOND };
         let is_idle = self.now > self.oracle.last_replication_time + MINUTE;
         for &(file_id, kind) in conditions {

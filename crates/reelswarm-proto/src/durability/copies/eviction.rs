@@ -71,7 +71,7 @@ impl CopyTable {
     /// Whether this device has room to pin `file_id` for another device, or to go on fetching it for that.
     pub fn has_replica_space(&self, file_id: FileId, size_bytes: u64, purpose: SpacePurpose) -> bool {
         let (admission_limit, copy_limit) = match purpose {
-            SpacePurpose::Rescue => (self.ledger.get_rescue_limit(), self.ledger.get_rescue_limit()),
+            SpacePurpose::Repair => (self.ledger.get_repair_limit(), self.ledger.get_repair_limit()),
             _ => (self.ledger.get_admission_limit(), self.ledger.get_copy_limit()),
         };
         let is_within = |limit, bytes| self.used_bytes() <= limit || self.totals.pinned_bytes() + bytes <= limit;

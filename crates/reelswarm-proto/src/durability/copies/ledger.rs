@@ -64,7 +64,9 @@ impl VolumeSpace {
 pub enum SpacePurpose {
     /// Nothing: a replica or a `seed`. Only this purpose must leave the whole reserve.
     Store,
-    /// Nothing: a removed device's upload, or a repair that has found no other room. It must leave half of the reserve.
+    /// Nothing: a repair that has found no other room. It must leave half of the reserve.
+    Repair,
+    /// Nothing: a removed device's upload, which is the file's only copy. It must leave the smallest reserve.
     Rescue,
     /// Nothing: the user's share.
     Share,
@@ -76,7 +78,7 @@ pub enum SpacePurpose {
 
 impl SpacePurpose {
     fn is_own_work(self) -> bool {
-        !matches!(self, Self::Store | Self::Rescue)
+        !matches!(self, Self::Store | Self::Repair | Self::Rescue)
     }
 }
 
@@ -234,9 +236,9 @@ impl SpaceLedger {
         self.volume.get_limit(self.get_admission_margin(self.volume)).min(self.quota_bytes)
     }
 
-    /// Returns the total size of copies up to which [`SpacePurpose::Rescue`] is accepted.
-    pub fn get_rescue_limit(&self) -> u64 {
-        self.volume.get_limit(self.get_rescue_margin(self.volume)).min(self.quota_bytes)
+    /// Returns the total size of copies up to which [`SpacePurpose::Repair`] is accepted.
+    pub fn get_repair_limit(&self) -> u64 {
+        self.volume.get_limit(self.get_repair_margin(self.volume)).min(self.quota_bytes)
     }
 
     /// Returns the copies to delete for a reservation, which includes the ciphertext if `is_new_copy`. Nothing is
@@ -276,7 +278,8 @@ impl SpaceLedger {
         }
         let margin_bytes = match purpose {
             SpacePurpose::Store => margin_bytes,
-            SpacePurpose::Rescue => self.get_rescue_margin(volume),
+            SpacePurpose::Repair => self.get_repair_margin(volume),
+            SpacePurpose::Rescue => volume.get_min_reserve(),
             _ => volume.get_floor(),
         };
         let kept_bytes = copy_bytes - new_bytes;
@@ -286,7 +289,7 @@ impl SpaceLedger {
             return Err(ReplicaError::VolumeFull { needed_bytes, available_bytes, margin_bytes });
         }
         self.add_inode_evictions(&mut evictions, list_candidates);
-        let margin_bytes = if is_own_work { margin_bytes } else { self.get_rescue_margin(volume) };
+        let margin_bytes = margin_bytes.min(self.get_repair_margin(volume));
         self.limit_evictions(evictions, needed_bytes, margin_bytes, is_own_work, now)
     }
 
@@ -354,7 +357,7 @@ impl SpaceLedger {
         (volume.get_limit(0) / 2).clamp(volume.get_min_reserve(), volume.total_bytes / 100 * self.max_reserve_percent)
     }
 
-    fn get_rescue_margin(&self, volume: Volume) -> u64 {
+    fn get_repair_margin(&self, volume: Volume) -> u64 {
         (self.get_reserve(volume) / 2).max(volume.get_min_reserve())
     }
 
@@ -375,7 +378,7 @@ impl SpaceLedger {
 
     fn find_output_bytes(&mut self, purpose: SpacePurpose) -> Option<&mut u64> {
         let volume_id = match purpose {
-            SpacePurpose::Store | SpacePurpose::Rescue | SpacePurpose::Share => return None,
+            SpacePurpose::Store | SpacePurpose::Repair | SpacePurpose::Rescue | SpacePurpose::Share => return None,
             SpacePurpose::Fetch => None,
             SpacePurpose::FetchToVolume { volume_id, .. } => Some(volume_id),
         };
