@@ -322,3 +322,15 @@ A review found that `59f94b8` had loosened two checks. `7e5b4ae` restores them.
 devices, across a partition. Both were removed by 253.3 s. Uploads began at 257.0 s, about three a second, and `reject` voided the share at 259.0 s, before its turn.
 Since `dde307e` a void share is not rescued, so no current device had a copy for the 120 s of the check. `at-risk` was empty. The upload came 5 s after `restore`,
 and about a second before the tool erased both machines, only because a fetch waited for it.
+
+## Long runs on 148376e
+
+`random`, `theft` and `relays` passed. `turnover` with seeds 1, 6 and 9 failed for five reasons.
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 1 | `rejections`, `availability`: a withdrawn file could not be restored, although two pins existed | A device republishes only the entries that it compacted itself. Repair moved the pins to devices without those, and the earlier holders were removed |
+| 6 | `repairs`: a withdrawn file had no copy | Both holders were removed, and the removal missed the sharer's retraction. No rescue is possible before a `Preserve`, and the timer of devices without a pin restarts at each change of validity. The tool erased the holders 30 s after the removal |
+| 9 | `repairs`, two files | The voided shares of the previous section. One had a copy on another member's removed device. For the other that is inferred, because an audit stops at two copies |
+| 1, 9 | `evictions`, three times | The pieces of interrupted fetches stay while another program uses the reserve. Two, two and three such fetches left 20.6, 21.1 and 31.9 MB. Served copies and delayed frees were wrong guesses |
+| 9 | `refusals` | The checker was wrong. It demanded the key from a `reshare` that was signed after the removal and then rejected. It now exempts only a `reshare` that the removal may have missed, from the start of a successful `reject` of its device |

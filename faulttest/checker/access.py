@@ -93,6 +93,7 @@ def check_refusals(model: Model) -> Iterator[Violation]:
                 and admission_time < reshare.start
                 and model.get_propagation_time(reshare.end) < call.start
                 and not model.may_be_lost(reshare)
+                and not model.may_be_rejected(reshare, call.end)
                 and not model.may_be_removed(call.device, reshare.start, reshare.end)
                 for reshare in reshares[call.operand]
             )

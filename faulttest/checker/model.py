@@ -161,6 +161,15 @@ class Model:
         """Returns whether a removal of the caller may have missed the entry of `call`."""
         return self.may_be_removed(call.device, call.start, self.get_propagation_time(call.end))
 
+    def may_be_rejected(self, call: Call, time: float) -> bool:
+        """Returns whether a `reject` that started before `time` may have voided the entry of `call`."""
+        return self.may_be_unconfirmed(call) and any(
+            rejection.is_success
+            and rejection.start < time
+            and call.device in self.list_covered_devices(rejection.context["device"], rejection.start)
+            for rejection in self.calls["reject"]
+        )
+
     def list_covered_devices(self, device: str, time: float) -> set[str]:
         """Returns the devices that a decision about `device` covers: also the removed siblings that it has admitted."""
         tokens = {call.reply.get("token") for call in self.calls["invite"] if call.device == device}

@@ -63,6 +63,22 @@ class RemovalTests(CheckerTestCase):
         self.history.fetch_file(2, exit_codes=(5,))
         self.assert_failed_checks("refusals")
 
+    def test_reshare_is_void_only_if_unconfirmed_and_rejected(self) -> None:
+        for is_agreed, is_rejected in ((False, True), (False, False), (True, True)):
+            self.setUp()
+            self.history.join_group(3)
+            self.history.current_nodes.append(3)
+            self.history.agree_on_list(FILE_ID)
+            self.history.add_call(0, f"reshare {FILE_ID}")
+            if is_agreed:
+                self.history.agree_on_list(FILE_ID)
+            self.remove_device(1, 0)
+            self.history.agree_on_list(FILE_ID)
+            if is_rejected:
+                self.reject_sharer()
+            self.history.fetch_file(3, exit_codes=(5,))
+            self.assert_failed_checks(*([] if is_rejected and not is_agreed else ["refusals"]))
+
     def test_remover_wraps_a_key_for_its_target(self) -> None:
         for admin, expected in ((1, []), (0, ["removed_members"])):
             self.setUp()
