@@ -54,3 +54,10 @@ I had [chosen 20 ms in the simulator](crowd-scheduler.md#gigabit-links). Its p99
 The mesh window holds 50 ms. It costs 0.02 at p50 with site links of 1 Gbit/s, and the last of 800 simulated fetchers of 60 GB
 needs 531 s instead of 519. 100 ms has no real result: my script restarted the inviter
 while the others were joining, which spoiled that series. Real sleep, switches, network interfaces and macOS remain untested.
+
+## Later questions
+
+One host can answer neither of these, since its delay lines run in user space and it has no 110 disks.
+
+1. With Ethernet's MTU, 0.3% loss and no BBR, do more TCP lanes or QUIC give a crowd and one fetcher their full speed? 20 machines in three sites answer it: [site-lanes.md](site-lanes.md).
+2. Do relays bring the last of 54 gigabit fetchers within 1.17 in every run? That needs the 55 machines of the working day and as many idle ones: [stripe-relays.md](stripe-relays.md).

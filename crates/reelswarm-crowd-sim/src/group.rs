@@ -96,7 +96,7 @@ impl Group {
             let transfer_count =
                 fetch_count + plan.shares.iter().filter(|other| is_fetching(other) || is_sharing(other)).count();
             let adds_site = self.node_sites[node] != self.node_sites[share.sharer];
-            (adds_site, is_fetching(share), Reverse(transfer_count))
+            (adds_site, transfer_count <= usize::from(is_fetching(share)), is_fetching(share), Reverse(transfer_count))
         })
     }
 }

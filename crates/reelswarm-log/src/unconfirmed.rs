@@ -207,16 +207,22 @@ impl Log {
 
     /// Returns the `Share` that a restoration of `file_id` makes valid, unless the candidates differ in content.
     ///
-    /// A stolen device can put a second share of a compacted file into a `Preserve`, so only those of current devices count.
+    /// A stolen device can put a second share of a compacted file into a `Preserve`, so those of current devices
+    /// count. Once all of these have been removed too, those of other members do.
     pub fn find_restorable_share(&self, file_id: FileId) -> Option<&VerifiedEntry> {
         if !self.files.is_compacted(file_id) {
             return self.files.get_state(file_id, &self.membership).1.filter(|entry| entry.kind() == EntryKind::Share);
         }
-        let has_current_preserver =
-            |share: &VerifiedEntry| self.files.get_preservers(share.id()).iter().any(|&id| self.is_current(id));
-        let entries = self.files.get_entries(file_id).iter();
-        let shares =
-            Vec::from_iter(entries.filter(|entry| entry.kind() == EntryKind::Share && has_current_preserver(entry)));
+        let list_shares = |is_trusted: &dyn Fn(DeviceId) -> bool| {
+            let shares = self.files.get_entries(file_id).iter().filter(|entry| entry.kind() == EntryKind::Share);
+            Vec::from_iter(
+                shares.filter(|share| self.files.get_preservers(share.id()).iter().any(|&id| is_trusted(id))),
+            )
+        };
+        let mut shares = list_shares(&|id| self.is_current(id));
+        if shares.is_empty() {
+            shares = list_shares(&|id| !self.membership.have_common_member(id, file_id.device()));
+        }
         shares.first().copied().filter(|first| shares.iter().all(|other| have_equal_content(first, other)))
     }
 
@@ -226,7 +232,7 @@ impl Log {
     }
 
     /// Whether only unconfirmed removals keep `device_id` from being current.
-    pub(crate) fn is_suspended(&self, device_id: DeviceId) -> bool {
+    pub fn is_suspended(&self, device_id: DeviceId) -> bool {
         !self.is_current(device_id)
             && !self.has_valid_removal(device_id)
             && self.membership.get_admission_validity(device_id) == Validity::Valid

@@ -265,6 +265,8 @@ fn restoration_ignores_a_share_that_only_a_removed_device_has_preserved() {
 
     group.publish(2, |author, _| author.preserve_file(file_id, std::slice::from_ref(&real_share))).unwrap();
     group.sync_all();
+    // The pins may have moved on, and their new holders have no entries to preserve.
+    group.remove_device(ADMIN, 2).unwrap();
     group.publish(ADMIN, |author, _| author.restore_share(file_id)).unwrap();
     let file = group.fold_history().get_file(file_id).unwrap();
     assert_eq!((file.state, file.entry_id), (FileState::Live, real_share.id()));

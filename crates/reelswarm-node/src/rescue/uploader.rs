@@ -13,7 +13,7 @@ use crate::error::NodeError;
 use crate::piece_stream::{run_step, send_pieces};
 use crate::transport::{Transport, UploadStream};
 
-/// The pause after a round doubles between these values. It is multiplied by the number of offers in the round, so that
+/// The pause after a round grows by a quarter between these values. It is multiplied by the number of offers in the round, so that
 /// a device with many copies causes no more traffic than one with few.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(30);
@@ -48,7 +48,7 @@ impl Uploader {
                 self.offer_to_group(self.select_stored_copies(file_ids.to_vec()).await).await;
             }
             sleep(interval * file_ids.len().div_ceil(MAX_OFFERED_FILE_COUNT).max(1) as u32).await;
-            interval = MAX_ROUND_INTERVAL.min(2 * interval);
+            interval = MAX_ROUND_INTERVAL.min(interval + interval / 4);
         }
     }
 

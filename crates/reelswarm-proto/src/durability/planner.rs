@@ -245,7 +245,8 @@ impl PlacementPlanner {
 /// The only ranking of devices. Higher is better.
 fn rank_device(file_id: FileId, location_rank: LocationRank, candidate: &Candidate) -> impl Ord + use<> {
     let &Candidate { device_id, failure_count, is_replicating, has_copy, fetch_count, free_bytes } = candidate;
-    let load_rank = (has_copy, Reverse(fetch_count), free_bytes.checked_ilog2());
+    // A device that is receiving the file beside another one, such as a crowd's, completes it later than an idle device.
+    let load_rank = (fetch_count <= u32::from(has_copy), has_copy, Reverse(fetch_count), free_bytes.checked_ilog2());
     (Reverse(failure_count), is_replicating, location_rank, load_rank, compute_affinity(file_id, device_id))
 }
 

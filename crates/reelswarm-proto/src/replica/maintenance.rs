@@ -73,7 +73,10 @@ impl Maintenance {
         let is_late_retraction =
             |entry: &VerifiedEntry| entry.kind() == EntryKind::Retract && !core.log.may_receive_keys(entry.author());
         if change.is_validity_changed || change.added.iter().any(is_late_retraction) {
-            (self.preservation_time, self.cache_preservation_time) = (Some(core.now + PRESERVATION_DELAY), None);
+            let time = core.now + PRESERVATION_DELAY;
+            let turn_time =
+                self.cache_preservation_time.unwrap_or_else(|| time + draw_turn_delay(core, rng) - REKEY_INTERVAL);
+            (self.preservation_time, self.cache_preservation_time) = (Some(time), Some(turn_time.max(time)));
         }
         self.compacted_entries.handle_log_change(change, &core.log, core.now);
         if change.is_validity_changed {
@@ -122,8 +125,8 @@ impl Maintenance {
         }
         let includes_cache = self.cache_preservation_time.take_if(|time| core.now >= *time).is_some();
         let includes_pins = self.preservation_time.take_if(|time| core.now >= *time).is_some();
-        if includes_pins {
-            self.cache_preservation_time = Some(core.now + draw_turn_delay(core, rng));
+        if includes_pins && !includes_cache {
+            self.cache_preservation_time.get_or_insert_with(|| core.now + draw_turn_delay(core, rng));
         }
         if includes_pins || includes_cache {
             let copies = durability.list_local_copies().into_iter();

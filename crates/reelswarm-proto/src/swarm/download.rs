@@ -10,13 +10,10 @@ use super::piece_picker::Candidates;
 use super::piece_set::Stripes;
 use super::window::Route;
 
-const MAX_CLAIM_IMBALANCE: usize = 2;
 /// One slow lane among many must not stop its peer. The claims of a frozen peer all become late.
 const CLAIMS_PER_LATE_CLAIM: usize = 2;
 /// A relay claims only pieces that at least this many of its neighbours lack.
 const MIN_RELAY_RECEIVER_COUNT: usize = 3;
-/// Once every piece is claimed, the downlink has room for duplicates, and claims time out after this part of the time.
-const FINAL_TIMEOUT_FRACTION: f64 = 0.4;
 
 impl Exchange {
     /// Returns whether the piece is needed. If so, the driver verifies it and reports the result.
@@ -76,8 +73,7 @@ impl Exchange {
             {
                 let peer = &self.peers[peer_index];
                 let route = peer.get_route(self.is_source);
-                let is_busy =
-                    is_paused || (claim_counts[Route::Mesh as usize] >= mesh_size && self.has_fair_share(peer));
+                let is_busy = is_paused || (claim_counts[Route::Mesh as usize] >= mesh_size && peer.is_mesh());
                 let answer = self.answer_offer(peer_index, is_busy, context);
                 claim_counts[route as usize] += usize::from(matches!(answer, Answer::Claim(_)));
                 self.peers[peer_index].pending_update.answers.push(answer);
@@ -148,22 +144,14 @@ impl Exchange {
         }
     }
 
-    /// Returns whether `peer` is a mesh neighbour with about as many claims as any other. One with far fewer
-    /// is not declined, or the first neighbours would keep the whole window and leave its uplink idle.
-    fn has_fair_share(&self, peer: &Peer) -> bool {
-        let max_claim_count = peer.claims.len() + MAX_CLAIM_IMBALANCE;
-        peer.is_mesh() && self.peers.iter().all(|other| !other.is_mesh() || other.claims.len() <= max_claim_count)
-    }
-
     pub fn expire_claims(&mut self, context: &mut Context<'_>) {
-        let fraction = if self.picker.is_fully_claimed() { FINAL_TIMEOUT_FRACTION } else { 1.0 };
         let mut late_indexes = Vec::new();
         for peer in self.peers.iter_mut().filter(|peer| !peer.claims.is_empty()) {
             let window = context.downlink.get_window(peer.get_route(self.is_source));
             // Inside a site, a long minimum latency indicates a slow peer, not a distant one.
             let round_trip_seconds =
                 if peer.is_same_site { 0.0 } else { context.links.get_link(peer.id).round_trip_seconds() };
-            let timeout = window.compute_timeout(round_trip_seconds).mul_f64(fraction);
+            let timeout = window.compute_timeout(round_trip_seconds);
             while let Some(claim) = peer.claims.pop_front_if(|claim| context.now > claim.time + timeout) {
                 late_indexes.push(claim.index);
                 peer.late_claims.push_back(claim);

@@ -305,6 +305,7 @@ impl Exchange {
 
     pub fn update_demands(&self, context: &mut Context<'_>) {
         context.uplink.set_demand(self.swarm_id, self.get_upload_demand().unwrap_or_default());
+        context.uplink.set_relayed(self.swarm_id, self.has_relay());
         context.downlink.set_demand(self.swarm_id, self.demand);
     }
 

@@ -23,6 +23,8 @@ const SMALL_FILE_RATIO: u64 = 16;
 /// The least weight of larger first replicas beside any fetch, on the uplink and on the downlink. Other devices make up for
 /// the uploads of a crowd's member, but not for its downloads.
 const MIN_REPLICA_WEIGHTS: [f64; 2] = [0.25, 0.0625];
+/// The weight of other uploads, except repairs, beside a file that relays also upload.
+const UNRELAYED_WEIGHT: f64 = 4.0;
 /// A first replica that the link carries in this time counts as small beside any file.
 const SHORT_REPLICA_SECONDS: f64 = 10.0;
 /// A file counts toward the size of its class for this long after it had a piece in flight, which outlasts a pause.
@@ -57,6 +59,8 @@ struct Flow {
     activity_end_time: Duration,
     /// The number of active files in its class at the last tick, and at least 1.
     class_size: f64,
+    /// Relays make up for what this device does not upload.
+    is_relayed: bool,
     rate: RateMeter,
     delay: MovingAverage,
 }
@@ -100,8 +104,11 @@ impl LinkScheduler {
     }
 
     pub fn add_file(&mut self, swarm_id: SwarmId, layout: PieceLayout) {
-        let (demand, loads, activity_end_time, rate, delay) = Default::default();
-        self.flows.insert(swarm_id, Flow { demand, layout, loads, activity_end_time, class_size: 1.0, rate, delay });
+        let (demand, loads, activity_end_time, is_relayed, rate, delay) = Default::default();
+        self.flows.insert(
+            swarm_id,
+            Flow { demand, layout, loads, activity_end_time, class_size: 1.0, is_relayed, rate, delay },
+        );
     }
 
     pub fn remove_file(&mut self, swarm_id: SwarmId) {
@@ -123,6 +130,10 @@ impl LinkScheduler {
         }
         self.is_duplex = is_duplex;
         self.peak_delay_seconds = (PEAK_DELAY_DECAY * self.peak_delay_seconds).max(self.queue_delay.value());
+    }
+
+    pub fn set_relayed(&mut self, swarm_id: SwarmId, is_relayed: bool) {
+        self.get_flow(swarm_id).is_relayed = is_relayed;
     }
 
     pub fn set_demand(&mut self, swarm_id: SwarmId, demand: Demand) {
@@ -165,11 +176,6 @@ impl LinkScheduler {
         flow.loads.iter().sum::<f64>() >= window_size as f64 * flow.piece_bytes()
             && self.is_saturated(flow.piece_bytes(), now)
             && self.queue_delay.value() > MAX_QUEUE_DELAY_SECONDS
-    }
-
-    /// Returns the recent peak of the queueing delay, over the longest delay that this link may have.
-    pub fn compute_congestion(&self, piece_bytes: f64, now: Duration) -> f64 {
-        self.peak_delay_seconds / self.compute_max_delay_seconds(piece_bytes, now)
     }
 
     pub fn is_site_link_congested(&self, piece_bytes: f64, now: Duration) -> bool {
@@ -259,7 +265,12 @@ impl LinkScheduler {
     /// Returns the weight of `flow` over that of `other`.
     fn compute_weight_ratio(&self, flow: &Flow, other: &Flow, now: Duration) -> f64 {
         let (size_bytes, other_bytes) = (flow.layout.size_bytes(), other.layout.size_bytes());
-        if (flow.demand.class, size_bytes) > (other.demand.class, other_bytes) {
+        let outweighs = |flow: &Flow, other: &Flow| {
+            other.is_relayed && !flow.is_relayed && flow.demand.class != TrafficClass::Repair
+        };
+        if outweighs(flow, other) {
+            return UNRELAYED_WEIGHT / flow.class_size;
+        } else if outweighs(other, flow) || (flow.demand.class, size_bytes) > (other.demand.class, other_bytes) {
             return self.compute_weight_ratio(other, flow, now).recip();
         }
         let crowd_ratio = 2f64.powi(i32::from(flow.demand.crowd_exponent) - i32::from(other.demand.crowd_exponent));
@@ -330,6 +341,15 @@ mod tests {
             (TrafficClass::Playback, [true, false]),
         ] {
             let scheduler = create_scheduler(other_class, CUT_BYTES / 2, [0.05; 2]);
+            assert_eq!([CUT, OTHER].map(|id| scheduler.is_paused(id, NOW)), expected, "{other_class:?}");
+        }
+    }
+
+    #[test]
+    fn relayed_file_gives_way_to_all_but_repairs() {
+        for (other_class, expected) in [(TrafficClass::Repair, [false, true]), (TrafficClass::Replica, [true, false])] {
+            let mut scheduler = create_scheduler(other_class, CUT_BYTES / 2, [0.05; 2]);
+            scheduler.set_relayed(CUT, true);
             assert_eq!([CUT, OTHER].map(|id| scheduler.is_paused(id, NOW)), expected, "{other_class:?}");
         }
     }

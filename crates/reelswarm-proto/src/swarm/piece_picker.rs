@@ -83,11 +83,6 @@ impl PiecePicker {
         self.storing_pieces.len() as usize
     }
 
-    /// Returns whether every missing piece is claimed or being stored.
-    pub fn is_fully_claimed(&self) -> bool {
-        self.covered_pieces.len() == self.piece_count
-    }
-
     pub fn has_overdue_piece(&self, now: Duration) -> bool {
         self.urgent_ranges.first().is_some_and(|(deadline, _)| now >= *deadline)
     }

@@ -23,10 +23,6 @@ const RELAY_DELAY_SECONDS: f64 = 2.0;
 const MAX_BACKLOG_FRACTION: f64 = 0.5;
 /// The relay cost of each piece of lag. It is low because a late start leaves a lag that says nothing about the uplink.
 const LAG_COST: f64 = 0.5;
-/// An uplink with the longest allowed queue costs as many pieces as arrive in this time.
-const CONGESTION_COST_SECONDS: f64 = 2.0;
-/// The relay cost of each first copy in the backlog.
-const BACKLOG_COST: f64 = 16.0;
 /// While its site's uplink is congested, a source prefers the importers of its own site by this factor.
 const LOCAL_WEIGHT: f64 = 20.0;
 /// A reservation lapses after this time, so that the fetchers take over from a source that has gone dark.
@@ -40,8 +36,7 @@ const NEGLIGIBLE_DELAY_SECONDS: f64 = 0.1;
 pub struct StripeRouter {
     is_source: bool,
     piece_bytes: f64,
-    /// The relay cost of this device's lag and of the queue at its uplink.
-    device_cost: f64,
+    relay_cost: u32,
     max_backlog_count: u32,
     /// Until then, other sites get only suggestions. Given a plain offer, several of them would pick the same piece.
     reservation_end_time: Duration,
@@ -63,7 +58,7 @@ impl StripeRouter {
         Self {
             is_source,
             piece_bytes: layout.piece_bytes() as f64,
-            device_cost: 0.0,
+            relay_cost: 0,
             max_backlog_count: u32::MAX,
             reservation_end_time: Duration::ZERO,
             last_export_time: Duration::ZERO,
@@ -78,9 +73,7 @@ impl StripeRouter {
     pub fn handle_tick(&mut self, peers: &[Peer], window_size: usize, lag_count: u32, context: &Context<'_>) {
         let (now, reservation) = (context.now, Duration::from_secs_f64(RESERVATION_SECONDS));
         self.max_backlog_count = (MAX_BACKLOG_FRACTION * window_size as f64) as u32;
-        let congestion_seconds = CONGESTION_COST_SECONDS * context.uplink.compute_congestion(self.piece_bytes, now);
-        let pieces_per_second = context.downlink.rate().get_rate(now) / self.piece_bytes;
-        self.device_cost = LAG_COST * f64::from(lag_count) + congestion_seconds * pieces_per_second;
+        self.relay_cost = (LAG_COST * f64::from(lag_count)) as u32;
         // Every piece has to cross the uplink of its source's site, so a duplicate on that link delays all other sites.
         if (self.is_source || peers.iter().any(|peer| peer.is_source && peer.is_same_site))
             && now < self.last_export_time + reservation
@@ -134,15 +127,9 @@ impl StripeRouter {
             .map(|(index, _)| index)
     }
 
-    /// Returns, in pieces, how far behind this device is as a receiver and as a relay. A backlog does not matter
-    /// to a peer in this site, whose exports would wait for the same link.
+    /// Returns, in pieces, how far behind this device is. It is 0 for a mesh neighbour, which suggests no piece.
     pub fn compute_relay_cost(&self, peer: &Peer) -> u32 {
-        let backlog_count = self.unexported_pieces.len().saturating_sub(self.max_backlog_count);
-        match (peer.is_same_site, peer.is_source) {
-            (true, false) => 0,
-            (true, true) => self.device_cost as u32,
-            (false, _) => (self.device_cost + BACKLOG_COST * f64::from(backlog_count)) as u32,
-        }
+        if peer.is_mesh() { 0 } else { self.relay_cost }
     }
 
     /// Returns whether the offers to importers should name their pieces.

@@ -153,9 +153,10 @@ fn retracted_pins_end_early_only_on_a_nearly_full_volume_and_never_for_a_replica
 }
 
 #[test]
-fn partial_copy_stays_in_the_reserve_for_an_hour_unless_the_volume_is_full() {
-    for (age_mins, capacity_file_count, is_expected) in [(59, 13, true), (61, 13, false), (0, 11, false)] {
+fn partial_copy_stays_in_the_reserve_for_an_hour_unless_other_data_grows() {
+    for (age_mins, capacity_file_count, is_expected) in [(59, 14, true), (61, 14, false), (0, 12, false)] {
         let mut cluster = Cluster::new("a", 8);
+        set_capacity(&mut cluster, 0, 24);
         let (file_id, size_bytes) = (FileId::from_bytes([1; FileId::LENGTH]), 10 * FILE_BYTES);
         let lease = cluster.reserve_space(0, file_id, size_bytes, SpacePurpose::Fetch).unwrap();
         cluster.nodes[0].disk.copies.insert(file_id, StoredCopy { size_bytes, ..StoredCopy::default() });

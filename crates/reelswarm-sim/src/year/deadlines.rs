@@ -24,6 +24,9 @@ pub(super) struct Deadline {
     /// The part of `due_time` in which no replica of any file received bytes. `transfer_time` does not excuse it.
     idle_time: Duration,
     transfer_time: Duration,
+    max_shortage_bytes: u64,
+    /// The total traffic of repairs at the first sample.
+    start_repair_bytes: Option<u64>,
 }
 
 fn get_timeout(kind: ViolationKind) -> Duration {
@@ -45,8 +48,8 @@ impl World {
                 *backlog_bytes.entry(kind).or_default() += file.description.size_bytes;
             }
         }
-        // A repair shares the link with those that began before they were due.
-        backlog_bytes.entry(ViolationKind::RepairLate).and_modify(|bytes| *bytes = self.sum_repair_bytes().max(*bytes));
+        let (shortage_bytes, repair_bytes) =
+            (self.sum_repair_bytes(), self.oracle.traffic_bytes.get("repair").copied().unwrap_or(0));
         let bytes_per_second = if self.site_count == 1 { SITE_BYTES_PER_SECOND } else { WAN_BYTES_PER_SECOND };
         let is_idle = self.now > self.oracle.last_replication_time + MINUTE;
         for &(file_id, kind) in conditions {
@@ -54,6 +57,13 @@ impl World {
             if deadline.due_time < DAY {
                 let transfer_time = Duration::from_secs(backlog_bytes.get(&kind).unwrap_or(&0) / bytes_per_second);
                 deadline.transfer_time = deadline.transfer_time.max(transfer_time);
+            }
+            if kind == ViolationKind::RepairLate {
+                // A repair also shares the link with those that are not due yet, as far as they have really used it.
+                deadline.max_shortage_bytes = deadline.max_shortage_bytes.max(shortage_bytes);
+                let used_bytes = repair_bytes - *deadline.start_repair_bytes.get_or_insert(repair_bytes);
+                let used_time = Duration::from_secs(used_bytes.min(deadline.max_shortage_bytes) / bytes_per_second);
+                deadline.transfer_time = deadline.transfer_time.max(used_time);
             }
             deadline.due_time += SAMPLE_INTERVAL;
             deadline.idle_time += SAMPLE_INTERVAL * u32::from(is_idle);

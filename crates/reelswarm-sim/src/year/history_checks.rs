@@ -37,7 +37,10 @@ impl World {
             // A machine that is catching up can have an admission without the entries that make it valid.
             let is_syncing = self.machines[machine_index].get_replica().get_sync_state() == SyncState::Syncing;
             let view = self.oracle.views.entry(machine_index).or_default();
-            if log.has_valid_removal(device_id) || (log.is_removed(device_id) && !is_syncing) {
+            if log.has_valid_removal(device_id)
+                || log.is_suspended(device_id)
+                || (log.is_removed(device_id) && !is_syncing)
+            {
                 view.removed_machines.insert(removed_index);
             } else if log.is_current(device_id) && !is_restricted && view.removed_machines.contains(&removed_index) {
                 let description = format!("is current again on machine {machine_index}");

@@ -12,6 +12,7 @@ use super::world::World;
 const FULL_VOLUME_DIVISOR: u64 = 100;
 /// A machine certainly has room for a pin that leaves one part in this many free, after evictions.
 const AMPLE_RESERVE_DIVISOR: u64 = 4;
+const AMPLE_STORAGE_RESERVE_DIVISOR: u64 = 14;
 /// The online time for handing over pins after the user's own files have filled the volume.
 const HANDOVER_TIMEOUT: Duration = Duration::from_hours(8);
 
@@ -98,8 +99,17 @@ impl World {
             let file = &self.oracle.files[&file_id];
             let (pinners, others): (Vec<usize>, Vec<usize>) =
                 peers.iter().partition(|&&index| self.has_pin(index, file_id));
-            let has_successor = others.iter().any(|&index| usages[index].room_bytes >= file.description.size_bytes);
-            !is_pinned || pinners.len() + usize::from(has_successor) >= file.description.copy_count.into()
+            let has_successor = others.iter().any(|&index| {
+                let Usage { free_bytes, cache_bytes, room_bytes, .. } = usages[index];
+                let machine = &self.machines[index];
+                let is_open_storage = machine.info.is_storage && !self.scenario.profiles[index].is_draining;
+                let storage_bytes =
+                    (free_bytes + cache_bytes).saturating_sub(machine.volume_bytes / AMPLE_STORAGE_RESERVE_DIVISOR);
+                file.description.size_bytes <= if is_open_storage { storage_bytes } else { room_bytes }
+            });
+            !is_pinned
+                || self.machines[machine_index].get_replica().log().is_validly_retracted(file_id)
+                || pinners.len() + usize::from(has_successor) >= file.description.copy_count.into()
         };
         usages[machine_index].cache_bytes > 0 || usages[machine_index].copies.iter().any(can_leave)
     }

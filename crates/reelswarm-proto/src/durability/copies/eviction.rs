@@ -116,9 +116,8 @@ impl CopyTable {
         }
         let uptime = self.clock.get_uptime(context.now);
         for file_id in self.ledger.plan_evictions(|| self.list_candidates(None, context.now)) {
-            // A fetch that failed because the volume filled up keeps its pieces for the retry, unless it is still full.
             let is_resumable = self.copies[&file_id].get_eviction_class(uptime) == Some(EvictionClass::Resumable);
-            if !is_resumable || self.ledger.is_over_quota() || self.ledger.is_in_min_reserve() {
+            if !is_resumable || !self.ledger.can_keep_partial_copy() {
                 self.evict_copy(file_id);
             }
         }

@@ -155,6 +155,7 @@ pub(super) struct SpaceLedger {
     free_inode_count: u64,
     /// The capacity for copies after the last reservation of a fetch or share. Other data has taken any loss since.
     leased_capacity_bytes: Option<i128>,
+    initial_capacity_bytes: i128,
     copy_bytes: u64,
     /// The reserved plaintext by volume ID. `None` is the store's volume.
     output_bytes: BTreeMap<Option<u64>, u64>,
@@ -167,6 +168,7 @@ impl SpaceLedger {
             may_delay_frees: space.may_delay_frees,
             free_inode_count: space.free_inode_count,
             leased_capacity_bytes: None,
+            initial_capacity_bytes: Volume::new(space, 0).copy_capacity_bytes,
             quota_bytes: quota_bytes.unwrap_or(u64::MAX),
             max_reserve_percent: MAX_RESERVE_PERCENT,
             volume: Volume::new(space, 0),
@@ -227,8 +229,15 @@ impl SpaceLedger {
         self.volume.get_limit(self.get_reserve(self.volume)).min(self.quota_bytes)
     }
 
-    pub fn is_in_min_reserve(&self) -> bool {
-        self.copy_bytes > self.volume.get_limit(self.volume.get_min_reserve())
+    /// Whether the pieces of an interrupted fetch may stay in the reserve, which that fetch was allowed to use.
+    pub fn can_keep_partial_copy(&self) -> bool {
+        self.copy_bytes <= self.volume.get_limit(self.volume.get_min_reserve()).min(self.quota_bytes)
+            && !self.has_other_data_grown(self.leased_capacity_bytes.unwrap_or(self.initial_capacity_bytes))
+    }
+
+    fn has_other_data_grown(&self, earlier_capacity_bytes: i128) -> bool {
+        let tolerance_bytes = self.get_reserve(self.volume) / HYSTERESIS_DIVISOR;
+        self.volume.copy_capacity_bytes + i128::from(tolerance_bytes) < earlier_capacity_bytes
     }
 
     /// Returns the total size of copies up to which replicas are accepted.
@@ -340,8 +349,7 @@ impl SpaceLedger {
         let reserve_bytes = self.get_reserve(self.volume);
         let mut limits = self.get_eviction_limits(self.volume, reserve_bytes);
         // Another program that writes into the reserve does not wait for uploads to end.
-        let tolerated_bytes = self.volume.copy_capacity_bytes + i128::from(reserve_bytes / HYSTERESIS_DIVISOR);
-        if self.leased_capacity_bytes.is_none_or(|leased_bytes| tolerated_bytes < leased_bytes) {
+        if self.leased_capacity_bytes.is_none_or(|leased_bytes| self.has_other_data_grown(leased_bytes)) {
             limits.served_bytes = limits.cached_bytes;
         }
         select_evictions(self.copy_bytes, limits, list_candidates).0.iter().map(|candidate| candidate.file_id).collect()
