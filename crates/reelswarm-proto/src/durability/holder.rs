@@ -258,9 +258,9 @@ impl Durability {
             context.refusal
         } else if self.is_draining || is_declined {
             Some(Refusal::Releasing)
-        } else if !self.copies.has_copy(file_id) && self.copies.fetch_count() >= MAX_REPLICA_FETCHES {
-            Some(Refusal::Busy)
-        } else if (is_takeover || request.options.is_background) && self.is_busy_for_background(file_id, context.now) {
+        } else if (!self.copies.has_copy(file_id) && self.copies.fetch_count() >= MAX_REPLICA_FETCHES)
+            || ((is_takeover || request.options.is_background) && self.is_busy_for_background(file_id, context.now))
+        {
             Some(Refusal::Busy)
         } else if request.options.is_rebalance
             && let Some(refusal) = self.find_rebalance_refusal(file_id, context)

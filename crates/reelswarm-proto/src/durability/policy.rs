@@ -311,7 +311,6 @@ impl Durability {
                 Purpose::Release => !self.is_draining && !self.declined_files.is_declined(file_id),
                 Purpose::Repair | Purpose::Rebalance => true,
             };
-            collection.search.excluded_ids = self.refusals.list_excluded_devices(&collection, context.now);
             plan.collection = Some(Box::new(collection));
         }
     }
@@ -327,6 +326,10 @@ impl Durability {
     fn advance_collection(&mut self, file_id: FileId, state: FileState, plan: &mut Plan, context: Context) {
         let Some(collection) = plan.collection.as_deref_mut() else { return };
         collection.expire_contacts(context);
+        // The search of a repair can outlast any exclusion.
+        if !collection.has_replicas() {
+            collection.search.excluded_ids = self.refusals.list_excluded_devices(collection, context.now);
+        }
         let (purpose, now) = (collection.purpose, context.now);
         let is_finished = match purpose {
             Purpose::Save => self.advance_save(collection, state, context),

@@ -305,7 +305,8 @@ impl Exchange {
 
     pub fn update_demands(&self, context: &mut Context<'_>) {
         context.uplink.set_demand(self.swarm_id, self.get_upload_demand().unwrap_or_default());
-        context.uplink.set_relayed(self.swarm_id, self.has_relay());
+        // No relay can make up for an importer, which has its site's only copy of a stripe.
+        context.uplink.set_relayed(self.swarm_id, self.has_relay() && self.import_stripes == Stripes::NONE);
         context.downlink.set_demand(self.swarm_id, self.demand);
     }
 

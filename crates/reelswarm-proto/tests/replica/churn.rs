@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 use reelswarm_proto::durability::{DurabilityMessage, HolderStatus, Nonce, Operation, Refusal, RequestOptions};
-use reelswarm_proto::replica::{ControlMessage, Event, SpacePurpose};
+use reelswarm_proto::replica::{Command, ControlMessage, Event, SpacePurpose};
 use reelswarm_proto::version::Appended;
 
 use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT};
@@ -41,6 +41,22 @@ fn full_devices_are_not_probed_for_each_file_that_lacks_a_spare_pin() {
     cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = None);
     cluster.advance_clock(Duration::from_mins(20));
     assert!(file_ids.iter().all(|&file_id| cluster.list_pinners(file_id).len() == 3));
+}
+
+#[test]
+fn last_repair_asks_a_full_device_again() {
+    let mut cluster = Cluster::new("aaaa", 1);
+    cluster.reconfigure_nodes([2, 3], |node| node.settings.quota_bytes = Some(0));
+    let mut file_ids = save_files(&mut cluster, 0, 40, FILE_BYTES);
+    cluster.stop_node(1);
+    cluster.remove_device(1);
+    cluster.advance_clock(Duration::from_mins(10));
+    let file_id = file_ids.pop().unwrap();
+    file_ids.into_iter().for_each(|other_id| _ = cluster.run_command(0, Command::Retract(other_id)).unwrap());
+    cluster.advance_clock(Duration::from_mins(8));
+    cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = None);
+    cluster.advance_clock(Duration::from_mins(10));
+    assert_eq!(cluster.list_pinners(file_id), [0, 2]);
 }
 
 #[test]

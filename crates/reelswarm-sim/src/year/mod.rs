@@ -128,7 +128,7 @@ mod tests {
 
     #[test]
     fn short_run_has_no_violation() {
-        let report = run_small_group(2, 7);
+        let report = run_small_group(3, 7);
         assert_eq!(report.violations, BTreeMap::new());
         for name in ["completed.Save", "completed.Remove", "machine.Death", "race.Started"] {
             assert!(report.event_counts.contains_key(name), "the run has no event {name}");

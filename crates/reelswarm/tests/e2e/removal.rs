@@ -84,7 +84,7 @@ fn rejection_keeps_a_suspension_that_arrived_after_an_empty_review() {
     wait_for_equal_indexes(&[&admin, &carol]);
     [&mut admin, &mut carol].into_iter().for_each(Node::stop_daemon);
     remove_in_isolation(&mut founder, &mut [], &["admin"]);
-    assert!(collect_field(&founder.run_json(&["unconfirmed"])["effects"], "kind").is_empty());
+    assert!(collect_field(&founder.run_json(&["unconfirmed", "--offline"])["effects"], "kind").is_empty());
 
     carol.start_daemon();
     founder.wait_for_json(&["status"], |status| status["state"] == "ready" && status["device_count"] == 2);
