@@ -140,3 +140,29 @@ The last row is a trade-off: the uneven crowd had 1.30 / 1.78 at 0.5, and 1.34 /
 - With a segment of 1,448 bytes, a distant site loses up to 8 s at the start, while each of 12 lanes to each peer goes through slow
   start. Sending on the most recently used lane is the next idea.
 - On real machines, a few pairs inside a site stayed near 400 Mbit/s on idle links. The cause was not found.
+
+## Each rule switched off, with relays available
+
+Simulated p50 / p99, as means of three to eight tuning seeds. Each row names the scenario in which the rule matters most, of 17.
+
+| Rule | Scenario | With | Without | Verdict |
+|---|---|---|---|---|
+| Short queues on a duplex link | `dozen-working-day` | 1.115 / 1.150 | 1.180 / 1.264 | Kept |
+| Import weights | `slow-machines` | 1.119 / 1.149 | 1.112 / 1.845 | Kept |
+| A small window on a slow uplink | `uneven-264` | 1.151 / 1.446 | 1.120 / 1.772 | Kept |
+| Further slots for slow neighbours | `uneven-264` | 1.151 / 1.446 | 1.201 / 1.532 | Kept |
+| A congested site link carries only suggestions | `dozen-slow-machines` | 1.099 / 1.133 | 1.096 / 1.172 | Kept |
+| A source prefers its own site then | Site links of 1.2 Mbit/s, with six other rules off | 1.217 / 1.571 | 1.220 / 1.915 | Kept |
+| Importers dial no other holder beside the sharer | Site links of 3 Mbit/s, likewise | 1.248 / 1.473 | 1.291 / 1.473 | Kept |
+| Exports take at most a fifth of the mesh window | `small-uniform`, likewise | 1.105 / 1.139 | 1.106 / 1.160 | Kept |
+| All relay costs | Site links of 1.2 Mbit/s, likewise | 1.219 / 1.729 | 1.220 / 1.915 | Only the lag is kept |
+| A backlogged importer suggests its pieces | Site links of 3 Mbit/s | 1.243 / 1.289 | 1.290 / 1.338 | Kept |
+| Slow importers get fewer suggestions | `dozen-limited-pairs` | 1.225 / 1.531 | 1.271 / 1.583 | Kept |
+| Slots rotate | `small-slow` | 1.123 / 1.154 | 1.117 / 1.186 | Kept |
+| The download window is at least the upload window | `working-day` | 1.100 / 1.134 | 1.109 / 1.155 | Kept |
+| Slow fetchers have a lower priority | `uneven-264` | 1.151 / 1.446 | 1.162 / 1.392 | Kept, for the median |
+| The relay costs of congestion and of a backlog | Site links of 1.2 Mbit/s | 1.193 / 1.494 | 1.182 / 1.495 | **Deleted** |
+| A fair share of claims, and a shorter timeout for the last ones | `small-uniform` | 1.105 / 1.128 | 1.107 / 1.133 | **Deleted** |
+
+I expected relays to make most of these unnecessary. They do not, because small sites and groups without idle devices get no relays. Deleting seven rules
+that each seemed useless on gigabit links took the p99 behind slow site links from 1.46 to 1.92.

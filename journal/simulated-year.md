@@ -173,3 +173,31 @@ The guess that curve arithmetic was the main cost held only in part. Verifying e
 removed machines that verified the same proof of removal at each dial: 25 days of seed 101 went from 34 s to 17 s with that and without debug assertions. What remains
 is the product's own background work. A fifth of that was `memcmp` in comparisons of IDs, and a studio's day went from about 90 s to 20 s when those were inlined
 and long transfers no longer woke their collection twice a second (measured together with fewer duplicate replicas, on a machine with varying load).
+
+## Complete years with the stricter oracle
+
+Each change moves every later event, so each round of 15 years was a new sample, and found one or two further faults. There were eight rounds.
+
+| Finding | Cause | Change |
+|---|---|---|
+| `MessageLoop`, most seeds | A device answered a query with `Available`, refused the takeover, and was chosen again at the next probe. Each choice restarted the search's timeout | It is asked once in each collection. The first fix covered only background releases, and `drain` then looped in the same way |
+| `RepeatedReread`, seed 1007 | A displaced spare pin looked for a successor while a holder slept, and displaced further spares to make room. It went round four machines | A displaced pin takes no successor, and a spare pin's release displaces nothing |
+| `RepairLate`, seed 1008 | The log listed two dead holders beside a rescued copy, so the file seemed to have its three pins | A rescue pings the other holders, and repairs if too few answer |
+| `RepairLate`, seed 36: one copy for 11 hours | A repair began while every device was excluded as full or silent. It never ends by itself, and its exclusions were computed only at its start | They are renewed at each tick. This was found from the trace and by reading |
+| `RemovalUndone`, seed 1004 | By reading: a `Reject` voided a suspension that it was to keep, and could arrive before the new removal | A kept suspension stays as a restriction |
+| `PinNotOnStorage`, seed 1007 | Only the holder that is replaced adds a storage device, and it was dead | Any other does after 6 hours |
+| `FileLost`, seed 1000, three files | Repairs had filled every device to half of its reserve, where rescue stopped too, with 1.4 TB free | A file's only copy may use all but 2% |
+| `SpaceHeldByCache`, seed 36 | Probably the pieces of a failed fetch; the fault test showed the same | They give way to other data |
+| `RepairLate` with a full link, seeds 36 and 45 | Repairs of files whose holders were only asleep took the same slots | Those stop at 8 fetches of a device |
+
+Four reports were errors of the oracle. A second reader found two of my corrections too lenient, and they were tightened.
+
+| Check | False report | Correction |
+|---|---|---|
+| `RemovalUndone` | A joiner had an admission before the entries that made it valid, and had seen no removal | While it syncs, only a removal or a suspension counts as seen |
+| `SavedShareHidden` | A rejection also voids the share, if that is unconfirmed | Its copies are then not checked, as for any rejected share. That hides faults of `restore`, which only the fault test runs |
+| `VolumeFull` | No device had room, so the only way to free space was to lose a copy | The deadline counts only while a copy could leave |
+| `RepairLate` | The link was full of repairs that were not due yet | The bytes that those really moved are allowed for |
+
+**The limit of 3 rereads is still missed in every small group,** with 3.4 to 8. These groups lose about 75 machines a year, and many are full, so each sealed
+byte gets 7 to 12 pins, and nearly all of those end with one read. Reaching the limit would take a release without a read, which was rejected above. At a studio's load it is 1.3.

@@ -17,6 +17,8 @@ MAX_VALUES: dict[str, dict[str, float]] = {
     "dozen-slow-machines": {"p50_ratio": 1.16, "max_ratio": 1.2},
     "dozen-killed": {"p50_ratio": 1.15, "max_ratio": 1.2},
     "dozen-limited-pairs": {"p50_ratio": 1.22, "max_ratio": 1.7},
+    "ethernet-lossy": {"p50_ratio": 1.18, "max_ratio": 1.32},
+    "ethernet-single-lossy": {"p50_ratio": 1.3},
     "small-uneven": {"p50_ratio": 1.15, "max_ratio": 1.45},
     "probes": {"p50_ratio": 1.14, "background_fetch_p50_ratio": 5.8},
     "peak-hour": {"p50_ratio": 1.8, "max_ratio": 2.7},

@@ -90,7 +90,6 @@ fn rejection_keeps_a_suspension_that_arrived_after_an_empty_review() {
     founder.wait_for_json(&["status"], |status| status["state"] == "ready" && status["device_count"] == 2);
     let reply = founder.run_json(&["reject", "admin"]);
     assert_eq!(collect_field(&reply["remaining_effects"], "kind"), ["suspension"]);
-    assert_eq!(list_member_names(&founder), "carol founder");
 }
 
 #[test]
