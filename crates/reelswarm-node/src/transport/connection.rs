@@ -65,7 +65,7 @@ pub async fn run_lane(
     tokio::try_join!(read_frames(shared, state, peer, reader, Some(read_cipher)), writing).map(drop)
 }
 
-pub async fn read_frames(
+async fn read_frames(
     shared: &Shared,
     state: &LinkState,
     peer: DeviceId,
@@ -107,7 +107,7 @@ pub async fn read_frames(
     }
 }
 
-pub async fn write_frames(
+async fn write_frames(
     shared: &Shared,
     state: &LinkState,
     mut writer: impl AsyncWrite + Unpin,

@@ -43,10 +43,10 @@ pub struct Connection {
 
 #[derive(Clone)]
 pub struct LinkHandle {
-    pub state: Arc<LinkState>,
+    state: Arc<LinkState>,
     messages: mpsc::Sender<Message>,
     primary_pieces: PieceQueue,
-    pub lane_pieces: PieceQueue,
+    lane_pieces: PieceQueue,
     inbound_connections: mpsc::Sender<Box<Connection>>,
 }
 
@@ -197,11 +197,7 @@ impl Link {
     }
 
     fn dial_lanes(&mut self) {
-        if !self.update_site() {
-            self.can_dial_lanes = false;
-            let task = super::quic::dial_peer(self.shared.clone(), self.handle.clone(), self.peer);
-            self.connections.spawn_on(task, &self.shared.lane_runtime);
-        } else if self.handle.state.are_all_lanes_busy() {
+        if self.handle.state.are_all_lanes_busy() {
             // One link leaves most descriptors to the others.
             let max_count = self.shared.lane_permits.available_permits().div_ceil(4);
             let count = count_additional_lanes(self.update_site(), self.dialed_lane_count).min(max_count);

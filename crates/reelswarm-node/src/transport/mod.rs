@@ -18,7 +18,6 @@ mod link;
 mod link_state;
 mod listener;
 mod piece_queue;
-mod quic;
 mod rate_limit;
 mod record_socket;
 mod socket;
@@ -136,7 +135,6 @@ struct ByteCounters {
 
 struct Shared {
     tls: tls::TlsIdentity,
-    quic: quinn::Endpoint,
     directory: Arc<dyn PeerDirectory>,
     links: Mutex<HashMap<DeviceId, LinkHandle>>,
     /// The latest wire version of each peer that was current when it stated one.
@@ -181,11 +179,8 @@ impl Transport {
         let (guest_requests, guests) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (upload_sender, uploads) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let tls = tls::TlsIdentity::new(signing_key);
-        let quic = listener.local_addr().and_then(|address| quic::bind_endpoint(&tls, address));
         let shared = Arc::new(Shared {
-            quic: quic.expect("the listener's port is free for UDP"),
-            tls,
+            tls: tls::TlsIdentity::new(signing_key),
             directory,
             links: Mutex::default(),
             peer_versions: Mutex::default(),
@@ -200,7 +195,6 @@ impl Transport {
             uploads: upload_sender,
             lane_runtime: tokio::runtime::Handle::current(),
         });
-        tokio::spawn(quic::accept_connections(shared.clone()));
         spawn_on_event_loop(listener::accept_connections(shared.clone(), listener));
         (Self(shared), TransportEvents { control, swarm, guests, uploads })
     }

@@ -6,7 +6,6 @@
 use std::io;
 use std::sync::Arc;
 
-use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use reelswarm_crypto::{DeviceId, SigningKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -37,10 +36,7 @@ pub struct TlsIdentity {
 impl TlsIdentity {
     pub fn new(signing_key: &SigningKey) -> Self {
         let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![
-                aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384,
-                aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
-            ],
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
             ..aws_lc_rs::default_provider()
         });
@@ -67,15 +63,6 @@ impl TlsIdentity {
         Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
     }
 
-    pub fn build_quic_configs(&self) -> (QuicClientConfig, QuicServerConfig) {
-        let suite = aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().and_then(|suite| suite.quic_suite());
-        let suite = suite.expect("the suite supports QUIC");
-        (
-            QuicClientConfig::with_initial(self.connector.config().clone(), suite).expect("the suite is AES-128"),
-            QuicServerConfig::with_initial(self.acceptor.config().clone(), suite).expect("the suite is AES-128"),
-        )
-    }
-
     pub async fn connect(&self, socket: TcpStream, expected_peer: DeviceId) -> io::Result<TlsStream> {
         let address = socket.peer_addr()?;
         let stream = self.connector.connect(ServerName::from(address.ip()), RecordSocket::new(socket)).await?.into();
@@ -97,7 +84,7 @@ fn get_peer_id(stream: &TlsStream) -> io::Result<DeviceId> {
     public_key.ok_or(Error::NoCertificatesPresented).and_then(parse_device_id).map_err(io::Error::other)
 }
 
-pub fn parse_device_id(public_key: &CertificateDer<'_>) -> Result<DeviceId, Error> {
+fn parse_device_id(public_key: &CertificateDer<'_>) -> Result<DeviceId, Error> {
     let bytes = public_key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|bytes| bytes.try_into().ok());
     bytes.map(DeviceId::from_bytes).ok_or(CertificateError::BadEncoding.into())
 }
