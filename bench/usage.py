@@ -45,7 +45,8 @@ class UsageMeter:
     def summarize_usage(self, delivered_bytes: int) -> Result:
         busy_ticks, total_ticks = (now - then for now, then in zip(read_host_ticks(), self._initial_ticks, strict=True))
         cpu_s = self._read_total_cpu_s() - self._initial_cpu_s
-        rss_mb = compute_percentiles((usage.peak_rss_mb for usage in self._usage_by_pid.values()), (50, 100))
+        # An idle machine of a baseline runs no process.
+        rss_mb = compute_percentiles([usage.peak_rss_mb for usage in self._usage_by_pid.values()] or [0], (50, 100))
         return {
             "daemon_cpu_s": cpu_s,
             **({"daemon_cpu_s_per_gb": cpu_s / (delivered_bytes / 1e9)} if delivered_bytes else {}),
