@@ -67,20 +67,22 @@ impl AnnouncementSchedule {
     }
 
     /// Returns the time until which the change from `announced` to `actual` waits, or `None` if it does not.
+    /// `is_declined` distinguishes an `unseed` from an eviction, which leaves the same `actual`.
     pub fn poll_due_time(
         &mut self,
         file_id: FileId,
         announced: Holding,
         actual: Holding,
+        is_declined: bool,
         now: Duration,
     ) -> Option<Duration> {
         let is_eviction = announced.is_seeded && !announced.is_pinned && !actual.is_held();
         if is_eviction && now < self.eviction_due_time {
             self.due_times.entry(file_id).or_insert(self.eviction_due_time);
         }
-        let is_new_seeder = actual.is_seeded && !announced.is_seeded;
+        let is_user_change = if announced.is_seeded { is_declined } else { actual.is_seeded };
         let due_time = self.due_times.get(&file_id).copied();
-        let due_time = due_time.filter(|&time| now < time && announced != actual && !is_new_seeder);
+        let due_time = due_time.filter(|&time| now < time && announced != actual && !is_user_change);
         if due_time.is_none() {
             self.due_times.remove(&file_id);
         }

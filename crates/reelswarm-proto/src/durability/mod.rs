@@ -484,7 +484,8 @@ impl Durability {
 
         let (announced, actual) =
             (context.log.get_holding(self.device_id, file_id), self.copies.derive_holding(file_id, state));
-        if let Some(due_time) = self.announcements.poll_due_time(file_id, announced, actual, context.now) {
+        let is_declined = self.declined_files.is_declined(file_id);
+        if let Some(due_time) = self.announcements.poll_due_time(file_id, announced, actual, is_declined, context.now) {
             self.timers.schedule_timer(file_id, due_time);
         } else if announced != actual {
             // Only the announcement of a fetched copy may wait; a crowd produces hundreds of them at once.

@@ -178,3 +178,32 @@ fn slow_save_shares_its_link_with_only_two_repairs() {
     cluster.advance_clock(Duration::from_secs(1));
     assert_eq!(cluster.nodes[1].started_fetch_count, 3);
 }
+
+/// Advances to just after an instant at which background changes are announced.
+fn start_announcement_period(cluster: &mut Cluster, index: usize) {
+    while (cluster.nodes[index].wall_clock_offset + cluster.now).as_millis() % 10_000 >= 100 {
+        cluster.run_step();
+    }
+}
+
+fn assert_unseed_is_announced(cluster: &mut Cluster, index: usize, file_id: FileId) {
+    assert!(cluster.is_listed_seeder(index, index, file_id));
+    cluster.run_command(index, Command::Unseed(file_id)).unwrap();
+    cluster.advance_clock(Duration::from_secs(1));
+    assert!(!cluster.is_listed_seeder(0, index, file_id));
+}
+
+#[test]
+fn unseed_is_not_deferred_with_background_changes() {
+    let mut cluster = Cluster::new("aaa", 8);
+    let file_ids = save_files(&mut cluster, 0, 3, FILE_BYTES);
+    let index = cluster.add_member("a");
+    cluster.wait_until_converged();
+    file_ids[..2].iter().for_each(|&file_id| cluster.seed_file(index, file_id));
+    start_announcement_period(&mut cluster, index);
+    // The first request defers the announcement of a pin, and the second those of evictions.
+    let options = RequestOptions { is_background: true, is_rebalance: true, ..RequestOptions::default() };
+    file_ids[1..].iter().for_each(|&file_id| send_request(&mut cluster, index, file_id, Operation::Store, options));
+    cluster.advance_clock(Duration::from_secs(1));
+    file_ids[..2].iter().for_each(|&file_id| assert_unseed_is_announced(&mut cluster, index, file_id));
+}
