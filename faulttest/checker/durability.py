@@ -4,11 +4,9 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from faulttest.checker.model import Model, Violation
-from faulttest.history import Event, Phase, get_member_name
+from faulttest.history import Phase, get_member_name
 
 REQUIRED_OTHER_MEMBER_COUNT = 2
-# A daemon measures its free space at this interval.
-MEASUREMENT_INTERVAL_S = 2
 
 
 def check_saved_files_listed(model: Model) -> Iterator[Violation]:
@@ -29,8 +27,6 @@ def check_copy_counts(model: Model) -> Iterator[Violation]:
         for file_id, hashes in audit.details["copies"].items():
             expected_count = model.shares[file_id].copy_count - bool(fault)
             count = _count_equal_copies(value for node, value in hashes.items() if not fault or int(node) != fault.node)
-            if count < expected_count:
-                expected_count -= _count_early_deletions(model, audit, file_id)
             if count < expected_count and model.shares[file_id].must_be_stored_during(audit):
                 yield Violation(
                     audit,
@@ -74,18 +70,6 @@ def check_pending_shares(model: Model) -> Iterator[Violation]:
     for file_id, call in last_polls.items():
         if call.reply.get("state") == "pending":
             yield Violation(call, f"{file_id} stays pending without faults: {call.reply.get('reason')}")
-
-
-def _count_early_deletions(model: Model, audit: Event, file_id: str) -> int:
-    """Counts the machines that had a copy, lack it now, and whose volume was full after the file's retraction."""
-    retraction_time = model.shares[file_id].retraction_time
-    nodes = {
-        str(event.node)
-        for event in model.events["filled_volume"]
-        if event.start < audit.end and retraction_time < min(audit.end, event.end + MEASUREMENT_INTERVAL_S)
-        if file_id in event.details["file_ids"]
-    }
-    return len(nodes - audit.details["copies"][file_id].keys())
 
 
 def _count_equal_copies(hashes: Iterable[str]) -> int:

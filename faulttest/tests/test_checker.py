@@ -211,18 +211,11 @@ class DurabilityTests(CheckerTestCase):
             self.history.audit_copies({"0": "a"})
             self.assert_failed_checks(*expected)
 
-    def test_only_a_full_holder_ends_the_grace_period_early(self) -> None:
-        for command, node, file_id in (
-            ("retract", 1, FILE_ID),
-            ("seed", 1, FILE_ID),
-            ("retract", 0, FILE_ID),
-            ("retract", 1, "f2"),
-        ):
-            self.history = HistoryBuilder()
-            self.history.add_call(0, f"{command} {FILE_ID}")
-            self.history.add_event("filled_volume", node, file_ids=[file_id])
-            self.history.audit_copies({"0": "a"})
-            self.assert_failed_checks(*([] if (command, node, file_id) == ("retract", 1, FILE_ID) else ["copy_counts"]))
+    def test_full_volume_does_not_end_the_grace_period(self) -> None:
+        self.history.add_call(0, f"retract {FILE_ID}")
+        self.history.add_event("filled_volume", 1, file_ids=[FILE_ID])
+        self.history.audit_copies({"0": "a"})
+        self.assert_failed_checks("copy_counts")
 
     def test_entry_at_one_other_member(self) -> None:
         self.history.add_event("entry_audit", members={FILE_ID: ["bob", "cy"]})

@@ -93,6 +93,7 @@ fn nearly_full_volume_ends_only_as_many_grace_periods_as_one_that_frees_at_once(
             cluster.run_command(0, Command::Retract(file_id)).unwrap();
         }
         cluster.wait_until_converged();
+        cluster.advance_clock(Duration::from_hours(1));
         let mut volume = ModelledVolume::new(cluster, INDEX, free_delay);
         // The smallest reserve is 2 files.
         volume.capacity_bytes = 8 * FILE_BYTES + FILE_BYTES / 2;

@@ -143,6 +143,7 @@ fn retracted_pins_end_early_only_on_a_nearly_full_volume_and_never_for_a_replica
         cluster.run_command(0, Command::Retract(file_id)).unwrap();
         cluster.wait_until_converged();
     }
+    cluster.advance_clock(Duration::from_hours(1));
     set_capacity(&mut cluster, 2, 5);
     let (live_id, replica) = cluster.save_file(0);
     assert_eq!((replica, list_presence(&cluster, 2, file_ids)), (1, [true; 3]));
@@ -150,6 +151,19 @@ fn retracted_pins_end_early_only_on_a_nearly_full_volume_and_never_for_a_replica
     assert_eq!(list_presence(&cluster, 2, file_ids), [true, true, false]);
     fetch_file(&mut cluster, 2, live_id).unwrap();
     assert_eq!(list_presence(&cluster, 2, file_ids), [false; 3]);
+}
+
+#[test]
+fn retracted_pin_survives_a_full_volume_for_an_hour() {
+    let mut cluster = Cluster::new("aab", 7);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.run_command(0, Command::Retract(file_id)).unwrap();
+    cluster.wait_until_converged();
+    set_capacity(&mut cluster, replica, 1);
+    cluster.advance_clock(Duration::from_mins(59));
+    assert_eq!(list_presence(&cluster, replica, [file_id]), [true]);
+    cluster.advance_clock(Duration::from_mins(2));
+    assert_eq!(list_presence(&cluster, replica, [file_id]), [false]);
 }
 
 #[test]

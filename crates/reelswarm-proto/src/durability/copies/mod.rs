@@ -30,6 +30,9 @@ use crate::error::ReplicaError;
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(10);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
+/// No lack of space ends a grace period this soon. A partition may still hide the removal of the retraction's author, and
+/// all holders' volumes may be full for a moment.
+const MIN_RETENTION: Duration = Duration::from_hours(1);
 /// `Grant` entries that are kept for the recovery of one retracted file. `Share` entries have the same bound again.
 const MAX_RETAINED_GRANTS: usize = 32;
 
@@ -490,6 +493,13 @@ impl CopyTable {
         copy.awaits_preservation =
             state == FileState::Retracted && !copy.may_expire && context.log.is_current(self.device_id);
         copy.is_in_grace_period = false;
+        let uptime = self.clock.get_uptime(context.now);
+        let delay = copy.retention().map(|retention| (retention.start_uptime + MIN_RETENTION).saturating_sub(uptime));
+        let may_end_early = copy.may_expire && delay == Some(Duration::ZERO);
+        self.needs_limit_check |= !std::mem::replace(&mut copy.may_end_early, may_end_early) && may_end_early;
+        if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
+            self.timers.schedule_timer(file_id, context.now + delay);
+        }
         // The only device of its log has reconciled with nobody, so a file that it does not know may still be live.
         let is_log_recent = context.has_reconciled && (context.log.current_device_count() > 1 || state.is_listed());
         if (is_log_recent || state == FileState::Retracted) && std::mem::take(&mut copy.is_unrecorded) {
@@ -506,7 +516,7 @@ impl CopyTable {
             self.update_record(file_id, |record| record.is_retraction_undone = record.retention.is_some());
             return;
         }
-        let (copy, uptime) = (&self.copies[&file_id], self.clock.get_uptime(context.now));
+        let copy = &self.copies[&file_id];
         // A later removal can void the retraction, and a cached copy may then be the last one (I13).
         if !(copy.is_pinned() || copy.is_complete || copy.has_damage_report || copy.retention().is_some()) {
             return;

@@ -102,6 +102,8 @@ pub struct CopyState {
     pub(super) is_unrecorded: bool,
     /// The file is retracted for good, so its pin may end without a handover.
     pub(super) may_expire: bool,
+    /// `may_expire` holds and `MIN_RETENTION` has passed, so a nearly full volume may delete the pin.
+    pub(super) may_end_early: bool,
     /// The file is retracted, and only eviction or `gc` may delete this copy yet.
     pub(super) is_in_grace_period: bool,
     /// A retraction that is not valid has compacted the `Share`, which no holder has republished yet.
@@ -195,7 +197,7 @@ impl CopyState {
         let is_recent = uptime.saturating_sub(self.record.last_use_uptime) < RESUMPTION_PERIOD;
         match self.record {
             _ if self.is_in_use() => None,
-            CopyRecord { pin: Some(_), .. } => self.may_expire.then_some(EvictionClass::Retained),
+            CopyRecord { pin: Some(_), .. } => self.may_end_early.then_some(EvictionClass::Retained),
             _ if self.is_in_grace_period => Some(EvictionClass::Retracted),
             CopyRecord { is_kept: true, .. } => Some(EvictionClass::Kept),
             _ if !self.is_complete && is_recent => Some(EvictionClass::Resumable),
