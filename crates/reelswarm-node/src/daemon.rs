@@ -19,6 +19,7 @@ use crate::control::{
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::identity::DeviceIdentity;
+use crate::idle_sleep::run_sleep_inhibitor;
 use crate::recovery::run_recovery_server;
 use crate::rescue::{run_rescue_receiver, run_rescue_uploader};
 use crate::setup::delete_setup_seed;
@@ -91,6 +92,9 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     let (rescue_sender, rescue_streams) = mpsc::channel(1);
     tokio::spawn(run_recovery_server(control.clone(), events.uploads, rescue_sender));
     tokio::spawn(run_rescue_receiver(control.clone(), transfers.clone(), rescue_streams));
+    if cfg!(target_os = "macos") {
+        tokio::spawn(run_sleep_inhibitor(control.clone(), transfers.clone()));
+    }
     start_maintenance(&control, directory, config, scrub_progress);
     tracing::info!(device_id = %control.device_id(), site = ?config.site, listen = %config.listen, "daemon started");
 

@@ -16,6 +16,7 @@ mod data_directory;
 pub mod error;
 mod guest;
 mod identity;
+mod idle_sleep;
 pub mod jobs;
 mod json_record;
 mod local_path;

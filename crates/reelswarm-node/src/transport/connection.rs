@@ -16,6 +16,7 @@ use super::lane::{Lane, open_payload, seal_payload};
 use super::link_state::LinkState;
 use super::piece_queue::PieceQueue;
 use super::rate_limit::Direction;
+use super::send_queue::LaneWriter;
 use super::tls::TlsStream;
 use super::{LinkEvent, LoadedPiece, Shared, SwarmEvent};
 
@@ -61,7 +62,7 @@ pub async fn run_lane(
     let Lane { mut socket, write_cipher, read_cipher } = Lane::from_tls(stream).await?;
     let (reader, writer) = socket.split();
     let reader = BufReader::with_capacity(LANE_READ_BUFFER_BYTES, reader);
-    let writing = write_frames(shared, state, writer, Some(write_cipher), queues);
+    let writing = write_frames(shared, state, LaneWriter(writer), Some(write_cipher), queues);
     tokio::try_join!(read_frames(shared, state, peer, reader, Some(read_cipher)), writing).map(drop)
 }
 
@@ -157,10 +158,11 @@ async fn write_frames(
         };
         let payload = piece.as_ref().map_or(&[][..], |(_, payload)| &payload[..]);
         state.needs_keepalive.store(false, Ordering::Relaxed);
-        state
-            .transfer_piece(cipher.is_some(), writer.write_all_buf(&mut Buf::chain(buffer.as_slice(), payload)))
-            .await?;
-        writer.flush().await?;
+        let send_frames = async {
+            writer.write_all_buf(&mut Buf::chain(buffer.as_slice(), payload)).await?;
+            writer.flush().await
+        };
+        state.transfer_piece(cipher.is_some(), send_frames).await?;
         shared.sent_bytes.messages.fetch_add(buffer.len() as u64, Ordering::Relaxed);
     }
 }

@@ -20,6 +20,7 @@ mod listener;
 mod piece_queue;
 mod rate_limit;
 mod record_socket;
+mod send_queue;
 mod socket;
 #[cfg(test)]
 mod tests;

@@ -13,6 +13,8 @@ use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::send_queue::poll_flush_socket;
+
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// Ten Ethernet segments, which is TCP's initial window. The kernel passes a write through the network stack as one
 /// packet, but a traffic shaper splits a larger burst into segments that each cost a timer and half an acknowledgement.
@@ -142,8 +144,8 @@ impl AsyncWrite for RecordSocket {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        poll_flush_socket(&self.socket, context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -17,10 +17,12 @@ pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 pub fn configure_lane(socket: &TcpStream, is_same_site: bool) -> io::Result<()> {
     // BBR does not treat random loss as congestion. But its window follows the lowest round trip, which in a LAN is far
     // below that of a loaded link. A kernel without the algorithm keeps its default.
-    let algorithm = if is_same_site { "cubic" } else { "bbr" };
     #[cfg(target_os = "linux")]
-    if let Err(error) = socket2::SockRef::from(socket).set_tcp_congestion(algorithm.as_bytes()) {
-        tracing::debug!(%error, algorithm, "the congestion control algorithm is not available");
+    {
+        let algorithm = if is_same_site { "cubic" } else { "bbr" };
+        if let Err(error) = socket2::SockRef::from(socket).set_tcp_congestion(algorithm.as_bytes()) {
+            tracing::debug!(%error, algorithm, "the congestion control algorithm is not available");
+        }
     }
     limit_unsent_bytes(socket, get_max_unsent_lane_bytes(is_same_site))
 }
