@@ -54,6 +54,8 @@ pub struct Context<'a> {
 struct LocalCopy {
     /// `None` for the sharer, and once every piece is stored.
     fetch_class: Option<TrafficClass>,
+    /// It writes a sealed copy, besides any output.
+    is_replica: bool,
     /// Whether the swarm has the file.
     is_open: bool,
     is_stored: Vec<bool>,
@@ -113,6 +115,7 @@ impl Daemon {
             DaemonEvent::Fetch { file_index, class } => {
                 let copy = self.create_copy(file_index, context);
                 if copy.stored_count < copy.is_stored.len() {
+                    copy.is_replica |= class <= TrafficClass::Replica;
                     copy.fetch_class = copy.fetch_class.max(Some(class));
                     self.select_fetches(context);
                 }
@@ -276,8 +279,8 @@ impl Daemon {
         let mut end_s = context.now_s + sample_exponential(mean_delay_s, &mut self.rng);
         if let Some(disk) = &mut self.disk {
             copy.write_offsets[index as usize] = disk.written_bytes();
-            // A job writes the ciphertext and the plaintext.
-            end_s = end_s.max(disk.write_bytes(piece_bytes * (1 + usize::from(copy.is_job())), context.now_s));
+            let target_count = usize::from(copy.is_replica) + usize::from(copy.is_job());
+            end_s = end_s.max(disk.write_bytes(piece_bytes * target_count.max(1), context.now_s));
         }
         self.schedule_event(end_s, DaemonEvent::Stored { file_index, index }, context);
     }

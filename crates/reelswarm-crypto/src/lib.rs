@@ -21,6 +21,8 @@ pub use identifier::{
 pub use lane::LaneCipher;
 pub use layout::{MAX_FILE_BYTES, MAX_PIECE_BYTES, MIN_PIECE_BYTES, PieceLayout, TAG_BYTES};
 pub use manifest::{SignedHash, compute_manifest_root};
-pub use piece::{PieceCipher, SubtreeHash, combine_subtrees, hash_piece, hash_plaintext_piece};
+pub use piece::{
+    PieceCipher, PieceSealer, ResealedPiece, SubtreeHash, combine_subtrees, hash_piece, hash_plaintext_piece,
+};
 pub use secret::{AgreementKey, EpochKey, FileKey, KEY_BYTES, WrappableKey};
 pub use signature::{SignatureBatch, SigningKey, verify_signature};

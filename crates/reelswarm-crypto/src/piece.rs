@@ -1,16 +1,19 @@
 //! Sealing and hashing of single pieces.
 
+use std::ops::DerefMut;
+
 use aws_lc_rs::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
 use blake3::hazmat::{ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
+use zeroize::Zeroize;
 
 use crate::{CryptoError, Digest, FileKey, PieceLayout, TAG_BYTES, secret::derive_cipher};
 
 const PIECE_KEY_CONTEXT: &str = "reelswarm v1 piece key";
 
-/// AES-256-GCM under the piece key of one share.
-pub struct PieceCipher(LessSafeKey);
+/// The sharer's AES-256-GCM under the piece key of one share.
+pub struct PieceSealer(LessSafeKey);
 
-impl PieceCipher {
+impl PieceSealer {
     pub fn new(file_key: &FileKey) -> Self {
         Self(derive_cipher(PIECE_KEY_CONTEXT, file_key.expose_secret(), &[]))
     }
@@ -23,11 +26,44 @@ impl PieceCipher {
         let tag = self.0.seal_in_place_separate_tag(build_nonce(piece_index), Aad::empty(), data);
         tag_bytes.copy_from_slice(tag.expect("a piece is within the AES-GCM length limit").as_ref());
     }
+}
+
+/// A piece that was sealed again, and equals the one that its sharer sealed (invariant I8).
+pub struct ResealedPiece<Buffer>(Buffer);
+
+impl<Buffer> ResealedPiece<Buffer> {
+    pub fn into_ciphertext(self) -> Buffer {
+        self.0
+    }
+}
+
+/// Every other device's use of the piece key. It yields no ciphertext that the sharer has not produced.
+pub struct PieceCipher(PieceSealer);
+
+impl PieceCipher {
+    pub fn new(file_key: &FileKey) -> Self {
+        Self(PieceSealer::new(file_key))
+    }
+
+    /// As [`PieceSealer::seal_piece`], but erases `buffer` and returns `None` unless the result has `expected_hash`.
+    pub fn reseal_piece<Buffer: DerefMut<Target = [u8]>>(
+        &self,
+        piece_index: u32,
+        mut buffer: Buffer,
+        expected_hash: Digest,
+    ) -> Option<ResealedPiece<Buffer>> {
+        self.0.seal_piece(piece_index, &mut buffer);
+        if hash_piece(&buffer) == expected_hash {
+            return Some(ResealedPiece(buffer));
+        }
+        buffer.zeroize();
+        None
+    }
 
     /// Decrypts `ciphertext` into `plaintext`, which is `TAG_BYTES` shorter. After an error its content is unspecified.
     pub fn open_piece(&self, piece_index: u32, ciphertext: &[u8], plaintext: &mut [u8]) -> Result<(), CryptoError> {
         let open = |(data, tag): (&[u8], &[u8; TAG_BYTES])| {
-            self.0.open_separate_gather(build_nonce(piece_index), Aad::empty(), data, tag, plaintext).ok()
+            self.0.0.open_separate_gather(build_nonce(piece_index), Aad::empty(), data, tag, plaintext).ok()
         };
         ciphertext.split_last_chunk().and_then(open).ok_or(CryptoError::PieceAuthenticationFailed { piece_index })
     }

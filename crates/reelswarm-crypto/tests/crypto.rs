@@ -22,7 +22,7 @@ fn output_matches_specification_vectors() {
     let layout = PieceLayout::new(16388).unwrap();
     let mut pieces: Vec<_> = plaintext.chunks(layout.piece_bytes()).map(|data| [data, &[0; 16]].concat()).collect();
     for (piece_index, piece) in (0..).zip(&mut pieces) {
-        PieceCipher::new(&file_key).seal_piece(piece_index, piece);
+        PieceSealer::new(&file_key).seal_piece(piece_index, piece);
     }
     let hashes: Vec<_> = pieces.iter().map(|piece| hash_piece(piece)).collect();
     let digest = Digest::from(blake3::hash(&plaintext));
@@ -90,7 +90,10 @@ fn lane_frames_match_specification_vectors() {
 fn piece_opens_only_with_its_index_and_content() {
     let cipher = PieceCipher::new(&create_share_keys().1);
     let mut sealed = [&b"frame"[..], &[0; 16]].concat();
-    cipher.seal_piece(7, &mut sealed);
+    PieceSealer::new(&create_share_keys().1).seal_piece(7, &mut sealed);
+    let reseal_piece = |plaintext: &[u8]| cipher.reseal_piece(7, [plaintext, &[0; 16]].concat(), hash_piece(&sealed));
+    assert_eq!(reseal_piece(b"frame").unwrap().into_ciphertext(), sealed);
+    assert!(reseal_piece(b"Frame").is_none());
     let open_piece = |piece_index, ciphertext: &[u8]| {
         let mut plaintext = vec![0; ciphertext.len().saturating_sub(16)];
         cipher.open_piece(piece_index, ciphertext, &mut plaintext).map(|()| plaintext)

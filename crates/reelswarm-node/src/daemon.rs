@@ -112,7 +112,10 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
         () = &mut driver => unreachable!("the driver runs until `stop_sender` is dropped"),
     };
 
-    drop(stop_sender);
+    tokio::select! {
+        () = transfers.stagings().stop_commands() => drop(stop_sender),
+        () = &mut driver => unreachable!("the driver runs until `stop_sender` is dropped"),
+    }
     let final_writes = async {
         tokio::join!(
             transfers.checkpoint_copies(),

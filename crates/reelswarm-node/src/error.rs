@@ -84,17 +84,25 @@ fn is_transient_io_error(error: &io::Error) -> bool {
     !matches!(error.kind(), FileTooLarge | InvalidFilename | InvalidInput | Unsupported)
 }
 
+impl From<ErrorClass> for ErrorKind {
+    fn from(class: ErrorClass) -> Self {
+        match class {
+            ErrorClass::Other => Self::Other,
+            ErrorClass::Usage => Self::Usage,
+            ErrorClass::NotPermitted => Self::NotPermitted,
+            ErrorClass::UnknownFile => Self::UnknownFile,
+            ErrorClass::NoSpace => Self::NoSpace,
+        }
+    }
+}
+
 impl From<ReplicaError> for NodeError {
     fn from(error: ReplicaError) -> Self {
-        let kind = match error.classify() {
+        match error.classify() {
             // These describe the state of the replica, and not the request.
-            ErrorClass::Other => return Self::other(error).into_transient(),
-            ErrorClass::Usage => ErrorKind::Usage,
-            ErrorClass::NotPermitted => ErrorKind::NotPermitted,
-            ErrorClass::UnknownFile => ErrorKind::UnknownFile,
-            ErrorClass::NoSpace => ErrorKind::NoSpace,
-        };
-        Self::new(kind, error.to_string())
+            ErrorClass::Other => Self::other(error).into_transient(),
+            class => Self::new(class.into(), error.to_string()),
+        }
     }
 }
 
@@ -113,7 +121,10 @@ impl From<StoreError> for NodeError {
         };
         let is_transient = match &error {
             StoreError::Io { cause, .. } => is_transient_io_error(cause),
-            StoreError::StoreUnavailable { .. } | StoreError::EarlierSyncFailed { .. } => true,
+            StoreError::StoreUnavailable { .. }
+            | StoreError::VolumeUnmounted { .. }
+            | StoreError::StagingLost { .. }
+            | StoreError::EarlierSyncFailed { .. } => true,
             _ => error.is_out_of_space() || error.is_damage(),
         };
         Self { kind, message: error.to_string(), is_transient }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reelswarm_crypto::{FileId, PieceLayout, Signature};
-use reelswarm_store::PooledBuffer;
+use reelswarm_store::{PieceCopy, PooledBuffer};
 
 use crate::blocking::run_blocking;
 use crate::control::Control;
@@ -32,8 +32,8 @@ pub(crate) async fn send_pieces(
     file_id: FileId,
     first_index: u32,
 ) -> Result<(), NodeError> {
-    let store = control.store().clone();
-    let Some(copy) = run_blocking(move || store.open_copy(file_id)).await? else {
+    let owner = control.clone();
+    let Some(copy) = run_blocking(move || Ok::<_, NodeError>(owner.open_whole_copy(file_id))).await? else {
         control.report_copy_damaged(file_id);
         return Err(NodeError::other(format!("the stored copy of {file_id} was lost")));
     };
@@ -42,8 +42,10 @@ pub(crate) async fn send_pieces(
         let (batch_copy, indexes) = (copy.clone(), iter_batch_indexes(layout, next_index));
         let read_batch = move || indexes.map(|index| batch_copy.read_piece(index)).collect::<Result<Vec<_>, _>>();
         let pieces = run_blocking(read_batch).await;
-        if !copy.is_complete() {
-            control.report_copy_damaged(file_id);
+        match &copy {
+            PieceCopy::Sealed(copy) if !copy.is_complete() => control.report_copy_damaged(file_id),
+            PieceCopy::Plaintext(copy) if !copy.is_valid() => control.request_output_check(),
+            _ => {}
         }
         for (ciphertext, signed_hash) in pieces? {
             run_step(stream.write_piece(signed_hash.signature, &ciphertext)).await?;

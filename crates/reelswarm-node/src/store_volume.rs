@@ -5,12 +5,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::{fs, io};
 
+use reelswarm_store::find_device_root;
 use serde::{Deserialize, Serialize};
 
 use crate::data_directory::{DataDirectory, describe_io_error, read_optional_file, replace_private_file};
 use crate::error::NodeError;
 use crate::record::Record;
-use crate::volume::find_device_root;
 
 /// Both paths are canonical.
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -1,9 +1,10 @@
 //! Tells a directory on a mounted volume from the bare mount point, which has the same path on the enclosing volume.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
-use std::{fs, io};
+
+use reelswarm_store::{find_mount_point, read_mount_table};
 
 use crate::blocking::run_blocking;
 use crate::data_directory::describe_io_error;
@@ -36,27 +37,4 @@ pub(crate) async fn check_volume(directory: &Path, expected: Option<LocalPath>) 
         }
     })
     .await
-}
-
-/// Returns the highest ancestor of the canonical `path` that has the same device number.
-pub(crate) fn find_device_root(path: &Path) -> io::Result<&Path> {
-    let device_number = path.metadata()?.dev();
-    let is_on_device = |ancestor: &&Path| ancestor.metadata().is_ok_and(|metadata| metadata.dev() == device_number);
-    Ok(path.ancestors().take_while(is_on_device).last().unwrap_or(path))
-}
-
-/// A bind mount can have the device number of its parent, so Linux's table of mounts is read as well.
-fn find_mount_point(path: &Path) -> io::Result<&Path> {
-    let (device_root, mounted_paths) = (find_device_root(path)?, read_mount_table("/proc/self/mounts"));
-    let is_mount_point =
-        |ancestor: &&Path| *ancestor == device_root || mounted_paths.iter().any(|mounted| mounted == ancestor);
-    Ok(path.ancestors().find(is_mount_point).unwrap_or(device_root))
-}
-
-/// Returns the mount points of a table in the format of fstab(5). A system without that table has none.
-fn read_mount_table(table_path: &str) -> Vec<PathBuf> {
-    let content = fs::read(table_path).unwrap_or_default();
-    let text = String::from_utf8_lossy(&content);
-    let lines = text.lines().filter(|line| !line.trim_start().starts_with('#'));
-    lines.filter_map(|line| Some(line.split_ascii_whitespace().nth(1)?.replace("\\040", " ").into())).collect()
 }

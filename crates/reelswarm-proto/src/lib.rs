@@ -7,4 +7,5 @@ pub mod rate_limit;
 pub mod replica;
 pub mod swarm;
 pub mod sync;
+pub mod transfer;
 pub mod version;

@@ -4,12 +4,12 @@ use reelswarm_crypto::{FileKey, PieceCipher, ShareKind};
 
 use crate::error::{Result, check_range};
 use crate::listing::{Entry, EntryKind, HEADER_BYTES, Listing, decode_header};
-use crate::pieces::StoredCopy;
+use crate::piece_copy::PieceCopy;
 use crate::system_names::is_system_path;
 
 /// Reads the plaintext of a complete copy.
 pub struct PlaintextReader<'a> {
-    copy: &'a StoredCopy,
+    copy: &'a PieceCopy,
     cipher: PieceCipher,
     /// The piece that `plaintext` holds.
     piece_index: Option<u32>,
@@ -17,7 +17,7 @@ pub struct PlaintextReader<'a> {
 }
 
 impl<'a> PlaintextReader<'a> {
-    pub fn new(copy: &'a StoredCopy, file_key: &FileKey) -> Self {
+    pub fn new(copy: &'a PieceCopy, file_key: &FileKey) -> Self {
         Self { copy, cipher: PieceCipher::new(file_key), piece_index: None, plaintext: Vec::new() }
     }
 

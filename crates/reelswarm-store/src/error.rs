@@ -15,8 +15,12 @@ pub enum StoreError {
     OutputNamesDirectory { path: PathBuf },
     #[error("cannot {operation} {path:?}: the volume is full or over its quota; free some space and retry")]
     VolumeFull { operation: &'static str, path: PathBuf },
-    #[error("the file system of {path:?} has no atomic no-replace operation for this output; fetch to another volume")]
-    AtomicPublishUnsupported { path: PathBuf },
+    #[error("the volume of {path:?} is not mounted; connect it")]
+    VolumeUnmounted { path: PathBuf },
+    #[error("the staged output {path:?} was changed or deleted during its fetch; fetch it again")]
+    StagingLost { path: PathBuf },
+    #[error("the content has digest {actual}, but its sharer signed {expected}; ask for it to be shared again")]
+    DigestMismatch { expected: Digest, actual: Digest },
     #[error("output {path:?} is incomplete: {written_bytes} of {size_bytes} bytes were written")]
     IncompleteOutput { path: PathBuf, written_bytes: u64, size_bytes: u64 },
     #[error("an earlier fsync of {path:?} failed, so its content is unreliable; check the disk and retry")]

@@ -14,6 +14,11 @@ pub(crate) fn open_private_file(path: &Path, should_create: bool) -> io::Result<
     File::options().read(true).write(true).create(should_create).truncate(false).mode(0o600).open(path)
 }
 
+/// Fails if `path` exists.
+pub(crate) fn create_private_file(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).mode(0o600).open(path)
+}
+
 /// `O_NONBLOCK` and `O_NOFOLLOW` cover a regular file that was replaced by a FIFO or a link after its inspection.
 pub(crate) fn open_for_reading(path: &Path) -> io::Result<File> {
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;

@@ -4,7 +4,7 @@
 //! symbolic link resolves inside the tree. The sharer and the fetcher run the same validation.
 
 use std::ffi::OsStr;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -171,6 +171,26 @@ impl Listing {
             Ok(parent_index) if self.entries[parent_index].kind == EntryKind::Directory => Ok(()),
             _ => Err("has a parent that is not a listed directory".into()),
         }
+    }
+}
+
+/// A listing together with its encoding, which is the start of the packed stream.
+pub(crate) struct PackedListing {
+    pub encoded: Vec<u8>,
+    listing: Listing,
+}
+
+impl PackedListing {
+    pub fn decode(encoded: Vec<u8>) -> Result<Self> {
+        Ok(Self { listing: Listing::decode(&encoded)?, encoded })
+    }
+}
+
+impl Deref for PackedListing {
+    type Target = Listing;
+
+    fn deref(&self) -> &Listing {
+        &self.listing
     }
 }
 

@@ -61,6 +61,7 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
     let ApiContext { data_directory, control, transfers, transport, config } = context;
     let fetcher = SwarmFetcher { control: control.clone(), transfers: transfers.clone() };
     let (jobs, scheduler) = JobQueue::open(&data_directory, fetcher)?;
+    transfers.stagings().finish_loading_jobs();
     let automation = Automation::start(
         &data_directory,
         &config.subscriptions,

@@ -60,10 +60,10 @@ async fn is_premature(control: &Control, earlier_id: FileId, later_id: FileId) -
         [FileLookup::Shared(earlier), FileLookup::Shared(later)] if earlier.kind == later.kind => later.kind,
         _ => return Ok(false),
     };
-    let (keys, store) =
-        (control.unwrap_file_key(earlier_id)?.zip(control.unwrap_file_key(later_id)?), control.store().clone());
+    let (keys, control) =
+        (control.unwrap_file_key(earlier_id)?.zip(control.unwrap_file_key(later_id)?), control.clone());
     run_blocking(move || {
-        let copies = store.open_copy(earlier_id)?.zip(store.open_copy(later_id)?);
+        let copies = control.open_whole_copy(earlier_id).zip(control.open_whole_copy(later_id));
         let Some(((earlier, later), (earlier_key, later_key))) = copies.zip(keys) else { return Ok(false) };
         let (earlier, later) = (PlaintextReader::new(&earlier, &earlier_key), PlaintextReader::new(&later, &later_key));
         is_continuation(kind, earlier, later)

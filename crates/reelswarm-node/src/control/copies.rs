@@ -36,6 +36,12 @@ enum TaskKey {
     PresenceCheck(FileId),
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Deletion {
+    Copy(FileId),
+    OutputRecord(FileId),
+}
+
 pub(super) struct CopyTasks {
     control: Control,
     fetcher: Arc<dyn CopyFetcher>,
@@ -85,7 +91,11 @@ impl CopyTasks {
         self.cancel_task(TaskKey::PresenceCheck(file_id));
         self.cancel_task(TaskKey::Verification(file_id));
         self.control.0.verified_change_times.lock().remove_time(file_id);
-        self.control.0.pending_deletions.send_modify(|deletions| deletions.push_back(file_id));
+        self.control.0.pending_deletions.send_modify(|deletions| deletions.push_back(Deletion::Copy(file_id)));
+    }
+
+    pub fn forget_output(&mut self, file_id: FileId) {
+        self.control.0.pending_deletions.send_modify(|deletions| deletions.push_back(Deletion::OutputRecord(file_id)));
     }
 
     /// Waits for a task to end. Returns `None` at once if there is none.
@@ -125,10 +135,14 @@ async fn report_progress(control: &Control, fetcher: &dyn CopyFetcher, file_id: 
 /// Deletes the queued copies in order. Each stays in the queue until it is gone, so that callers can wait for that.
 pub(super) async fn run_deletions(control: Control) {
     let mut deletions = control.0.pending_deletions.subscribe();
-    while let Ok(file_id) = deletions.wait_for(|queue| !queue.is_empty()).await.map(|queue| queue[0]) {
-        let store = control.store().clone();
-        if let Err(error) = run_blocking(move || store.delete_copy(file_id)).await {
-            tracing::warn!(%file_id, %error, "cannot delete a copy; it is found again at the next start");
+    while let Ok(deletion) = deletions.wait_for(|queue| !queue.is_empty()).await.map(|queue| queue[0]) {
+        let owner = control.clone();
+        let delete = move || match deletion {
+            Deletion::Copy(file_id) => owner.store().delete_copy(file_id),
+            Deletion::OutputRecord(file_id) => owner.0.outputs.forget_output(file_id),
+        };
+        if let Err(error) = run_blocking(delete).await {
+            tracing::warn!(?deletion, %error, "cannot delete a copy; it is found again at the next start");
         }
         control.0.pending_deletions.send_modify(|queue| _ = queue.pop_front());
     }

@@ -117,6 +117,7 @@ impl Driver {
             Action::VerifyCopy(file_id) => self.copy_tasks.start_verification(file_id),
             Action::CheckCopyPresence(file_id) => self.copy_tasks.start_presence_check(file_id),
             Action::DeleteCopy(file_id) => self.copy_tasks.start_deletion(file_id),
+            Action::ForgetOutput(file_id) => self.copy_tasks.forget_output(file_id),
             Action::NotifyChange { log_changes } => {
                 self.control.0.changes.send_modify(|change_count| *change_count += 1);
                 if !log_changes.is_empty() {

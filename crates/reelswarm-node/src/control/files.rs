@@ -8,6 +8,9 @@ use parking_lot::MutexGuard;
 use reelswarm_crypto::{DeviceId, Digest, FileId, FileKey, SealedDigest, ShareKind};
 use reelswarm_log::{File, FileDescription, FileState, Log, ResolveError};
 use reelswarm_proto::replica::{self, Command, CommandOutput, ReplicaError};
+use reelswarm_proto::transfer::{
+    FileProgress, MISSING_SHARE_TIMEOUT, TransferKind, Unavailability, check_availability, find_file_progress,
+};
 use tokio::time::timeout;
 
 use super::selector::list_spellings;
@@ -37,8 +40,7 @@ pub enum FileLookup {
     Unknown,
     /// Retracted, voided by a removal, or abandoned during sealing.
     Withdrawn,
-    /// The log has the offer and the removal of its device, but neither a `Share` nor a holder. Entries arrive in any
-    /// order, so the file may be saved nevertheless.
+    /// See [`Unavailability::Interrupted`].
     Interrupted,
     Conflicted,
     Offered(FileInfo),
@@ -57,15 +59,15 @@ pub struct ShareDescription {
 /// Queries.
 impl Control {
     pub fn get_file(&self, file_id: FileId) -> FileLookup {
-        self.look_up_file(file_id, false)
+        self.look_up_file(file_id, TransferKind::Output)
     }
 
     /// As [`Self::get_file`], but a file that an admin can restore counts as shared, because it is still replicated.
     pub fn get_replicated_file(&self, file_id: FileId) -> FileLookup {
-        self.look_up_file(file_id, true)
+        self.look_up_file(file_id, TransferKind::Replica)
     }
 
-    fn look_up_file(&self, file_id: FileId, includes_restorable: bool) -> FileLookup {
+    fn look_up_file(&self, file_id: FileId, kind: TransferKind) -> FileLookup {
         let replica = self.lock_replica();
         let describe_file = |File { description, manifest, .. }| FileInfo {
             name: description.name,
@@ -74,36 +76,44 @@ impl Control {
             manifest: manifest.map(|manifest| (manifest.root, manifest.sealed_digest)),
         };
         let info = replica.log().get_file(file_id).map(describe_file);
-        match replica.log().get_file_state(file_id) {
-            FileState::Unknown => FileLookup::Unknown,
-            FileState::Offered => info.map_or(FileLookup::Unknown, FileLookup::Offered),
-            FileState::Live => info.map_or(FileLookup::Unknown, FileLookup::Shared),
-            state if includes_restorable && state.is_restorable() => {
-                info.map_or(FileLookup::Withdrawn, FileLookup::Shared)
-            }
-            FileState::Conflicted => FileLookup::Conflicted,
-            // An `Abandon` would have compacted the offer. A device announces a copy only once it has the `Share`.
-            FileState::Abandoned if info.is_some() => {
-                if replica.log().list_holders(file_id).is_empty() {
-                    FileLookup::Interrupted
-                } else {
-                    FileLookup::Unknown
-                }
-            }
-            FileState::Abandoned | FileState::Retracted | FileState::Voided | FileState::Withdrawn => {
-                FileLookup::Withdrawn
+        match (find_file_progress(replica.log(), file_id, kind), info) {
+            (Ok(FileProgress::Offered), Some(info)) => FileLookup::Offered(info),
+            (Ok(FileProgress::Shared), Some(info)) => FileLookup::Shared(info),
+            (Ok(_), _) => FileLookup::Unknown,
+            (Err(Unavailability::Conflicted), _) => FileLookup::Conflicted,
+            (Err(Unavailability::Interrupted), _) => FileLookup::Interrupted,
+            (Err(Unavailability::Withdrawn | Unavailability::Removed), _) => FileLookup::Withdrawn,
+        }
+    }
+
+    /// [`Unavailability::Interrupted`] counts once it has lasted for `duration`.
+    pub(super) async fn wait_until_unavailable(
+        &self,
+        file_id: FileId,
+        kind: TransferKind,
+        duration: Duration,
+    ) -> Unavailability {
+        let find_cause = || check_availability(&self.lock_replica(), file_id, kind).err();
+        loop {
+            let cause = self.wait_until(find_cause).await;
+            let change = self.wait_until(|| (find_cause() != Some(cause)).then_some(()));
+            if cause != Unavailability::Interrupted || timeout(duration, change).await.is_err() {
+                return cause;
             }
         }
     }
 
-    /// Returns once `file_id` has been [`FileLookup::Interrupted`] for `duration`.
-    pub async fn wait_for_lasting_interruption(&self, file_id: FileId, duration: Duration) {
-        let is_interrupted = || matches!(self.get_file(file_id), FileLookup::Interrupted);
-        loop {
-            self.wait_until(|| is_interrupted().then_some(())).await;
-            if timeout(duration, self.wait_until(|| (!is_interrupted()).then_some(()))).await.is_err() {
-                return;
-            }
+    /// Cancels `job` once a transfer of `kind` may no longer run.
+    pub async fn run_while_available<T>(
+        &self,
+        file_id: FileId,
+        kind: TransferKind,
+        job: impl Future<Output = Result<T, NodeError>>,
+    ) -> Result<T, NodeError> {
+        tokio::select! {
+            biased;
+            cause = self.wait_until_unavailable(file_id, kind, MISSING_SHARE_TIMEOUT) => Err(NodeError::new(cause.classify().into(), format!("file {file_id} is not available: {cause}"))),
+            result = job => result,
         }
     }
 

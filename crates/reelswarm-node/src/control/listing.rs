@@ -106,7 +106,10 @@ impl Control {
 
     fn list_held_files(&self) -> HashSet<FileId> {
         let copies = self.lock_replica().list_local_copies().into_iter();
-        copies.filter(|copy| copy.is_complete && (copy.is_seeded || copy.is_pinned)).map(|copy| copy.file_id).collect()
+        copies
+            .filter(|copy| (copy.is_complete || copy.has_output) && (copy.is_seeded || copy.is_pinned))
+            .map(|copy| copy.file_id)
+            .collect()
     }
 }
 

@@ -23,6 +23,7 @@ mod listing;
 mod maintenance;
 mod member_names;
 mod membership;
+mod outputs;
 mod readiness;
 mod reinstatement;
 mod removal;
@@ -101,6 +102,7 @@ struct Shared {
     signing_key: Arc<SigningKey>,
     database: EntryDatabase,
     store: Arc<PieceStore>,
+    outputs: outputs::PublishedOutputs,
     clock: Mutex<ReplicaClock>,
     replica: Mutex<Replica>,
     /// The driver replaces it before it executes the actions of a change. The lock is held only to copy the pointer.
@@ -116,7 +118,7 @@ struct Shared {
     next_command_id: AtomicU64,
     pending_commands: Mutex<HashMap<CommandId, CommandReply>>,
     /// Copies that the replica has dropped and the store still has. The number of copies bounds it.
-    pending_deletions: watch::Sender<VecDeque<FileId>>,
+    pending_deletions: watch::Sender<VecDeque<copies::Deletion>>,
     /// The ctime of each copy when this process last hashed all of its pieces.
     verified_change_times: Mutex<change_times::ChangeTimes>,
     machine: Mutex<MachineIdentity>,

@@ -8,13 +8,14 @@ use parking_lot::Mutex;
 use reelswarm_crypto::SigningKey;
 use reelswarm_log::{EntryId, GroupId, InsertOutcome, Log, VerifiedEntry};
 use reelswarm_proto::replica::{Command, Identity, Replica, Settings, StoredCopyInfo, StoredState};
-use reelswarm_store::{CopySummary, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord, PieceStore};
+use reelswarm_store::{CopySummary, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord, OutputStore, PieceStore};
 use tokio::sync::{Notify, broadcast, watch};
 
 use super::change_times::ChangeTimes;
 use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
 use super::maintenance::ScrubProgress;
+use super::outputs::PublishedOutputs;
 use super::storage::convert_usage;
 use super::unsaved_shares::FailedShareTable;
 use super::{Control, GroupView, Shared};
@@ -41,7 +42,7 @@ impl Control {
         config: &Config,
     ) -> Result<(Self, ScrubProgress), NodeError> {
         let device_info = config.build_device_info()?;
-        let store = open_store(directory, config)?;
+        let store = Arc::new(open_store(directory, config)?);
         let LoadedDatabase { database, mut log, local_records } = recover_database(directory, identity.group_id)?;
         let is_database_empty = log.iter_entries().next().is_none();
         let mut known_entries = identity.admission_chain.verify(identity.group_id).map_err(NodeError::other)?;
@@ -63,7 +64,9 @@ impl Control {
         let copies: Vec<_> = store.list_copies()?.into_iter().map(describe_copy).collect();
         let change_times = ChangeTimes::load(&local_records, &copies);
         let machine = MachineIdentity::new(config.machine_name.as_deref(), identity.group_id);
-        let stored_state = StoredState { log, local_records, copies, volume: convert_usage(store.measure_volume()?) };
+        let outputs = PublishedOutputs::load(OutputStore::open(store.clone(), signing_key.device_id())?)?;
+        let volume = convert_usage(store.measure_volume()?);
+        let stored_state = StoredState { log, local_records, copies, outputs: outputs.list_sizes(), volume };
         let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
         let mut replica =
             Replica::new(keys, build_settings(config, &machine), stored_state, rand::make_rng(), Duration::ZERO)?;
@@ -78,7 +81,8 @@ impl Control {
             group_view: Mutex::new(Arc::new(GroupView::new(replica.log(), signing_key.device_id(), &device_info.site))),
             signing_key,
             database,
-            store: Arc::new(store),
+            store,
+            outputs,
             clock: Mutex::default(),
             machine: Mutex::new(machine),
             replica: Mutex::new(replica),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 use reelswarm_proto::replica::{Command, CommandOutput, Event, ReplicaError, SpaceLease, SpacePurpose, VolumeSpace};
+use reelswarm_proto::transfer::TransferKind;
 use reelswarm_store::{PieceStore, VolumeUsage};
 use tokio::time::sleep;
 
@@ -49,25 +50,12 @@ impl Control {
         size_bytes: u64,
         purpose: SpacePurpose,
     ) -> Result<CopyLease, NodeError> {
-        self.run_reservation(|| Command::ReserveSpace { file_id, size_bytes, purpose }).await
-    }
-
-    /// As [`Self::reserve_space`], but only for the plaintext.
-    pub async fn reserve_output(
-        &self,
-        file_id: FileId,
-        size_bytes: u64,
-        purpose: SpacePurpose,
-    ) -> Result<CopyLease, NodeError> {
-        self.run_reservation(|| Command::ReserveOutput { file_id, size_bytes, purpose }).await
-    }
-
-    async fn run_reservation(&self, build_command: impl Fn() -> Command) -> Result<CopyLease, NodeError> {
         let mut retry_delay = Duration::ZERO;
         loop {
             self.report_free_space().await?;
             // In a task of its own, the lease is created and released even if the caller stops waiting.
-            let (control, reservation) = (self.clone(), self.submit_command(build_command()));
+            let (control, reservation) =
+                (self.clone(), self.submit_command(Command::ReserveSpace { file_id, size_bytes, purpose }));
             let task = tokio::spawn(async move {
                 let create_lease = |output| match output {
                     CommandOutput::SpaceReserved(lease) => CopyLease { control, lease: Some(lease) },
@@ -96,10 +84,10 @@ impl Control {
         })
     }
 
-    /// The copy must match the share's manifest root and be synced.
-    pub async fn report_copy_complete(&self, file_id: FileId, should_seed: bool) {
+    /// The sealed copy must match the share's manifest root and be synced.
+    pub async fn report_completion(&self, file_id: FileId, kind: TransferKind) {
         self.record_first_commit(file_id).await;
-        self.report_event(Event::CopyCompleted { file_id, should_seed });
+        kind.build_completion_event(file_id).into_iter().for_each(|event| self.report_event(event));
     }
 
     pub fn report_copy_damaged(&self, file_id: FileId) {

@@ -7,11 +7,12 @@ use futures_util::{FutureExt, TryFutureExt};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{
-    AgreementKey, FileKey, PieceCipher, PieceLayout, ShareKind, ShareNumber, SignedHash, hash_piece,
+    AgreementKey, FileKey, PieceLayout, PieceSealer, ShareKind, ShareNumber, SignedHash, hash_piece,
 };
 use reelswarm_log::{
     Author, FileDescription, JoinRequest, Keyring, Log, Manifest, RemovalTarget, VerifiedEntry, create_group,
 };
+use reelswarm_proto::transfer::TransferKind;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 
@@ -102,6 +103,7 @@ pub async fn start_transfers(control: &Control) -> (Transfers, oneshot::Sender<(
         is_relaying_enabled: false,
     };
     let (transfers, (stop_sender, stop_signal)) = (Transfers::start(context, events.swarm), oneshot::channel());
+    transfers.stagings().finish_loading_jobs();
     tokio::spawn(run_driver(
         control.clone(),
         transport,
@@ -125,7 +127,7 @@ async fn fetch_from_an_offer_fails_if_the_share_has_another_size_or_kind() {
         // The only piece is stored beforehand, so the fetch lacks nothing but the `Share`.
         let (file_key, layout) = (control.unwrap_file_key(file_id).unwrap().unwrap(), PieceLayout::new(1).unwrap());
         let mut piece = vec![b'x'; layout.ciphertext_len(0)];
-        PieceCipher::new(&file_key).seal_piece(0, &mut piece);
+        PieceSealer::new(&file_key).seal_piece(0, &mut piece);
         let signed_hash = SignedHash::sign(&admin.signing_key, file_id, layout, 0, hash_piece(&piece));
         let copy = control.store().create_copy(file_id, layout).unwrap();
         copy.write_piece(0, &piece, signed_hash).unwrap();
@@ -170,9 +172,9 @@ async fn fetch_awaits_the_share_of_a_removed_device_for_a_limited_time() {
     let mut fetch = pin!(transfers.run_until_withdrawn(file_id, arrival));
     let duration = Duration::from_millis(50);
     assert!(fetch.as_mut().now_or_never().is_none());
-    control.wait_for_lasting_interruption(file_id, duration).await;
+    control.wait_until_unavailable(file_id, TransferKind::Output, duration).await;
 
-    let mut interruption = pin!(control.wait_for_lasting_interruption(file_id, 10 * duration));
+    let mut interruption = pin!(control.wait_until_unavailable(file_id, TransferKind::Output, 10 * duration));
     assert!(interruption.as_mut().now_or_never().is_none());
     control.receive_entries(share.into_iter().collect());
     fetch.await.unwrap();

@@ -24,7 +24,7 @@ const HASH_BUFFER_BYTES: usize = 1 << 20;
 pub(crate) trait Fetcher: Send + Sync + 'static {
     type Output: Send;
 
-    /// Downloads and decrypts the file. Dropping the future or its result leaves nothing at the path of `job`.
+    /// Downloads and decrypts the file. Dropping the future or its result publishes nothing at the path of `job`.
     fn prepare_output(&self, job: &Job) -> impl Future<Output = Result<Self::Output, NodeError>> + Send;
 
     /// Cannot be cancelled: once the future is polled, only its result tells whether the output exists.
@@ -50,6 +50,9 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
 
     /// Sets the classes of the running jobs, by which this device and its peers share their links.
     fn set_classes(&self, classes: JobClasses);
+
+    /// Sets whether the staged output of `job` is kept while no attempt runs.
+    fn set_job_live(&self, job: &Job, is_live: bool);
 }
 
 pub(super) type FetchResult = Result<FetchOutcome, NodeError>;
@@ -64,9 +67,12 @@ impl Fetcher for SwarmFetcher {
 
     async fn prepare_output(&self, job: &Job) -> Result<PreparedOutput, NodeError> {
         let freshness = if job.is_offline { Freshness::Local } else { Freshness::Reconciled };
-        self.transfers
-            .prepare_publication(job.file_id, job.path.to_path_buf(), freshness, job.accepts_unconfirmed)
-            .await
+        let path = job.path.to_path_buf();
+        let mut output =
+            self.transfers.prepare_publication(job.file_id, path, freshness, job.accepts_unconfirmed).await?;
+        // A later change of the mtime would end the seeding of the output.
+        output.modified_time = get_modified_time(job);
+        Ok(output)
     }
 
     async fn publish_output(&self, file_id: FileId, path: &Path, output: PreparedOutput) -> FetchResult {
@@ -82,13 +88,10 @@ impl Fetcher for SwarmFetcher {
     }
 
     async fn may_have_fetched(&self, file_id: FileId) -> bool {
-        // Power loss can discard the entry, but the copy is synced before a publication. `get_copy_summary` would
-        // report an unreadable copy as incomplete.
-        let store = self.control.store().clone();
+        // Power loss can discard the entry, but the record of an output is synced before its publication.
+        let outputs = self.control.outputs().clone();
         !matches!(get_expected_content(&self.control, file_id), Ok(None))
-            || run_blocking(move || store.open_copy(file_id))
-                .await
-                .map_or(true, |copy| copy.is_some_and(|copy| copy.is_complete()))
+            || tokio::task::spawn_blocking(move || outputs.has_record(file_id)).await.unwrap_or(true)
     }
 
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64> {
@@ -105,6 +108,10 @@ impl Fetcher for SwarmFetcher {
 
     fn set_classes(&self, classes: JobClasses) {
         self.transfers.set_job_classes(classes);
+    }
+
+    fn set_job_live(&self, job: &Job, is_live: bool) {
+        self.transfers.stagings().set_job_live(job.file_id, &job.path, is_live);
     }
 
     fn is_retracted(&self, file_id: FileId) -> bool {
@@ -175,10 +182,13 @@ async fn write_metadata(job: &Job) -> AttemptResult {
     Ok(CompletedStep::Metadata { mhl_path })
 }
 
+fn get_modified_time(job: &Job) -> Option<SystemTime> {
+    job.modified_at_milliseconds.map(|milliseconds| SystemTime::UNIX_EPOCH + Duration::from_millis(milliseconds))
+}
+
 /// Gives the output of `job` its `modified_at_milliseconds`.
 async fn set_output_time(job: &Job) {
-    let Some(milliseconds) = job.modified_at_milliseconds else { return };
-    let (path, time) = (job.path.clone(), SystemTime::UNIX_EPOCH + Duration::from_millis(milliseconds));
+    let (Some(time), path) = (get_modified_time(job), job.path.clone()) else { return };
     let result = run_blocking(move || {
         File::open(&*path)
             .and_then(|file| file.set_modified(time).and_then(|()| file.sync_all()))

@@ -57,7 +57,8 @@ pub(crate) struct Scheduler<F> {
 
 impl<F: Fetcher> Scheduler<F> {
     pub(super) fn new(storage: JobStorage, fetcher: F, commands: mpsc::Receiver<Command>) -> Result<Self, NodeError> {
-        let jobs = storage.load_jobs()?.into_iter().map(|job| (job.job_id, job)).collect();
+        let jobs: BTreeMap<_, _> = storage.load_jobs()?.into_iter().map(|job| (job.job_id, job)).collect();
+        jobs.values().for_each(|job| report_liveness(&fetcher, None, job));
         let fetcher = Arc::new(fetcher);
         Ok(Self {
             storage,
@@ -182,6 +183,7 @@ impl<F: Fetcher> Scheduler<F> {
         self.storage.write_job(&job).await?;
         let description = self.describe_job(&job);
         self.change_times.insert(job.job_id, Instant::now());
+        report_liveness(&*self.fetcher, self.jobs.get(&job.job_id), &job);
         self.jobs.insert(job.job_id, job);
         Ok(description)
     }
@@ -193,6 +195,7 @@ impl<F: Fetcher> Scheduler<F> {
         let alternative_path = alternative_path.filter(|path| self.check_path_unclaimed(path).is_ok());
         let job = self.jobs.get_mut(&job_id).expect("a job with an attempt is unfinished, so it was not pruned");
         let mut activity = self.activities.remove(&job_id).expect("`start_attempt` creates the activity");
+        let previous = job.clone();
         (job.reason, job.error_kind) = (None, None);
         match (result, alternative_path) {
             (Ok(CompletedStep::Output { outcome, fingerprint, needs_metadata }), _) => {
@@ -217,7 +220,7 @@ impl<F: Fetcher> Scheduler<F> {
                 }
             }
         }
-
+        report_liveness(&*self.fetcher, Some(&previous), job);
         if let Err(error) = self.storage.write_job(job).await {
             tracing::warn!(%job_id, %error, "cannot record the result of a job");
             self.unrecorded_jobs.insert(job_id);
@@ -304,6 +307,17 @@ impl<F: Fetcher> Scheduler<F> {
         if let Ok(Some(result)) = attempt.task.await {
             self.record_result(job_id, result).await;
         }
+    }
+}
+
+/// No two unfinished jobs have one path.
+fn report_liveness(fetcher: &impl Fetcher, previous: Option<&Job>, job: &Job) {
+    let is_live = |job: &&Job| !job.state.is_finished() && !job.is_finishing();
+    if let Some(previous) = previous.filter(is_live).filter(|previous| !is_live(&job) || previous.path != job.path) {
+        fetcher.set_job_live(previous, false);
+    }
+    if is_live(&job) {
+        fetcher.set_job_live(job, true);
     }
 }
 

@@ -71,6 +71,8 @@ impl Fetcher for MockFetcher {
 
     fn set_classes(&self, _: crate::transfer::JobClasses) {}
 
+    fn set_job_live(&self, _: &Job, _: bool) {}
+
     fn is_retracted(&self, _: FileId) -> bool {
         false
     }

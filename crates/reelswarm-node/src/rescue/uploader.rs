@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_store::OutputCondition;
 use tokio::time::sleep;
 
 use super::{MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply};
@@ -42,8 +43,10 @@ impl Uploader {
         loop {
             let copies = self.control.lock_replica().list_local_copies().into_iter();
             // A cached copy is the last one if both holders have died.
-            let file_ids: Vec<_> =
-                copies.filter(|copy| copy.is_pinned || copy.is_complete).map(|copy| copy.file_id).collect();
+            let file_ids: Vec<_> = copies
+                .filter(|copy| copy.is_pinned || copy.is_complete || copy.has_output)
+                .map(|copy| copy.file_id)
+                .collect();
             for file_ids in file_ids.chunks(MAX_OFFERED_FILE_COUNT) {
                 self.offer_to_group(self.select_stored_copies(file_ids.to_vec()).await).await;
             }
@@ -109,8 +112,11 @@ impl Uploader {
 
     /// An accepted offer reserves space on the receiver, so a damaged copy or an unplugged store must cause none.
     async fn select_stored_copies(&self, file_ids: Vec<FileId>) -> Vec<FileId> {
-        let store = self.control.store().clone();
-        let is_stored = move |id: &FileId| matches!(store.get_copy_summary(*id), Ok(Some(copy)) if copy.is_committed);
+        let control = self.control.clone();
+        let is_stored = move |id: &FileId| {
+            matches!(control.store().get_copy_summary(*id), Ok(Some(copy)) if copy.is_committed)
+                || control.outputs().check_output(*id) == OutputCondition::Unchanged
+        };
         run_blocking(move || Ok::<_, NodeError>(file_ids.into_iter().filter(is_stored).collect()))
             .await
             .unwrap_or_default()

@@ -4,23 +4,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use reelswarm_crypto::{DeviceId, FileId, Signature, TAG_BYTES};
+use reelswarm_crypto::{DeviceId, FileId, PieceLayout, Signature, TAG_BYTES};
 use reelswarm_proto::swarm::{
-    MAX_IDLE_TIME, PieceHeader, Role, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL,
+    MAX_IDLE_TIME, PieceHeader, PieceRequest, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL,
 };
-use reelswarm_store::{PooledBuffer, StoredCopy};
+use reelswarm_proto::transfer::{ExchangeChange, FileUse, StepFailure};
+use reelswarm_store::{PieceCopy, PooledBuffer};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::directory::LogDirectory;
+use super::error::StepError;
 use super::open_file::OpenFile;
 use super::piece_cache::compute_cache_capacity;
 use super::piece_io::{ClaimedPiece, ReceivedPiece, queue_piece};
 use super::relay::{RelayDriver, RelayEvent};
 use super::serving_slots::{ServedFile, ServingSlots};
-use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard, SessionUse};
+use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard};
 use super::stall_monitor::StallMonitor;
+use super::storage::Target;
 use super::{JobClasses, Phase, Transfers};
 use crate::control::FileAvailability;
 use crate::error::NodeError;
@@ -41,17 +44,18 @@ type FetcherCounts = (u32, Vec<(DeviceId, oneshot::Receiver<u32>)>);
 pub enum EngineEvent {
     Acquire {
         availability: FileAvailability,
-        copy: Arc<StoredCopy>,
-        session_use: SessionUse,
+        sources: Vec<PieceCopy>,
+        target: Arc<Target>,
+        file_use: FileUse,
         reply: oneshot::Sender<SessionGuard>,
     },
     Availability(Vec<(FileAvailability, Phase)>),
     SetJobClasses(JobClasses),
-    Loaded(FileAvailability, Option<Arc<StoredCopy>>),
+    Loaded(FileAvailability, Vec<PieceCopy>),
     CountFetchers(SwarmId, oneshot::Sender<FetcherCounts>),
     Session(Arc<Session>, SessionEvent),
     Relay(RelayEvent),
-    ListChangedCopies(oneshot::Sender<Vec<Arc<StoredCopy>>>),
+    ListChangedSessions(oneshot::Sender<Vec<Arc<Session>>>),
 }
 
 pub struct Engine {
@@ -176,7 +180,7 @@ impl Engine {
     fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, signature: Signature, ciphertext: PooledBuffer) {
         self.transfers.context.transport.charge_peer(peer, header.compute_cost());
         let session = self.files.get(&header.swarm_id).map(|file| &file.session);
-        let layout = session.map(|session| session.copy.layout()).or(self.relay.get_layout(header.swarm_id));
+        let layout = session.map(|session| session.storage.layout()).or(self.relay.get_layout(header.swarm_id));
         if layout.is_some_and(|layout| ciphertext.len() <= layout.piece_bytes() + TAG_BYTES)
             && self.swarm.handle_piece(peer, header, self.now)
         {
@@ -191,12 +195,13 @@ impl Engine {
     fn handle_event(&mut self, event: EngineEvent) {
         self.event_count += 1;
         match event {
-            EngineEvent::Acquire { availability, copy, session_use, reply } => {
+            EngineEvent::Acquire { availability, sources, target, file_use, reply } => {
                 // Each finished command leaves its copy open for serving, so a burst of them would use up the descriptors.
                 self.close_excess_files();
-                let session = self.open_file(&availability, copy, Some(session_use));
+                let session =
+                    self.open_file(&availability, target.copy.layout(), sources, Some((file_use, target.clone())));
                 // If the command was cancelled, the guard is dropped here and releases the session.
-                let _ = reply.send(SessionGuard { session, session_use });
+                let _ = reply.send(SessionGuard { session, target, file_use });
             }
             EngineEvent::Availability(files) => {
                 self.is_query_running = false;
@@ -208,11 +213,11 @@ impl Engine {
                     self.update_traffic_class(file_id.into());
                 }
             }
-            EngineEvent::Loaded(availability, copy) => {
+            EngineEvent::Loaded(availability, copies) => {
                 self.loading_ids.remove(&availability.file_id);
-                match copy {
+                match copies.first().map(PieceCopy::layout) {
                     _ if self.files.contains_key(&availability.file_id.into()) => {}
-                    Some(copy) => drop(self.open_file(&availability, copy, None)),
+                    Some(layout) => drop(self.open_file(&availability, layout, copies, None)),
                     None => self.swarm.remove_file(availability.file_id, self.now),
                 }
                 self.close_excess_files();
@@ -228,15 +233,15 @@ impl Engine {
                 });
                 let _ = reply.send((self.swarm.count_fetchers(swarm_id), coordinators.collect()));
             }
-            EngineEvent::ListChangedCopies(reply) => {
+            EngineEvent::ListChangedSessions(reply) => {
                 let changed_files = self.files.values().filter(|file| file.downloaded_bytes > 0);
-                let _ = reply.send(changed_files.map(|file| file.session.copy.clone()).collect());
+                let _ = reply.send(changed_files.map(|file| file.session.clone()).collect());
             }
         }
     }
 
     fn handle_session_event(&mut self, session: &Arc<Session>, event: SessionEvent) {
-        let (swarm_id, layout, now) = (session.swarm_id, session.copy.layout(), self.now);
+        let (swarm_id, layout, now) = (session.swarm_id, session.storage.layout(), self.now);
         let Some(file) = self.files.get_mut(&swarm_id).filter(|file| Arc::ptr_eq(&file.session, session)) else {
             return;
         };
@@ -257,42 +262,38 @@ impl Engine {
                 file.last_download_time = now;
                 self.swarm.handle_stored_pieces(swarm_id, [index], now);
                 self.update_result(session);
+                self.request_listing(swarm_id);
             }
-            SessionEvent::Received { result: Err(error), .. } | SessionEvent::Checkpointed(Err(error)) => {
-                self.close_file(swarm_id, error);
-            }
-            SessionEvent::Checkpointed(Ok(())) => file.checkpoint_time = Some(now),
+            SessionEvent::Received { result: Err(error), .. } => self.close_file(swarm_id, error),
+            SessionEvent::Checkpointed => file.checkpoint_time = Some(now),
+            SessionEvent::Filled => file.unsynced_bytes += 1,
             SessionEvent::Sent { peer, index } => {
                 file.uploaded_bytes += layout.plaintext_len(index) as u64;
                 file.last_upload_time = now;
                 self.swarm.handle_piece_sent(swarm_id, peer, index, now);
             }
             SessionEvent::Damaged => {
+                let control = &self.transfers.context.control;
                 // A copy is rarely damaged, and the report has to precede that of its repair.
-                self.transfers.context.control.report_copy_damaged(session.file_id);
-                if session.copy.is_valid() {
-                    self.restart_exchange(swarm_id);
+                if session.storage.take_sealed_damage() {
+                    control.report_copy_damaged(session.file_id);
+                }
+                control.request_output_check();
+                session.storage.fail_lost_targets();
+                if session.storage.is_valid() {
+                    self.refresh_exchange(swarm_id, None);
                 } else {
                     self.close_lost_file(session.file_id);
                 }
             }
-            SessionEvent::Restored => self.restart_exchange(swarm_id),
-            SessionEvent::Released(SessionUse::Seal) => {
+            SessionEvent::Released(file_use, target) => {
                 self.changes.mark_changed();
-                file.is_sealing = false;
-                // A fetch that started during sealing has an exchange with `Role::Source`, which downloads nothing.
-                if file.get_phase() == Phase::Fetching && !session.copy.is_complete() {
-                    self.restart_exchange(swarm_id);
+                session.storage.remove_target(&target);
+                let is_complete = session.storage.list_present_pieces().len() == layout.piece_count() as usize;
+                match file.uses.release_use(file_use, is_complete) {
+                    Some(ExchangeChange::Close) => self.close_served_file(swarm_id),
+                    change => self.refresh_exchange(swarm_id, change),
                 }
-            }
-            SessionEvent::Released(SessionUse::Fetch(class)) => {
-                self.changes.mark_changed();
-                let index = file.fetch_classes.iter().position(|other| *other == class);
-                file.fetch_classes.swap_remove(index.expect("`open_file` has added the class of each guard"));
-                if file.get_phase() == Phase::Serving && session.result.borrow().is_none() {
-                    self.close_file(swarm_id, NodeError::other("the fetch was cancelled").into_transient());
-                }
-                self.update_traffic_class(swarm_id);
             }
         }
     }
@@ -300,48 +301,59 @@ impl Engine {
     fn open_file(
         &mut self,
         availability: &FileAvailability,
-        copy: Arc<StoredCopy>,
-        session_use: Option<SessionUse>,
+        layout: PieceLayout,
+        sources: Vec<PieceCopy>,
+        transfer: Option<(FileUse, Arc<Target>)>,
     ) -> Arc<Session> {
         let file_id = availability.file_id;
         let (swarm_id, now) = (file_id.into(), self.now);
-        if self.files.get(&swarm_id).is_some_and(|file| !Arc::ptr_eq(&file.session.copy, &copy)) {
+        if self.files.get(&swarm_id).is_some_and(|file| file.session.storage.layout() != layout) {
             self.close_lost_file(file_id);
         }
         self.directory.update_file(availability);
         // The log may have changed since `availability` was read.
         self.changes.mark_changed();
-        let is_complete = copy.is_complete();
-        let needs_restart =
-            self.files.get(&swarm_id).is_none_or(|file| file.get_phase() == Phase::Serving && !is_complete);
-        let file = self
-            .files
-            .entry(swarm_id)
-            .or_insert_with(|| OpenFile::new(Session::new(file_id, copy, self.transfers.engine.clone()), now));
-        match session_use {
-            Some(SessionUse::Seal) => file.is_sealing = true,
-            Some(SessionUse::Fetch(class)) => file.fetch_classes.push(class),
-            None => {}
-        }
-        let session = file.session.clone();
-        if needs_restart {
-            self.restart_exchange(swarm_id);
-        }
-        self.update_traffic_class(swarm_id);
+        let mut change = (!self.files.contains_key(&swarm_id)).then_some(ExchangeChange::Restart);
+        let create_file = || OpenFile::new(Session::new(file_id, layout, self.transfers.engine.clone()), now);
+        let file = self.files.entry(swarm_id).or_insert_with(create_file);
+        let (session, (file_use, target)) = (file.session.clone(), transfer.unzip());
+        session.storage.add_copies(sources, target);
+        let is_complete = session.result.borrow().is_some();
+        change = file_use.and_then(|file_use| file.uses.add_use(file_use, is_complete)).or(change);
+        self.refresh_exchange(swarm_id, change);
         session
     }
 
-    /// Gives the state machine the pieces that the copy really has.
-    fn restart_exchange(&mut self, swarm_id: SwarmId) {
-        let file = &self.files[&swarm_id];
-        let Session { file_id, ref copy, .. } = *file.session;
-        let class = file.get_traffic_class(&self.job_classes).filter(|_| !file.is_sealing);
-        let role = class.map_or(Role::Source, Role::Fetcher);
-        self.swarm.add_file(file_id, copy.layout(), &copy.list_present_pieces(), role, self.now);
-        self.update_result(&file.session);
-        // The copy may have discarded pieces that are still cached.
-        file.session.cache.lock().set_capacity(0);
-        self.resize_caches();
+    /// Gives the state machine the pieces that the copies really have. It can forget a piece only through a restart.
+    fn refresh_exchange(&mut self, swarm_id: SwarmId, change: Option<ExchangeChange>) {
+        let file = self.files.get_mut(&swarm_id).expect("callers pass an open file");
+        let (session, indexes) = (file.session.clone(), file.session.storage.list_present_pieces());
+        if change.is_none() {
+            self.swarm.handle_stored_pieces(swarm_id, indexes.iter().copied(), self.now);
+        }
+        if change.is_some() || self.swarm.count_stored_pieces(swarm_id) as usize > indexes.len() {
+            let role = file.uses.get_role(file.get_job_classes(&self.job_classes));
+            file.urgent_piece_count = 0;
+            self.swarm.add_file(session.file_id, session.storage.layout(), &indexes, role, self.now);
+            // A copy may have discarded pieces that are still cached.
+            session.cache.lock().set_capacity(0);
+            self.resize_caches();
+        }
+        self.update_result(&session);
+        self.update_traffic_class(swarm_id);
+        self.request_listing(swarm_id);
+    }
+
+    /// Until a directory has its listing, each piece has to be written twice.
+    fn request_listing(&mut self, swarm_id: SwarmId) {
+        let file = self.files.get_mut(&swarm_id).expect("callers pass an open file");
+        let (storage, previous_count) = (&file.session.storage, file.urgent_piece_count);
+        file.urgent_piece_count = previous_count.max(storage.count_missing_listing_pieces());
+        if file.urgent_piece_count > previous_count && file.uses.get_phase() == Phase::Fetching {
+            let listing = PieceRequest { indexes: 0..file.urgent_piece_count, deadline: Some(Duration::MAX) };
+            let content = PieceRequest { indexes: 0..storage.layout().piece_count(), deadline: None };
+            self.swarm.set_requested_pieces(swarm_id, &[listing, content], self.now);
+        }
     }
 
     /// Divides the cache memory among the files whose new pieces may be uploaded.
@@ -353,19 +365,20 @@ impl Engine {
         };
         let cache_count = self.files.values().filter(needs_cache).count();
         for file in self.files.values() {
-            let capacity = needs_cache(&file).then(|| compute_cache_capacity(file.session.copy.layout(), cache_count));
+            let capacity =
+                needs_cache(&file).then(|| compute_cache_capacity(file.session.storage.layout(), cache_count));
             file.session.cache.lock().set_capacity(capacity.unwrap_or(0));
         }
     }
 
     fn update_result(&self, session: &Session) {
-        let is_complete = self.swarm.count_stored_pieces(session.swarm_id) == session.copy.layout().piece_count();
+        let is_complete = self.swarm.count_stored_pieces(session.swarm_id) == session.storage.layout().piece_count();
         let result = is_complete.then_some(Ok(()));
         session.result.send_if_modified(|current| std::mem::replace(current, result.clone()) != result);
     }
 
     /// `error` reaches any fetch that still waits for the file.
-    fn close_file(&mut self, swarm_id: SwarmId, error: NodeError) {
+    fn close_file(&mut self, swarm_id: SwarmId, error: StepError) {
         let Some(mut file) = self.files.remove(&swarm_id) else { return };
         file.session.result.send_replace(Some(Err(error)));
         self.swarm.remove_file(file.session.file_id, self.now);
@@ -380,10 +393,8 @@ impl Engine {
     }
 
     fn close_lost_file(&mut self, file_id: FileId) {
-        self.close_file(
-            file_id.into(),
-            NodeError::other(format!("the stored copy of file {file_id} was lost")).into_transient(),
-        );
+        let error = NodeError::other(format!("the stored copy of file {file_id} was lost")).into_transient();
+        self.close_file(file_id.into(), StepError { failure: StepFailure::LostPieces, error });
     }
 
     fn rank_served_files(&self) -> ServingSlots {
@@ -411,11 +422,8 @@ impl Engine {
             let Transfers { context, engine, .. } = self.transfers.clone();
             spawn_blocking(move || {
                 let availability = FileAvailability::new(&context.control.lock_replica(), file_id);
-                let copy = availability.may_serve.then(|| context.store.open_copy(file_id));
-                if let Some(Err(error)) = &copy {
-                    tracing::warn!(%file_id, %error, "cannot open a stored copy");
-                }
-                let _ = engine.send(EngineEvent::Loaded(availability, copy.and_then(Result::ok).flatten()));
+                let copies = if availability.may_serve { context.control.open_copies(file_id) } else { Vec::new() };
+                let _ = engine.send(EngineEvent::Loaded(availability, copies));
             });
         }
     }
@@ -434,7 +442,7 @@ impl Engine {
     }
 
     fn close_served_file(&mut self, swarm_id: SwarmId) {
-        self.close_file(swarm_id, NodeError::other("the copy was closed").into_transient());
+        self.close_file(swarm_id, NodeError::other("the copy was closed").into_transient().into());
     }
 
     /// Reads the availability of the open files on another thread, if it may have changed.
@@ -462,7 +470,8 @@ impl Engine {
     }
 
     fn update_traffic_class(&mut self, swarm_id: SwarmId) {
-        if let Some(class) = self.files.get(&swarm_id).and_then(|file| file.get_traffic_class(&self.job_classes)) {
+        let get_class = |file: &OpenFile| file.uses.get_traffic_class(file.get_job_classes(&self.job_classes));
+        if let Some(class) = self.files.get(&swarm_id).and_then(get_class) {
             self.swarm.set_traffic_class(swarm_id, class, self.now);
         }
     }
@@ -500,7 +509,7 @@ impl Engine {
             }
             SwarmAction::SendPiece { peer, header, .. } => {
                 let Some(session) = self.files.get(&header.swarm_id).map(|file| file.session.clone()) else { return };
-                let piece_bytes = session.copy.layout().piece_bytes();
+                let piece_bytes = session.storage.layout().piece_bytes();
                 context.transport.send_piece(peer, piece_bytes, Arc::new(ClaimedPiece { session, peer, header }));
             }
             // `load_requested_files` opens it when it has a slot.

@@ -1,128 +1,62 @@
-//! The life cycle of one fetch: waiting for the entry, downloading, committing and publishing.
+//! Executes the steps of one fetch, into the sealed copy or into an output.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use reelswarm_crypto::{FileId, FileKey, PieceLayout, SealedDigest};
-use reelswarm_proto::replica::SpacePurpose;
+use reelswarm_crypto::{FileId, PieceLayout, SealedDigest};
 use reelswarm_proto::swarm::TrafficClass;
-use reelswarm_store::{StagedOutput, StoreError, StoredCopy};
-use tokio::task::{JoinError, spawn_blocking};
+use reelswarm_proto::transfer::{FileUse, Step, StepFailure, Transfer, TransferKind};
+use reelswarm_store::PieceCopy;
 
-use super::plaintext::PlaintextWriter;
-use super::session::{Session, SessionEvent, SessionUse};
-use super::{FetchOutcome, Transfers, WORKER_COUNT, run_blocking};
-use crate::control::{Control, CopyFetcher, CopyLease, FileInfo, FileLookup};
-use crate::error::{ErrorKind, NodeError};
-
-/// A copy that loses pieces this many times during one fetch is on a failing disk.
-const MAX_ATTEMPT_COUNT: usize = 4;
-/// Stored pieces are decrypted in jobs of this size, between which a fetch can be cancelled.
-const PIECES_PER_JOB: usize = 16;
-/// How long a fetch waits for the `Share` of a removed device's offer: the time in which the group converges (P1).
-const MISSING_SHARE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A staged output and its space.
-pub(super) struct LeasedOutput {
-    pub writer: Arc<PlaintextWriter>,
-    /// Dropped before `_output`, because the store counts an output that is no longer staged as other data.
-    _lease: CopyLease,
-    _output: Arc<StagedOutput>,
-}
-
-/// A fully written output that is not visible yet. Dropping it removes the staged data.
-pub struct PreparedOutput {
-    output: LeasedOutput,
-    expected: FetchOutcome,
-}
-
-impl PreparedOutput {
-    pub(super) fn new(
-        output: LeasedOutput,
-        info: &FileInfo,
-        file_key: &FileKey,
-        sealed_digest: &SealedDigest,
-    ) -> Result<Self, NodeError> {
-        let digest = file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
-        Ok(Self { output, expected: FetchOutcome { size_bytes: info.size_bytes, digest } })
-    }
-
-    /// Checks the digest and makes the output visible. Dropping the future does not stop the publication, so a caller
-    /// that reports the result must not run it under a timeout or a cancellation.
-    pub async fn publish(self) -> Result<FetchOutcome, NodeError> {
-        run_blocking(move || {
-            let Self { output, expected } = self;
-            output.writer.publish(expected.digest).map(|()| expected)
-        })
-        .await
-    }
-}
-
-/// A failure to decrypt or commit a stored copy.
-pub(super) struct CopyError {
-    pub error: NodeError,
-    /// A piece was corrupt or missing, so downloading it again may succeed.
-    is_damage: bool,
-}
-
-impl From<StoreError> for CopyError {
-    fn from(error: StoreError) -> Self {
-        Self { is_damage: error.is_damage(), error: error.into() }
-    }
-}
-
-impl From<JoinError> for CopyError {
-    fn from(error: JoinError) -> Self {
-        Self { error: NodeError::other(error), is_damage: false }
-    }
-}
+use super::error::{StepError, run_step};
+use super::fill::fill_pieces;
+use super::output::{LeasedOutput, PreparedOutput};
+use super::session::{SessionEvent, SessionGuard};
+use super::storage::Target;
+use super::{Transfers, run_blocking};
+use crate::control::{CopyFetcher, CopyLease, FileInfo, FileLookup};
+use crate::error::NodeError;
 
 impl CopyFetcher for Transfers {
     fn fetch_copy(&self, file_id: FileId, class: TrafficClass) -> BoxFuture<'_, Result<(), NodeError>> {
-        Box::pin(self.fetch_ciphertext(file_id, class))
+        Box::pin(self.fetch_ciphertext(file_id, TransferKind::Replica, class))
     }
 
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64> {
-        self.get_progress(file_id).map(|progress| progress.completed_bytes)
+        self.get_progress(file_id).map(|progress| progress.sealed_bytes)
     }
 }
 
 impl Transfers {
-    /// Waits for the entry and for seeders. Dropping the future removes the staged output and keeps the pieces.
+    /// Waits for the entry and for seeders. Dropping the future hands the staged output to the `StagingTable`.
     pub async fn prepare_output(&self, file_id: FileId, output_path: PathBuf) -> Result<PreparedOutput, NodeError> {
-        let download = async {
-            let info = self.wait_for_file(file_id, Some).await;
-            let file_key =
-                self.context.control.wait_until(|| self.context.control.unwrap_file_key(file_id).transpose()).await?;
-            let purpose = self.context.control.locate_output(output_path.clone()).await?;
-            let lease = self.context.control.reserve_space(file_id, info.size_bytes, purpose).await?;
-            let output = self.stage_output(lease, output_path, &info, &file_key).await?;
-            let sealed_digest = tokio::select! {
-                result = self.complete_copy(file_id, &info, TrafficClass::default(), Some(&output.writer)) => result?,
-                error = output.writer.error.wait() => return Err(error.clone()),
-            };
-            Ok((output, info, file_key, sealed_digest))
-        };
-        let (output, info, file_key, sealed_digest) = self.run_until_withdrawn(file_id, download).await?;
-        PreparedOutput::new(output, &info, &file_key, &sealed_digest)
+        let mut fetch = Fetch::new(self, file_id, TransferKind::Output, TrafficClass::default());
+        fetch.output_path = Some(output_path);
+        let sealed_digest = fetch.run_steps().await?;
+        let output = fetch.output.expect("`Step::Reserve` has staged the output");
+        PreparedOutput::new(output, fetch.guard, &sealed_digest)
     }
 
-    /// Completes or repairs the stored copy. On success, it is verified and synced.
-    pub(super) async fn fetch_ciphertext(&self, file_id: FileId, class: TrafficClass) -> Result<(), NodeError> {
-        let download = async {
-            let info = self.wait_for_file(file_id, Some).await;
-            let _lease = self.context.control.reserve_space(file_id, info.size_bytes, SpacePurpose::Store).await?;
-            self.complete_copy(file_id, &info, class, None).await
-        };
-        self.run_while_available(file_id, Control::get_replicated_file, download).await.map(drop)
+    /// Completes or repairs the sealed copy. On success, it is verified and synced.
+    pub(super) async fn fetch_ciphertext(
+        &self,
+        file_id: FileId,
+        kind: TransferKind,
+        class: TrafficClass,
+    ) -> Result<(), NodeError> {
+        let mut fetch = Fetch::new(self, file_id, kind, class);
+        fetch.run_steps().await?;
+        self.context.control.report_completion(file_id, kind).await;
+        Ok(())
     }
 
     /// As [`Self::fetch_ciphertext`], but only for a file that users may fetch.
     pub async fn fetch_live_ciphertext(&self, file_id: FileId) -> Result<(), NodeError> {
-        self.run_until_withdrawn(file_id, self.fetch_ciphertext(file_id, TrafficClass::default())).await
+        let fetch = self.fetch_ciphertext(file_id, TransferKind::Replica, TrafficClass::default());
+        self.run_until_withdrawn(file_id, fetch).await
     }
 
     /// Cancels `job` if the file is retracted or conflicted, or this device is removed.
@@ -131,173 +65,129 @@ impl Transfers {
         file_id: FileId,
         job: impl Future<Output = Result<T, NodeError>>,
     ) -> Result<T, NodeError> {
-        self.run_while_available(file_id, Control::get_file, job).await
+        self.context.control.run_while_available(file_id, TransferKind::Output, job).await
+    }
+}
+
+/// The fields are dropped in their order, so the session ends before its copy loses its lease.
+struct Fetch<'a> {
+    transfers: &'a Transfers,
+    file_id: FileId,
+    kind: TransferKind,
+    class: TrafficClass,
+    output_path: Option<PathBuf>,
+    guard: Option<SessionGuard>,
+    output: Option<LeasedOutput>,
+    lease: Option<CopyLease>,
+}
+
+impl<'a> Fetch<'a> {
+    fn new(transfers: &'a Transfers, file_id: FileId, kind: TransferKind, class: TrafficClass) -> Self {
+        Self { transfers, file_id, kind, class, output_path: None, guard: None, output: None, lease: None }
     }
 
-    async fn run_while_available<T>(
-        &self,
-        file_id: FileId,
-        look_up_file: fn(&Control, FileId) -> FileLookup,
-        job: impl Future<Output = Result<T, NodeError>>,
-    ) -> Result<T, NodeError> {
-        let control = &self.context.control;
-        let build_error = |kind, reason| NodeError::new(kind, format!("file {file_id} is not available: {reason}"));
-        let withdrawal = control.wait_until(|| {
-            let (kind, reason) = match look_up_file(control, file_id) {
-                _ if control.is_removed() => (ErrorKind::NotPermitted, "this device was removed from the group"),
-                FileLookup::Withdrawn => (ErrorKind::UnknownFile, "it was retracted, or its share failed"),
-                FileLookup::Conflicted => (ErrorKind::UnknownFile, "its sharer signed two different contents for it"),
-                _ => return None,
+    async fn run_steps(&mut self) -> Result<SealedDigest, NodeError> {
+        let (control, file_id, kind) = (&self.transfers.context.control, self.file_id, self.kind);
+        let steps = async {
+            let (mut transfer, mut initial_info) = (Transfer::new(file_id, kind), None);
+            loop {
+                let poll_step = || {
+                    let step = transfer.poll_step(&control.lock_replica()).ok()??;
+                    let (FileLookup::Offered(info) | FileLookup::Shared(info)) = control.get_replicated_file(file_id)
+                    else {
+                        return None;
+                    };
+                    (step < Step::Commit || info.manifest.is_some()).then_some((step, info))
+                };
+                let (step, info) = control.wait_until(poll_step).await;
+                if *initial_info.get_or_insert((info.size_bytes, info.kind)) != (info.size_bytes, info.kind) {
+                    let message = "the size or kind of the share differs from its offer; ask for it to be shared again";
+                    return Err(NodeError::other(message));
+                }
+                let result = match (step, info.manifest) {
+                    (Step::Reserve, _) => self.reserve_space(&info).await.map_err(StepError::from),
+                    (Step::Open, _) => self.open_session(&info).await,
+                    (Step::Transfer, _) => self.download_pieces().await,
+                    (Step::Commit, Some((manifest_root, _))) => {
+                        let copy = self.get_guard().target.copy.clone();
+                        run_step(move || copy.commit(manifest_root)).await
+                    }
+                    (Step::Finish, Some((_, sealed_digest))) => return Ok(sealed_digest),
+                    (Step::Commit | Step::Finish, None) => unreachable!("`poll_step` has waited for the manifest"),
+                };
+                match result {
+                    Ok(()) => transfer.complete_step(),
+                    Err(StepError { failure, .. }) if transfer.retry_step(failure) => {}
+                    Err(StepError { error, .. }) => return Err(error),
+                }
+            }
+        };
+        control.run_while_available(file_id, kind, steps).await
+    }
+
+    fn get_guard(&self) -> &SessionGuard {
+        self.guard.as_ref().expect("`Step::Open` precedes the later steps")
+    }
+
+    async fn reserve_space(&mut self, info: &FileInfo) -> Result<(), NodeError> {
+        let (control, file_id) = (&self.transfers.context.control, self.file_id);
+        let Some(path) = self.output_path.clone() else {
+            self.lease = Some(control.reserve_space(file_id, info.size_bytes, self.kind.get_space_purpose()).await?);
+            return Ok(());
+        };
+        let file_key = control.wait_until(|| control.unwrap_file_key(file_id).transpose()).await?;
+        self.output = Some(self.transfers.stage_output(file_id, info, file_key, path).await?);
+        Ok(())
+    }
+
+    /// After a failed attempt, the new session also restarts the exchange with the pieces that remain.
+    async fn open_session(&mut self, info: &FileInfo) -> Result<(), StepError> {
+        let (control, file_id) = (self.transfers.context.control.clone(), self.file_id);
+        let layout = PieceLayout::new(info.size_bytes).map_err(NodeError::other)?;
+        let staged_copy = self.output.as_ref().map(|output| PieceCopy::Plaintext(output.copy.clone()));
+        let (sources, copy) = run_blocking(move || {
+            let create_copy = || control.store().create_copy(file_id, layout).map(PieceCopy::Sealed);
+            let copy = staged_copy.map_or_else(create_copy, Ok)?;
+            let sources = control.open_copies(file_id);
+            sources.iter().for_each(PieceCopy::restore_pieces);
+            Ok::<_, NodeError>((sources, copy))
+        })
+        .await?;
+        let file_use = FileUse::Fetch(self.class);
+        self.guard = Some(self.transfers.acquire_session(file_id, sources, Target::new(copy), file_use).await?);
+        Ok(())
+    }
+
+    /// Waits until the swarm has every piece, and meanwhile copies those that only other local copies have.
+    async fn download_pieces(&self) -> Result<(), StepError> {
+        let SessionGuard { session, target, .. } = self.get_guard();
+        let fill_target = |indexes: Vec<u32>| {
+            let session = Arc::clone(session);
+            fill_pieces(&target.copy, indexes, move |index| session.read_piece(index))
+        };
+        let initial_fill = async {
+            match fill_target(session.storage.list_present_pieces()).await {
+                // The session has reported the damage, and downloads those pieces.
+                Ok(()) | Err(StepError { failure: StepFailure::LostPieces, .. }) => {
+                    session.report_event(SessionEvent::Filled);
+                    pending::<Result<Infallible, _>>().await
+                }
+                Err(error) => Err(error),
+            }
+        };
+        let download = async {
+            let mut results = session.result.subscribe();
+            let result = tokio::select! {
+                result = results.wait_for(Option::is_some) => result.map_err(NodeError::other)?.clone(),
+                Err(error) = initial_fill => return Err(error),
             };
-            Some(build_error(kind, reason))
-        });
+            result.unwrap_or(Ok(()))?;
+            fill_target((0..session.storage.layout().piece_count()).collect()).await
+        };
         tokio::select! {
             biased;
-            error = withdrawal => Err(error),
-            () = control.wait_for_lasting_interruption(file_id, MISSING_SHARE_TIMEOUT) => {
-                Err(build_error(ErrorKind::UnknownFile, "its sharing device was removed before it completed the share"))
-            }
-            result = job => result,
+            error = target.error.wait() => Err(error.clone()),
+            result = download => result,
         }
     }
-
-    async fn wait_for_file<T>(&self, file_id: FileId, select: fn(FileInfo) -> Option<T>) -> T {
-        self.context
-            .control
-            .wait_until(|| match self.context.control.get_replicated_file(file_id) {
-                FileLookup::Offered(info) | FileLookup::Shared(info) => select(info),
-                _ => None,
-            })
-            .await
-    }
-
-    pub(super) async fn stage_output(
-        &self,
-        lease: CopyLease,
-        path: PathBuf,
-        info: &FileInfo,
-        file_key: &FileKey,
-    ) -> Result<LeasedOutput, NodeError> {
-        let (kind, layout) = (info.kind, PieceLayout::new(info.size_bytes).map_err(NodeError::other)?);
-        let store = self.context.store.clone();
-        let output = run_blocking(move || store.stage_output(&path, kind, layout.size_bytes())).await?;
-        let writer = Arc::new(PlaintextWriter::new(output.clone(), layout, file_key));
-        Ok(LeasedOutput { writer, _lease: lease, _output: output })
-    }
-
-    /// The caller holds a lease on the copy.
-    async fn complete_copy(
-        &self,
-        file_id: FileId,
-        info: &FileInfo,
-        class: TrafficClass,
-        writer: Option<&Arc<PlaintextWriter>>,
-    ) -> Result<SealedDigest, NodeError> {
-        let (control, layout) = (&self.context.control, PieceLayout::new(info.size_bytes).map_err(NodeError::other)?);
-        let mut attempt_count = 0;
-        loop {
-            attempt_count += 1;
-            let store = self.context.store.clone();
-            let open_copy = move || store.create_copy(file_id, layout).map(|copy| (copy.restore_pieces(), copy));
-            let (restored_count, copy) = run_blocking(open_copy).await?;
-            let guard = self.acquire_session(file_id, copy, SessionUse::Fetch(class)).await?;
-            if restored_count > 0 {
-                guard.session.report_event(SessionEvent::Restored);
-            }
-            match download_pieces(&guard.session, writer).await {
-                Err(_) if !guard.session.copy.is_valid() && attempt_count < MAX_ATTEMPT_COUNT => continue,
-                result => result?,
-            }
-            match self.commit_copy(&guard.session, info, writer).await {
-                Ok(sealed_digest) => {
-                    control.report_copy_complete(file_id, writer.is_some()).await;
-                    return Ok(sealed_digest);
-                }
-                Err(CopyError { is_damage, .. })
-                    if (is_damage || !guard.session.copy.is_complete()) && attempt_count < MAX_ATTEMPT_COUNT =>
-                {
-                    guard.session.report_event(SessionEvent::Damaged);
-                }
-                Err(failure) => return Err(failure.error),
-            }
-        }
-    }
-
-    /// Waits for the share's entry, and checks the pieces against its manifest root.
-    async fn commit_copy(
-        &self,
-        session: &Session,
-        initial_info: &FileInfo,
-        writer: Option<&Arc<PlaintextWriter>>,
-    ) -> Result<SealedDigest, CopyError> {
-        let finish_output = async {
-            let Some(writer) = writer.cloned() else { return Ok(()) };
-            decrypt_remaining_pieces(&session.copy, &writer).await?;
-            spawn_blocking(move || writer.sync_output()).await.map_err(CopyError::from)
-        };
-        let commit = async {
-            let ((manifest_root, sealed_digest), info) =
-                self.wait_for_file(session.file_id, |info| Some((info.manifest?, info))).await;
-            if (info.size_bytes, info.kind) != (initial_info.size_bytes, initial_info.kind) {
-                let message = "the size or kind of the share differs from its offer; ask for it to be shared again";
-                return Err(CopyError { error: NodeError::other(message), is_damage: false });
-            }
-            let copy = session.copy.clone();
-            spawn_blocking(move || copy.commit(manifest_root)).await??;
-            Ok(sealed_digest)
-        };
-        Ok(tokio::try_join!(finish_output, commit)?.1)
-    }
-}
-
-/// Waits until every piece is stored, and meanwhile decrypts those that were stored earlier.
-async fn download_pieces(session: &Arc<Session>, writer: Option<&Arc<PlaintextWriter>>) -> Result<(), NodeError> {
-    let mut results = session.result.subscribe();
-    let download =
-        async { results.wait_for(Option::is_some).await.map_err(NodeError::other)?.clone().unwrap_or(Ok(())) };
-    let Some(writer) = writer else { return download.await };
-    session.writers.lock().push(Arc::downgrade(writer));
-    let mut download = std::pin::pin!(download);
-    loop {
-        if decrypt_pieces(&session.copy, writer, session.copy.list_present_pieces(), *WORKER_COUNT).await.is_err() {
-            session.report_event(SessionEvent::Damaged);
-        }
-        tokio::select! {
-            result = &mut download => return result,
-            () = writer.listing_completed.notified() => {}
-        }
-    }
-}
-
-/// Writes every piece that `writer` lacks. A directory's listing is accepted only in order, so the concurrent pass may
-/// defer any number of pieces. The sequential pass defers none.
-pub(super) async fn decrypt_remaining_pieces(
-    copy: &Arc<StoredCopy>,
-    writer: &Arc<PlaintextWriter>,
-) -> Result<(), CopyError> {
-    for worker_count in [*WORKER_COUNT, 1] {
-        decrypt_pieces(copy, writer, (0..copy.layout().piece_count()).collect(), worker_count).await?;
-    }
-    Ok(())
-}
-
-/// Continues past a damaged piece, so that one pass finds all of them, and returns the first error.
-async fn decrypt_pieces(
-    copy: &Arc<StoredCopy>,
-    writer: &Arc<PlaintextWriter>,
-    mut indexes: Vec<u32>,
-    worker_count: usize,
-) -> Result<(), CopyError> {
-    indexes.retain(|index| !writer.has_piece(*index));
-    let chunks: Vec<Vec<u32>> = indexes.chunks(PIECES_PER_JOB).map(<[u32]>::to_vec).collect();
-    let jobs = stream::iter(chunks).map(|indexes| {
-        let (copy, writer) = (copy.clone(), writer.clone());
-        spawn_blocking(move || {
-            let decrypt_piece =
-                |index| copy.read_piece(index).map(|(ciphertext, _)| writer.write_piece(index, &ciphertext));
-            indexes.into_iter().map(decrypt_piece).fold(Ok(()), Result::and)
-        })
-    });
-    let results: Vec<Result<(), StoreError>> = jobs.buffered(worker_count).try_collect().await?;
-    Ok(results.into_iter().collect::<Result<(), _>>()?)
 }

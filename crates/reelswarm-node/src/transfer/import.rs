@@ -1,13 +1,14 @@
 //! Adds pieces that arrive outside the swarm to an otherwise ordinary fetch.
 
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout, Signature};
-use reelswarm_proto::replica::SpacePurpose;
 use reelswarm_proto::swarm::TrafficClass;
-use reelswarm_store::PooledBuffer;
+use reelswarm_proto::transfer::{FileUse, TransferKind};
+use reelswarm_store::{PieceCopy, PooledBuffer};
 
 use super::Transfers;
 use super::piece_io::{ReceivedPiece, store_pieces};
-use super::session::{PieceVerdict, SessionEvent, SessionGuard, SessionUse};
+use super::session::{PieceVerdict, SessionEvent, SessionGuard};
+use super::storage::Target;
 use crate::blocking::run_blocking;
 use crate::control::CopyLease;
 use crate::error::NodeError;
@@ -24,18 +25,20 @@ impl Transfers {
     /// Reserves the space for the whole copy.
     pub async fn start_import(&self, file_id: FileId, size_bytes: u64) -> Result<CopyImport, NodeError> {
         let (store, layout) = (self.context.store.clone(), PieceLayout::new(size_bytes).map_err(NodeError::other)?);
-        let lease = self.context.control.reserve_space(file_id, size_bytes, SpacePurpose::Rescue).await?;
+        let lease =
+            self.context.control.reserve_space(file_id, size_bytes, TransferKind::Rescue.get_space_purpose()).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
         let present_indexes = copy.list_present_pieces().into_iter();
         let next_index = present_indexes.zip(0..).take_while(|(index, expected)| index == expected).count() as u32;
-        let guard = self.acquire_session(file_id, copy, SessionUse::Fetch(TrafficClass::Repair)).await?;
+        let (target, file_use) = (Target::new(PieceCopy::Sealed(copy)), FileUse::Fetch(TrafficClass::Repair));
+        let guard = self.acquire_session(file_id, Vec::new(), target, file_use).await?;
         Ok(CopyImport { transfers: self.clone(), guard, next_index, _lease: lease })
     }
 }
 
 impl CopyImport {
     pub fn layout(&self) -> PieceLayout {
-        self.guard.session.copy.layout()
+        self.guard.session.storage.layout()
     }
 
     /// The copy has every piece before this one.
@@ -60,7 +63,7 @@ impl CopyImport {
                     SessionEvent::Received { index, result: Ok(PieceVerdict::Invalid), .. } => {
                         return Err(NodeError::other(format!("piece {index} does not match its signed hash")));
                     }
-                    SessionEvent::Received { result: Err(error), .. } => Err(error.clone()),
+                    SessionEvent::Received { result: Err(error), .. } => Err(error.clone().into()),
                     _ => Ok(()),
                 };
                 session.report_event(event);
@@ -73,9 +76,7 @@ impl CopyImport {
     /// Checks the complete copy against the manifest root, syncs it and seeds it.
     pub async fn commit_copy(self) -> Result<(), NodeError> {
         let file_id = self.guard.session.file_id;
-        self.transfers.fetch_ciphertext(file_id, TrafficClass::Repair).await?;
-        self.transfers.context.control.report_copy_complete(file_id, true).await;
-        Ok(())
+        self.transfers.fetch_ciphertext(file_id, TransferKind::Rescue, TrafficClass::Repair).await
     }
 }
 

@@ -6,13 +6,15 @@
 
 mod directory;
 mod engine;
+mod error;
 mod fetch;
 mod fetcher_count;
+mod fill;
 mod import;
 mod open_file;
+mod output;
 mod piece_cache;
 mod piece_io;
-mod plaintext;
 mod publication;
 mod recovery;
 mod relay;
@@ -20,7 +22,9 @@ mod seal;
 mod seal_pacer;
 mod serving_slots;
 mod session;
+mod staging;
 mod stall_monitor;
+mod storage;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -29,14 +33,16 @@ use std::sync::{Arc, LazyLock};
 use parking_lot::Mutex;
 use reelswarm_crypto::{Digest, FileId, SigningKey};
 use reelswarm_proto::swarm::{Bottleneck, TrafficClass};
+pub use reelswarm_proto::transfer::Phase;
 use reelswarm_store::PieceStore;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use self::engine::{Engine, EngineEvent, EngineSender};
-pub use self::fetch::PreparedOutput;
 pub use self::import::CopyImport;
+pub use self::output::PreparedOutput;
 pub use self::relay::RelayStatus;
+pub use self::staging::StagingTable;
 use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;
@@ -71,20 +77,15 @@ pub struct FetchOutcome {
     pub digest: Digest,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Phase {
-    Sealing,
-    Fetching,
-    Serving,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TransferProgress {
     pub file_id: FileId,
     pub phase: Phase,
     pub size_bytes: u64,
     pub completed_bytes: u64,
+    /// The part of `completed_bytes` that is in the sealed copy.
+    #[serde(skip)]
+    pub sealed_bytes: u64,
     pub downloaded_bytes: u64,
     pub uploaded_bytes: u64,
     pub peer_count: usize,
@@ -97,6 +98,7 @@ pub struct TransferProgress {
 pub struct Transfers {
     context: Arc<TransferContext>,
     engine: EngineSender,
+    stagings: StagingTable,
     /// Rewritten by the engine at every tick.
     progress: Arc<Mutex<BTreeMap<FileId, TransferProgress>>>,
     relay_status: Arc<Mutex<RelayStatus>>,
@@ -105,10 +107,15 @@ pub struct Transfers {
 impl Transfers {
     pub fn start(context: TransferContext, swarm_events: mpsc::Receiver<SwarmEvent>) -> Self {
         let (engine, engine_events) = mpsc::unbounded_channel();
-        let transfers =
-            Self { context: Arc::new(context), engine, progress: Arc::default(), relay_status: Arc::default() };
+        let stagings = StagingTable::start(context.control.clone(), context.control.take_stagings());
+        let (context, progress, relay_status) = (Arc::new(context), Arc::default(), Arc::default());
+        let transfers = Self { context, engine, stagings, progress, relay_status };
         spawn_on_event_loop(Engine::new(transfers.clone()).run(engine_events, swarm_events));
         transfers
+    }
+
+    pub fn stagings(&self) -> &StagingTable {
+        &self.stagings
     }
 
     pub fn get_progress(&self, file_id: FileId) -> Option<TransferProgress> {
@@ -130,9 +137,10 @@ impl Transfers {
 
     /// Makes the pieces fetched so far durable. Call it before the daemon stops.
     pub async fn checkpoint_copies(&self) -> Result<(), NodeError> {
-        let (reply, copies) = oneshot::channel();
-        let _ = self.engine.send(EngineEvent::ListChangedCopies(reply));
-        let copies = copies.await.map_err(NodeError::other)?;
-        run_blocking(move || copies.iter().try_for_each(|copy| copy.checkpoint())).await
+        let (reply, sessions) = oneshot::channel();
+        let _ = self.engine.send(EngineEvent::ListChangedSessions(reply));
+        let sessions = sessions.await.map_err(NodeError::other)?;
+        run_blocking(move || sessions.iter().map(|session| session.storage.checkpoint()).fold(Ok(()), Result::and))
+            .await
     }
 }

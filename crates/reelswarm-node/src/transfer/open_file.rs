@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reelswarm_proto::swarm::{Bottleneck, Swarm, TrafficClass};
+use reelswarm_proto::transfer::FileUses;
 use tokio::task::spawn_blocking;
 
 use super::directory::LogDirectory;
 use super::session::{Session, SessionEvent};
 use super::{JobClasses, Phase, TransferProgress};
-use crate::error::NodeError;
 
 /// A crash loses at most about this much of a download, and the final sync has about this much to write.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -21,9 +21,9 @@ const RECENT_UPLOAD_PERIOD: Duration = Duration::from_secs(5);
 pub struct OpenFile {
     pub session: Arc<Session>,
     pub open_time: Duration,
-    pub is_sealing: bool,
-    /// The class of each running fetch.
-    pub fetch_classes: Vec<TrafficClass>,
+    pub uses: FileUses,
+    /// The first pieces of a directory, which the swarm fetches before all others.
+    pub urgent_piece_count: u32,
     pub downloaded_bytes: u64,
     pub uploaded_bytes: u64,
     pub last_download_time: Duration,
@@ -38,8 +38,8 @@ impl OpenFile {
         Self {
             session,
             open_time: now,
-            is_sealing: false,
-            fetch_classes: Vec::new(),
+            uses: FileUses::default(),
+            urgent_piece_count: 0,
             downloaded_bytes: 0,
             uploaded_bytes: 0,
             last_download_time: now,
@@ -50,20 +50,11 @@ impl OpenFile {
     }
 
     pub fn get_phase(&self) -> Phase {
-        match (self.is_sealing, self.fetch_classes.len()) {
-            (true, _) => Phase::Sealing,
-            (false, 0) => Phase::Serving,
-            (false, _) => Phase::Fetching,
-        }
+        self.uses.get_phase()
     }
 
-    /// Returns `None` without a fetch. A job's fetch starts in the default class, which one of `job_classes` replaces.
-    pub fn get_traffic_class(&self, job_classes: &JobClasses) -> Option<TrafficClass> {
-        let mut job_classes = job_classes.get(&self.session.file_id).cloned().unwrap_or_default();
-        job_classes.sort_unstable();
-        let replace_class =
-            |&class| if class == TrafficClass::default() { job_classes.pop().unwrap_or(class) } else { class };
-        self.fetch_classes.iter().map(replace_class).max()
+    pub fn get_job_classes<'a>(&self, job_classes: &'a JobClasses) -> &'a [TrafficClass] {
+        job_classes.get(&self.session.file_id).map_or(&[], Vec::as_slice)
     }
 
     pub fn has_recent_upload(&self, now: Duration) -> bool {
@@ -76,7 +67,7 @@ impl OpenFile {
 
     /// Checkpoints become more frequent towards the end, since a fetch has to wait for the last one.
     pub fn start_due_checkpoint(&mut self, stored_count: u32, now: Duration) {
-        let layout = self.session.copy.layout();
+        let layout = self.session.storage.layout();
         let missing_bytes = u64::from(layout.piece_count() - stored_count) * layout.piece_bytes() as u64;
         let max_unsynced_bytes = CHECKPOINT_BYTES.min(missing_bytes / 4);
         let is_due = |time| now > time + CHECKPOINT_INTERVAL || self.unsynced_bytes > max_unsynced_bytes;
@@ -89,14 +80,14 @@ impl OpenFile {
         (self.unsynced_bytes, self.checkpoint_time) = (0, None);
         let session = self.session.clone();
         spawn_blocking(move || {
-            let result = session.copy.checkpoint().map_err(NodeError::from);
-            session.list_writers().iter().for_each(|writer| writer.sync_output());
-            session.report_event(SessionEvent::Checkpointed(result));
+            // The fetch of the copy that has failed gets the error.
+            let _ = session.storage.checkpoint();
+            session.report_event(SessionEvent::Checkpointed);
         });
     }
 
     pub fn describe_progress(&self, swarm: &Swarm<LogDirectory>, now: Duration) -> TransferProgress {
-        let (layout, phase) = (self.session.copy.layout(), self.get_phase());
+        let (layout, phase) = (self.session.storage.layout(), self.get_phase());
         let (stored_count, peer_count) =
             (swarm.count_stored_pieces(self.session.swarm_id), swarm.count_peers(self.session.swarm_id));
         let is_waiting = phase == Phase::Fetching && stored_count < layout.piece_count();
@@ -111,12 +102,14 @@ impl OpenFile {
             Bottleneck::Disk if !self.session.store_queue.lock().is_limited_by_disk() => Bottleneck::Cpu,
             bottleneck => bottleneck,
         });
+        let count_bytes = |piece_count: u64| (piece_count * layout.piece_bytes() as u64).min(layout.size_bytes());
         TransferProgress {
             bottleneck,
             file_id: self.session.file_id,
             phase,
             size_bytes: layout.size_bytes(),
-            completed_bytes: (u64::from(stored_count) * layout.piece_bytes() as u64).min(layout.size_bytes()),
+            completed_bytes: count_bytes(stored_count.into()),
+            sealed_bytes: count_bytes(self.session.storage.count_sealed_pieces() as u64),
             downloaded_bytes: self.downloaded_bytes,
             uploaded_bytes: self.uploaded_bytes,
             peer_count,

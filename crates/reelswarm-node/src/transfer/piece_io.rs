@@ -9,9 +9,9 @@ use reelswarm_proto::swarm::PieceHeader;
 use reelswarm_store::PooledBuffer;
 
 use super::WORKER_COUNT;
+use super::error::StepError;
 use super::piece_cache::VerifiedPiece;
 use super::session::{PieceVerdict, Session, SessionEvent};
-use crate::error::NodeError;
 use crate::transport::{LoadedPiece, OutgoingPiece};
 
 /// Pieces that wait are verified together, up to this size, which stays in the processor's cache.
@@ -66,7 +66,7 @@ pub fn queue_piece(session: &Arc<Session>, piece: ReceivedPiece) {
     drop(queue);
     let session = session.clone();
     tokio::task::spawn_blocking(move || {
-        let max_count = MAX_BATCH_BYTES.div_ceil(session.copy.layout().piece_bytes());
+        let max_count = MAX_BATCH_BYTES.div_ceil(session.storage.layout().piece_bytes());
         for pieces in std::iter::from_fn(|| session.store_queue.lock().take_batch(max_count)) {
             // The pieces are hashed at once, and written as the events are taken.
             let start_time = Instant::now();
@@ -96,9 +96,9 @@ pub fn verify_pieces(
     })
 }
 
-/// Verifies each piece, stores it, and decrypts it into every output.
+/// Verifies each piece, and writes it to every target.
 pub fn store_pieces(session: &Session, pieces: Vec<ReceivedPiece>) -> impl Iterator<Item = SessionEvent> {
-    let pieces = verify_pieces(session.file_id, session.copy.layout(), pieces);
+    let pieces = verify_pieces(session.file_id, session.storage.layout(), pieces);
     pieces.map(move |(ReceivedPiece { peer, index, ciphertext, .. }, signed_hash)| {
         let result = signed_hash.map_or(Ok(PieceVerdict::Invalid), |signed_hash| {
             store_verified_piece(session, index, ciphertext, signed_hash)
@@ -112,9 +112,8 @@ fn store_verified_piece(
     index: u32,
     ciphertext: PooledBuffer,
     signed_hash: SignedHash,
-) -> Result<PieceVerdict, NodeError> {
-    session.copy.write_piece(index, &ciphertext, signed_hash)?;
-    session.list_writers().iter().for_each(|writer| writer.write_piece(index, &ciphertext));
+) -> Result<PieceVerdict, StepError> {
+    session.storage.write_piece(index, &ciphertext, signed_hash)?;
     let piece = VerifiedPiece { signature: signed_hash.signature, ciphertext: Arc::new(ciphertext) };
     session.cache.lock().insert_piece(index, piece);
     Ok(PieceVerdict::Stored)
@@ -146,9 +145,8 @@ impl OutgoingPiece for ClaimedPiece {
     fn load(&self) -> Option<LoadedPiece> {
         self.prepare_upload(|| {
             let index = self.header.index;
-            let result = self.session.copy.read_piece(index).inspect_err(|error| {
+            let result = self.session.read_piece(index).inspect_err(|error| {
                 tracing::warn!(file_id = %self.session.file_id, index, %error, "cannot serve a piece");
-                self.session.report_event(SessionEvent::Damaged);
             });
             let (ciphertext, SignedHash { signature, .. }) = result.ok()?;
             Some(VerifiedPiece { signature, ciphertext: Arc::new(ciphertext) })
@@ -167,9 +165,10 @@ mod tests {
     use rand::SeedableRng;
     use rand::rngs::StdRng;
     use reelswarm_crypto::{FileKey, MIN_PIECE_BYTES, ShareNumber, SigningKey};
-    use reelswarm_store::PieceStore;
+    use reelswarm_store::{PieceCopy, PieceStore};
 
     use super::*;
+    use crate::transfer::storage::Target;
 
     #[test]
     fn piece_with_wrong_content_index_length_or_signer_is_not_stored() {
@@ -182,7 +181,9 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let store = PieceStore::open(directory.path().join("store")).unwrap();
         let (engine, _events) = tokio::sync::mpsc::unbounded_channel();
-        let session = Session::new(file_id, store.create_copy(file_id, layout).unwrap(), engine);
+        let session = Session::new(file_id, layout, engine);
+        let copy = PieceCopy::Sealed(store.create_copy(file_id, layout).unwrap());
+        session.storage.add_copies(Vec::new(), Some(Target::new(copy)));
         session.cache.lock().set_capacity(1);
 
         let sign_piece = |key: &SigningKey, ciphertext: &[u8]| ReceivedPiece {
@@ -215,7 +216,7 @@ mod tests {
         };
         for (case, piece) in build_cases() {
             assert_eq!(store_batch(vec![piece]), [PieceVerdict::Invalid], "{case}");
-            assert!(session.copy.list_present_pieces().is_empty(), "{case}");
+            assert!(session.storage.list_present_pieces().is_empty(), "{case}");
             assert!((0..2).all(|index| session.cache.lock().get_piece(index).is_none()), "{case}");
         }
 
@@ -223,7 +224,7 @@ mod tests {
             let verdicts = store_batch(vec![piece, sign_piece(&sharer_key, &ciphertext)]);
             assert_eq!(verdicts, [PieceVerdict::Invalid, PieceVerdict::Stored], "{case} in a batch");
         }
-        assert_eq!(*session.copy.read_piece(0).unwrap().0, ciphertext);
+        assert_eq!(*session.read_piece(0).unwrap().0, ciphertext);
         let mut cache = session.cache.lock();
         assert_eq!(**cache.get_piece(0).unwrap().ciphertext, ciphertext);
         cache.set_capacity(0);

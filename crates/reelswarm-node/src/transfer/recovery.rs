@@ -1,12 +1,13 @@
 //! Decrypts a retracted file from this device's copy, and from those of its other holders.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use reelswarm_crypto::{DeviceId, FileId, SignedHash, hash_piece};
+use reelswarm_proto::transfer::StepFailure;
+use reelswarm_store::{PieceCopy, StoreError};
 
-use super::fetch::decrypt_remaining_pieces;
-use super::plaintext::PlaintextWriter;
+use super::error::{StepError, run_step};
+use super::fill::copy_pieces;
 use super::{FetchOutcome, PreparedOutput, Transfers, run_blocking};
 use crate::control::FileInfo;
 use crate::error::{ErrorKind, NodeError};
@@ -23,22 +24,24 @@ impl Transfers {
         let Recovery { file, file_key, holders } = recovery;
         let (file_id, manifest) = (file.file_id, Some((file.manifest_root, file.sealed_digest)));
         let info = FileInfo { name: file.name, size_bytes: file.size_bytes, kind: file.kind, manifest };
-        let purpose = self.context.control.locate_output(output_path.clone()).await?;
-        let lease = self.context.control.reserve_output(file_id, info.size_bytes, purpose).await?;
-        let output = self.stage_output(lease, output_path, &info, &file_key).await?;
-        let writer = &output.writer;
-        let mut last_error = self.decrypt_local_copy(file_id, writer).await.err();
-        let mut failure_count = 0;
-        for &holder in holders.iter().cycle() {
-            let first_index = writer.find_missing_piece();
-            let Some(index) = first_index.filter(|_| failure_count < holders.len() && !writer.error.initialized())
-            else {
-                break;
-            };
-            last_error = self.decrypt_remote_copy(holder, file_id, index, writer).await.err();
-            failure_count = if writer.find_missing_piece() == first_index { failure_count + 1 } else { 0 };
+        let output = self.stage_output(file_id, &info, file_key, output_path).await?;
+        let (target, control) = (PieceCopy::Plaintext(output.copy.clone()), self.context.control.clone());
+        let find_missing_piece = || (0..target.layout().piece_count()).find(|&index| !target.has_piece(index));
+        let (mut last_error, mut failure_count) = (None, 0);
+        let local_copies = run_blocking(move || {
+            let copies = control.open_copies(file_id);
+            copies.iter().for_each(PieceCopy::restore_pieces);
+            Ok::<_, NodeError>(copies)
+        });
+        for source in [target.clone()].into_iter().chain(local_copies.await?) {
+            last_error = check_output(copy_pieces(source, &target).await)?;
         }
-        if let (Some(index), None) = (writer.find_missing_piece(), writer.error.get()) {
+        for &holder in holders.iter().cycle() {
+            let Some(index) = find_missing_piece().filter(|_| failure_count < holders.len()) else { break };
+            last_error = check_output(self.decrypt_remote_copy(holder, file_id, index, &target).await)?;
+            failure_count = if find_missing_piece() == Some(index) { failure_count + 1 } else { 0 };
+        }
+        if let Some(index) = find_missing_piece() {
             let cause = last_error.map(|error| format!(" ({error})")).unwrap_or_default();
             let message = format!(
                 "no reachable device supplies piece {index} of {:?}{cause}; try again when its other holders are online",
@@ -46,14 +49,7 @@ impl Transfers {
             );
             return Err(NodeError::new(ErrorKind::UnknownFile, message));
         }
-        PreparedOutput::new(output, &info, &file_key, &file.sealed_digest)?.publish().await
-    }
-
-    async fn decrypt_local_copy(&self, file_id: FileId, writer: &Arc<PlaintextWriter>) -> Result<(), NodeError> {
-        let store = self.context.store.clone();
-        let open_copy = move || store.open_copy(file_id).map(|copy| copy.inspect(|copy| _ = copy.restore_pieces()));
-        let Some(copy) = run_blocking(open_copy).await? else { return Ok(()) };
-        decrypt_remaining_pieces(&copy, writer).await.map_err(|failure| failure.error)
+        PreparedOutput::new(output, None, &file.sealed_digest)?.publish().await
     }
 
     async fn decrypt_remote_copy(
@@ -61,26 +57,33 @@ impl Transfers {
         holder: DeviceId,
         file_id: FileId,
         mut next_index: u32,
-        writer: &Arc<PlaintextWriter>,
-    ) -> Result<(), NodeError> {
-        let layout = writer.layout();
-        let mut stream = request_pieces(&self.context.transport, holder, file_id, next_index).await?;
-        while next_index < layout.piece_count() && !writer.error.initialized() {
-            let (pieces, writer) = (receive_batch(&mut stream, layout, next_index).await?, writer.clone());
-            let indexes = next_index..;
+        target: &PieceCopy,
+    ) -> Result<(), StepError> {
+        let (layout, blame_holder) = (target.layout(), |error| StepError { failure: StepFailure::LostPieces, error });
+        let mut stream =
+            request_pieces(&self.context.transport, holder, file_id, next_index).await.map_err(blame_holder)?;
+        while next_index < layout.piece_count() {
+            let pieces = receive_batch(&mut stream, layout, next_index).await.map_err(blame_holder)?;
+            let (indexes, target) = (next_index.., target.clone());
             next_index += pieces.len() as u32;
-            run_blocking(move || {
-                for ((signature, ciphertext), index) in pieces.into_iter().zip(indexes) {
-                    // The writer would fail the whole output for a piece that another holder has intact.
-                    SignedHash { hash: hash_piece(&ciphertext), signature }
-                        .verify(file_id, layout, index)
-                        .map_err(NodeError::other)?;
-                    writer.write_piece(index, &ciphertext);
-                }
-                Ok::<_, NodeError>(())
+            run_step(move || {
+                pieces.into_iter().zip(indexes).try_for_each(|((signature, ciphertext), piece_index)| {
+                    let signed_hash = SignedHash { hash: hash_piece(&ciphertext), signature };
+                    let result = signed_hash.verify(file_id, layout, piece_index);
+                    result.map_err(|_| StoreError::CorruptPiece { file_id, piece_index })?;
+                    target.write_piece(piece_index, &ciphertext, signed_hash)
+                })
             })
             .await?;
         }
         Ok(())
+    }
+}
+
+/// Fails for an error of the output. Returns that of a source, whose pieces another holder may have.
+fn check_output(result: Result<(), StepError>) -> Result<Option<NodeError>, NodeError> {
+    match result {
+        Err(StepError { failure: StepFailure::Other, error }) => Err(error),
+        result => Ok(result.err().map(NodeError::from)),
     }
 }

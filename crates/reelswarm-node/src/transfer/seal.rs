@@ -6,14 +6,15 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use reelswarm_crypto::{
-    FileId, FileKey, PieceCipher, PieceLayout, SignedHash, SigningKey, SubtreeHash, combine_subtrees, hash_piece,
+    FileId, FileKey, PieceLayout, PieceSealer, SignedHash, SigningKey, SubtreeHash, combine_subtrees, hash_piece,
     hash_plaintext_piece,
 };
-use reelswarm_proto::replica::SpacePurpose;
-use reelswarm_store::{PooledBuffer, Source};
+use reelswarm_proto::transfer::{FileUse, TransferKind};
+use reelswarm_store::{PieceCopy, PooledBuffer, Source, StoredCopy};
 
 use super::piece_cache::VerifiedPiece;
-use super::session::{Session, SessionEvent, SessionUse};
+use super::session::{Session, SessionEvent};
+use super::storage::Target;
 use super::{ShareOptions, Transfers, WORKER_COUNT, run_blocking};
 use crate::control::ShareDescription;
 use crate::error::{ErrorKind, NodeError};
@@ -56,14 +57,17 @@ impl Transfers {
         on_start: impl FnOnce(),
     ) -> Result<(), NodeError> {
         let (control, store) = (&self.context.control, self.context.store.clone());
-        let _lease = control.reserve_space(file_id, layout.size_bytes(), SpacePurpose::Share).await?;
+        let _lease =
+            control.reserve_space(file_id, layout.size_bytes(), TransferKind::Seal.get_space_purpose()).await?;
         let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
-        let guard = self.acquire_session(file_id, copy.clone(), SessionUse::Seal).await?;
+        let target = Target::new(PieceCopy::Sealed(copy.clone()));
+        let guard = self.acquire_session(file_id, Vec::new(), target, FileUse::Seal).await?;
         on_start();
         let sealer = Arc::new(Sealer {
             session: guard.session.clone(),
+            copy: copy.clone(),
             source,
-            cipher: PieceCipher::new(file_key),
+            cipher: PieceSealer::new(file_key),
             signing_key: self.context.signing_key.clone(),
             next_index: AtomicU32::new(0),
             subtree_hashes: Mutex::new(vec![SubtreeHash::default(); layout.piece_count() as usize]),
@@ -89,8 +93,9 @@ impl Transfers {
 
 struct Sealer {
     session: Arc<Session>,
+    copy: Arc<StoredCopy>,
     source: Source,
-    cipher: PieceCipher,
+    cipher: PieceSealer,
     signing_key: Arc<SigningKey>,
     /// Each index is taken once, so no nonce seals two plaintexts (invariant I8).
     next_index: AtomicU32,
@@ -99,7 +104,7 @@ struct Sealer {
 
 impl Sealer {
     fn seal_pieces(&self) -> Result<(), NodeError> {
-        let layout = self.session.copy.layout();
+        let layout = self.session.storage.layout();
         loop {
             let index = self.next_index.fetch_add(1, Ordering::Relaxed);
             if index >= layout.piece_count() {
@@ -115,7 +120,7 @@ impl Sealer {
             self.cipher.seal_piece(index, &mut buffer);
             let signed_hash =
                 SignedHash::sign(&self.signing_key, self.session.file_id, layout, index, hash_piece(&buffer));
-            self.session.copy.write_piece(index, &buffer, signed_hash)?;
+            self.copy.write_piece(index, &buffer, signed_hash)?;
             let piece = VerifiedPiece { signature: signed_hash.signature, ciphertext: Arc::new(buffer) };
             self.session.cache.lock().insert_piece(index, piece);
             self.session.report_event(SessionEvent::Sealed(index));

@@ -1,19 +1,21 @@
-//! One stored copy while it is being sealed, fetched or served.
+//! One file while it is being sealed, fetched or served.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_proto::swarm::{SwarmId, TrafficClass};
-use reelswarm_store::StoredCopy;
+use reelswarm_crypto::{DeviceId, FileId, PieceLayout, SignedHash};
+use reelswarm_proto::swarm::SwarmId;
+use reelswarm_proto::transfer::FileUse;
+use reelswarm_store::{PieceCopy, PooledBuffer, StoreError};
 use tokio::sync::{oneshot, watch};
 
 use super::Transfers;
 use super::engine::{EngineEvent, EngineSender};
+use super::error::StepError;
 use super::piece_cache::PieceCache;
 use super::piece_io::StoreQueue;
-use super::plaintext::PlaintextWriter;
 use super::seal_pacer::SealPacer;
+use super::storage::{PieceStorage, Target};
 use crate::control::FileAvailability;
 use crate::error::NodeError;
 
@@ -21,11 +23,9 @@ use crate::error::NodeError;
 pub struct Session {
     pub file_id: FileId,
     pub swarm_id: SwarmId,
-    pub copy: Arc<StoredCopy>,
-    /// Each arriving piece is also decrypted into these.
-    pub writers: Mutex<Vec<Weak<PlaintextWriter>>>,
+    pub storage: PieceStorage,
     /// `None` while pieces are missing.
-    pub result: watch::Sender<Option<Result<(), NodeError>>>,
+    pub result: watch::Sender<Option<Result<(), StepError>>>,
     pub cache: Mutex<PieceCache>,
     pub store_queue: Mutex<StoreQueue>,
     pub seal_pacer: SealPacer,
@@ -38,25 +38,18 @@ pub enum SessionEvent {
     Received {
         peer: DeviceId,
         index: u32,
-        result: Result<PieceVerdict, NodeError>,
+        result: Result<PieceVerdict, StepError>,
     },
     Sent {
         peer: DeviceId,
         index: u32,
     },
-    /// The copy has lost pieces that it had.
+    /// A copy has lost pieces that it had.
     Damaged,
-    /// Lost pieces were found intact.
-    Restored,
-    Checkpointed(Result<(), NodeError>),
-    Released(SessionUse),
-}
-
-/// Why a command keeps a session open.
-#[derive(Clone, Copy)]
-pub enum SessionUse {
-    Seal,
-    Fetch(TrafficClass),
+    /// A target has got the pieces of the other copies.
+    Filled,
+    Checkpointed,
+    Released(FileUse, Arc<Target>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -66,20 +59,10 @@ pub enum PieceVerdict {
 }
 
 impl Session {
-    pub fn new(file_id: FileId, copy: Arc<StoredCopy>, engine: EngineSender) -> Arc<Self> {
-        let (writers, result, cache, store_queue) = Default::default();
-        let seal_pacer = SealPacer::new(copy.layout());
-        Arc::new(Self {
-            file_id,
-            swarm_id: file_id.into(),
-            copy,
-            writers,
-            result,
-            cache,
-            store_queue,
-            seal_pacer,
-            engine,
-        })
+    pub fn new(file_id: FileId, layout: PieceLayout, engine: EngineSender) -> Arc<Self> {
+        let (result, cache, store_queue) = Default::default();
+        let (storage, seal_pacer) = (PieceStorage::new(file_id, layout), SealPacer::new(layout));
+        Arc::new(Self { file_id, swarm_id: file_id.into(), storage, result, cache, store_queue, seal_pacer, engine })
     }
 
     pub fn report_event(self: &Arc<Self>, event: SessionEvent) {
@@ -87,35 +70,41 @@ impl Session {
         let _ = self.engine.send(EngineEvent::Session(self.clone(), event));
     }
 
-    pub fn list_writers(&self) -> Vec<Arc<PlaintextWriter>> {
-        let mut writers = self.writers.lock();
-        writers.retain(|writer| writer.strong_count() > 0);
-        writers.iter().filter_map(Weak::upgrade).collect()
+    /// Blocks, and reports the damage that it finds.
+    pub fn read_piece(self: &Arc<Self>, index: u32) -> Result<(PooledBuffer, SignedHash), StoreError> {
+        let (result, has_lost_piece) = self.storage.read_piece(index);
+        if has_lost_piece {
+            self.report_event(SessionEvent::Damaged);
+        }
+        result
     }
 }
 
 /// Keeps a session in use until it is dropped.
 pub struct SessionGuard {
     pub session: Arc<Session>,
-    pub session_use: SessionUse,
+    pub target: Arc<Target>,
+    pub file_use: FileUse,
 }
 
 impl Drop for SessionGuard {
     fn drop(&mut self) {
-        self.session.report_event(SessionEvent::Released(self.session_use));
+        self.session.report_event(SessionEvent::Released(self.file_use, self.target.clone()));
     }
 }
 
 impl Transfers {
+    /// `sources` are the other copies of the file on this device.
     pub(super) async fn acquire_session(
         &self,
         file_id: FileId,
-        copy: Arc<StoredCopy>,
-        session_use: SessionUse,
+        sources: Vec<PieceCopy>,
+        target: Arc<Target>,
+        file_use: FileUse,
     ) -> Result<SessionGuard, NodeError> {
         let (reply, guard) = oneshot::channel();
         let availability = FileAvailability::new(&self.context.control.lock_replica(), file_id);
-        let _ = self.engine.send(EngineEvent::Acquire { availability, copy, session_use, reply });
+        let _ = self.engine.send(EngineEvent::Acquire { availability, sources, target, file_use, reply });
         guard.await.map_err(NodeError::other)
     }
 }

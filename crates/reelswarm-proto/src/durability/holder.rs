@@ -227,7 +227,7 @@ impl Durability {
             }
             self.requests.get_request(file_id, peer).has_fetched |=
                 self.copies.get_copy(file_id).is_none_or(|copy| !copy.is_complete());
-            if !self.copies.has_copy(file_id) {
+            if !self.copies.has_sealed_copy(file_id) {
                 if request.options.is_background {
                     self.announcements.defer_evictions(self.read_clocks(context));
                 }
@@ -258,7 +258,7 @@ impl Durability {
             context.refusal
         } else if self.is_draining || is_declined {
             Some(Refusal::Releasing)
-        } else if (!self.copies.has_copy(file_id) && self.copies.fetch_count() >= MAX_REPLICA_FETCHES)
+        } else if (!self.copies.has_sealed_copy(file_id) && self.copies.fetch_count() >= MAX_REPLICA_FETCHES)
             || ((is_takeover || request.options.is_background) && self.is_busy_for_background(file_id, context.now))
         {
             Some(Refusal::Busy)

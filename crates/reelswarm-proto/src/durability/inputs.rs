@@ -42,6 +42,8 @@ pub struct StoredState {
     pub local_records: Vec<(Vec<u8>, Vec<u8>)>,
     /// Every copy in the piece store.
     pub copies: Vec<StoredCopyInfo>,
+    /// The file and the size of each published output that has a record.
+    pub outputs: Vec<(FileId, u64)>,
     /// The piece store's volume.
     pub volume: VolumeSpace,
 }

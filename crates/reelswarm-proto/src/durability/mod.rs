@@ -53,7 +53,7 @@ use reelswarm_log::{EntryKind, FileState, Keyring, Log, LogChange, Payload, Veri
 use self::announcements::{AnnouncementSchedule, Clocks};
 pub(crate) use self::copies::SeedIntent;
 use self::copies::{CopyRecord, CopyTable};
-pub use self::copies::{SpaceLease, SpacePurpose, VolumeSpace};
+pub use self::copies::{OutputState, SpaceLease, SpacePurpose, VolumeSpace};
 use self::declined::DeclinedFiles;
 use self::detector::FailureDetector;
 use self::holder::RequestTable;
@@ -134,6 +134,7 @@ pub(crate) enum Output {
     FetchCopy(FileId),
     CancelFetch(FileId),
     DeleteCopy(FileId),
+    ForgetOutput(FileId),
     VerifyCopy(FileId),
     CheckCopyPresence(FileId),
     Send(DeviceId, DurabilityMessage),

@@ -140,8 +140,10 @@ impl Durability {
     pub(super) fn advance_plan(&mut self, file_id: FileId, state: FileState, context: Context) {
         let mut plan = self.plans.remove(&file_id).unwrap_or_default();
         let is_connected = context.is_connected();
-        if self.review_standby(file_id, state, &mut plan.standby, context) {
-            self.copies.create_pin(file_id, None);
+        if self.review_standby(file_id, state, &mut plan.standby, context)
+            && !self.copies.pin_cached_copy(file_id, context.now)
+        {
+            self.timers.schedule_timer(file_id, context.now + super::standby::RECHECK_INTERVAL);
         }
         let is_available =
             (state == FileState::Offered || is_replicated(state)) && context.log.is_current(self.device_id);

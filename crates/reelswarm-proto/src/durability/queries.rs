@@ -23,6 +23,7 @@ impl Durability {
             file_id,
             size_bytes: copy.size_bytes(),
             is_complete: copy.is_complete(),
+            has_output: copy.has_output(),
             is_seeded: copy.is_seeded() && copy.retention().is_none(),
             is_pinned: copy.is_pinned(),
         })

@@ -79,7 +79,7 @@ impl Durability {
         let is_source = |(device_id, holding): (DeviceId, Holding)| {
             device_id != self.device_id && (holding.is_pinned || !self.detector.is_absent(device_id))
         };
-        let has_source = self.copies.get_copy(file_id).is_some_and(|copy| copy.is_complete())
+        let has_source = self.copies.get_copy(file_id).is_some_and(|copy| copy.has_every_piece())
             || has_complete_replica
             || context.log.list_holders(file_id).into_iter().any(is_source);
         let previous_loss_time = watch.loss_time.take();

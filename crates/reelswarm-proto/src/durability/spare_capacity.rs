@@ -49,7 +49,7 @@ impl Durability {
     pub(super) fn is_busy_for_background(&self, file_id: FileId, now: Duration) -> bool {
         let fetch_count = self.copies.fetch_count();
         let has_slow_save = || self.requests.find_oldest_save().is_some_and(|time| now >= time + SLOW_SAVE_DURATION);
-        !self.copies.has_copy(file_id)
+        !self.copies.has_sealed_copy(file_id)
             && (fetch_count >= MAX_BACKGROUND_FETCHES
                 || (fetch_count >= MAX_FETCHES_DURING_SLOW_SAVE && has_slow_save()))
     }
@@ -76,7 +76,7 @@ impl Durability {
             // It would release that pin at once, and then be asked again.
             return Some(Refusal::NoSpace);
         }
-        let is_busy = !self.copies.has_copy(file_id) && self.copies.fetch_count() >= MAX_REBALANCE_FETCHES;
+        let is_busy = !self.copies.has_sealed_copy(file_id) && self.copies.fetch_count() >= MAX_REBALANCE_FETCHES;
         is_busy.then_some(Refusal::Busy)
     }
 

@@ -16,7 +16,7 @@ use super::{Context, Durability, is_replicated};
 /// The seeders of a file that monitor its pin holders even while it has enough of them.
 const MONITORING_SEEDER_COUNT: usize = 3;
 /// A holder that has answered may stop before its repair ends, so it is pinged again after this time.
-const RECHECK_INTERVAL: Duration = Duration::from_mins(30);
+pub(super) const RECHECK_INTERVAL: Duration = Duration::from_mins(30);
 /// Limits how often a seeder reads a file's holders, which change hundreds of times during a crowd.
 const REVIEW_INTERVAL_PER_SEEDER: Duration = Duration::from_millis(20);
 
@@ -42,7 +42,7 @@ impl Durability {
         context: Context,
     ) -> bool {
         let (now, log) = (context.now, context.log);
-        let copy = self.copies.get_copy(file_id).filter(|copy| copy.is_complete() && !copy.is_pinned());
+        let copy = self.copies.get_copy(file_id).filter(|copy| copy.has_every_piece() && !copy.is_pinned());
         let Some(copy) = copy.filter(|_| is_replicated(state) && log.is_current(self.device_id)) else {
             standby.shortage = None;
             self.copies.set_repair_source(file_id, false);

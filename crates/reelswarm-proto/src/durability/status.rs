@@ -44,12 +44,15 @@ pub struct FileDurability {
     pub copies: Vec<CopyLocation>,
 }
 
-/// A copy in this device's piece store.
+/// What this device holds of one file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LocalCopy {
     pub file_id: FileId,
     pub size_bytes: u64,
+    /// The piece store has the committed ciphertext.
     pub is_complete: bool,
+    /// A published output has every piece.
+    pub has_output: bool,
     pub is_seeded: bool,
     pub is_pinned: bool,
 }

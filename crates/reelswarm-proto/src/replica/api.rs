@@ -9,7 +9,7 @@ use reelswarm_log::{
     UnconfirmedEffect, VerifiedEntry,
 };
 
-use super::{ReplicaError, SpaceLease, SpacePurpose, VerificationJob, VerifiedBatch, VolumeSpace};
+use super::{OutputState, ReplicaError, SpaceLease, SpacePurpose, VerificationJob, VerifiedBatch, VolumeSpace};
 
 /// The secret keys of this device.
 #[derive(Clone)]
@@ -93,14 +93,8 @@ pub enum Command {
     },
     /// Sets the site, addresses and storage role. Send it at every start; it publishes only a difference.
     SetDeviceInfo(DeviceInfo),
-    /// Makes room for a copy and its plaintext by evicting cached copies. Output: [`CommandOutput::SpaceReserved`].
+    /// Makes room for a copy or an output by evicting cached copies. Output: [`CommandOutput::SpaceReserved`].
     ReserveSpace {
-        file_id: FileId,
-        size_bytes: u64,
-        purpose: SpacePurpose,
-    },
-    /// As `ReserveSpace`, but only for the plaintext. A copy that exists is protected.
-    ReserveOutput {
         file_id: FileId,
         size_bytes: u64,
         purpose: SpacePurpose,
@@ -150,6 +144,10 @@ pub enum Event {
         file_id: FileId,
         should_seed: bool,
     },
+    /// A fetch has published its output and recorded it. Report it before the lease is released.
+    OutputPublished(FileId),
+    /// The result of an inspection of a published output. Report a change within a minute.
+    OutputChecked(FileId, OutputState),
     /// An [`Action::FetchCopy`] ended with an error.
     FetchFailed {
         file_id: FileId,
@@ -192,6 +190,8 @@ pub enum Action {
     /// Stop an [`Action::FetchCopy`] without reporting a result.
     CancelFetch(FileId),
     DeleteCopy(FileId),
+    /// Delete the record of the published output. The output belongs to the user.
+    ForgetOutput(FileId),
     /// Read and check every piece, then report [`Event::CopyVerified`] or [`Event::CopyDamaged`].
     VerifyCopy(FileId),
     /// Check that the store has the committed copy, without reading its pieces. Then report [`Event::CopyPresent`],

@@ -37,7 +37,7 @@ impl Replica {
     }
 
     pub(super) fn enqueue_command(&mut self, command_id: CommandId, command: Command) {
-        if matches!(command, Command::ReserveSpace { .. } | Command::ReserveOutput { .. } | Command::CollectGarbage) {
+        if matches!(command, Command::ReserveSpace { .. } | Command::CollectGarbage) {
             let result = self.execute_command(command).map(|(output, _)| output);
             // The deletions that the command caused precede its completion.
             self.advance_durability();
@@ -141,10 +141,6 @@ impl Replica {
                     self.durability.displace_spare_pins(size_bytes, self.core.get_context());
                 }
                 return Ok((CommandOutput::SpaceReserved(result?), Vec::new()));
-            }
-            Command::ReserveOutput { file_id, size_bytes, purpose } => {
-                let lease = self.durability.copies.reserve_output(file_id, size_bytes, purpose, self.core.now)?;
-                return Ok((CommandOutput::SpaceReserved(lease), Vec::new()));
             }
             Command::CollectGarbage => {
                 return Ok((CommandOutput::FreedBytes(self.durability.copies.collect_garbage()), Vec::new()));

@@ -34,8 +34,8 @@ pub use self::message::ControlMessage;
 use self::registers::RegisterPublisher;
 use self::writer::Writer;
 pub use crate::durability::{
-    Backlog, CopyLocation, FileDurability, LocalCopy, RecoverableFile, Settings, ShareState, ShareStatus, SpaceLease,
-    SpacePurpose, StorageStatus, StoredCopyInfo, StoredState, VolumeSpace,
+    Backlog, CopyLocation, FileDurability, LocalCopy, OutputState, RecoverableFile, Settings, ShareState, ShareStatus,
+    SpaceLease, SpacePurpose, StorageStatus, StoredCopyInfo, StoredState, VolumeSpace,
 };
 use crate::durability::{Context, Durability, Output, PlacementPlanner, Refusal};
 pub use crate::error::{ErrorClass, ReplicaError};
@@ -173,6 +173,8 @@ impl Replica {
             Event::CopyCompleted { file_id, should_seed } => {
                 self.durability.copies.handle_copy_completed(file_id, should_seed, self.core.get_context());
             }
+            Event::OutputPublished(file_id) => self.durability.copies.handle_output_published(file_id),
+            Event::OutputChecked(file_id, state) => self.durability.copies.handle_output_checked(file_id, state),
             Event::FetchFailed { file_id, is_out_of_space } => {
                 self.durability.handle_fetch_failure(file_id, is_out_of_space, now)
             }
@@ -328,6 +330,7 @@ impl Replica {
                 Output::FetchCopy(file_id) => self.actions.push_back(Action::FetchCopy(file_id)),
                 Output::CancelFetch(file_id) => self.actions.push_back(Action::CancelFetch(file_id)),
                 Output::DeleteCopy(file_id) => self.actions.push_back(Action::DeleteCopy(file_id)),
+                Output::ForgetOutput(file_id) => self.actions.push_back(Action::ForgetOutput(file_id)),
                 Output::VerifyCopy(file_id) => self.actions.push_back(Action::VerifyCopy(file_id)),
                 Output::CheckCopyPresence(file_id) => self.actions.push_back(Action::CheckCopyPresence(file_id)),
                 Output::Send(peer, message) => self.send_message(peer, &ControlMessage::Durability(message)),

@@ -24,6 +24,7 @@ pub struct StoredCopy {
 pub struct Disk {
     pub entries: BTreeMap<EntryId, VerifiedEntry>,
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub outputs: BTreeMap<FileId, u64>,
     pub copies: BTreeMap<FileId, StoredCopy>,
 }
 
@@ -47,6 +48,7 @@ impl Disk {
             is_committed: copy.is_committed,
         };
         StoredState {
+            outputs: self.outputs.clone().into_iter().collect(),
             log: Log::load(group_id, self.entries.values().cloned()),
             local_records: self.records.clone().into_iter().collect(),
             copies: self.copies.iter().map(describe_copy).collect(),
@@ -178,6 +180,7 @@ impl Node {
                     assert!(process.fetches.insert(file_id), "two fetches of {file_id}");
                 }
                 Action::CancelFetch(file_id) => _ = process.fetches.remove(&file_id),
+                Action::ForgetOutput(file_id) => _ = self.disk.outputs.remove(&file_id),
                 Action::DeleteCopy(file_id) => _ = self.disk.copies.remove(&file_id),
                 Action::VerifyCopy(file_id) if self.disk.has_intact_copy(file_id) => {
                     self.successful_verification_count += 1;

@@ -20,7 +20,7 @@ pub fn set_capacity(cluster: &mut Cluster, index: usize, capacity_file_count: u6
 }
 
 fn fetch_file(cluster: &mut Cluster, index: usize, file_id: FileId) -> Result<(), ReplicaError> {
-    complete_copy(cluster, index, file_id, SpacePurpose::Fetch)
+    complete_copy(cluster, index, file_id, SpacePurpose::Share)
 }
 
 fn complete_copy(

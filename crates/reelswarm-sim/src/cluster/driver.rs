@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use reelswarm_proto::replica::{Action, Command, CommandId, Event, Replica};
+use reelswarm_crypto::FileId;
+use reelswarm_proto::replica::{Action, Command, CommandId, Event, OutputState, Replica};
 
 use super::machine::Process;
 use super::network::Packet;
@@ -89,6 +90,14 @@ impl<S: Scenario> World<S> {
         (process, now)
     }
 
+    /// The user deletes an output, or a transfer has ended whose lease deferred that news.
+    pub fn schedule_output_check(&mut self, machine_index: usize, file_id: FileId) {
+        if self.machines[machine_index].process.is_some() {
+            let delay = self.draw_delay(1, 2000);
+            self.schedule_process_event(machine_index, delay, ProcessEvent::OutputCheck(file_id));
+        }
+    }
+
     pub fn submit_simple_command(&mut self, machine_index: usize, command: Command) {
         self.submit_command(machine_index, command, S::Continuation::default());
     }
@@ -133,6 +142,10 @@ impl<S: Scenario> World<S> {
                 let is_present = self.machines[machine_index].disk.has_committed_copy(file_id);
                 let event = if is_present { Event::CopyPresent(file_id) } else { Event::CopyDamaged(file_id) };
                 self.report_event(machine_index, event);
+            }
+            ProcessEvent::OutputCheck(file_id) if self.machines[machine_index].disk.outputs.contains_key(&file_id) => {}
+            ProcessEvent::OutputCheck(file_id) => {
+                self.report_event(machine_index, Event::OutputChecked(file_id, OutputState::Missing));
             }
             ProcessEvent::Replica(event) => self.report_event(machine_index, event),
             ProcessEvent::Packet { link_id, packet } => self.receive_packet(machine_index, link_id, packet),
@@ -216,6 +229,7 @@ impl<S: Scenario> World<S> {
             Action::FetchCopy(file_id) => S::fetch_copy(self, machine_index, file_id),
             Action::CancelFetch(file_id) => S::cancel_fetch(self, machine_index, file_id),
             Action::DeleteCopy(file_id) => S::delete_copy(self, machine_index, file_id)?,
+            Action::ForgetOutput(file_id) => S::forget_output(self, machine_index, file_id),
             Action::VerifyCopy(file_id) => S::verify_copy(self, machine_index, file_id),
             Action::CheckCopyPresence(file_id) => {
                 let delay = self.draw_delay(1, 10);

@@ -66,6 +66,8 @@ pub(crate) struct Disk {
     pub entries: BTreeMap<EntryId, VerifiedEntry>,
     pub local_records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub copies: CopyStore,
+    /// The size of each published output that is unchanged and has its record.
+    pub outputs: BTreeMap<FileId, u64>,
 }
 
 impl Disk {
@@ -85,6 +87,10 @@ impl Disk {
 
     pub fn load_log(&self, group_id: GroupId) -> Log {
         Log::load(group_id, self.entries.values().cloned())
+    }
+
+    pub fn has_every_piece(&self, file_id: FileId) -> bool {
+        self.has_committed_copy(file_id) || self.outputs.contains_key(&file_id)
     }
 
     pub fn has_committed_copy(&self, file_id: FileId) -> bool {
@@ -212,6 +218,7 @@ impl<S: Scenario> Machine<S> {
             log: self.disk.load_log(group_id),
             local_records: self.disk.local_records.clone().into_iter().collect(),
             copies: self.disk.copies.iter().map(describe_copy).collect(),
+            outputs: self.disk.outputs.clone().into_iter().collect(),
             volume: self.measure_volume(),
         }
     }

@@ -6,13 +6,15 @@ mod machine;
 mod network;
 mod scenario;
 mod seeds;
+mod transfer_job;
 mod world;
 
-pub(crate) use self::machine::{Device, Disk, Machine, StoredCopy};
+pub(crate) use self::machine::{Device, Disk, Machine};
 pub(crate) use self::network::Packet;
 pub(crate) use self::scenario::Scenario;
 pub use self::seeds::SeedOptions;
 pub(crate) use self::seeds::run_each_seed;
+pub(crate) use self::transfer_job::{JobKey, TransferJob};
 pub(crate) use self::world::{FOUNDER_INDEX, ProcessEvent, World, WorldEvent};
 
 /// Describes a violated invariant.

@@ -44,6 +44,7 @@ pub(crate) trait Scenario: Sized {
     fn fetch_copy(world: &mut World<Self>, machine_index: usize, file_id: FileId);
     fn cancel_fetch(world: &mut World<Self>, machine_index: usize, file_id: FileId);
     fn delete_copy(world: &mut World<Self>, machine_index: usize, file_id: FileId) -> CheckResult;
+    fn forget_output(world: &mut World<Self>, machine_index: usize, file_id: FileId);
     fn verify_copy(world: &mut World<Self>, machine_index: usize, file_id: FileId);
     fn handle_transfer_event(world: &mut World<Self>, machine_index: usize, event: Self::TransferEvent);
     fn receive_transfer_packet(

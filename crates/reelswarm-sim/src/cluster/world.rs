@@ -25,6 +25,7 @@ pub(crate) enum ProcessEvent<S: Scenario> {
     Transfer(S::TransferEvent),
     WriteEnded,
     PresenceCheckEnded(FileId),
+    OutputCheck(FileId),
     Replica(Event),
     Packet { link_id: u64, packet: Packet<S> },
     LinkClosed { link_id: u64 },

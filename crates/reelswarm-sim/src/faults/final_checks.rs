@@ -105,7 +105,7 @@ impl World {
         }
         for (machine_index, machine) in machines {
             require!(!machine.get_replica().is_clone_detected(), "I4: machine {machine_index} still reports a clone");
-            for &file_id in machine.disk.copies.keys() {
+            for &file_id in machine.disk.copies.keys().chain(machine.disk.outputs.keys()) {
                 let is_retracted = log.get_file_state(file_id) == FileState::Retracted;
                 require!(
                     !is_retracted,
@@ -130,14 +130,14 @@ impl World {
                 announced == expected,
                 "I4: the founder announces {announced:?} for {file_id} before it reconciles"
             );
-            let is_stuck = disk.has_committed_copy(file_id) && process.transfers.has_job(file_id);
+            let is_stuck = disk.has_every_piece(file_id) && process.transfers.has_job(file_id);
             require!(!is_stuck, "P4: the founder still fetches {file_id}, which it holds");
             return Ok(());
         }
         for &(machine_index, machine) in machines {
-            let copy =
-                machine.get_replica().get_local_copy(file_id).filter(|_| machine.disk.has_committed_copy(file_id));
-            let actual = copy.map(|copy| Holding { is_seeded: copy.is_seeded, is_pinned: copy.is_pinned });
+            let copy = machine.get_replica().get_local_copy(file_id).filter(|_| machine.disk.has_every_piece(file_id));
+            let is_sealed = machine.disk.has_committed_copy(file_id);
+            let actual = copy.map(|copy| Holding { is_seeded: copy.is_seeded, is_pinned: copy.is_pinned && is_sealed });
             let announced = log.get_holding(machine.device.device_id, file_id);
             require!(
                 announced == actual.unwrap_or_default(),

@@ -94,7 +94,11 @@ impl World {
             Fault::RestoredDisk | Fault::RestoredDatabase | Fault::EmptyDisk => {
                 let disk = match fault {
                     Fault::RestoredDisk => machine.backup.clone(),
-                    Fault::RestoredDatabase => Disk { copies: machine.disk.copies.clone(), ..machine.backup.clone() },
+                    Fault::RestoredDatabase => Disk {
+                        copies: machine.disk.copies.clone(),
+                        outputs: machine.disk.outputs.clone(),
+                        ..machine.backup.clone()
+                    },
                     _ => machine.device.initial_disk.clone(),
                 };
                 self.restart_machine(machine_index);

@@ -1,4 +1,4 @@
-//! Models the daemon's transfer engine around the production `Swarm`. Pieces have an index and no payload.
+//! Drives the production `Transfer` and `Swarm`. Pieces have an index and no payload.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,14 +9,13 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 use reelswarm_log::{FileState, Manifest};
-use reelswarm_proto::replica::{Command, CommandOutput, Event, Replica, SpaceLease, SpacePurpose};
-use reelswarm_proto::swarm::{
-    PieceHeader, Role, Swarm, SwarmAction, SwarmDirectory, SwarmId, SwarmMessage, TICK_INTERVAL,
-};
+use reelswarm_proto::replica::{Command, CommandOutput, Event, Replica};
+use reelswarm_proto::swarm::{PieceHeader, Swarm, SwarmAction, SwarmDirectory, SwarmId, SwarmMessage, TICK_INTERVAL};
+use reelswarm_proto::transfer::{ExchangeChange, FileUse, FileUses, Step, StepFailure, TransferKind};
 
 use super::workload::Continuation;
 use super::world::World;
-use crate::cluster::{Packet, ProcessEvent, StoredCopy};
+use crate::cluster::{JobKey, Packet, ProcessEvent, TransferJob};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The probability that a tick seals one piece, or ends the sync of a complete copy.
@@ -61,31 +60,23 @@ impl SwarmDirectory for Directory {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum JobKind {
-    Seal,
-    ReplicaFetch,
-    UserFetch,
+struct OpenFile {
+    uses: FileUses,
+    /// In simulated time.
+    last_use_time: Duration,
 }
 
-pub(super) type JobKey = (FileId, JobKind);
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum JobPhase {
-    AwaitingEntry,
-    Reserving,
-    /// From this phase on, the job holds a lease.
-    Running,
-    Publishing,
+fn get_file_use(kind: TransferKind) -> FileUse {
+    if kind == TransferKind::Seal { FileUse::Seal } else { FileUse::Fetch(Default::default()) }
 }
 
 pub(super) struct Transfers {
     pub swarm: Swarm<Directory>,
     directory: Directory,
-    jobs: BTreeMap<JobKey, JobPhase>,
-    leases: BTreeMap<JobKey, SpaceLease>,
-    /// The files in the swarm, with the simulated time of their last use.
-    open_files: BTreeMap<FileId, Duration>,
+    jobs: BTreeMap<JobKey, TransferJob>,
+    /// The pieces of each running fetch's output.
+    staged_pieces: BTreeMap<FileId, BTreeSet<u32>>,
+    open_files: BTreeMap<FileId, OpenFile>,
     verifications: BTreeSet<FileId>,
     is_tick_scheduled: bool,
 }
@@ -97,7 +88,7 @@ impl Transfers {
             swarm: Swarm::new(device_id, directory.clone(), rng),
             directory,
             jobs: BTreeMap::new(),
-            leases: BTreeMap::new(),
+            staged_pieces: BTreeMap::new(),
             open_files: BTreeMap::new(),
             verifications: BTreeSet::new(),
             is_tick_scheduled: false,
@@ -129,75 +120,98 @@ impl World {
         &mut self.machines[machine_index].get_process().transfers
     }
 
-    pub fn start_seal(&mut self, machine_index: usize, file_id: FileId) {
-        self.get_transfers(machine_index).jobs.insert((file_id, JobKind::Seal), JobPhase::AwaitingEntry);
+    pub fn start_job(&mut self, machine_index: usize, key: JobKey) {
+        self.get_transfers(machine_index).jobs.entry(key).or_insert_with(|| TransferJob::new(key));
     }
 
-    pub fn start_fetch(&mut self, machine_index: usize, file_id: FileId, is_for_user: bool) {
-        let kind = if is_for_user { JobKind::UserFetch } else { JobKind::ReplicaFetch };
-        self.get_transfers(machine_index).jobs.entry((file_id, kind)).or_insert(JobPhase::AwaitingEntry);
+    fn get_job(&mut self, machine_index: usize, key: JobKey) -> &mut TransferJob {
+        self.get_transfers(machine_index).jobs.get_mut(&key).expect("the job is running")
     }
 
-    pub fn cancel_fetch(&mut self, machine_index: usize, file_id: FileId) {
-        self.end_job(machine_index, (file_id, JobKind::ReplicaFetch));
-    }
-
-    pub fn end_job(&mut self, machine_index: usize, (file_id, kind): JobKey) {
-        let machine = &mut self.machines[machine_index];
-        let (is_complete, process) = (machine.disk.has_committed_copy(file_id), machine.get_process());
-        process.transfers.jobs.remove(&(file_id, kind));
-        if let Some(lease) = process.transfers.leases.remove(&(file_id, kind)) {
-            process.replica.release_lease(lease);
+    pub fn end_job(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) {
+        let process = self.machines[machine_index].get_process();
+        let Some(lease) = process.transfers.jobs.remove(&key).and_then(|job| job.lease) else { return };
+        process.replica.release_lease(lease);
+        if kind == TransferKind::Output {
+            process.transfers.staged_pieces.remove(&file_id);
         }
-        if !is_complete && !process.transfers.has_job(file_id) {
-            self.close_file(machine_index, file_id);
-        } else if !is_complete && kind == JobKind::Seal && process.transfers.open_files.contains_key(&file_id) {
-            // As in the daemon, a fetch that started during sealing restarts the exchange with `Role::Fetcher`.
-            self.open_file(machine_index, file_id);
+        let is_complete =
+            self.list_pieces(machine_index, file_id).len() as u32 == self.get_layout(file_id).piece_count();
+        let file = self.get_transfers(machine_index).open_files.get_mut(&file_id).expect("a leased file is open");
+        match file.uses.release_use(get_file_use(kind), is_complete) {
+            Some(ExchangeChange::Close) => self.close_file(machine_index, file_id),
+            _ => self.restart_exchange(machine_index, file_id),
         }
+        self.schedule_output_check(machine_index, file_id);
     }
 
     pub fn fail_job(&mut self, machine_index: usize, (file_id, kind): JobKey, is_out_of_space: bool) {
         self.end_job(machine_index, (file_id, kind));
         match kind {
-            JobKind::Seal => {
+            TransferKind::Seal => {
                 let command = Command::FailShare { file_id, reason: "sealing failed".into() };
                 self.submit_command(machine_index, command, Continuation::None);
             }
-            JobKind::ReplicaFetch => self.report_event(machine_index, Event::FetchFailed { file_id, is_out_of_space }),
-            JobKind::UserFetch => {}
+            TransferKind::Replica => self.report_event(machine_index, Event::FetchFailed { file_id, is_out_of_space }),
+            TransferKind::Output | TransferKind::Rescue => {}
         }
     }
 
     /// Continues a job after its `ReserveSpace` command.
-    pub fn handle_reservation(&mut self, machine_index: usize, (file_id, kind): JobKey, output: Option<CommandOutput>) {
+    pub fn handle_reservation(
+        &mut self,
+        machine_index: usize,
+        key @ (file_id, kind): JobKey,
+        output: Option<CommandOutput>,
+    ) {
         let process = self.machines[machine_index].get_process();
-        match (process.transfers.jobs.get_mut(&(file_id, kind)), output) {
+        // A job that was cancelled and started again while it was reserving gets two leases.
+        match (process.transfers.jobs.get_mut(&key).filter(|job| job.lease.is_none()), output) {
             (None, Some(CommandOutput::SpaceReserved(lease))) => return process.replica.release_lease(lease),
             (None, _) => return,
-            (Some(phase), Some(CommandOutput::SpaceReserved(lease))) => {
-                *phase = JobPhase::Running;
-                // A job that was cancelled and started again while it was reserving gets two leases.
-                if let Some(previous_lease) = process.transfers.leases.insert((file_id, kind), lease) {
-                    process.replica.release_lease(previous_lease);
-                }
-            }
-            (Some(_), _) => return self.fail_job(machine_index, (file_id, kind), true),
+            (Some(job), Some(CommandOutput::SpaceReserved(lease))) => job.accept_lease(lease),
+            (Some(_), _) => return self.fail_job(machine_index, key, true),
         }
-        let layout = PieceLayout::new(self.oracle.files[&file_id].description.size_bytes).expect("the file is small");
-        self.machines[machine_index].disk.copies.create_copy(file_id, layout);
-        self.open_file(machine_index, file_id);
+        // The use lasts as long as the lease. `Step::Open` restarts the exchange in any case.
+        self.open_file(machine_index, file_id).uses.add_use(get_file_use(kind), false);
+        self.open_target(machine_index, key);
     }
 
-    /// Gives the swarm the pieces that the copy has now.
-    fn open_file(&mut self, machine_index: usize, file_id: FileId) {
-        let StoredCopy { layout, pieces, .. } = self.machines[machine_index].disk.copies[&file_id].clone();
-        let (simulated_time, (process, now)) = (self.now, self.enter_process(machine_index));
-        let transfers = &mut process.transfers;
-        let is_fetching = transfers.has_job(file_id) && !transfers.jobs.contains_key(&(file_id, JobKind::Seal));
-        let role = if is_fetching { Role::Fetcher(Default::default()) } else { Role::Source };
-        transfers.swarm.add_file(file_id, layout, &Vec::from_iter(pieces), role, now);
-        transfers.open_files.insert(file_id, simulated_time);
+    fn open_target(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) {
+        let layout = self.get_layout(file_id);
+        match kind {
+            TransferKind::Output => _ = self.get_transfers(machine_index).staged_pieces.entry(file_id).or_default(),
+            _ => self.machines[machine_index].disk.copies.create_copy(file_id, layout),
+        }
+        self.restart_exchange(machine_index, file_id);
+        self.get_job(machine_index, key).transfer.complete_step();
+    }
+
+    fn get_layout(&self, file_id: FileId) -> PieceLayout {
+        PieceLayout::new(self.oracle.files[&file_id].description.size_bytes).expect("the file is small")
+    }
+
+    /// Returns the pieces of the sealed copy, the staged output and the published one.
+    fn list_pieces(&mut self, machine_index: usize, file_id: FileId) -> BTreeSet<u32> {
+        let mut pieces = self.get_transfers(machine_index).staged_pieces.get(&file_id).cloned().unwrap_or_default();
+        let disk = &self.machines[machine_index].disk;
+        pieces.extend(disk.copies.get(&file_id).into_iter().flat_map(|copy| &copy.pieces));
+        pieces.extend((0..self.get_layout(file_id).piece_count()).filter(|_| disk.outputs.contains_key(&file_id)));
+        pieces
+    }
+
+    fn open_file(&mut self, machine_index: usize, file_id: FileId) -> &mut OpenFile {
+        let file = OpenFile { uses: FileUses::default(), last_use_time: self.now };
+        self.get_transfers(machine_index).open_files.entry(file_id).or_insert(file)
+    }
+
+    /// Gives the swarm the pieces that the machine has now, if the file is open.
+    pub fn restart_exchange(&mut self, machine_index: usize, file_id: FileId) {
+        let (pieces, layout) = (Vec::from_iter(self.list_pieces(machine_index, file_id)), self.get_layout(file_id));
+        let (process, now) = self.enter_process(machine_index);
+        if let Some(file) = process.transfers.open_files.get(&file_id) {
+            process.transfers.swarm.add_file(file_id, layout, &pieces, file.uses.get_role(&[]), now);
+        }
     }
 
     fn close_file(&mut self, machine_index: usize, file_id: FileId) {
@@ -209,13 +223,20 @@ impl World {
     pub fn delete_copy(&mut self, machine_index: usize, file_id: FileId) {
         self.get_transfers(machine_index).verifications.remove(&file_id);
         self.machines[machine_index].disk.copies.delete_copy(file_id);
-        self.close_file(machine_index, file_id);
+        self.restart_exchange(machine_index, file_id);
+    }
+
+    /// The user deletes the output, or the replica its record.
+    pub fn delete_output(&mut self, machine_index: usize, file_id: FileId) {
+        if self.machines[machine_index].disk.outputs.remove(&file_id).is_some() {
+            self.count_event("output.Deleted");
+            self.restart_exchange(machine_index, file_id);
+            self.schedule_output_check(machine_index, file_id);
+        }
     }
 
     pub fn report_damaged_copy(&mut self, machine_index: usize, file_id: FileId) {
-        if self.get_transfers(machine_index).open_files.contains_key(&file_id) {
-            self.open_file(machine_index, file_id);
-        }
+        self.restart_exchange(machine_index, file_id);
         self.report_event(machine_index, Event::CopyDamaged(file_id));
     }
 
@@ -246,9 +267,14 @@ impl World {
                 self.send_packet(machine_index, peer, Packet::Transfer(TransferPacket::Swarm(message)))
             }
             SwarmAction::SendPiece { peer, file_id, header } => {
-                machine.get_process().transfers.open_files.entry(file_id).and_modify(|time| *time = self.now);
+                machine
+                    .get_process()
+                    .transfers
+                    .open_files
+                    .entry(file_id)
+                    .and_modify(|file| file.last_use_time = self.now);
                 let (swarm_id, piece_index) = (header.swarm_id, header.index);
-                if machine.disk.copies.get(&file_id).is_some_and(|copy| copy.pieces.contains(&piece_index)) {
+                if self.list_pieces(machine_index, file_id).contains(&piece_index) {
                     self.send_packet(machine_index, peer, Packet::Transfer(TransferPacket::Piece(header)));
                 }
                 let (process, now) = self.enter_process(machine_index);
@@ -261,8 +287,9 @@ impl World {
             }
             SwarmAction::DropRelayedPiece(_) | SwarmAction::EndRelay => unreachable!("no relay starts"),
             SwarmAction::LoadFile(file_id) => {
-                if machine.get_replica().may_serve(file_id) && machine.disk.copies.contains_key(&file_id) {
+                if machine.get_replica().may_serve(file_id) && !self.list_pieces(machine_index, file_id).is_empty() {
                     self.open_file(machine_index, file_id);
+                    self.restart_exchange(machine_index, file_id);
                 } else {
                     self.close_file(machine_index, file_id);
                 }
@@ -279,7 +306,12 @@ impl World {
     }
 
     fn store_piece(&mut self, machine_index: usize, file_id: FileId, piece_index: u32) {
-        self.machines[machine_index].disk.copies.update_copy(file_id, |copy| _ = copy.pieces.insert(piece_index));
+        let transfers = self.get_transfers(machine_index);
+        transfers.staged_pieces.entry(file_id).and_modify(|pieces| _ = pieces.insert(piece_index));
+        let is_target = |kind| transfers.jobs.get(&(file_id, kind)).is_some_and(|job| job.lease.is_some());
+        if is_target(TransferKind::Seal) || is_target(TransferKind::Replica) {
+            self.machines[machine_index].disk.copies.update_copy(file_id, |copy| _ = copy.pieces.insert(piece_index));
+        }
         let (process, now) = self.enter_process(machine_index);
         process.transfers.swarm.handle_stored_pieces(file_id.into(), [piece_index], now);
     }
@@ -296,7 +328,8 @@ impl World {
         let (simulated_time, (process, now)) = (self.now, self.enter_process(machine_index));
         process.transfers.is_tick_scheduled = false;
         process.transfers.swarm.handle_tick(now);
-        for (file_id, last_use_time) in process.transfers.open_files.clone() {
+        let files = process.transfers.open_files.iter().map(|(&file_id, file)| (file_id, file.last_use_time));
+        for (file_id, last_use_time) in Vec::from_iter(files) {
             let process = self.machines[machine_index].get_process();
             if !process.transfers.has_job(file_id)
                 && (simulated_time > last_use_time + IDLE_TIMEOUT || !process.replica.may_serve(file_id))
@@ -304,58 +337,73 @@ impl World {
                 self.close_file(machine_index, file_id);
             }
         }
-        for (key, phase) in self.get_transfers(machine_index).jobs.clone() {
-            self.advance_job(machine_index, key, phase);
+        for key in Vec::from_iter(self.get_transfers(machine_index).jobs.keys().copied()) {
+            self.advance_job(machine_index, key);
         }
     }
 
-    fn advance_job(&mut self, machine_index: usize, key @ (file_id, kind): JobKey, phase: JobPhase) {
-        let machine = &self.machines[machine_index];
-        let state = machine.get_replica().log().get_file_state(file_id);
-        // Replicas treat a restorable file like a live one.
-        let state = if kind == JobKind::ReplicaFetch && state.is_restorable() { FileState::Live } else { state };
-        match (phase, state) {
-            (JobPhase::Reserving | JobPhase::Publishing, _) | (_, FileState::Unknown) => {}
-            (JobPhase::AwaitingEntry, FileState::Offered | FileState::Live) => {
-                self.get_transfers(machine_index).jobs.insert(key, JobPhase::Reserving);
-                let size_bytes = self.oracle.files[&file_id].description.size_bytes;
-                let purpose = if kind == JobKind::Seal { SpacePurpose::Share } else { SpacePurpose::Store };
+    fn advance_job(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) {
+        let machine = &mut self.machines[machine_index];
+        let (is_disk_full, process) = (machine.is_disk_full, machine.get_process());
+        let step = match process.transfers.jobs[&key].poll_step(&process.replica) {
+            Ok(None) => return,
+            Ok(Some(step)) if step == Step::Reserve || !is_disk_full => step,
+            _ => return self.fail_job(machine_index, key, is_disk_full),
+        };
+        match step {
+            Step::Reserve => {
+                self.get_job(machine_index, key).is_waiting = true;
+                let (size_bytes, purpose) = (self.get_layout(file_id).size_bytes(), kind.get_space_purpose());
                 let command = Command::ReserveSpace { file_id, size_bytes, purpose };
                 self.submit_command(machine_index, command, Continuation::ReserveSpace(key));
             }
-            (JobPhase::Running, FileState::Offered | FileState::Live) if !machine.is_disk_full => {
-                let copy = &machine.disk.copies[&file_id];
-                let (stored_count, piece_count) = (copy.pieces.len() as u32, copy.layout.piece_count());
-                if !self.rng.random_bool(DISK_PROGRESS_PROBABILITY) {
-                    return;
-                }
-                if stored_count == piece_count && (kind == JobKind::Seal || state == FileState::Live) {
-                    self.commit_copy(machine_index, key);
-                } else if kind == JobKind::Seal {
-                    self.store_piece(machine_index, file_id, stored_count);
+            Step::Open => self.open_target(machine_index, key),
+            _ if !self.rng.random_bool(DISK_PROGRESS_PROBABILITY) => {}
+            Step::Transfer => match self.fill_target(machine_index, key) {
+                None => self.get_job(machine_index, key).transfer.complete_step(),
+                Some(index) if kind == TransferKind::Seal => self.store_piece(machine_index, file_id, index),
+                Some(_) => {}
+            },
+            Step::Commit | Step::Finish if self.fill_target(machine_index, key).is_none() => {
+                self.commit_copy(machine_index, key)
+            }
+            Step::Commit | Step::Finish => {
+                if !self.get_job(machine_index, key).transfer.retry_step(StepFailure::LostPieces) {
+                    self.fail_job(machine_index, key, false);
                 }
             }
-            _ => self.fail_job(machine_index, key, machine.is_disk_full),
         }
+    }
+
+    /// Copies the pieces of the other local copies. Returns the first piece that is still missing.
+    fn fill_target(&mut self, machine_index: usize, (file_id, kind): JobKey) -> Option<u32> {
+        let pieces = self.list_pieces(machine_index, file_id);
+        let missing_index = (0..self.get_layout(file_id).piece_count()).find(|index| !pieces.contains(index));
+        match kind {
+            TransferKind::Output => _ = self.get_transfers(machine_index).staged_pieces.insert(file_id, pieces),
+            _ => self.machines[machine_index].disk.copies.update_copy(file_id, |copy| copy.pieces = pieces),
+        }
+        missing_index
     }
 
     fn commit_copy(&mut self, machine_index: usize, key @ (file_id, kind): JobKey) {
         self.trace_event(machine_index, format_args!("commits {file_id:?} after {kind:?}"));
         self.count_event(format!("completed.{kind:?}"));
-        let machine = &mut self.machines[machine_index];
-        machine.disk.copies.update_copy(file_id, |copy| copy.is_committed = true);
-        let file = self.oracle.get_file(file_id);
-        file.past_holders.insert(machine.device.device_id);
-        if kind == JobKind::Seal {
-            let Manifest { root: manifest_root, sealed_digest } = file.manifest;
-            let log = machine.get_replica().log();
-            file.required_readers = log.iter_current_device_ids().filter(|&id| log.may_receive_keys(id)).collect();
-            self.get_transfers(machine_index).jobs.insert(key, JobPhase::Publishing);
-            let command = Command::FinishShare { file_id, manifest_root, sealed_digest };
-            self.submit_command(machine_index, command, Continuation::FinishShare(file_id));
-        } else {
-            self.report_event(machine_index, Event::CopyCompleted { file_id, should_seed: kind == JobKind::UserFetch });
-            self.end_job(machine_index, key);
+        let (machine, file) = (&mut self.machines[machine_index], self.oracle.get_file(file_id));
+        match kind {
+            TransferKind::Output => _ = machine.disk.outputs.insert(file_id, file.description.size_bytes),
+            _ => machine.disk.copies.update_copy(file_id, |copy| copy.is_committed = true),
         }
+        file.past_holders.insert(machine.device.device_id);
+        if let Some(event) = kind.build_completion_event(file_id) {
+            self.report_event(machine_index, event);
+            return self.end_job(machine_index, key);
+        }
+        let Manifest { root: manifest_root, sealed_digest } = file.manifest;
+        let log = machine.get_replica().log();
+        file.required_readers = log.iter_current_device_ids().filter(|&id| log.may_receive_keys(id)).collect();
+        self.get_job(machine_index, key).is_waiting = true;
+        let command = Command::FinishShare { file_id, manifest_root, sealed_digest };
+        self.submit_command(machine_index, command, Continuation::FinishShare(file_id));
     }
 }

@@ -8,12 +8,13 @@ use reelswarm_crypto::{DeviceId, Digest, FileId, MIN_PIECE_BYTES, ShareKind};
 use reelswarm_log::{FileDescription, FileState, Invitation, Manifest, RemovalTarget, Role};
 use reelswarm_proto::replica::{Command, CommandOutput, ReplicaError};
 use reelswarm_proto::sync::SyncState;
+use reelswarm_proto::transfer::TransferKind;
 
 use super::oracle::FileRecord;
-use super::transfer::{JobKey, JobKind};
 use super::world::{FOUNDER_INDEX, World};
 use super::{CheckResult, require};
 use crate::cluster::Device;
+use crate::cluster::JobKey;
 
 pub(super) const MAX_MACHINE_COUNT: usize = 10;
 const MAX_FILE_COUNT: usize = 14;
@@ -24,6 +25,7 @@ const MAX_PIECE_COUNT: u64 = 6;
 pub(super) enum Operation {
     Share,
     Fetch,
+    DeleteOutput,
     Seed,
     Unseed,
     /// Every holder of one file unseeds it at the same time.
@@ -38,9 +40,10 @@ pub(super) enum Operation {
     ReviewRemovals,
 }
 
-pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 13] = [
+pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 14] = [
     (Operation::Share, 6),
     (Operation::Fetch, 4),
+    (Operation::DeleteOutput, 2),
     (Operation::Seed, 4),
     (Operation::Unseed, 8),
     (Operation::UnseedEverywhere, 3),
@@ -95,7 +98,8 @@ impl World {
             (Operation::Remove, _) => self.remove_random_target(machine_index),
             (Operation::ReviewRemovals, _) => self.review_removals(machine_index),
             (_, None) => {}
-            (Operation::Fetch, Some(file_id)) => self.start_fetch(machine_index, file_id, true),
+            (Operation::Fetch, Some(file_id)) => self.start_job(machine_index, (file_id, TransferKind::Output)),
+            (Operation::DeleteOutput, Some(file_id)) => self.delete_output(machine_index, file_id),
             (Operation::Seed, Some(file_id)) => self.submit_simple_command(machine_index, Command::Seed(file_id)),
             (Operation::Unseed, Some(file_id)) => self.submit_simple_command(machine_index, Command::Unseed(file_id)),
             (Operation::UnseedEverywhere, Some(file_id)) => {
@@ -213,16 +217,16 @@ impl World {
                 let manifest = Manifest { root, sealed_digest: file_key.seal_digest(root) };
                 let file = FileRecord::new(machine.device.member_id, description, manifest, key_recipients);
                 require!(self.oracle.files.insert(file_id, file).is_none(), "I8: file ID {file_id} is used twice");
-                self.start_seal(machine_index, file_id);
+                self.start_job(machine_index, (file_id, TransferKind::Seal));
             }
             (Continuation::ReserveSpace(key), result) => self.handle_reservation(machine_index, key, result.ok()),
             (Continuation::FinishShare(file_id), Ok(_)) => {
                 let is_stored = !matches!(get_stored_state(file_id), FileState::Unknown | FileState::Offered);
                 require!(is_stored, "machine {machine_index} confirms the share of {file_id} before it is on disk");
-                self.end_job(machine_index, (file_id, JobKind::Seal));
+                self.end_job(machine_index, (file_id, TransferKind::Seal));
             }
             (Continuation::FinishShare(file_id), Err(_)) => {
-                self.fail_job(machine_index, (file_id, JobKind::Seal), false)
+                self.fail_job(machine_index, (file_id, TransferKind::Seal), false)
             }
             (Continuation::Retract(file_id), Ok(_)) => {
                 let is_effective = machine.get_replica().log().get_file_state(file_id).is_retracted();

@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{DeviceInfo, LogChange};
 use reelswarm_proto::replica::{CommandOutput, ReplicaError, Settings, WriteBatch};
+use reelswarm_proto::transfer::TransferKind;
 
 use super::injection::{FAULT_WEIGHTS, Recovery};
 use super::oracle::Oracle;
@@ -124,16 +125,20 @@ impl Scenario for Faults {
     }
 
     fn fetch_copy(world: &mut World, machine_index: usize, file_id: FileId) {
-        world.start_fetch(machine_index, file_id, false);
+        world.start_job(machine_index, (file_id, TransferKind::Replica));
     }
 
     fn cancel_fetch(world: &mut World, machine_index: usize, file_id: FileId) {
-        world.cancel_fetch(machine_index, file_id);
+        world.end_job(machine_index, (file_id, TransferKind::Replica));
     }
 
     fn delete_copy(world: &mut World, machine_index: usize, file_id: FileId) -> CheckResult {
         world.delete_copy(machine_index, file_id);
         world.check_pins(machine_index)
+    }
+
+    fn forget_output(world: &mut World, machine_index: usize, file_id: FileId) {
+        world.delete_output(machine_index, file_id);
     }
 
     fn verify_copy(world: &mut World, machine_index: usize, file_id: FileId) {

@@ -166,7 +166,7 @@ impl ReplicaNode {
                 }
                 Action::VerifyCopy(file_id) => report_event(Event::CopyVerified(file_id)),
                 Action::CheckCopyPresence(file_id) => report_event(Event::CopyPresent(file_id)),
-                Action::CancelFetch(_) | Action::NotifyChange { .. } => {}
+                Action::CancelFetch(_) | Action::ForgetOutput(_) | Action::NotifyChange { .. } => {}
             }
         }
         outputs

@@ -86,8 +86,13 @@ fn add_devices(synchronizers: &mut [Synchronizer], log: &Log) {
 pub fn start_replica(device: &DeviceSecrets, log: Log, rng: &mut StdRng, now: Duration) -> Result<Node> {
     let DeviceSecrets { signing_key, agreement_key } = device.clone();
     let identity = Identity { signing_key: Arc::new(signing_key), agreement_key: Arc::new(agreement_key) };
-    let stored =
-        StoredState { log, local_records: Vec::new(), copies: Vec::new(), volume: VolumeSpace::new_empty(1 << 50) };
+    let stored = StoredState {
+        log,
+        local_records: Vec::new(),
+        copies: Vec::new(),
+        outputs: Vec::new(),
+        volume: VolumeSpace::new_empty(1 << 50),
+    };
     let replica = Replica::new(identity, Settings::default(), stored, StdRng::from_rng(rng), now)?;
     let (written_entries, copies, last_output) = Default::default();
     Ok(Node::Replica(Box::new(ReplicaNode {

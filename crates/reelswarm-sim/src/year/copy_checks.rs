@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
+use reelswarm_proto::transfer::TransferKind;
 
 use super::fleet::{MachineKind, Profile};
 use super::loss_checks::Failure;
 use super::oracle::SAMPLE_INTERVAL;
 use super::space_checks::Usage;
-use super::transfer::JobKind;
 use super::world::World;
 use super::{DAY, GIGABYTE, HOUR, ViolationKind};
 use crate::cluster::FOUNDER_INDEX;
@@ -80,7 +80,7 @@ impl World {
     /// Returns the total size of the files that lack a pin since less than a day, or are receiving it.
     pub fn sum_repair_bytes(&self) -> u64 {
         let is_receiving =
-            |file_id| (0..self.machines.len()).any(|index| self.has_job(index, (file_id, JobKind::ReplicaFetch)));
+            |file_id| (0..self.machines.len()).any(|index| self.has_job(index, (file_id, TransferKind::Replica)));
         let files = self.oracle.files.iter().filter(|&(&file_id, file)| {
             let is_repaired = |shortage: Shortage| self.now < shortage.start_time + DAY || is_receiving(file_id);
             file.is_protected() && file.copies.shortage.is_some_and(is_repaired)
@@ -115,7 +115,7 @@ impl World {
     pub fn classify_replication(&self, file_id: FileId) -> &'static str {
         let (file, pinners) = (&self.oracle.files[&file_id], self.list_pinners(file_id));
         let replica_count = self
-            .list_machines(|index| self.is_member(index) && self.has_job(index, (file_id, JobKind::ReplicaFetch)))
+            .list_machines(|index| self.is_member(index) && self.has_job(index, (file_id, TransferKind::Replica)))
             .len();
         let storage_count = pinners.iter().filter(|&&index| self.machines[index].info.is_storage).count();
         let copy_count = usize::from(file.description.copy_count);
@@ -253,7 +253,7 @@ impl World {
         let log = self.machines[machine_index].get_replica().log();
         let is_holder = |index| {
             self.has_pin(index, file_id)
-                || (!self.is_member(index) && self.has_job(index, (file_id, JobKind::ReplicaFetch)))
+                || (!self.is_member(index) && self.has_job(index, (file_id, TransferKind::Replica)))
         };
         self.list_machines(|index| is_holder(index) && log.is_current(self.machines[index].device.device_id)).len()
     }

@@ -52,8 +52,28 @@ impl World {
     /// Must precede the destruction of the disk.
     pub fn record_disk_loss(&mut self, machine_index: usize) {
         let cause = if self.is_member(machine_index) { FailureCause::Death } else { FailureCause::Erasure };
+        for file_id in Vec::from_iter(self.machines[machine_index].disk.outputs.keys().copied()) {
+            self.record_output_loss(machine_index, file_id, cause);
+        }
         for file_id in Vec::from_iter(self.machines[machine_index].disk.copies.keys().copied()) {
             self.record_copy_loss(machine_index, file_id, cause);
+        }
+    }
+
+    fn has_output_anywhere(&self, file_id: FileId) -> bool {
+        !self.list_machines(|index| self.machines[index].disk.outputs.contains_key(&file_id)).is_empty()
+    }
+
+    fn is_file_gone(&self, file_id: FileId) -> bool {
+        !self.has_output_anywhere(file_id)
+            && self.list_machines(|index| self.has_intact_copy(index, file_id)).is_empty()
+    }
+
+    /// Removes the output from the disk, if that has it.
+    pub fn record_output_loss(&mut self, machine_index: usize, file_id: FileId, cause: FailureCause) {
+        let had_output = self.machines[machine_index].disk.outputs.remove(&file_id).is_some();
+        if had_output && self.oracle.files[&file_id].is_protected() && self.is_file_gone(file_id) {
+            self.record_file_loss(file_id, cause);
         }
     }
 
@@ -66,7 +86,8 @@ impl World {
         // A repair may have ended since the last sample.
         self.update_pinners(file_id, self.list_pinners(file_id));
         // Removed machines count, because they can upload their pins.
-        let is_last_copy = self.list_machines(|index| self.has_intact_copy(index, file_id)).len() == 1;
+        let is_last_copy = self.list_machines(|index| self.has_intact_copy(index, file_id)).len() == 1
+            && !self.has_output_anywhere(file_id);
         if is_last_copy || self.has_pin(machine_index, file_id) {
             let machine = self.name_machine(machine_index);
             let failure = Failure { hour: self.now.as_secs() / HOUR.as_secs(), machine, cause };
@@ -82,7 +103,7 @@ impl World {
         let file = self.oracle.get_file(file_id);
         (file.is_retraction_requested, file.is_retraction_rejected) = (false, true);
         (file.copies, file.deadlines) = Default::default();
-        if file.is_protected() && self.list_machines(|index| self.has_intact_copy(index, file_id)).is_empty() {
+        if file.is_protected() && self.is_file_gone(file_id) {
             self.record_file_loss(file_id, FailureCause::Deletion);
         }
     }
@@ -93,8 +114,11 @@ impl World {
         let (failures, repairable_time) = (file.copies.failures.clone(), file.copies.get_repairable_time());
         let (name, copy_count) = (file.description.name.clone(), usize::from(file.description.copy_count));
         // The product's own deletion is no failure, and erasing a removed machine never excuses the loss of the last copy.
-        let failure_count = failures.iter().filter(|failure| failure.cause != FailureCause::Deletion).count()
-            - usize::from(last_cause == FailureCause::Erasure);
+        let failure_count = failures
+            .iter()
+            .filter(|failure| failure.cause != FailureCause::Deletion)
+            .count()
+            .saturating_sub(usize::from(last_cause == FailureCause::Erasure));
         let is_violation = failure_count < copy_count || repairable_time >= FAILURE_INTERVAL;
         let repairable_hours = repairable_time.as_secs() / HOUR.as_secs();
         let loss = Loss { seed: self.scenario.seed, name, failures, repairable_hours, is_violation };

@@ -9,13 +9,14 @@ use reelswarm_crypto::{Digest, FileId, ShareKind};
 use reelswarm_log::{FileDescription, FileState, Manifest, RemovalTarget};
 use reelswarm_proto::replica::{Command, CommandOutput, ReplicaError};
 use reelswarm_proto::sync::SyncState;
+use reelswarm_proto::transfer::TransferKind;
 
 use super::fleet::MachineKind;
 use super::oracle::FileRecord;
 use super::removal::Removal;
-use super::transfer::{JobKey, JobKind};
 use super::world::{World, YearEvent};
 use super::{DAY, GIGABYTE, HOUR, MINUTE};
+use crate::cluster::JobKey;
 use crate::cluster::{CheckResult, Device};
 
 /// File sizes are log-uniform in this range.
@@ -41,9 +42,7 @@ pub(super) enum Operation {
     Share,
     Fetch,
     Retract(FileId),
-    DeleteOutput {
-        size_bytes: u64,
-    },
+    DeleteOutput(FileId),
     ResizeUserFiles,
     WriteUserFiles {
         remaining_bytes: u64,
@@ -125,7 +124,9 @@ impl World {
                 self.oracle.get_file(file_id).is_retraction_requested = true;
                 self.submit_command(machine_index, Command::Retract(file_id), Continuation::Retract);
             }
-            Operation::DeleteOutput { size_bytes } => {
+            Operation::DeleteOutput(file_id) => {
+                let size_bytes = self.oracle.get_size(file_id);
+                self.delete_output(machine_index, file_id);
                 self.scenario.profiles[machine_index].output_bytes -= size_bytes;
                 self.machines[machine_index].user_bytes -= size_bytes;
                 self.report_free_space(machine_index);
@@ -186,7 +187,7 @@ impl World {
         let Some((&file_id, _)) = files.choose(&mut self.rng) else { return };
         if replica.unwrap_file_key(file_id).is_ok() {
             self.count_event("command.Fetch");
-            self.start_job(machine_index, (file_id, JobKind::UserFetch));
+            self.start_job(machine_index, (file_id, TransferKind::Output));
         }
     }
 
@@ -233,15 +234,15 @@ impl World {
                 let manifest = Manifest { root, sealed_digest: file_key.seal_digest(root) };
                 self.oracle.files.insert(file_id, FileRecord::new(machine_index, description, manifest, self.now));
                 self.oracle.pending_shares.insert((machine_index, file_id));
-                self.start_job(machine_index, (file_id, JobKind::Seal));
+                self.start_job(machine_index, (file_id, TransferKind::Seal));
             }
             (Continuation::ReserveSpace(key), result) => self.handle_reservation(machine_index, key, result.ok()),
             (Continuation::FinishShare(file_id), Ok(_)) => {
-                self.end_job(machine_index, (file_id, JobKind::Seal));
+                self.end_job(machine_index, (file_id, TransferKind::Seal));
                 self.schedule_retraction(machine_index, file_id);
             }
             (Continuation::FinishShare(file_id), Err(_)) => {
-                self.fail_job(machine_index, (file_id, JobKind::Seal), false)
+                self.fail_job(machine_index, (file_id, TransferKind::Seal), false)
             }
             (Continuation::Retract, Ok(_)) => self.count_completion(machine_index, "Retract"),
             (Continuation::Retract, Err(_)) => self.count_event("failed.Retract"),

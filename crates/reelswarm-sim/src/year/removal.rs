@@ -7,9 +7,9 @@ use rand::seq::IndexedRandom;
 use reelswarm_crypto::FileId;
 use reelswarm_log::{FileState, KeyHolderIndex, MIN_COPY_COUNT, RemovalTarget};
 use reelswarm_proto::replica::Command;
+use reelswarm_proto::transfer::TransferKind;
 
 use super::operations::{Continuation, Operation};
-use super::transfer::JobKind;
 use super::world::{World, YearEvent};
 use super::{DAY, GIGABYTE, HOUR, MINUTE};
 use crate::cluster::CheckResult;
@@ -120,7 +120,7 @@ impl World {
         let is_uploading = |(&(index, file_id), round): (&(usize, FileId), &OfferRound)| {
             round.uploader_index == machine_index
                 && self.is_reachable(machine_index, index)
-                && self.has_job(index, (file_id, JobKind::Rescue))
+                && self.has_job(index, (file_id, TransferKind::Rescue))
         };
         if !machine.get_replica().is_removed() || self.scenario.offer_rounds.iter().any(is_uploading) {
             return Ok(());
@@ -148,18 +148,19 @@ impl World {
                 continue;
             }
             let (peers, receiver) = (self.list_answering_machines(receiver_index), &self.machines[receiver_index]);
+            let disk = &self.machines[uploader_index].disk;
             let needed_ids =
-                Vec::from_iter(self.machines[uploader_index].disk.copies.keys().copied().filter(|&file_id| {
-                    self.machines[uploader_index].disk.has_committed_copy(file_id)
+                Vec::from_iter(disk.copies.keys().chain(disk.outputs.keys()).copied().filter(|&file_id| {
+                    disk.has_every_piece(file_id)
                         && receiver.get_replica().log().is_rescuable(file_id, uploader_id, MAX_UNCONFIRMED_BYTES)
                         && !peers.iter().any(|&index| self.confirms_copy(index, file_id))
                 }));
             round.decline_count += usize::from(needed_ids.is_empty());
             let running_id =
-                needed_ids.iter().find(|&&file_id| self.has_job(receiver_index, (file_id, JobKind::Rescue)));
+                needed_ids.iter().find(|&&file_id| self.has_job(receiver_index, (file_id, TransferKind::Rescue)));
             if let Some(&file_id) = running_id.or_else(|| needed_ids.choose(&mut self.rng)) {
                 self.scenario.offer_rounds.insert((receiver_index, file_id), round);
-                self.start_job(receiver_index, (file_id, JobKind::Rescue));
+                self.start_job(receiver_index, (file_id, TransferKind::Rescue));
                 return self.drain_actions(receiver_index);
             }
         }

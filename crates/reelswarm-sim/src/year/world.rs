@@ -10,13 +10,14 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::LogChange;
 use reelswarm_proto::replica::{CommandOutput, ControlMessage, ReplicaError};
+use reelswarm_proto::transfer::TransferKind;
 
 use super::fleet::{MachineKind, Profile};
 use super::operations::{Continuation, Operation};
 use super::oracle::{Oracle, SAMPLE_INTERVAL};
 use super::removal::OfferRound;
 use super::sync_clock::SyncClock;
-use super::transfer::{JobKind, Transfers};
+use super::transfer::Transfers;
 use super::{DAY, YearOptions, studio};
 use crate::cluster::{self, CheckResult, Device, FOUNDER_INDEX, Scenario, WorldEvent};
 
@@ -171,17 +172,21 @@ impl Scenario for Year {
 
     fn fetch_copy(world: &mut World, machine_index: usize, file_id: FileId) {
         world.check_replica_target(machine_index, file_id);
-        world.start_job(machine_index, (file_id, JobKind::ReplicaFetch));
+        world.start_job(machine_index, (file_id, TransferKind::Replica));
     }
 
     fn cancel_fetch(world: &mut World, machine_index: usize, file_id: FileId) {
         world.trace_file(machine_index, file_id, "cancels its replica".into());
-        world.end_job(machine_index, (file_id, JobKind::ReplicaFetch));
+        world.end_job(machine_index, (file_id, TransferKind::Replica));
     }
 
     fn delete_copy(world: &mut World, machine_index: usize, file_id: FileId) -> CheckResult {
         world.delete_copy(machine_index, file_id);
         Ok(())
+    }
+
+    fn forget_output(world: &mut World, machine_index: usize, file_id: FileId) {
+        world.delete_output(machine_index, file_id);
     }
 
     fn verify_copy(world: &mut World, machine_index: usize, file_id: FileId) {

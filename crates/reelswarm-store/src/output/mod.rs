@@ -1,8 +1,9 @@
 //! Stages the plaintext of a fetch on the destination volume and publishes it atomically.
 //!
-//! Invariant: nothing appears at the output path until every byte is written and synced, and the operation that
+//! Invariant: no content appears at the output path until every byte is written and synced, and the operation that
 //! makes it appear fails if the path exists. The parent of the output path is never created.
 
+mod lazy_file;
 mod ranges;
 mod staging;
 #[cfg(test)]
@@ -11,173 +12,181 @@ mod tree;
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::ShareKind;
+use rustix::fs::OFlags;
 
+use self::lazy_file::LazyFile;
 use self::ranges::RangeSet;
-use self::staging::StagingDirectory;
-pub(crate) use self::staging::remove_registered_staging;
+pub(crate) use self::staging::{STAGING_PREFIX, StagingDirectory};
 use self::tree::StagedTree;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
-use crate::platform::{self, CacheAdvice};
+use crate::listing::PackedListing;
+use crate::platform;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WriteOutcome {
+pub(crate) enum WriteOutcome {
     Written,
     /// Nothing was written, because part of a directory's listing before this offset has not been written yet.
     /// Retry in ascending order of offset after another write succeeds.
     Deferred,
 }
 
-/// Dropping it removes whatever has not been published.
-pub struct StagedOutput {
+/// Dropping it keeps the staged content.
+pub(crate) struct StagedOutput {
     path: PathBuf,
-    parent_directory: PathBuf,
     size_bytes: u64,
     content: Content,
-    /// `None` for an unnamed file. Declared after `content`, because NFS cannot remove a directory with an open file.
-    staging: Option<StagingDirectory>,
+    staging: StagingDirectory,
     written_ranges: Mutex<RangeSet>,
-    /// The ranges that the next [`Self::sync`] evicts from the page cache. `None` if the output stays cached.
-    evictable_ranges: Option<Mutex<RangeSet>>,
     /// The kernel reports a writeback error once, so syncs are serialized and a failure is permanent.
     has_sync_failed: Mutex<bool>,
     writer: BulkWriter,
 }
 
 enum Content {
-    File(File),
+    File(LazyFile),
     Tree(StagedTree),
 }
 
 impl StagedOutput {
-    #[cfg(test)]
-    fn create(path: impl AsRef<Path>, kind: ShareKind, size_bytes: u64) -> Result<Self> {
-        Self::create_registered(path.as_ref(), kind, size_bytes, None)
-    }
-
-    /// Fails if `path` exists, or if the volume cannot publish atomically.
-    /// Records named staging in `registry_directory`, for [`remove_registered_staging`].
-    pub(crate) fn create_registered(
-        path: &Path,
-        kind: ShareKind,
-        size_bytes: u64,
-        registry_directory: Option<&Path>,
-    ) -> Result<Self> {
-        let requested_path = path;
-        let (path, parent_directory) = resolve_output_path(requested_path)?;
-        if kind == ShareKind::File && requested_path.as_os_str().as_encoded_bytes().ends_with(b"/") {
-            return Err(StoreError::OutputNamesDirectory { path: requested_path.to_owned() });
-        }
-        let unnamed_file = match kind {
-            ShareKind::File => platform::allow_unsupported(platform::create_unnamed_file(&parent_directory))
-                .add_context("create a file in", &parent_directory)?,
-            ShareKind::Directory => None,
-        };
-        let (staging, content) = match unnamed_file {
-            Some(file) => (None, Content::File(file)),
-            None => {
-                let staging = StagingDirectory::create(&parent_directory, kind, registry_directory)?;
-                let content = match kind {
-                    ShareKind::File => File::create_new(staging.content_path()).map(Content::File),
-                    ShareKind::Directory => StagedTree::create(&staging.content_path(), size_bytes).map(Content::Tree),
-                };
-                (Some(staging), content.add_context("stage", &path)?)
+    /// Creates `staging` and its content. `path` is a result of [`resolve_output_path`].
+    pub(crate) fn create(path: &Path, staging: StagingDirectory, kind: ShareKind, size_bytes: u64) -> Result<Self> {
+        staging.create().add_context("create a staging directory in", path.parent().unwrap_or(path))?;
+        let content_path = staging.content_path();
+        let content = match kind {
+            ShareKind::File => {
+                let file = File::create_new(&content_path).add_context("stage", path)?;
+                platform::allocate_file(&file, size_bytes).add_context("allocate", path)?;
+                Content::File(LazyFile::new(&content_path, OFlags::WRONLY))
+            }
+            ShareKind::Directory => {
+                Content::Tree(StagedTree::create(&content_path, size_bytes).add_context("stage", path)?)
             }
         };
-        if let Content::File(file) = &content {
-            platform::allocate_file(file, size_bytes).add_context("allocate", &path)?;
-        }
-        let evictable_ranges = platform::should_evict(&parent_directory, size_bytes).then(Mutex::default);
+        Ok(Self::new(path, staging, content, size_bytes))
+    }
+
+    /// Continues a file, or the directory of `listing`. The caller verifies the `written_ranges` before it publishes.
+    pub(crate) fn open(
+        path: &Path,
+        staging: StagingDirectory,
+        listing: Option<Arc<PackedListing>>,
+        size_bytes: u64,
+        written_ranges: impl Iterator<Item = Range<u64>>,
+    ) -> Result<Self> {
+        let content_path = staging.content_path();
+        let content = match listing {
+            Some(listing) => StagedTree::open(&content_path, listing).map(Content::Tree),
+            None => fs::symlink_metadata(&content_path)
+                .is_ok_and(|metadata| metadata.is_file() && metadata.len() <= size_bytes)
+                .then(|| Content::File(LazyFile::new(&content_path, OFlags::WRONLY))),
+        };
+        let output =
+            Self::new(path, staging, content.ok_or(StoreError::StagingLost { path: content_path })?, size_bytes);
+        written_ranges.for_each(|range| output.written_ranges.lock().insert(range));
+        Ok(output)
+    }
+
+    fn new(path: &Path, staging: StagingDirectory, content: Content, size_bytes: u64) -> Self {
         let (written_ranges, has_sync_failed, writer) = Default::default();
-        Ok(Self {
-            path,
-            parent_directory,
-            size_bytes,
-            content,
-            staging,
-            written_ranges,
-            evictable_ranges,
-            has_sync_failed,
-            writer,
-        })
+        Self { path: path.to_owned(), size_bytes, content, staging, written_ranges, has_sync_failed, writer }
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns `None` for a file, and for a directory until its whole listing has been written.
+    pub(crate) fn get_listing(&self) -> Option<&Arc<PackedListing>> {
+        let Content::Tree(tree) = &self.content else { return None };
+        tree.get_listing()
+    }
+
+    /// Returns the length of the start of the stream that is known to be needed before any other byte can be written.
+    pub(crate) fn get_missing_listing_bytes(&self) -> Option<usize> {
+        let Content::Tree(tree) = &self.content else { return None };
+        tree.get_listing().is_none().then(|| tree.get_listing_bytes())
     }
 
     /// Returns the part of the size that is preallocated or written.
     pub(crate) fn count_allocated_bytes(&self) -> u64 {
         let written_bytes = self.written_ranges.lock().count_bytes();
-        let Content::File(file) = &self.content else { return written_bytes };
-        platform::get_allocated_bytes(file.metadata()).clamp(written_bytes, self.size_bytes)
+        let Content::File(_) = &self.content else { return written_bytes };
+        platform::get_allocated_bytes(fs::metadata(self.staging.content_path())).clamp(written_bytes, self.size_bytes)
     }
 
     /// Writes `bytes` at `offset` of the file or of the directory's packed stream.
-    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
+    pub(crate) fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
         check_range(offset, bytes.len(), self.size_bytes)?;
         match &self.content {
-            Content::File(file) => self.writer.write_at(file, offset, bytes).add_context("write", &self.path)?,
+            Content::File(file) => {
+                let result = file.get_file().and_then(|file| self.writer.write_at(&file, offset, bytes));
+                result.add_context("write", &self.path)?;
+            }
             Content::Tree(tree) => {
                 if tree.write_at(offset, bytes)? == WriteOutcome::Deferred {
                     return Ok(WriteOutcome::Deferred);
                 }
             }
         }
-        let range = offset..offset + bytes.len() as u64;
-        if let Some(evictable_ranges) = &self.evictable_ranges {
-            evictable_ranges.lock().insert(range.clone());
-        }
-        self.written_ranges.lock().insert(range);
+        self.written_ranges.lock().insert(offset..offset + bytes.len() as u64);
         Ok(WriteOutcome::Written)
     }
 
-    /// Writes dirty pages to disk, so that [`Self::publish`] has few left. Runs concurrently with writes.
-    pub fn sync(&self) -> Result<()> {
+    /// Writes dirty pages to disk, and leaves no descriptor open. Runs concurrently with writes.
+    pub(crate) fn sync(&self) -> Result<()> {
         let mut has_sync_failed = self.has_sync_failed.lock();
         if *has_sync_failed {
             return Err(StoreError::EarlierSyncFailed { path: self.path.clone() });
         }
-        let synced_ranges = self.evictable_ranges.as_ref().map(|ranges| std::mem::take(&mut *ranges.lock()));
         let result = match &self.content {
-            Content::File(file) => platform::sync_file(file),
+            Content::File(file) => file.get_file().and_then(|file| platform::sync_file(&file)),
             Content::Tree(tree) => tree.sync_entries(),
         };
+        self.close_descriptor();
         *has_sync_failed = result.is_err();
-        result.add_context("sync", &self.path)?;
-        drop(has_sync_failed);
-        synced_ranges.iter().flat_map(RangeSet::iter).for_each(|range| match &self.content {
-            Content::File(file) => platform::advise_cache(file, range, CacheAdvice::Evict),
-            Content::Tree(tree) => tree.evict_range(range),
-        });
-        Ok(())
+        result.add_context("sync", &self.path)
     }
 
-    /// Makes the output durable and visible. The caller has verified the digest, and no write is in progress.
-    pub fn publish(&self) -> Result<()> {
+    /// The next write opens it again.
+    pub(crate) fn close_descriptor(&self) {
+        let (Content::File(file) | Content::Tree(StagedTree { root: file, .. })) = &self.content;
+        file.close();
+    }
+
+    /// Sets the modification times and makes the content durable. No write is in progress.
+    pub(crate) fn finish(&self, modified_time: Option<SystemTime>) -> Result<()> {
         let (written_bytes, size_bytes) = (self.written_ranges.lock().count_bytes(), self.size_bytes);
         if written_bytes != size_bytes {
             return Err(StoreError::IncompleteOutput { path: self.path.clone(), written_bytes, size_bytes });
         }
-        if let Content::Tree(tree) = &self.content {
-            tree.restore_modification_times()?;
-        }
-        self.sync()?;
-        let result = match (&self.staging, &self.content) {
-            (Some(staging), _) => staging.publish_content(&self.path),
-            // The second sync persists the link count, which was 0 during the first.
-            (None, Content::File(file)) => {
-                platform::link_unnamed_file(file, &self.path).and_then(|()| platform::sync_file(file))
+        match &self.content {
+            Content::Tree(tree) => tree.restore_modification_times()?,
+            Content::File(file) => {
+                // A volume that refuses the time still gets the content. The job then tries again and logs it.
+                let _ = modified_time.map(|time| file.get_file()?.set_modified(time));
             }
-            (None, Content::Tree(_)) => unreachable!("a tree always has a staging directory"),
-        };
-        match result {
+        }
+        self.sync()
+    }
+
+    /// Makes the output visible. The caller has verified the digest, and [`Self::finish`] has succeeded.
+    pub(crate) fn publish(&self) -> Result<()> {
+        let kind = if matches!(self.content, Content::File(_)) { ShareKind::File } else { ShareKind::Directory };
+        match self.staging.publish_content(kind, &self.path) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
                 return Err(StoreError::OutputExists { path: self.path.clone() });
             }
             result => result.add_context("publish", &self.path)?,
         }
-        platform::sync_directory(&self.parent_directory)
+        platform::sync_directory(self.path.parent().expect("a resolved output path has a parent"))
     }
 }
 

@@ -18,10 +18,6 @@ impl RangeSet {
         self.0.insert(range.start, range.end);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Range<u64>> {
-        self.0.iter().map(|(&start, &end)| start..end)
-    }
-
     pub fn count_bytes(&self) -> u64 {
         self.0.iter().map(|(start, end)| end - start).sum()
     }

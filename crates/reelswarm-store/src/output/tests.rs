@@ -9,14 +9,14 @@ use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rustix::io::Errno;
 
 use super::*;
+use crate::Source;
 use crate::listing::{Entry, EntryKind, Listing, encode_listing};
 use crate::platform::fault_injection::{SystemCall::*, *};
 use crate::scan::scan_tree;
-use crate::test_support::{assert_error, generate_bytes, is_page_cached, list_names, mutate_bytes};
-use crate::{PieceStore, Source};
+use crate::test_support::{assert_error, generate_bytes, list_names, mutate_bytes};
 
-/// The calls that ext4, APFS and NFS lack, in that order.
-const UNSUPPORTED_CALLS: [&[SystemCall]; 3] = [&[], &[CreateUnnamed, SyncVolume], &[CreateUnnamed, RenameNoReplace]];
+/// The calls that ext4, APFS, NFS and exFAT lack, in that order.
+const UNSUPPORTED_CALLS: [&[SystemCall]; 4] = [&[], &[SyncVolume], &[RenameNoReplace], &[RenameNoReplace, HardLink]];
 const EMPTY_FILE: EntryKind = EntryKind::File { size_bytes: 0, is_executable: false };
 
 /// Calls `check` with an empty directory and an output path in it.
@@ -28,13 +28,38 @@ fn run_with_each_method(check: impl Fn(&Path, &Path)) {
     }
 }
 
-fn stage_bytes(path: &Path, kind: ShareKind, bytes: &[u8]) -> Result<StagedOutput> {
-    let output = StagedOutput::create(path, kind, bytes.len() as u64)?;
+/// Removes its staging directory when it is dropped.
+struct TestOutput(StagedOutput);
+
+impl TestOutput {
+    fn create(path: impl AsRef<Path>, kind: ShareKind, size_bytes: u64) -> Result<Self> {
+        let (path, directory) = resolve_output_path(path.as_ref())?;
+        let staging = StagingDirectory(directory.join(format!("{STAGING_PREFIX}{}", rand::random::<u64>())));
+        StagedOutput::create(&path, staging, kind, size_bytes).map(Self)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
+        self.0.write_at(offset, bytes)
+    }
+
+    fn publish(&self) -> Result<()> {
+        self.0.finish(None).and_then(|()| self.0.publish())
+    }
+}
+
+impl Drop for TestOutput {
+    fn drop(&mut self) {
+        self.0.staging.remove().unwrap();
+    }
+}
+
+fn stage_bytes(path: &Path, kind: ShareKind, bytes: &[u8]) -> Result<TestOutput> {
+    let output = TestOutput::create(path, kind, bytes.len() as u64)?;
     output.write_at(0, bytes)?;
     Ok(output)
 }
 
-fn stage_file(path: &Path, bytes: &[u8]) -> Result<StagedOutput> {
+fn stage_file(path: &Path, bytes: &[u8]) -> Result<TestOutput> {
     stage_bytes(path, ShareKind::File, bytes)
 }
 
@@ -55,7 +80,7 @@ fn file_appears_only_when_complete_and_published() {
     for size_bytes in [0, 1, 16385] {
         run_with_each_method(|directory, path| {
             let expected = generate_bytes(size_bytes);
-            let output = StagedOutput::create(path, ShareKind::File, size_bytes as u64).unwrap();
+            let output = TestOutput::create(path, ShareKind::File, size_bytes as u64).unwrap();
             assert_error!(output.write_at(1, &expected), OutOfRange);
             for (index, chunk) in expected.chunks(5000).enumerate().rev() {
                 assert_error!(output.publish(), IncompleteOutput);
@@ -72,32 +97,12 @@ fn file_appears_only_when_complete_and_published() {
 }
 
 #[test]
-fn sync_evicts_written_ranges_and_keeps_their_content() {
-    let expected = generate_bytes(1 << 23);
-    let frame = build_entry("frame", EntryKind::File { size_bytes: expected.len() as u64, is_executable: false });
-    let packed_stream = [&encode_with_root(&[frame])[..], &expected].concat();
-    for (kind, bytes, file_path) in
-        [(ShareKind::File, &expected, "out"), (ShareKind::Directory, &packed_stream, "out/frame")]
-    {
-        let directory = tempfile::tempdir().unwrap();
-        let mut output = StagedOutput::create(directory.path().join("out"), kind, bytes.len() as u64).unwrap();
-        assert!(output.evictable_ranges.replace(Mutex::default()).is_none(), "a small output stays cached");
-        output.write_at(0, bytes).and_then(|_| output.publish()).unwrap();
-        let file_path = directory.path().join(file_path);
-        let is_evicted = !is_page_cached(&File::open(&file_path).unwrap(), 0);
-        assert_eq!(is_evicted, platform::should_evict(&file_path, u64::MAX), "{kind:?}");
-        assert!(fs::read(file_path).unwrap() == expected, "{kind:?}");
-    }
-}
-
-#[test]
 fn existing_path_is_never_replaced() {
     let creators: [fn(&Path) -> io::Result<()>; 3] =
         [|path| fs::write(path, b"existing"), |path| symlink("dangling", path), |path| fs::create_dir(path)];
     for create_existing in creators {
         run_with_each_method(|directory, path| {
             let file_output = stage_file(path, b"new").unwrap();
-            clear_interceptor();
             let tree_output = stage_bytes(path, ShareKind::Directory, &encode_with_root(&[])).unwrap();
             create_existing(path).unwrap();
             let expected = scan_tree(directory, |_| ()).unwrap().pop().unwrap();
@@ -122,14 +127,35 @@ fn exactly_one_concurrent_publish_succeeds() {
 }
 
 #[test]
-fn volume_without_atomic_publish_is_refused_early() {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("out");
-    fail_calls(&[RenameNoReplace], Errno::INVAL);
-    assert_error!(StagedOutput::create(&path, ShareKind::Directory, 1), AtomicPublishUnsupported);
-    fail_calls(&[CreateUnnamed, RenameNoReplace, HardLink], Errno::NOTSUP);
-    assert_error!(StagedOutput::create(&path, ShareKind::File, 1), AtomicPublishUnsupported);
-    assert!(list_names(directory.path()).is_empty());
+fn reservation_is_removed_after_a_failure_or_a_crash_unless_someone_has_written_to_it() {
+    for (kind, bytes) in [(ShareKind::File, b"new".to_vec()), (ShareKind::Directory, encode_with_root(&[]))] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("out");
+        let output = stage_bytes(&path, kind, &bytes).unwrap();
+        fail_calls(&[RenameNoReplace, HardLink, Rename], Errno::NOTSUP);
+        assert_error!(output.publish(), Io);
+        assert!(!path.exists());
+
+        // A panic in place of the rename leaves what a crash would.
+        set_interceptor(|call| match call {
+            Rename => panic!("crash"),
+            RenameNoReplace | HardLink => Err(Errno::NOTSUP),
+            _ => Ok(()),
+        });
+        let crash_publication =
+            || std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| output.0.publish())).unwrap_err();
+        crash_publication();
+        assert!(path.exists());
+        output.0.staging.release_reservation(&path).unwrap();
+        assert!(!path.exists());
+
+        crash_publication();
+        let user_path = if kind == ShareKind::File { path.clone() } else { path.join("file") };
+        fs::write(&user_path, b"user").unwrap();
+        output.0.staging.release_reservation(&path).unwrap();
+        assert_eq!(fs::read(user_path).unwrap(), b"user");
+        clear_interceptor();
+    }
 }
 
 #[test]
@@ -138,7 +164,7 @@ fn full_volume_or_failed_sync_leaves_nothing() {
         let output = stage_file(path, b"123").unwrap();
         fail_calls(&[Write, Sync], Errno::NOSPC);
         assert_error!(output.write_at(0, b"123"), VolumeFull);
-        assert_error!(output.sync(), VolumeFull);
+        assert_error!(output.0.sync(), VolumeFull);
         clear_interceptor();
         assert_error!(output.publish(), EarlierSyncFailed);
         drop(output);
@@ -155,30 +181,6 @@ fn missing_output_directory_is_not_recreated() {
         assert_error!(stage_file(path, b"new"), Io);
         assert!(!directory.exists());
     });
-}
-
-#[test]
-fn staging_is_removed_after_a_crash_but_not_while_locked() {
-    let [store_directory, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let path = directory.path().join("out");
-    let open_store = || drop(PieceStore::open(&store_directory).unwrap());
-    let stage_another = || drop(StagedOutput::create(&path, ShareKind::Directory, 1).unwrap());
-    for run_cleanup in [&stage_another as &dyn Fn(), &open_store] {
-        let store = PieceStore::open(&store_directory).unwrap();
-        let output = store.stage_output(&path, ShareKind::Directory, 1).unwrap();
-        run_cleanup();
-        let lock_path = directory.path().join(&list_names(directory.path())[0]).join("lock");
-        // A crash skips `Drop` and leaves an unlocked lock file.
-        std::mem::forget(output);
-        fs::remove_file(&lock_path).and_then(|()| fs::write(&lock_path, b"")).unwrap();
-        run_cleanup();
-        assert!(list_names(directory.path()).is_empty());
-    }
-    let torn_record = directory.path().as_os_str().as_bytes();
-    fs::write(store_directory.path().join(".reelswarm-staging-0.path"), torn_record).unwrap();
-    open_store();
-    assert!(directory.path().exists());
-    assert_eq!(list_names(store_directory.path()), ["reelswarm-store"]);
 }
 
 #[test]
@@ -200,9 +202,9 @@ fn directory_round_trips_in_any_write_order() {
 
     let cases = [(card.clone(), 13), (card.clone(), 16384), (card.join("clips/empty"), 100), (card, 97)];
     for (case_index, (root, chunk_bytes)) in cases.into_iter().enumerate() {
-        fail_calls(UNSUPPORTED_CALLS[case_index.min(1)], Errno::NOTSUP);
+        fail_calls(UNSUPPORTED_CALLS[case_index], Errno::NOTSUP);
         let (source, path) = (Source::open(&root).unwrap(), directory.path().join(case_index.to_string()));
-        let output = StagedOutput::create(&path, source.kind(), source.size_bytes()).unwrap();
+        let output = TestOutput::create(&path, source.kind(), source.size_bytes()).unwrap();
         let mut offsets: Vec<u64> = (0..source.size_bytes()).step_by(chunk_bytes).collect();
         offsets.shuffle(&mut StdRng::seed_from_u64(1));
         while !offsets.is_empty() {
@@ -231,7 +233,7 @@ fn files_are_written_while_another_thread_creates_them() {
     let (source, path) = (Source::open(&frames).unwrap(), directory.path().join("out"));
     let mut stream = vec![0; source.size_bytes() as usize];
     source.read_at(0, &mut stream).unwrap();
-    let (stream, output) = (&stream, &StagedOutput::create(&path, source.kind(), source.size_bytes()).unwrap());
+    let (stream, output) = (&stream, &TestOutput::create(&path, source.kind(), source.size_bytes()).unwrap());
     std::thread::scope(|scope| {
         for first_index in 0..4 {
             scope.spawn(move || {

@@ -6,21 +6,22 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT};
 
 use super::WriteOutcome;
+use super::lazy_file::LazyFile;
 use crate::error::{IoContext, Result, StoreError};
-use crate::listing::{self, Entry, EntryKind, Listing};
-use crate::platform::{self, CacheAdvice};
+use crate::listing::{self, Entry, EntryKind, PackedListing};
+use crate::platform;
 
 pub(super) struct StagedTree {
-    root: File,
+    pub root: LazyFile,
     size_bytes: u64,
     /// The start of the stream, until it contains the whole listing.
     stream_prefix: Mutex<Vec<u8>>,
@@ -28,7 +29,7 @@ pub(super) struct StagedTree {
 }
 
 struct CreatedEntries {
-    listing: Listing,
+    listing: Arc<PackedListing>,
     /// For each entry, whether it changed after its last flush.
     dirty_flags: Vec<AtomicBool>,
     /// For each entry, whether it exists.
@@ -37,8 +38,43 @@ struct CreatedEntries {
 
 impl StagedTree {
     pub fn create(path: &Path, size_bytes: u64) -> io::Result<Self> {
-        fs::create_dir(path)?;
-        Ok(Self { root: File::open(path)?, size_bytes, stream_prefix: Mutex::default(), created: OnceLock::new() })
+        fs::create_dir(path).map(|()| Self::new(path, size_bytes))
+    }
+
+    /// Returns `None` unless the tree at `path` has every entry of `listing`, and no file is longer than it should be.
+    pub fn open(path: &Path, listing: Arc<PackedListing>) -> Option<Self> {
+        let is_intact = |entry: &Entry| {
+            let path = path.join(entry.relative_path());
+            fs::symlink_metadata(&path).is_ok_and(|metadata| match &entry.kind {
+                EntryKind::Directory => metadata.is_dir(),
+                EntryKind::File { size_bytes, .. } => metadata.is_file() && metadata.len() <= *size_bytes,
+                EntryKind::Symlink { target } => {
+                    fs::read_link(&path).is_ok_and(|actual| actual.as_os_str().as_bytes() == target)
+                }
+            })
+        };
+        listing.entries().iter().all(is_intact).then(|| {
+            let (tree, entries) = (Self::new(path, listing.stream_bytes()), listing.entries());
+            let dirty_flags = entries.iter().map(|_| AtomicBool::new(true)).collect();
+            let creation_flags = entries.iter().map(|_| Mutex::new(true)).collect();
+            tree.created.get_or_init(|| CreatedEntries { listing, dirty_flags, creation_flags });
+            tree
+        })
+    }
+
+    fn new(path: &Path, size_bytes: u64) -> Self {
+        let root = LazyFile::new(path, OFlags::RDONLY | OFlags::DIRECTORY);
+        Self { root, size_bytes, stream_prefix: Mutex::default(), created: OnceLock::new() }
+    }
+
+    pub fn get_listing(&self) -> Option<&Arc<PackedListing>> {
+        self.created.get().map(|created| &created.listing)
+    }
+
+    /// Returns the length of the listing, or that of its header until the header has been written.
+    pub fn get_listing_bytes(&self) -> usize {
+        let header = self.stream_prefix.lock().first_chunk().map(listing::decode_header);
+        header.and_then(Result::ok).map_or(listing::HEADER_BYTES, |(listing_bytes, _)| listing_bytes)
     }
 
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<WriteOutcome> {
@@ -58,16 +94,6 @@ impl StagedTree {
         Ok(WriteOutcome::Written)
     }
 
-    /// Evicts `range` of the packed stream from the page cache.
-    pub fn evict_range(&self, range: Range<u64>) {
-        let Some(CreatedEntries { listing, .. }) = self.created.get() else { return };
-        for segment in listing.split_range(range.start, (range.end - range.start) as usize) {
-            if let Ok(file) = self.open_entry(&listing.entries()[segment.entry_index], OFlags::RDONLY, Mode::empty()) {
-                platform::advise_cache(&file, segment.file_range(), CacheAdvice::Evict);
-            }
-        }
-    }
-
     /// Must follow the last write. Also fails if an entry was removed from the staged tree.
     pub fn restore_modification_times(&self) -> Result<()> {
         let created = self.created.get().ok_or_else(|| listing::build_error("the stream ends inside the listing"))?;
@@ -79,7 +105,10 @@ impl StagedTree {
                     tv_nsec: entry.modified_nanoseconds.into(),
                 },
             };
-            rustix::fs::utimensat(&self.root, entry.relative_path(), &times, AtFlags::SYMLINK_NOFOLLOW)
+            (self.root.get_file())
+                .and_then(|root| {
+                    Ok(rustix::fs::utimensat(root, entry.relative_path(), &times, AtFlags::SYMLINK_NOFOLLOW)?)
+                })
                 .add_context("set the modification time of", entry.relative_path())?;
             is_dirty.store(true, Ordering::Release);
         }
@@ -88,7 +117,8 @@ impl StagedTree {
 
     pub fn sync_entries(&self) -> io::Result<()> {
         let Some(created) = self.created.get() else { return Ok(()) };
-        if platform::allow_unsupported(platform::sync_volume(&self.root))?.is_none() {
+        let root = self.root.get_file()?;
+        if platform::allow_unsupported(platform::sync_volume(&root))?.is_none() {
             for (entry, is_dirty) in created.listing.entries().iter().zip(&created.dirty_flags) {
                 if !matches!(entry.kind, EntryKind::Symlink { .. }) && is_dirty.swap(false, Ordering::AcqRel) {
                     match platform::flush_file(&self.open_entry(entry, OFlags::RDONLY, Mode::empty())?) {
@@ -98,7 +128,7 @@ impl StagedTree {
                 }
             }
         }
-        platform::allow_unsupported(platform::sync_file(&self.root)).map(drop)
+        platform::allow_unsupported(platform::sync_file(&root)).map(drop)
     }
 
     /// Appends to the buffered start of the stream, and creates the entries once that contains the listing.
@@ -112,8 +142,7 @@ impl StagedTree {
         if let Some(header) = prefix.first_chunk()
             && let Some(encoded_listing) = prefix.get(..listing::decode_header(header)?.0)
         {
-            let listing = Listing::decode(encoded_listing)?;
-            let created = self.create_directories(listing)?;
+            let created = self.create_directories(Arc::new(PackedListing::decode(encoded_listing.to_vec())?))?;
             let created = self.created.get_or_init(|| created);
             *prefix = Vec::new();
             drop(prefix);
@@ -122,7 +151,7 @@ impl StagedTree {
         Ok(WriteOutcome::Written)
     }
 
-    fn create_directories(&self, listing: Listing) -> Result<CreatedEntries> {
+    fn create_directories(&self, listing: Arc<PackedListing>) -> Result<CreatedEntries> {
         if listing.stream_bytes() != self.size_bytes {
             let reason = format!("it describes {} bytes, expected {}", listing.stream_bytes(), self.size_bytes);
             return Err(listing::build_error(reason));
@@ -147,11 +176,10 @@ impl StagedTree {
 
     pub(super) fn create_entry(&self, entry: &Entry, entries: &[Entry]) -> Result<()> {
         let path = entry.relative_path();
+        let root = self.root.get_file().add_context("create", path)?;
         let result = match &entry.kind {
-            EntryKind::Directory => {
-                rustix::fs::mkdirat(&self.root, path, Mode::from_raw_mode(0o777)).map_err(Into::into)
-            }
-            EntryKind::Symlink { target } => rustix::fs::symlinkat(&target[..], &self.root, path).map_err(Into::into),
+            EntryKind::Directory => rustix::fs::mkdirat(root, path, Mode::from_raw_mode(0o777)).map_err(Into::into),
+            EntryKind::Symlink { target } => rustix::fs::symlinkat(&target[..], root, path).map_err(Into::into),
             EntryKind::File { is_executable, .. } => {
                 let mode = Mode::from_raw_mode(if *is_executable { 0o777 } else { 0o666 });
                 self.open_entry(entry, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, mode).map(drop)
@@ -171,11 +199,13 @@ impl StagedTree {
     }
 
     fn get_inode(&self, entry: &Entry) -> Option<u64> {
-        rustix::fs::statat(&self.root, entry.relative_path(), AtFlags::SYMLINK_NOFOLLOW).ok().map(|stat| stat.st_ino)
+        rustix::fs::statat(self.root.get_file().ok()?, entry.relative_path(), AtFlags::SYMLINK_NOFOLLOW)
+            .ok()
+            .map(|stat| stat.st_ino)
     }
 
     fn open_entry(&self, entry: &Entry, flags: OFlags, mode: Mode) -> io::Result<File> {
         let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        Ok(rustix::fs::openat(&self.root, entry.relative_path(), flags, mode)?.into())
+        Ok(rustix::fs::openat(self.root.get_file()?, entry.relative_path(), flags, mode)?.into())
     }
 }

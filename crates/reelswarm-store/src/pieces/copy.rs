@@ -75,6 +75,14 @@ impl StoredCopy {
         self.is_valid() && self.state.lock().is_complete()
     }
 
+    pub fn has_piece(&self, piece_index: u32) -> bool {
+        self.is_valid() && self.state.lock().get_piece(piece_index).is_some()
+    }
+
+    pub fn count_pieces(&self) -> usize {
+        self.state.lock().present_count
+    }
+
     pub fn list_present_pieces(&self) -> Vec<u32> {
         let state = self.state.lock();
         (0..self.layout.piece_count()).filter(|&index| self.is_valid() && state.get_piece(index).is_some()).collect()

@@ -5,25 +5,21 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use reelswarm_crypto::{FileId, PieceLayout, SignedHash, TAG_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{IoContext, Result, StoreError};
+use crate::frame::{FRAME_OVERHEAD_BYTES, encode_frame, read_frame};
 
 const MAGIC: &[u8; 8] = b"RSWMCOPY";
 const FORMAT_VERSION: u32 = 1;
-const CHECKSUM_BYTES: usize = 16;
-const LENGTH_BYTES: usize = size_of::<u32>();
 /// The log starts on its own page, so a torn append cannot damage piece data.
 const LOG_ALIGNMENT_BYTES: u64 = 4096;
-/// Bounds the allocation that a corrupt length field can cause.
-const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 /// An encoded item has at most 119 bytes, so a record stays under `MAX_PAYLOAD_BYTES`.
 pub(super) const MAX_RECORD_ITEM_COUNT: usize = 1024;
-const MARKER_FRAME_BYTES: u64 = (LENGTH_BYTES + 1 + CHECKSUM_BYTES) as u64;
+const MARKER_FRAME_BYTES: u64 = FRAME_OVERHEAD_BYTES as u64 + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct PieceMetadata {
@@ -78,36 +74,4 @@ pub(super) fn read_record(file: &File, file_id: FileId, offset: u64) -> io::Resu
 pub(super) fn ends_with_commit_marker(file: &File, file_id: FileId, file_bytes: u64) -> io::Result<bool> {
     let last_record = read_record(file, file_id, file_bytes.saturating_sub(MARKER_FRAME_BYTES))?;
     Ok(matches!(last_record, Some((Record::CommitMarker, _))))
-}
-
-pub(super) fn encode_frame(file_id: FileId, offset: u64, payload: &[u8]) -> Vec<u8> {
-    assert!(payload.len() <= MAX_PAYLOAD_BYTES, "frame payload has {} bytes", payload.len());
-    [&(payload.len() as u32).to_le_bytes(), payload, &compute_checksum(file_id, offset, payload)].concat()
-}
-
-fn read_frame(file: &File, file_id: FileId, offset: u64) -> io::Result<Option<(Vec<u8>, u64)>> {
-    let try_read = |buffer: &mut [u8], offset| match file.read_exact_at(buffer, offset) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
-        result => result.map(|()| true),
-    };
-    let mut length = [0; LENGTH_BYTES];
-    if !try_read(&mut length, offset)? || u32::from_le_bytes(length) as usize > MAX_PAYLOAD_BYTES {
-        return Ok(None);
-    }
-    let payload_bytes = u32::from_le_bytes(length) as usize;
-    let mut payload = vec![0; payload_bytes + CHECKSUM_BYTES];
-    if !try_read(&mut payload, offset + LENGTH_BYTES as u64)? {
-        return Ok(None);
-    }
-    let end = offset + (LENGTH_BYTES + payload.len()) as u64;
-    let checksum = payload.split_off(payload_bytes);
-    Ok((checksum == compute_checksum(file_id, offset, &payload)).then_some((payload, end)))
-}
-
-/// Covers `file_id` and `offset`, so a stale block of another file or position is not a valid frame.
-fn compute_checksum(file_id: FileId, offset: u64, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    let mut checksum = [0; CHECKSUM_BYTES];
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(file_id.as_bytes()).update(&offset.to_le_bytes()).update(payload).finalize_xof().fill(&mut checksum);
-    checksum
 }

@@ -22,12 +22,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use reelswarm_crypto::{FileId, PieceLayout, ShareKind};
+use reelswarm_crypto::{FileId, PieceLayout};
 use rustix::io::Errno;
 
 pub use self::copy::StoredCopy;
 use self::usage::Allocations;
-pub use self::usage::VolumeUsage;
+pub use self::usage::{OutputAllocation, VolumeUsage};
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::open_private_file;
 use crate::output::{self, StagedOutput};
@@ -105,7 +105,6 @@ impl PieceStore {
             }
         }
         platform::sync_directory(&store.directory)?;
-        output::remove_registered_staging(&store.directory);
         Ok(store)
     }
 
@@ -236,14 +235,22 @@ impl PieceStore {
         Ok(Some((device_number, usage)))
     }
 
-    /// Creates an output whose space the caller has reserved. Records any named staging, so that the next
-    /// [`Self::open`] removes it after a crash.
-    pub fn stage_output(&self, output_path: &Path, kind: ShareKind, size_bytes: u64) -> Result<Arc<StagedOutput>> {
-        let other_volume = self.find_other_volume(&output::resolve_output_path(output_path)?.1)?;
+    /// Counts the output that `open_output` returns among the allocations of the volume of `output_directory`.
+    pub(crate) fn allocate_output(
+        &self,
+        output_directory: &Path,
+        open_output: impl FnOnce() -> Result<StagedOutput>,
+    ) -> Result<Arc<OutputAllocation>> {
+        let other_volume = self.find_other_volume(output_directory)?;
         let mut allocations = other_volume.as_ref().map_or(&self.allocations, |(_, other)| other.as_ref()).lock();
-        let output = Arc::new(StagedOutput::create_registered(output_path, kind, size_bytes, Some(&self.directory))?);
+        let output = Arc::new(OutputAllocation(Arc::new(open_output()?)));
         allocations.register_output(&output);
         Ok(output)
+    }
+
+    /// Fails while the store's volume is unplugged.
+    pub(crate) fn get_directory(&self) -> Result<&Path> {
+        self.check_available().map(|()| &*self.directory)
     }
 
     fn find_other_volume(&self, directory: &Path) -> Result<Option<(u64, Arc<Mutex<Allocations>>)>> {

@@ -11,7 +11,7 @@ use super::format::{self, MAX_RECORD_ITEM_COUNT, PieceMetadata, Record};
 #[derive(Default)]
 pub(super) struct CopyState {
     pieces: Vec<Option<PieceMetadata>>,
-    present_count: usize,
+    pub present_count: usize,
     pub is_committed: bool,
     pub was_ever_committed: bool,
     /// Indices that changed after the last marker, in order of change.

@@ -26,12 +26,15 @@ pub struct VolumeUsage {
     pub free_inode_count: u64,
 }
 
+/// While it exists, the blocks of a staged output count as reserved space, and not as other data.
+pub struct OutputAllocation(pub(crate) Arc<StagedOutput>);
+
 /// The files on one volume. Its lock is held while one is created or deleted, so a measurement counts each block once.
 #[derive(Default)]
 pub(super) struct Allocations {
     /// The plaintext size and the allocated bytes of each copy.
     copies: HashMap<FileId, (u64, u64)>,
-    outputs: Vec<Weak<StagedOutput>>,
+    outputs: Vec<Weak<OutputAllocation>>,
     unfreed_bytes: u64,
 }
 
@@ -61,7 +64,7 @@ impl Allocations {
         Ok(())
     }
 
-    pub fn register_output(&mut self, output: &Arc<StagedOutput>) {
+    pub fn register_output(&mut self, output: &Arc<OutputAllocation>) {
         self.outputs.retain(|output| output.strong_count() > 0);
         self.outputs.push(Arc::downgrade(output));
     }
@@ -80,7 +83,7 @@ impl Allocations {
             allocated_bytes += *copy_bytes;
         }
         let outputs: Vec<_> = self.outputs.iter().filter_map(Weak::upgrade).collect();
-        allocated_bytes += outputs.iter().map(|output| output.count_allocated_bytes()).sum::<u64>();
+        allocated_bytes += outputs.iter().map(|output| output.0.count_allocated_bytes()).sum::<u64>();
         let (total_bytes, free_bytes) = platform::read_volume_size(directory)?;
         Ok(VolumeUsage {
             total_bytes,

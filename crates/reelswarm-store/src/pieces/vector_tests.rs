@@ -1,6 +1,6 @@
 //! Checks a stored copy against the test vectors in `docs/formats/pieces.md`.
 
-use reelswarm_crypto::{FileKey, PieceCipher, PieceLayout, SignedHash, SigningKey, TAG_BYTES, hash_piece};
+use reelswarm_crypto::{FileKey, PieceLayout, PieceSealer, SignedHash, SigningKey, TAG_BYTES, hash_piece};
 
 use super::PieceStore;
 
@@ -19,7 +19,7 @@ fn stored_copy_matches_the_specification_vectors() {
     let plaintext: Vec<u8> = (0..251).cycle().take(16388).collect();
     for (index, chunk) in (0..).zip(plaintext.chunks(layout.piece_bytes())) {
         let mut piece = [chunk, &[0; TAG_BYTES]].concat();
-        PieceCipher::new(&FileKey::from_secret([2; 32])).seal_piece(index, &mut piece);
+        PieceSealer::new(&FileKey::from_secret([2; 32])).seal_piece(index, &mut piece);
         let signed_hash =
             SignedHash::sign(&SigningKey::from_secret([1; 32]), file_id, layout, index, hash_piece(&piece));
         copy.write_piece(index, &piece, signed_hash).unwrap();

@@ -10,7 +10,7 @@ pub(crate) enum SystemCall {
     Write,
     Sync,
     SyncVolume,
-    CreateUnnamed,
+    Rename,
     RenameNoReplace,
     HardLink,
 }

@@ -5,11 +5,11 @@ use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 pub(super) use libc::TCP_NOTSENT_LOWAT;
-use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags};
+use rustix::fs::Advice;
 use rustix::io::Errno;
 
 use super::{CacheAdvice, LeaseOutcome};
@@ -68,18 +68,6 @@ pub(crate) fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) 
     }
 }
 
-pub(super) fn create_unnamed_file(directory: &Path) -> io::Result<File> {
-    let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
-    let file = File::from(rustix::fs::open(directory, flags, Mode::from_raw_mode(0o666))?);
-    // Without /proc the file could not be linked after the download.
-    if get_descriptor_path(&file).exists() { Ok(file) } else { Err(Errno::NOTSUP.into()) }
-}
-
-/// Gives an unnamed file the name `destination`, or fails with `EEXIST`.
-pub(crate) fn link_unnamed_file(file: &File, destination: &Path) -> io::Result<()> {
-    Ok(rustix::fs::linkat(CWD, get_descriptor_path(file), CWD, destination, AtFlags::SYMLINK_FOLLOW)?)
-}
-
 /// `path` is canonical. The mode of a link in `/proc/PID/fd` is the access mode of its descriptor.
 pub(crate) fn has_visible_writer(path: &Path) -> io::Result<bool> {
     let processes = fs::read_dir("/proc")?.flatten();
@@ -125,10 +113,6 @@ pub(crate) fn protect_dirty_pages(file: &File, offset: u64, length: usize) -> io
 /// Finds nothing: [`probe_lease`] and [`protect_dirty_pages`] cover mappings.
 pub(crate) fn start_mapping_search(_path: &Path) -> Arc<OnceLock<bool>> {
     Arc::new(false.into())
-}
-
-fn get_descriptor_path(file: &File) -> PathBuf {
-    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
 fn is_local_disk(file_system_type: u32) -> bool {

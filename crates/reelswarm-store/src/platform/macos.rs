@@ -1,4 +1,4 @@
-//! The macOS implementation of the platform calls. macOS has neither unnamed files nor `syncfs`.
+//! The macOS implementation of the platform calls. macOS has no `syncfs`.
 
 use std::fs::File;
 use std::io;
@@ -62,14 +62,6 @@ pub(crate) fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) 
     if let CacheAdvice::Prefetch = advice {
         let _ = rustix::fs::fcntl_rdadvise(file, range.start, range.end - range.start);
     }
-}
-
-pub(super) fn create_unnamed_file(_directory: &Path) -> io::Result<File> {
-    Err(Errno::NOTSUP.into())
-}
-
-pub(crate) fn link_unnamed_file(_file: &File, _destination: &Path) -> io::Result<()> {
-    Err(Errno::NOTSUP.into())
 }
 
 /// `lsof` prints the field `aw` or `au` for a descriptor with write access.

@@ -17,8 +17,8 @@ use rustix::io::Errno;
 
 use crate::error::{IoContext, Result};
 pub(crate) use system::{
-    advise_cache, evict_cached_pages, has_visible_writer, link_unnamed_file, may_delay_frees, probe_lease,
-    protect_dirty_pages, start_mapping_search,
+    advise_cache, evict_cached_pages, has_visible_writer, may_delay_frees, probe_lease, protect_dirty_pages,
+    start_mapping_search,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ pub(crate) enum LeaseOutcome {
     Unavailable,
 }
 
-/// A smaller source or output displaces little, and stays cached for the programs that open it next.
+/// A smaller source displaces little, and stays cached for the programs that open it next.
 const MIN_EVICTED_BYTES: u64 = 1 << 30;
 
 /// In unit tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
@@ -112,16 +112,16 @@ pub(crate) fn should_evict(path: &Path, size_bytes: u64) -> bool {
     size_bytes >= MIN_EVICTED_BYTES && system::supports_eviction(path)
 }
 
-/// Creates a file on the volume of `directory` that the kernel deletes unless it is linked. May be unsupported.
-pub(crate) fn create_unnamed_file(directory: &Path) -> io::Result<File> {
-    fail_if_injected!(CreateUnnamed);
-    system::create_unnamed_file(directory)
-}
-
 /// `renameat2(RENAME_NOREPLACE)` on Linux, `renameatx_np(RENAME_EXCL)` on macOS. May be unsupported.
 pub(crate) fn rename_no_replace(source: &Path, destination: &Path) -> io::Result<()> {
     fail_if_injected!(RenameNoReplace);
     Ok(rustix::fs::renameat_with(CWD, source, CWD, destination, RenameFlags::NOREPLACE)?)
+}
+
+/// Replaces `destination`, unless that is a directory with entries.
+pub(crate) fn rename(source: &Path, destination: &Path) -> io::Result<()> {
+    fail_if_injected!(Rename);
+    fs::rename(source, destination)
 }
 
 /// Never replaces `destination`. May be unsupported.

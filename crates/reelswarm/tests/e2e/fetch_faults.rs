@@ -158,15 +158,14 @@ fn missing_destination_directory_is_not_recreated() {
 }
 
 #[test]
-fn quota_below_the_file_size_is_an_early_error() {
+fn quota_below_the_file_size_is_an_early_error_except_for_a_fetch() {
     let workspace = Workspace::new();
     let [sharer, mut fetcher] = workspace.start_group(["sharer", "fetcher"]);
     fetcher.set_config(r#"quota = "100 kB""#);
     workspace.write_source("cut.mov", 500_000);
     let file_id = sharer.publish_file(&["cut.mov"]);
-    fetcher.fetch_file(&file_id, "output").expect_failure(7, "quota");
+    fetcher.run_command(&["seed", &file_id]).expect_failure(7, "quota");
     fetcher.run_command(&["share", "cut.mov"]).expect_failure(7, "quota");
-    fetcher.set_config("");
     fetcher.fetch_file(&file_id, "output").expect_json();
     workspace.assert_equal_files("output", "cut.mov");
 }
@@ -189,8 +188,7 @@ fn full_volume_fails_the_fetch_and_a_retry_succeeds() {
     let failure = fetcher.fetch_file(&file_id, "volume/second").expect_failure(7, "bytes needed");
     let (prefix, _) = failure["error"]["message"].as_str().unwrap().split_once(" bytes needed").unwrap();
     let needed_bytes: u64 = prefix.rsplit_once(' ').unwrap().1.parse().unwrap();
-    // The plaintext, plus the ciphertext and its metadata unless the first fetch has allocated them.
-    assert!((20_000_000..=40_500_000).contains(&needed_bytes), "{failure}");
+    assert_eq!(needed_bytes, 20_000_000, "{failure}");
     sharer.set_config("");
     // The first fetch fails unless it had preallocated all of its space.
     let output = fetch.wait_for_exit();

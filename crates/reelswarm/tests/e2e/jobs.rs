@@ -27,9 +27,10 @@ fn queue_survives_a_crash_with_its_states_and_priorities() {
 
     wait_for_job_states(&fetcher, &["paused", "cancelled", "completed", "completed"]);
     assert_eq!(fetcher.run_json(&["jobs"])["jobs"][2]["priority"], -5);
-    assert_eq!(workspace.list_directory("outputs"), ["3", "4"]);
+    assert_eq!(workspace.list_published_names("outputs"), ["3", "4"]);
     fetcher.run_json(&["jobs", "resume", "1"]);
     wait_for_job_states(&fetcher, &["completed", "cancelled", "completed", "completed"]);
+    assert_eq!(workspace.list_directory("outputs"), ["1", "3", "4"]);
     for output_path in ["outputs/1", "outputs/3", "outputs/4"] {
         workspace.assert_equal_files(output_path, "cut.mov");
     }

@@ -16,6 +16,7 @@ mod jobs;
 mod membership;
 mod mixed_builds;
 mod network_faults;
+mod outputs;
 mod placement;
 mod promises;
 mod provisioning;

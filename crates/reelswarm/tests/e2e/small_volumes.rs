@@ -32,6 +32,11 @@ fn get_free_bytes(volume: &str) -> usize {
     (status.f_bavail * status.f_frsize) as usize
 }
 
+/// Leaves a sealed copy that may be evicted and collected.
+fn cache_file(node: &Node, file_id: &str) {
+    ["seed", "unseed"].into_iter().for_each(|command| drop(node.run_json(&[command, file_id])));
+}
+
 fn save_new_file(workspace: &Workspace, sharer: &Node, name: &str, size_bytes: usize) -> String {
     workspace.write_source(name, size_bytes);
     sharer.save_file(name)
@@ -50,6 +55,9 @@ fn cache_gives_way_to_fetches_shares_other_programs_and_gc() {
     let output_path = format!("{volume}/output");
     dave.run_json(&["seed", &file_ids[0]]);
     for (index, file_id) in file_ids.iter().enumerate() {
+        if index > 0 {
+            cache_file(&dave, file_id);
+        }
         dave.fetch_file(file_id, "volume/output").expect_json();
         workspace.assert_equal_files(&output_path, &format!("{index}.mov"));
         assert!(get_free_bytes(&volume) >= 20 * MIB);
@@ -104,9 +112,7 @@ fn cache_gives_way_on_a_volume_without_a_free_inode() {
         (0..6).map(|index| save_new_file(&workspace, &alice, &format!("{index}.mov"), MIB)).collect();
     let volume =
         move_to_volume(&workspace, &mut dave, MOUNT_NAMESPACE_LAUNCHER, "-t tmpfs -o size=100m,nr_inodes=50 tmpfs");
-    for (index, file_id) in file_ids.iter().enumerate().skip(1) {
-        dave.fetch_file(file_id, &format!("output-{index}")).expect_json();
-    }
+    file_ids[1..].iter().for_each(|file_id| cache_file(&dave, file_id));
     assert!((0..50).any(|index| fs::write(format!("{volume}/empty-{index}"), "").is_err()));
     dave.fetch_file(&file_ids[0], "volume/output").expect_json();
     workspace.assert_equal_files(&format!("{volume}/output"), "0.mov");
@@ -134,9 +140,7 @@ fn btrfs_loses_no_more_cache_than_the_missing_space_even_under_a_snapshot() {
         let output = Command::new("nsenter").args(["--target", &daemon_id, "--mount", "sh", "-c", &script]).output();
         assert!(output.as_ref().unwrap().status.success(), "{output:?}");
     };
-    for (index, file_id) in file_ids.iter().enumerate() {
-        dave.fetch_file(file_id, &format!("output-{index}")).expect_json();
-    }
+    file_ids.iter().for_each(|file_id| cache_file(&dave, file_id));
     assert_eq!(count_stored_mib(), 80);
 
     // The reserve is about 60 MiB, so 2 or 3 copies are missing. Further measurements precede the next commit.
@@ -151,11 +155,11 @@ fn btrfs_loses_no_more_cache_than_the_missing_space_even_under_a_snapshot() {
 
     // The fetch fits only into the space of the cache, which the snapshot keeps.
     run_in_volume("btrfs subvolume snapshot -r . snapshot");
-    dave.fetch_file(&large_ids[0], "first-output").expect_failure(7, "snapshot");
+    dave.fetch_file(&large_ids[0], "volume/first-output").expect_failure(7, "snapshot");
     let remaining_mib = count_stored_mib();
     assert!(remaining_mib >= stored_mib - 20, "remaining_mib={remaining_mib}");
 
     run_in_volume("btrfs subvolume delete snapshot && btrfs subvolume sync . && sync --file-system .");
-    dave.fetch_file(&large_ids[1], "second-output").expect_json();
-    workspace.assert_equal_files("second-output", "second.mov");
+    dave.fetch_file(&large_ids[1], "volume/second-output").expect_json();
+    workspace.assert_equal_files(&format!("{volume}/second-output"), "second.mov");
 }

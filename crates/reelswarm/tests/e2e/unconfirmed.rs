@@ -113,7 +113,8 @@ fn fetches_that_began_before_the_removal_arrived_publish_nothing_until_an_admin_
     wait_for_job_states(&editor, &["queued", "failed"]);
     laptop.set_config("");
     editor.fetch_file(&file_id, "by-id").expect_json();
-    ["incoming", "outputs"].into_iter().for_each(|name| workspace.assert_empty_directory(name));
+    assert_eq!(workspace.list_published_names("incoming"), [""; 0]);
+    workspace.assert_empty_directory("outputs");
 
     admin.wait_until_listed(&file_id);
     admin.run_json(&["unconfirmed"]);

@@ -9,12 +9,25 @@ use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs,
 use crate::api::{PublicationTicket, Services};
 use crate::control::{FileLookup, Freshness};
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::{Fetcher, Job, JobRequest, SwarmFetcher, get_expected_content, write_manifest};
+use crate::jobs::{Fetcher, Job, JobRequest, JobState, SwarmFetcher, get_expected_content, write_manifest};
 use crate::local_path::check_output_path;
 
 pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result<FetchedFile, NodeError> {
     let ticket = request.ticket_id.map(|ticket_id| PublicationTicket::new(&services.data_directory, ticket_id));
-    let file_id = services.control.resolve_file(&request.file)?;
+    let (file_id, path) = (services.control.resolve_file(&request.file)?, request.path.clone());
+    let result = write_output(services, file_id, request, ticket).await;
+    if result.is_err() {
+        services.transfers.stagings().wait_for_cleanup(file_id, &path).await;
+    }
+    result
+}
+
+async fn write_output(
+    services: &RequestContext,
+    file_id: FileId,
+    request: FetchFile,
+    ticket: Option<PublicationTicket>,
+) -> Result<FetchedFile, NodeError> {
     if matches!(services.control.get_file(file_id), FileLookup::Unknown) {
         // The transfer checks the path only after the entry arrives, which may take indefinitely long.
         check_output_path(&request.path).await?;
@@ -22,6 +35,7 @@ pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result
     let fetcher = SwarmFetcher { control: services.control.clone(), transfers: services.transfers.clone() };
     let (path, accepts_unconfirmed) = (request.path.to_path_buf(), is_full_id(&request.file));
     let preparation = services.transfers.prepare_publication(file_id, path, services.freshness, accepts_unconfirmed);
+    let preparation = services.transfers.stagings().run_command(preparation);
     let output = services.run_transfer(file_id, services.deadline, preparation).await?;
     if let Some(Err(error)) = ticket.as_ref().map(PublicationTicket::claim) {
         let message = format!("cannot claim the request's ticket: {error}; nothing was written");
@@ -65,5 +79,9 @@ pub async fn list_jobs(services: &Services, _: ListJobs) -> Result<JobList, Node
 }
 
 pub async fn update_job(services: &Services, request: UpdateJob) -> Result<Job, NodeError> {
-    services.jobs.update_job(request.job_id, request.action).await
+    let job = services.jobs.update_job(request.job_id, request.action).await?;
+    if job.state == JobState::Cancelled {
+        services.transfers.stagings().wait_for_cleanup(job.file_id, &job.path).await;
+    }
+    Ok(job)
 }

@@ -35,6 +35,7 @@ impl Services {
             return self.transfers.get_progress(file_id);
         }
         Some(TransferProgress {
+            sealed_bytes: 0,
             file_id,
             phase: Phase::Fetching,
             size_bytes: 0,

@@ -14,6 +14,7 @@ use crate::config::Config;
 use crate::contacts::{ContactSelector, EntryList, save_contacts};
 use crate::control::Control;
 use crate::control::change_times::run_change_time_writes;
+use crate::control::outputs::{MAX_CHECK_INTERVAL, run_output_checks};
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 
@@ -36,6 +37,7 @@ pub(crate) fn start_maintenance(
 ) {
     tokio::spawn(run_free_space_reports(control.clone()));
     tokio::spawn(run_change_time_writes(control.clone()));
+    tokio::spawn(run_output_checks(control.clone(), config.scrub_interval.min(MAX_CHECK_INTERVAL)));
     tokio::spawn(run_presence_checks(control.clone(), config.clone()));
     tokio::spawn(scrub::run_background_scrub(control.clone(), config.clone(), scrub_progress));
     tokio::spawn(run_contact_updates(control.clone(), directory.clone()));

@@ -146,7 +146,7 @@ mod tests {
         copy.write_piece(0, &vec![7; layout.ciphertext_len(0)], wrong_hash).unwrap();
         copy.commit(copy.compute_manifest_root()).unwrap();
         drop(copy);
-        control.report_copy_complete(file_id, true).await;
+        control.report_completion(file_id, reelswarm_proto::transfer::TransferKind::Rescue).await;
         assert_eq!(list_complete_copies(&control), [file_id]);
 
         let unmounted_path = root.path().with_extension("unmounted");

@@ -34,35 +34,19 @@ impl CopyTable {
     ) -> Result<SpaceLease, ReplicaError> {
         let copy = self.allocate_copy(file_id, size_bytes, purpose, now)?;
         copy.lease_count += 1;
+        copy.output_lease_count += u32::from(purpose.is_output());
         copy.rescue_lease_count += u32::from(purpose == SpacePurpose::Rescue);
-        // The fetch that this table started holds one lease. Any other belongs to a user, whose pieces are kept.
-        copy.is_provisional &= copy.lease_count <= u32::from(copy.fetched_bytes.is_some());
-        Ok(self.ledger.create_lease(Some(file_id), size_bytes, purpose))
-    }
-
-    /// As [`Self::reserve_space`], but creates no copy.
-    pub fn reserve_output(
-        &mut self,
-        file_id: FileId,
-        size_bytes: u64,
-        purpose: SpacePurpose,
-        now: Duration,
-    ) -> Result<SpaceLease, ReplicaError> {
-        if self.has_copy(file_id) {
-            return self.reserve_space(file_id, size_bytes, purpose, now);
-        }
-        let plan = self.ledger.plan_reservation(size_bytes, false, purpose, || self.list_candidates(None, now), now)?;
-        self.execute_plan(plan)?;
-        Ok(self.ledger.create_lease(None, size_bytes, purpose))
+        // The fetch that this table started holds one lease. Any other on the ciphertext is a user's, who keeps it.
+        copy.is_provisional &= copy.lease_count - copy.output_lease_count <= u32::from(copy.fetched_bytes.is_some());
+        Ok(self.ledger.create_lease(file_id, size_bytes, purpose))
     }
 
     pub fn release_lease(&mut self, lease: SpaceLease, now: Duration) {
-        if let Some(file_id) = lease.file_id {
-            // A leased copy is never deleted, so this only renews its time of use.
-            let copy = self.register_copy(file_id, 0, now);
-            copy.lease_count -= 1;
-            copy.rescue_lease_count -= u32::from(lease.purpose == SpacePurpose::Rescue);
-        }
+        // A leased copy is never deleted, so this only renews its time of use.
+        let copy = self.register_use(lease.file_id, 0, now);
+        copy.lease_count -= 1;
+        copy.output_lease_count -= u32::from(lease.purpose.is_output());
+        copy.rescue_lease_count -= u32::from(lease.purpose == SpacePurpose::Rescue);
         self.ledger.release_lease(lease);
         // The volume is checked at its next measurement, which shows whether the output was published or removed.
         self.needs_limit_check |= self.ledger.is_over_quota();
@@ -75,7 +59,7 @@ impl CopyTable {
             _ => (self.ledger.get_admission_limit(), self.ledger.get_copy_limit()),
         };
         let is_within = |limit, bytes| self.used_bytes() <= limit || self.totals.pinned_bytes() + bytes <= limit;
-        match self.get_copy(file_id) {
+        match self.get_copy(file_id).filter(|copy| copy.is_sealed()) {
             // The limit is that of an existing copy, so that allocating the copy cannot reverse the answer.
             None => {
                 is_within(admission_limit, size_bytes)
@@ -98,7 +82,7 @@ impl CopyTable {
         self.ledger.get_admission_limit().saturating_sub(self.totals.pinned_bytes())
     }
 
-    /// Deletes the cached copies that are not kept with `seed`, and returns their total size.
+    /// Deletes the cached copies that are not kept with `seed`, forgets the outputs, and returns the freed bytes.
     pub fn collect_garbage(&mut self) -> u64 {
         let is_kept = |copy: &CopyState| copy.record.is_kept && !copy.is_in_grace_period;
         let copies = self.iter_copies().filter(|(_, copy)| copy.is_evictable() && !is_kept(copy));
@@ -148,7 +132,7 @@ impl CopyTable {
         excess_pins
     }
 
-    /// Returns the copy of `file_id`, after the evictions that make room for it and for the plaintext of `purpose`.
+    /// Returns the copy of `file_id`, after the evictions that make room for its ciphertext or its output.
     pub(super) fn allocate_copy(
         &mut self,
         file_id: FileId,
@@ -157,7 +141,10 @@ impl CopyTable {
         now: Duration,
     ) -> Result<&mut CopyState, ReplicaError> {
         self.execute_plan(self.plan_reservation(file_id, size_bytes, purpose, now)?)?;
-        Ok(self.register_copy(file_id, size_bytes, now))
+        Ok(match purpose.is_output() {
+            true => self.register_use(file_id, size_bytes, now),
+            false => self.register_copy(file_id, size_bytes, now),
+        })
     }
 
     fn execute_plan(&mut self, plan: EvictionPlan) -> Result<(), ReplicaError> {
@@ -174,7 +161,8 @@ impl CopyTable {
         now: Duration,
     ) -> Result<EvictionPlan, ReplicaError> {
         let list_candidates = || self.list_candidates(Some(file_id), now);
-        self.ledger.plan_reservation(size_bytes, !self.has_copy(file_id), purpose, list_candidates, now)
+        let is_new_copy = !purpose.is_output() && !self.has_sealed_copy(file_id);
+        self.ledger.plan_reservation(size_bytes, is_new_copy, purpose, list_candidates, now)
     }
 
     /// Returns the copies that may be deleted, by class, and in each class the least recently used first.
@@ -195,6 +183,6 @@ impl CopyTable {
         if self.copies[&file_id].may_expire {
             self.update_record(file_id, |record| record.pin = None);
         }
-        self.delete_copy(file_id);
+        self.delete_ciphertext(file_id);
     }
 }

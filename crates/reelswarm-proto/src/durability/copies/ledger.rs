@@ -23,7 +23,7 @@ const MAX_FLOOR_BYTES: u64 = 256 << 20;
 const HYSTERESIS_DIVISOR: u64 = 8;
 /// Where a deletion may free nothing, a reservation evicts at most this fraction of its bytes between two measurements.
 const EVICTION_STEP_DIVISOR: u64 = 4;
-/// The files that a fetch creates: the copy, the output and its record, and one for the entry database.
+/// The files that a fetch creates: the staging directory, the output and its record, and one for the entry database.
 const RESERVATION_INODE_COUNT: u64 = 4;
 
 /// One measurement of a volume.
@@ -59,24 +59,28 @@ impl VolumeSpace {
     }
 }
 
-/// What a reservation covers besides the copy.
+/// What a reservation covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SpacePurpose {
-    /// Nothing: a replica or a `seed`. Only this purpose must leave the whole reserve.
+    /// The ciphertext of a replica or a `seed`. Only this purpose must leave the whole reserve.
     Store,
-    /// Nothing: a repair that has found no other room. It must leave half of the reserve.
+    /// That of a repair that has found no other room. It must leave half of the reserve.
     Repair,
-    /// Nothing: a removed device's upload, which is the file's only copy. It must leave the smallest reserve.
+    /// That of a removed device's upload, which is the file's only copy. It must leave the smallest reserve.
     Rescue,
-    /// Nothing: the user's share.
+    /// That of the user's share.
     Share,
-    /// The plaintext, on the store's volume.
+    /// Only an output, on the store's volume.
     Fetch,
-    /// The plaintext, on another volume.
+    /// Only an output, on another volume.
     FetchToVolume { volume_id: u64, space: VolumeSpace },
 }
 
 impl SpacePurpose {
+    pub fn is_output(self) -> bool {
+        matches!(self, Self::Fetch | Self::FetchToVolume { .. })
+    }
+
     fn is_own_work(self) -> bool {
         !matches!(self, Self::Store | Self::Repair | Self::Rescue)
     }
@@ -86,8 +90,7 @@ impl SpacePurpose {
 #[derive(Debug)]
 #[must_use]
 pub struct SpaceLease {
-    /// `None` if the lease covers only plaintext.
-    pub(super) file_id: Option<FileId>,
+    pub(super) file_id: FileId,
     size_bytes: u64,
     pub(super) purpose: SpacePurpose,
 }
@@ -206,7 +209,7 @@ impl SpaceLedger {
     }
 
     /// [`Self::plan_reservation`] must have accepted the same arguments.
-    pub fn create_lease(&mut self, file_id: Option<FileId>, size_bytes: u64, purpose: SpacePurpose) -> SpaceLease {
+    pub fn create_lease(&mut self, file_id: FileId, size_bytes: u64, purpose: SpacePurpose) -> SpaceLease {
         if let Some(output_bytes) = self.find_output_bytes(purpose) {
             *output_bytes += size_bytes;
         }
@@ -454,7 +457,7 @@ mod tests {
     fn reserved_bytes_count_once_whether_or_not_they_are_allocated() {
         for allocated_bytes in [0, 250, 600] {
             let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 300);
-            let _lease = ledger.create_lease(Some(FILE_ID), 300, SpacePurpose::Fetch);
+            let _lease = ledger.create_lease(FILE_ID, 300, SpacePurpose::Fetch);
             let free_bytes = 1000 - allocated_bytes;
             ledger.record_measurement(VolumeSpace { free_bytes, allocated_bytes, ..VolumeSpace::new_empty(1000) }, NOW);
             let expected = ReplicaError::VolumeFull { needed_bytes: 382, available_bytes: 380, margin_bytes: 20 };
@@ -472,7 +475,7 @@ mod tests {
             vec![candidate, other_candidate]
         };
         let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1000), 900);
-        let _lease = ledger.create_lease(Some(FILE_ID), 400, SpacePurpose::Share);
+        let _lease = ledger.create_lease(FILE_ID, 400, SpacePurpose::Share);
         assert_eq!(ledger.plan_evictions(list_candidates), []);
         assert_eq!(plan_reservation(&ledger, 40, SpacePurpose::Fetch, list_candidates), Ok(Vec::new()));
         assert_eq!(plan_reservation(&ledger, 41, SpacePurpose::Fetch, list_candidates), Ok(vec![FILE_ID]));
@@ -490,7 +493,7 @@ mod tests {
     fn concurrent_outputs_share_another_volume() {
         let mut ledger = SpaceLedger::new(None, VolumeSpace::new_empty(1 << 40), 0);
         let purpose = SpacePurpose::FetchToVolume { volume_id: 7, space: VolumeSpace::new_empty(1000) };
-        let lease = ledger.create_lease(Some(FILE_ID), 600, purpose);
+        let lease = ledger.create_lease(FILE_ID, 600, purpose);
         let expected = ReplicaError::OutputVolumeFull { needed_bytes: 600, available_bytes: 380 };
         assert_eq!(plan_reservation(&ledger, 600, purpose, Vec::new), Err(expected));
         ledger.release_lease(lease);

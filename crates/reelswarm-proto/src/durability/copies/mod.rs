@@ -2,6 +2,7 @@
 
 mod eviction;
 mod ledger;
+mod outputs;
 mod pending_frees;
 mod state;
 mod totals;
@@ -18,6 +19,7 @@ use reelswarm_log::{EntryKind, FileState, Holding, Log, VerifiedEntry};
 
 use self::ledger::SpaceLedger;
 pub use self::ledger::{SpaceLease, SpacePurpose, VolumeSpace};
+pub use self::state::OutputState;
 pub(crate) use self::state::{CopyRecord, SeedIntent};
 use self::state::{CopyState, Pin, RecordedVerification, Retention};
 use self::totals::CopyTotals;
@@ -74,9 +76,15 @@ impl CopyTable {
         // Only the piece store decides whether a copy is complete, since it may be older or newer than the records.
         for info in &stored.copies {
             let create_copy = || CopyState { is_unrecorded: true, ..CopyState::with_size(info.size_bytes) };
-            copies.entry(info.file_id).or_insert_with(create_copy).is_complete = info.is_committed;
+            let copy = copies.entry(info.file_id).or_insert_with(create_copy);
+            (copy.is_complete, copy.record.is_output_only) = (info.is_committed, false);
         }
-        let copy_bytes = copies.values().map(CopyState::size_bytes).sum();
+        for &(file_id, size_bytes) in &stored.outputs {
+            let record = CopyRecord { size_bytes, is_output_only: true, ..CopyRecord::default() };
+            let create_copy = || CopyState { is_unrecorded: true, ..CopyState::new(record) };
+            copies.entry(file_id).or_insert_with(create_copy).output = OutputState::Available;
+        }
+        let copy_bytes = copies.values().filter(|copy| copy.is_sealed()).map(CopyState::size_bytes).sum();
         let mut totals = CopyTotals::default();
         copies.iter().for_each(|(&file_id, copy)| totals.update_copy(file_id, Some(copy)));
         Self {
@@ -152,6 +160,10 @@ impl CopyTable {
         self.copies.contains_key(&file_id)
     }
 
+    pub(super) fn has_sealed_copy(&self, file_id: FileId) -> bool {
+        self.get_copy(file_id).is_some_and(CopyState::is_sealed)
+    }
+
     pub(super) fn iter_copies(&self) -> impl Iterator<Item = (FileId, &CopyState)> + Clone {
         self.copies.iter().map(|(&file_id, copy)| (file_id, copy))
     }
@@ -200,22 +212,31 @@ impl CopyTable {
         }
     }
 
-    /// Returns the copy of `file_id`, which is created if necessary and becomes the most recently used one.
-    fn register_copy(&mut self, file_id: FileId, size_bytes: u64, now: Duration) -> &mut CopyState {
+    /// Returns the copy of `file_id`, which becomes the most recently used one. A new one has no ciphertext.
+    fn register_use(&mut self, file_id: FileId, size_bytes: u64, now: Duration) -> &mut CopyState {
         let uptime = self.clock.get_uptime(now);
         self.mark_record(file_id);
-        let copy = self.copies.entry(file_id).or_insert_with(|| {
-            self.ledger.add_copy(size_bytes);
-            let first_fetch_deadline = Some(now + compute_max_fetch_duration(size_bytes));
-            CopyState { first_fetch_deadline, ..CopyState::with_size(size_bytes) }
-        });
+        let record = CopyRecord { size_bytes, is_output_only: true, ..CopyRecord::default() };
+        let copy = self.copies.entry(file_id).or_insert_with(|| CopyState::new(record));
         copy.record.last_use_uptime = uptime;
         copy
+    }
+
+    /// As [`Self::register_use`], but the ledger also counts the ciphertext.
+    fn register_copy(&mut self, file_id: FileId, size_bytes: u64, now: Duration) -> &mut CopyState {
+        let copy = self.register_use(file_id, size_bytes, now);
+        if std::mem::take(&mut copy.record.is_output_only) {
+            let size_bytes = copy.size_bytes();
+            copy.first_fetch_deadline = Some(now + compute_max_fetch_duration(size_bytes));
+            self.ledger.add_copy(size_bytes);
+        }
+        self.copies.get_mut(&file_id).expect("`register_use` has created it")
     }
 
     /// Has no effect on a pinned copy, which would otherwise succeed two releasers.
     pub(super) fn create_pin(&mut self, file_id: FileId, takeover: Option<(DeviceId, Nonce)>) {
         let pin = Pin { pin_id: PinId(self.rng.random()), takeover };
+        assert!(self.has_sealed_copy(file_id), "{file_id} is pinned without space for its ciphertext");
         self.update_record(file_id, |record| {
             if record.pin.is_none() {
                 record.pin = Some(pin);
@@ -318,7 +339,7 @@ impl CopyTable {
         let is_first_fetch = first_fetch_deadline.is_some_and(|time| context.now <= time);
         let was_complete = copy.is_some_and(|copy| copy.is_complete);
         let is_repaired_pin = !was_complete && copy.is_some_and(CopyState::is_pinned);
-        if should_seed || copy.is_none() {
+        if should_seed || !self.has_sealed_copy(file_id) {
             self.register_copy(file_id, size_bytes, context.now);
         }
         self.end_fetch(file_id);
@@ -508,6 +529,7 @@ impl CopyTable {
             let is_pinned = holding.is_pinned || (!context.has_reconciled && copy.is_complete);
             self.update_record(file_id, |record| record.is_seeded |= holding.is_seeded && !record.is_release_requested);
             if is_pinned {
+                self.register_copy(file_id, 0, context.now);
                 self.create_pin(file_id, None);
             }
         }
@@ -517,8 +539,9 @@ impl CopyTable {
             return;
         }
         let copy = &self.copies[&file_id];
+        let is_whole = copy.is_complete || copy.output != OutputState::Missing;
         // A later removal can void the retraction, and a cached copy may then be the last one (I13).
-        if !(copy.is_pinned() || copy.is_complete || copy.has_damage_report || copy.retention().is_some()) {
+        if !(copy.is_pinned() || is_whole || copy.has_damage_report || copy.retention().is_some()) {
             return;
         }
         let remaining = copy.retention().map(|retention| self.get_remaining_grace_period(retention, context.now));
@@ -552,7 +575,8 @@ impl CopyTable {
         }
         let is_needed = !copy.is_complete
             && (matches!(state, FileState::Offered | FileState::Live) || state.is_restorable())
-            && (copy.record.is_seeded || copy.is_pinned() || may_resume || is_requested);
+            && copy.is_sealed()
+            && (copy.is_seeded_from_store() || copy.is_pinned() || may_resume || is_requested);
         if !is_needed {
             if copy.fetched_bytes.take().is_some() {
                 self.fetch_count -= 1;
@@ -575,23 +599,32 @@ impl CopyTable {
         let Some(copy) = self.copies.get(&file_id) else { return };
         // A complete copy of an abandoned offer matched a `Share` that this log has yet to receive.
         let is_obsolete = (state == FileState::Retracted && !copy.is_in_grace_period)
-            || (state == FileState::Abandoned && !copy.is_complete)
-            || (copy.is_provisional && !copy.record.is_seeded);
+            || (state == FileState::Abandoned && !copy.has_every_piece())
+            || (!copy.is_sealed() && copy.output == OutputState::Missing);
+        let is_ciphertext_unused = copy.is_sealed()
+            && (copy.is_provisional || (!copy.is_complete && copy.has_output()))
+            && !copy.is_seeded_from_store();
         if is_obsolete && copy.is_evictable() {
             self.delete_copy(file_id);
+        } else if is_ciphertext_unused && copy.is_evictable() {
+            self.delete_ciphertext(file_id);
         }
     }
 
-    /// Returns the size of the copy. Deletion does not wait for a write, so it works on a full disk: if a crash
+    /// Returns the size of the ciphertext. Deletion does not wait for a write, so it works on a full disk: if a crash
     /// restores the record, the next start finds the copy incomplete and announces nothing.
     fn delete_copy(&mut self, file_id: FileId) -> u64 {
         let copy = self.copies.remove(&file_id).expect("callers delete only stored copies");
         assert!(!copy.is_pinned(), "copy of {file_id} is deleted while it is pinned");
-        self.ledger.remove_copy(copy.size_bytes());
         self.verification_queue.remove_read(file_id);
         self.mark_record(file_id);
+        self.outputs.extend((copy.output != OutputState::Missing).then_some(Output::ForgetOutput(file_id)));
+        if !copy.is_sealed() {
+            return 0;
+        }
+        self.ledger.remove_copy(copy.size_bytes());
         self.outputs.push(Output::DeleteCopy(file_id));
-        copy.record.size_bytes
+        copy.size_bytes()
     }
 
     /// Returns what this device should announce for `file_id`.
@@ -605,7 +638,10 @@ impl CopyTable {
     }
 
     pub(super) fn derive_holding(&self, file_id: FileId, state: FileState) -> Holding {
-        let copy = self.copies.get(&file_id).filter(|copy| copy.is_complete && state != FileState::Retracted);
-        copy.map(|copy| Holding { is_seeded: copy.record.is_seeded, is_pinned: copy.is_pinned() }).unwrap_or_default()
+        let copy = self.copies.get(&file_id).filter(|copy| copy.has_every_piece() && state != FileState::Retracted);
+        copy.map_or_else(Holding::default, |copy| Holding {
+            is_seeded: copy.record.is_seeded,
+            is_pinned: copy.is_pinned() && copy.is_complete,
+        })
     }
 }

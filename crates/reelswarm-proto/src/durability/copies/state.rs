@@ -30,6 +30,18 @@ pub struct CopyRecord {
     pub is_retraction_undone: bool,
     /// The strongest check of every piece since the copy was last changed. The scrub finds later decay.
     pub verification: RecordedVerification,
+    /// No ciphertext is stored or reserved: the copy stands for an output, or for a running fetch of one.
+    pub is_output_only: bool,
+}
+
+/// The state of the published output from which a file can be served.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum OutputState {
+    /// There is none, or it was edited, moved or deleted.
+    #[default]
+    Missing,
+    Unmounted,
+    Available,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +56,7 @@ pub enum RecordedVerification {
 impl CopyRecord {
     /// A record of an earlier release ends before the last fields, which then have their default values.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ReplicaError> {
-        decode_record(&[bytes, &[0; 3]].concat())
+        decode_record(&[bytes, &[0; 4]].concat())
     }
 }
 
@@ -59,6 +71,8 @@ pub struct SeedIntent {
 /// The copies that may be deleted for space, from the least to the most valuable.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum EvictionClass {
+    /// Cache of a file whose output can be served instead.
+    Redundant,
     /// Cache in its grace period.
     Retracted,
     Unseeded,
@@ -89,11 +103,15 @@ pub struct Retention {
 pub struct CopyState {
     /// Changed only through `CopyTable::update_record`.
     pub(super) record: CopyRecord,
+    /// The piece store has the committed ciphertext.
     pub(super) is_complete: bool,
+    pub(super) output: OutputState,
     /// The completed bytes of the outstanding `Output::FetchCopy`.
     pub(super) fetched_bytes: Option<u64>,
     pub(super) is_being_reread: bool,
     pub(super) lease_count: u32,
+    /// Those of the leases that cover an output.
+    pub(super) output_lease_count: u32,
     /// Those of the leases that belong to uploads of removed devices.
     pub(super) rescue_lease_count: u32,
     /// When such an upload created the pin, until enough other holders have answered since.
@@ -154,6 +172,25 @@ impl CopyState {
         self.is_complete
     }
 
+    /// Whether the piece store has ciphertext of the file, or space is reserved for it.
+    pub fn is_sealed(&self) -> bool {
+        !self.record.is_output_only
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.output == OutputState::Available
+    }
+
+    /// Whether every piece can be served. Only [`Self::is_complete`] supports a receipt.
+    pub fn has_every_piece(&self) -> bool {
+        self.is_complete || self.has_output()
+    }
+
+    /// Whether the user's seeding relies on the ciphertext, so that missing pieces are fetched again.
+    pub(super) fn is_seeded_from_store(&self) -> bool {
+        self.record.is_seeded && self.is_sealed() && (self.record.is_kept || self.output == OutputState::Missing)
+    }
+
     pub fn is_seeded(&self) -> bool {
         self.record.is_seeded
     }
@@ -181,7 +218,7 @@ impl CopyState {
     }
 
     pub fn is_stored_or_arriving(&self) -> bool {
-        self.is_complete || self.lease_count > 0 || self.is_provisional
+        self.has_every_piece() || self.lease_count > 0 || self.is_provisional
     }
 
     /// Returns the ID of the pin if the ciphertext behind it is complete.
@@ -196,8 +233,9 @@ impl CopyState {
     pub(super) fn get_eviction_class(&self, uptime: Duration) -> Option<EvictionClass> {
         let is_recent = uptime.saturating_sub(self.record.last_use_uptime) < RESUMPTION_PERIOD;
         match self.record {
-            _ if self.is_in_use() => None,
+            _ if self.is_in_use() || !self.is_sealed() => None,
             CopyRecord { pin: Some(_), .. } => self.may_end_early.then_some(EvictionClass::Retained),
+            CopyRecord { is_kept: false, .. } if self.has_output() => Some(EvictionClass::Redundant),
             _ if self.is_in_grace_period => Some(EvictionClass::Retracted),
             CopyRecord { is_kept: true, .. } => Some(EvictionClass::Kept),
             _ if !self.is_complete && is_recent => Some(EvictionClass::Resumable),

@@ -105,6 +105,11 @@ impl Workspace {
         names
     }
 
+    /// Omits the staging directories of live jobs.
+    pub fn list_published_names(&self, name: &str) -> Vec<String> {
+        self.list_directory(name).into_iter().filter(|name| !name.starts_with(".reelswarm-staging-")).collect()
+    }
+
     #[track_caller]
     pub fn assert_empty_directory(&self, name: &str) {
         assert_eq!(self.list_directory(name), Vec::<String>::new());

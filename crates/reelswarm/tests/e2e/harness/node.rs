@@ -29,7 +29,7 @@ pub struct Node {
     port_lock: UdpSocket,
     daemon: Option<RunningCommand>,
     /// The logs of the daemons that have stopped.
-    log: String,
+    pub log: String,
 }
 
 impl Node {

@@ -1,0 +1,92 @@
+//! The staged output of one fetch, from its reservation to its publication (invariant I9).
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use reelswarm_crypto::{FileId, FileKey, PieceLayout, SealedDigest};
+use reelswarm_store::{OutputAllocation, OutputRequest, PlaintextCopy};
+
+use super::session::SessionGuard;
+use super::staging::StagingClaim;
+use super::{FetchOutcome, Transfers, run_blocking};
+use crate::control::{Control, CopyLease, FileInfo};
+use crate::error::NodeError;
+
+pub(super) struct LeasedOutput {
+    pub copy: Arc<PlaintextCopy>,
+    control: Control,
+    file_id: FileId,
+    file_key: Arc<FileKey>,
+    /// Dropped before `_allocation`, because the store counts an output that is no longer staged as other data.
+    _lease: CopyLease,
+    _allocation: Option<Arc<OutputAllocation>>,
+    claim: StagingClaim,
+}
+
+impl Transfers {
+    /// Continues the staging that an earlier attempt has left for `path`, or creates one.
+    pub(super) async fn stage_output(
+        &self,
+        file_id: FileId,
+        info: &FileInfo,
+        file_key: FileKey,
+        path: PathBuf,
+    ) -> Result<LeasedOutput, NodeError> {
+        let (control, file_key, kind) = (self.context.control.clone(), Arc::new(file_key), info.kind);
+        let layout = PieceLayout::new(info.size_bytes).map_err(NodeError::other)?;
+        let mut claim = self.stagings.claim_staging(file_id, &path).await;
+        // The blocks of a resumed staging then count as its reservation, and not as other data.
+        let (outputs, key) = (control.outputs().clone(), file_key.clone());
+        claim = run_blocking(move || claim.resume_staging(&outputs, &key).map(|()| claim)).await?;
+        let purpose = control.locate_output(path.clone()).await?;
+        let lease = control.reserve_space(file_id, info.size_bytes, purpose).await?;
+        // The blocking job owns the claim, so a cancellation cannot leave a staging that nobody cleans up.
+        run_blocking(move || {
+            let request = OutputRequest { file_id, file_key: &file_key, layout, kind, path: &path };
+            let copy = claim.ensure_staging(control.outputs(), request)?;
+            let _allocation = copy.take_allocation();
+            Ok::<_, NodeError>(LeasedOutput { copy, control, file_id, file_key, _lease: lease, _allocation, claim })
+        })
+        .await
+    }
+}
+
+/// A fully written output that is not visible yet.
+pub struct PreparedOutput {
+    /// Keeps serving the output until it is published. `None` for a recovery, whose output is never served.
+    guard: Option<SessionGuard>,
+    output: LeasedOutput,
+    expected: FetchOutcome,
+    /// The mtime that a file gets before it appears.
+    pub modified_time: Option<SystemTime>,
+}
+
+impl PreparedOutput {
+    pub(super) fn new(
+        output: LeasedOutput,
+        guard: Option<SessionGuard>,
+        sealed_digest: &SealedDigest,
+    ) -> Result<Self, NodeError> {
+        let digest = output.file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
+        let expected = FetchOutcome { size_bytes: output.copy.layout().size_bytes(), digest };
+        Ok(Self { guard, output, expected, modified_time: None })
+    }
+
+    /// Checks the digest and makes the output visible. Dropping the future does not stop the publication, so a caller
+    /// that reports the result must not run it under a timeout or a cancellation.
+    pub async fn publish(mut self) -> Result<FetchOutcome, NodeError> {
+        run_blocking(move || {
+            let LeasedOutput { copy, control, file_id, claim, .. } = &mut self.output;
+            copy.publish(self.expected.digest, self.modified_time)?;
+            if self.guard.is_some() {
+                control.seed_output(*file_id, copy);
+            }
+            claim.remove_staging(control.outputs());
+            let outcome = self.expected;
+            drop(self);
+            Ok::<_, NodeError>(outcome)
+        })
+        .await
+    }
+}

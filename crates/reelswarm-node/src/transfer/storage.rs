@@ -1,0 +1,151 @@
+//! Every copy that one open file has on this device: a sealed one, a published output, and the staged outputs.
+//!
+//! The swarm has the union of their pieces. An arriving piece is written to the target of each running fetch, and a
+//! fetch takes the other pieces that its target lacks from the other copies.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::RwLock;
+use reelswarm_crypto::{FileId, PieceLayout, SignedHash};
+use reelswarm_store::{PieceCopy, PooledBuffer, StoreError};
+use tokio::sync::SetOnce;
+
+use super::error::StepError;
+
+/// The copy that one seal or fetch writes.
+pub struct Target {
+    pub copy: PieceCopy,
+    /// The first failure. It ends this fetch, and not the download, which other fetches may share.
+    pub error: SetOnce<StepError>,
+}
+
+impl Target {
+    pub fn new(copy: PieceCopy) -> Arc<Self> {
+        Arc::new(Self { copy, error: SetOnce::new() })
+    }
+
+    fn record_result(&self, result: Result<(), StoreError>) -> Result<(), StepError> {
+        result.map_err(StepError::from).inspect_err(|error| drop(self.error.set(error.clone())))
+    }
+}
+
+#[derive(Default)]
+struct Copies {
+    /// Includes the copies of `targets`. Sealed copies come first, because they are read without encryption.
+    sources: Vec<PieceCopy>,
+    targets: Vec<Arc<Target>>,
+}
+
+pub struct PieceStorage {
+    file_id: FileId,
+    layout: PieceLayout,
+    copies: RwLock<Copies>,
+    has_sealed_damage: AtomicBool,
+}
+
+impl PieceStorage {
+    pub fn new(file_id: FileId, layout: PieceLayout) -> Self {
+        Self { file_id, layout, copies: RwLock::default(), has_sealed_damage: AtomicBool::new(false) }
+    }
+
+    pub fn layout(&self) -> PieceLayout {
+        self.layout
+    }
+
+    /// Also drops the copies that have become invalid.
+    pub fn add_copies(&self, sources: Vec<PieceCopy>, target: Option<Arc<Target>>) {
+        let mut copies = self.copies.write();
+        copies.sources.retain(PieceCopy::is_valid);
+        for copy in sources.into_iter().chain(target.iter().map(|target| target.copy.clone())) {
+            if copy.layout() == self.layout && !copies.sources.contains(&copy) {
+                copies.sources.push(copy);
+            }
+        }
+        copies.sources.sort_by_key(|copy| matches!(copy, PieceCopy::Plaintext(_)));
+        copies.targets.extend(target);
+    }
+
+    /// A sealed copy or a published output stays as a source.
+    pub fn remove_target(&self, target: &Arc<Target>) {
+        let mut copies = self.copies.write();
+        copies.targets.retain(|other| !Arc::ptr_eq(other, target));
+        let is_staged = matches!(&target.copy, PieceCopy::Plaintext(copy) if !copy.is_published());
+        if is_staged && copies.targets.iter().all(|other| other.copy != target.copy) {
+            copies.sources.retain(|copy| *copy != target.copy);
+        }
+    }
+
+    /// Whether any copy can still be read.
+    pub fn is_valid(&self) -> bool {
+        self.copies.read().sources.iter().any(PieceCopy::is_valid)
+    }
+
+    /// Ends the fetches whose copies were deleted, so that they open new ones.
+    pub fn fail_lost_targets(&self) {
+        for target in self.list_targets().iter().filter(|target| !target.copy.is_valid()) {
+            let _ = target.record_result(Err(StoreError::CopyLost { file_id: self.file_id }));
+        }
+    }
+
+    pub fn list_present_pieces(&self) -> Vec<u32> {
+        let sources = self.copies.read().sources.clone();
+        (0..self.layout.piece_count()).filter(|&index| sources.iter().any(|copy| copy.has_piece(index))).collect()
+    }
+
+    /// Returns the number of pieces in the sealed copy.
+    pub fn count_sealed_pieces(&self) -> usize {
+        let Some(PieceCopy::Sealed(copy)) = self.copies.read().sources.first().cloned() else { return 0 };
+        copy.count_pieces()
+    }
+
+    /// Returns how many of the first pieces a directory needs before it can be written.
+    pub fn count_missing_listing_pieces(&self) -> u32 {
+        let count_pieces = |target: &Arc<Target>| match &target.copy {
+            PieceCopy::Plaintext(copy) => copy.count_missing_listing_pieces(),
+            PieceCopy::Sealed(_) => 0,
+        };
+        self.copies.read().targets.iter().map(count_pieces).max().unwrap_or(0)
+    }
+
+    /// Returns the piece from the first copy that has it intact, and whether a copy has lost it in this call.
+    pub fn read_piece(&self, index: u32) -> (Result<(PooledBuffer, SignedHash), StoreError>, bool) {
+        let (sources, mut last_error) = (self.copies.read().sources.clone(), None);
+        for copy in sources.iter().filter(|copy| copy.has_piece(index)) {
+            match copy.read_piece(index) {
+                Ok(piece) => return (Ok(piece), last_error.is_some()),
+                Err(error) => last_error = Some(error),
+            }
+            self.has_sealed_damage.fetch_or(matches!(copy, PieceCopy::Sealed(_)), Ordering::AcqRel);
+        }
+        (Err(last_error.unwrap_or(StoreError::MissingPiece { file_id: self.file_id, piece_index: index })), true)
+    }
+
+    /// Returns whether a read has found damage in the sealed copy since the last call.
+    pub fn take_sealed_damage(&self) -> bool {
+        self.has_sealed_damage.swap(false, Ordering::AcqRel)
+    }
+
+    /// Fails if there are targets, and none of them takes the verified piece.
+    pub fn write_piece(&self, index: u32, ciphertext: &[u8], signed_hash: SignedHash) -> Result<(), StepError> {
+        let write_piece =
+            |target: Arc<Target>| target.record_result(target.copy.write_piece(index, ciphertext, signed_hash));
+        self.list_targets().into_iter().map(write_piece).reduce(Result::or).unwrap_or(Ok(()))
+    }
+
+    /// Makes the written pieces durable. A failure ends the fetch of that copy.
+    pub fn checkpoint(&self) -> Result<(), StepError> {
+        let (sources, targets) = (self.copies.read().sources.clone(), self.list_targets());
+        let checkpoint_copy = |copy: PieceCopy| {
+            copy.checkpoint().map_err(StepError::from).inspect_err(|error| {
+                let targets = targets.iter().filter(|target| target.copy == copy);
+                targets.for_each(|target| drop(target.error.set(error.clone())));
+            })
+        };
+        sources.into_iter().map(checkpoint_copy).fold(Ok(()), Result::and)
+    }
+
+    fn list_targets(&self) -> Vec<Arc<Target>> {
+        self.copies.read().targets.clone()
+    }
+}

@@ -1,0 +1,32 @@
+//! A descriptor that can be closed while its file is idle, so that the volume can be ejected.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
+
+pub(super) struct LazyFile {
+    path: PathBuf,
+    flags: OFlags,
+    file: Mutex<Option<Arc<File>>>,
+}
+
+impl LazyFile {
+    pub fn new(path: &Path, flags: OFlags) -> Self {
+        Self { path: path.to_owned(), flags: flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, file: Mutex::default() }
+    }
+
+    pub fn get_file(&self) -> io::Result<Arc<File>> {
+        let mut file = self.file.lock();
+        let open_file = || rustix::fs::open(&self.path, self.flags, Mode::empty()).map(|file| Arc::new(file.into()));
+        let open_file = file.take().map_or_else(open_file, Ok)?;
+        Ok(file.insert(open_file).clone())
+    }
+
+    pub fn close(&self) {
+        *self.file.lock() = None;
+    }
+}

@@ -1,0 +1,50 @@
+//! Reads an output as the stream that its sharer sealed. A file is open only during one call, so that the user can
+//! eject its volume.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use reelswarm_crypto::Digest;
+
+use super::record::Publication;
+use crate::file_io::open_for_reading;
+use crate::listing::{EntryKind, PackedListing};
+
+/// Fills `buffer` from `offset` of the file at `path`, or of the packed stream of the directory with `listing`.
+pub(super) fn read_content(
+    path: &Path,
+    listing: Option<&PackedListing>,
+    offset: u64,
+    buffer: &mut [u8],
+) -> io::Result<()> {
+    let Some(listing) = listing else { return open_for_reading(path)?.read_exact_at(buffer, offset) };
+    let listing_part = listing.encoded.get(offset as usize..).unwrap_or_default();
+    let part_bytes = listing_part.len().min(buffer.len());
+    buffer[..part_bytes].copy_from_slice(&listing_part[..part_bytes]);
+    listing.split_range(offset, buffer.len()).try_for_each(|segment| {
+        let file = open_for_reading(&path.join(listing.entries()[segment.entry_index].relative_path()))?;
+        file.read_exact_at(&mut buffer[segment.buffer_range], segment.file_offset)
+    })
+}
+
+/// Ignores added files, the ctime and extended attributes: players and file managers change those.
+pub(super) fn inspect_content(path: &Path, listing: Option<&PackedListing>) -> io::Result<Publication> {
+    let file_paths: Box<dyn Iterator<Item = PathBuf>> = match listing {
+        Some(listing) => {
+            let files = listing.entries().iter().filter(|entry| matches!(entry.kind, EntryKind::File { .. }));
+            Box::new(files.map(|entry| path.join(entry.relative_path())))
+        }
+        None => Box::new([path.to_owned()].into_iter()),
+    };
+    fs::symlink_metadata(path)?;
+    let (mut hasher, mut file_count) = (blake3::Hasher::new(), 0);
+    for file_path in file_paths {
+        let metadata = fs::symlink_metadata(file_path)?;
+        let fields = [metadata.len() as i64, metadata.mtime(), metadata.mtime_nsec()];
+        hasher.update(fields.map(i64::to_le_bytes).as_flattened());
+        file_count += 1;
+    }
+    Ok(Publication { fingerprint: Digest::from_bytes(hasher.finalize().into()), file_count })
+}

@@ -1,0 +1,344 @@
+//! The pieces of one file, backed by a staged or published output (invariants I8 and I9).
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::SystemTime;
+
+use parking_lot::{Condvar, Mutex, RwLock};
+use reelswarm_crypto::{
+    Digest, FileId, FileKey, PieceCipher, PieceLayout, ShareKind, SignedHash, SubtreeHash, combine_subtrees,
+    compute_manifest_root, hash_plaintext_piece,
+};
+
+use super::content::{inspect_content, read_content};
+use super::deferred::DeferredPieces;
+use super::record::{Header, RecordEncoder, RecordReader};
+use crate::buffer::PooledBuffer;
+use crate::error::{IoContext, Result, StoreError};
+use crate::file_io::{open_private_file, replace_file};
+use crate::listing::PackedListing;
+use crate::mounts::is_mounted;
+use crate::output::StagedOutput;
+use crate::pieces::OutputAllocation;
+use crate::platform;
+
+pub struct PlaintextCopy {
+    file_id: FileId,
+    layout: PieceLayout,
+    cipher: PieceCipher,
+    /// Held for reading during each access, so that none follows the publication or [`Self::close`].
+    backing: RwLock<Backing>,
+    is_invalid: AtomicBool,
+    allocation: Mutex<Option<Arc<OutputAllocation>>>,
+    missing_listing_count: AtomicU32,
+    pieces: Mutex<PieceTable>,
+    write_finished: Condvar,
+    /// Its lock is acquired before that of `pieces`.
+    deferred_pieces: Mutex<DeferredPieces>,
+    /// The length of the record of a staged output, and whether it has the listing.
+    record_end: Mutex<(u64, bool)>,
+}
+
+pub(super) struct Backing {
+    pub header: Header,
+    pub record_path: PathBuf,
+    pub content: Content,
+}
+
+pub(super) enum Content {
+    Staged(Arc<StagedOutput>),
+    Published(Option<Arc<PackedListing>>),
+}
+
+impl Content {
+    fn get_listing(&self) -> Option<&Arc<PackedListing>> {
+        match self {
+            Self::Staged(output) => output.get_listing(),
+            Self::Published(listing) => listing.as_ref(),
+        }
+    }
+}
+
+#[derive(Default)]
+struct PieceTable {
+    signed_hashes: Vec<Option<SignedHash>>,
+    /// Set for the pieces of a staged output that this handle has written or read back.
+    subtree_hashes: Vec<Option<SubtreeHash>>,
+    unrecorded_pieces: Vec<(u32, SignedHash)>,
+    writing_indexes: HashSet<u32>,
+}
+
+impl PlaintextCopy {
+    pub(super) fn new(
+        file_id: FileId,
+        layout: PieceLayout,
+        file_key: &FileKey,
+        backing: Backing,
+        signed_hashes: Vec<Option<SignedHash>>,
+        record_bytes: u64,
+        allocation: Option<Arc<OutputAllocation>>,
+    ) -> Self {
+        let subtree_count = if matches!(backing.content, Content::Staged(_)) { signed_hashes.len() } else { 0 };
+        let deferred_path = backing.header.get_staging_directory().0.join("deferred");
+        let lacks_listing = backing.header.kind == ShareKind::Directory && backing.content.get_listing().is_none();
+        Self {
+            file_id,
+            layout,
+            cipher: PieceCipher::new(file_key),
+            record_end: Mutex::new((record_bytes, backing.content.get_listing().is_some())),
+            allocation: Mutex::new(allocation),
+            missing_listing_count: u32::from(lacks_listing).into(),
+            backing: RwLock::new(backing),
+            is_invalid: AtomicBool::new(false),
+            pieces: Mutex::new(PieceTable {
+                signed_hashes,
+                subtree_hashes: vec![None; subtree_count],
+                ..PieceTable::default()
+            }),
+            write_finished: Condvar::new(),
+            deferred_pieces: Mutex::new(DeferredPieces::new(deferred_path, layout)),
+        }
+    }
+
+    pub fn layout(&self) -> PieceLayout {
+        self.layout
+    }
+
+    pub fn is_valid(&self) -> bool {
+        !self.is_invalid.load(Ordering::Acquire)
+    }
+
+    pub fn has_piece(&self, index: u32) -> bool {
+        self.is_valid() && self.pieces.lock().signed_hashes[index as usize].is_some()
+    }
+
+    /// The first call on a staged output returns its allocation, which must last exactly as long as its lease.
+    pub fn take_allocation(&self) -> Option<Arc<OutputAllocation>> {
+        self.allocation.lock().take()
+    }
+
+    /// Returns `None` once the output is published.
+    fn get_staged_output(&self) -> Option<Arc<StagedOutput>> {
+        let Content::Staged(output) = &self.backing.read().content else { return None };
+        Some(output.clone())
+    }
+
+    /// Returns how many pieces at the start of a staged directory are known to be needed before any can be written.
+    pub fn count_missing_listing_pieces(&self) -> u32 {
+        self.missing_listing_count.load(Ordering::Acquire)
+    }
+
+    /// Decrypts `ciphertext` into the staged output, unless the piece is present. The caller has verified both arguments.
+    pub fn write_piece(&self, index: u32, ciphertext: &[u8], signed_hash: SignedHash) -> Result<()> {
+        let backing = self.backing.read();
+        let Content::Staged(output) = &backing.content else { return Ok(()) };
+        self.check_valid()?;
+        let mut pieces = self.pieces.lock();
+        // A sharer can sign two versions of one piece, and concurrent writes would mix them.
+        self.write_finished.wait_while(&mut pieces, |pieces| pieces.writing_indexes.contains(&index));
+        if pieces.signed_hashes[index as usize].is_some() {
+            return Ok(());
+        }
+        pieces.writing_indexes.insert(index);
+        drop(pieces);
+        let result =
+            self.defer_piece(output, index, ciphertext, signed_hash).and_then(|is_deferred| match is_deferred {
+                true => self.write_deferred_pieces(output),
+                false => self.write_plaintext(output, index, ciphertext, signed_hash),
+            });
+        self.pieces.lock().writing_indexes.remove(&index);
+        self.write_finished.notify_all();
+        result
+    }
+
+    /// Returns `false`, and does nothing, unless the listing is incomplete.
+    fn defer_piece(&self, output: &StagedOutput, index: u32, ciphertext: &[u8], hash: SignedHash) -> Result<bool> {
+        if self.count_missing_listing_pieces() == 0 {
+            return Ok(false);
+        }
+        let mut deferred_pieces = self.deferred_pieces.lock();
+        deferred_pieces.insert_piece(index, ciphertext, hash).add_context("write", output.path())?;
+        self.pieces.lock().signed_hashes[index as usize] = Some(hash);
+        while output.get_listing().is_none() {
+            let index = deferred_pieces.next_listing_index;
+            let Some((ciphertext, _)) = deferred_pieces.read_piece(index).add_context("read", output.path())? else {
+                break;
+            };
+            output.write_at(self.layout.plaintext_offset(index), &self.open_piece(index, &ciphertext)?)?;
+            deferred_pieces.next_listing_index += 1;
+        }
+        let listing_count = output.get_missing_listing_bytes().unwrap_or(0).div_ceil(self.layout.piece_bytes());
+        self.missing_listing_count.store(listing_count as u32, Ordering::Release);
+        Ok(true)
+    }
+
+    fn write_deferred_pieces(&self, output: &StagedOutput) -> Result<()> {
+        while output.get_listing().is_some() {
+            let mut deferred_pieces = self.deferred_pieces.lock();
+            let Some(index) = deferred_pieces.get_first_index() else { break };
+            if let Some((ciphertext, hash)) = deferred_pieces.read_piece(index).add_context("read", output.path())? {
+                self.write_plaintext(output, index, &ciphertext, hash)?;
+            }
+            deferred_pieces.remove_piece(index);
+        }
+        Ok(())
+    }
+
+    fn open_piece(&self, index: u32, ciphertext: &[u8]) -> Result<PooledBuffer> {
+        let mut plaintext = PooledBuffer::new(self.layout.plaintext_len(index));
+        self.cipher.open_piece(index, ciphertext, &mut plaintext)?;
+        Ok(plaintext)
+    }
+
+    fn write_plaintext(&self, output: &StagedOutput, index: u32, ciphertext: &[u8], hash: SignedHash) -> Result<()> {
+        let plaintext = self.open_piece(index, ciphertext)?;
+        let subtree_hash = hash_plaintext_piece(self.layout, index, &plaintext);
+        output.write_at(self.layout.plaintext_offset(index), &plaintext)?;
+        let mut pieces = self.pieces.lock();
+        pieces.signed_hashes[index as usize] = Some(hash);
+        pieces.subtree_hashes[index as usize] = Some(subtree_hash);
+        pieces.unrecorded_pieces.push((index, hash));
+        Ok(())
+    }
+
+    /// Reads a piece and seals it again. A mismatch makes the piece absent, or ends the copy if it is published.
+    pub fn read_piece(&self, index: u32) -> Result<(PooledBuffer, SignedHash)> {
+        let (backing, file_id) = (self.backing.read(), self.file_id);
+        self.check_valid()?;
+        let corrupt_piece = StoreError::CorruptPiece { file_id, piece_index: index };
+        let (signed_hash, needs_subtree) = {
+            let pieces = self.pieces.lock();
+            (pieces.signed_hashes[index as usize], pieces.subtree_hashes.get(index as usize) == Some(&None))
+        };
+        let signed_hash = signed_hash.ok_or(StoreError::MissingPiece { file_id, piece_index: index })?;
+        if needs_subtree && let Some(result) = self.deferred_pieces.lock().read_piece(index).transpose() {
+            return result.map_err(|_| corrupt_piece);
+        }
+        let mut buffer = PooledBuffer::new(self.layout.ciphertext_len(index));
+        let (plaintext, listing) = (&mut buffer[..self.layout.plaintext_len(index)], backing.content.get_listing());
+        let offset = self.layout.plaintext_offset(index);
+        let result = read_content(&backing.header.get_content_path(), listing.map(Arc::as_ref), offset, plaintext);
+        let subtree_hash = needs_subtree.then(|| hash_plaintext_piece(self.layout, index, plaintext));
+        let Some(piece) = result.ok().and_then(|()| self.cipher.reseal_piece(index, buffer, signed_hash.hash)) else {
+            self.discard_piece(&backing, index);
+            return Err(corrupt_piece);
+        };
+        if subtree_hash.is_some() {
+            self.pieces.lock().subtree_hashes[index as usize] = subtree_hash;
+        }
+        Ok((piece.into_ciphertext(), signed_hash))
+    }
+
+    fn discard_piece(&self, backing: &Backing, index: u32) {
+        if let Content::Staged(_) = backing.content {
+            let mut pieces = self.pieces.lock();
+            (pieces.signed_hashes[index as usize], pieces.subtree_hashes[index as usize]) = (None, None);
+            return;
+        }
+        self.is_invalid.store(true, Ordering::Release);
+        // A later output of the file may have replaced the record.
+        let record = RecordReader::open(&backing.record_path, self.file_id).ok().flatten();
+        if record.is_some_and(|record| record.header.staging_name == backing.header.staging_name)
+            && is_mounted(backing.header.mount_point())
+        {
+            let _ = fs::remove_file(&backing.record_path);
+        }
+    }
+
+    /// Whether this handle has written the piece to the staged output, or has read it back with [`Self::read_piece`].
+    pub fn has_verified_piece(&self, index: u32) -> bool {
+        self.pieces.lock().subtree_hashes.get(index as usize).is_none_or(Option::is_some)
+    }
+
+    pub fn is_published(&self) -> bool {
+        self.pieces.lock().subtree_hashes.is_empty()
+    }
+
+    /// Makes the pieces written so far survive power loss, and leaves no descriptor open on the output's volume.
+    pub fn checkpoint(&self) -> Result<()> {
+        let (backing, mut record_end) = (self.backing.read(), self.record_end.lock());
+        let (Content::Staged(output), true) = (&backing.content, self.is_valid()) else { return Ok(()) };
+        let pieces = std::mem::take(&mut self.pieces.lock().unrecorded_pieces);
+        let mut encoder = RecordEncoder::new(self.file_id, record_end.0);
+        let listing = output.get_listing();
+        listing.filter(|_| !record_end.1).inspect(|listing| encoder.push_listing(listing));
+        encoder.push_pieces(&pieces);
+        output.sync()?;
+        let result = open_private_file(&backing.record_path, false).and_then(|file| {
+            platform::write_at(&file, record_end.0, &encoder.bytes).and_then(|()| platform::flush_file(&file))
+        });
+        // The fetch needs its record only to resume, so it continues if the store is full or lost.
+        match result {
+            Ok(()) => *record_end = (record_end.0 + encoder.bytes.len() as u64, listing.is_some()),
+            Err(_) => self.pieces.lock().unrecorded_pieces.extend(pieces),
+        }
+        Ok(())
+    }
+
+    /// Checks the signed hashes against `expected`. A mismatch discards every piece, so that a retry can succeed.
+    pub fn verify_manifest(&self, expected: Digest) -> Result<()> {
+        let mut pieces = self.pieces.lock();
+        if let Some(index) = pieces.signed_hashes.iter().position(Option::is_none) {
+            return Err(StoreError::MissingPiece { file_id: self.file_id, piece_index: index as u32 });
+        }
+        let actual = compute_manifest_root(self.layout, pieces.signed_hashes.iter().flatten().map(|hash| hash.hash));
+        if actual == expected {
+            return Ok(());
+        }
+        pieces.signed_hashes.fill(None);
+        pieces.subtree_hashes.fill(None);
+        Err(StoreError::ManifestMismatch { expected, actual })
+    }
+
+    /// Checks the digest and makes the output visible. [`Self::has_verified_piece`] holds for every piece.
+    pub fn publish(&self, expected: Digest, modified_time: Option<SystemTime>) -> Result<()> {
+        let output = self.get_staged_output().expect("an output is published once");
+        self.check_valid()?;
+        self.write_deferred_pieces(&output)?;
+        output.finish(modified_time)?;
+        let mut backing = self.backing.write();
+        let subtree_hashes: Option<Vec<_>> = self.pieces.lock().subtree_hashes.iter().copied().collect();
+        let staging_lost = || StoreError::StagingLost { path: output.path().to_owned() };
+        let actual = combine_subtrees(self.layout, &subtree_hashes.ok_or_else(staging_lost)?);
+        if actual != expected {
+            return Err(StoreError::DigestMismatch { expected, actual });
+        }
+        let listing = output.get_listing().cloned();
+        // Once the output is visible, its user may change it.
+        let publication = inspect_content(&backing.header.get_content_path(), listing.as_deref());
+        let publication = publication.map_err(|_| staging_lost())?;
+        output.publish()?;
+        (backing.header.publication, backing.content) = (Some(publication), Content::Published(listing));
+        self.pieces.lock().subtree_hashes = Vec::new();
+        Ok(())
+    }
+
+    /// Writes the record of a published output to `record_path`, from which it is served later.
+    pub(super) fn write_record(&self, record_path: PathBuf) -> Result<()> {
+        let mut encoder = {
+            let mut backing = self.backing.write();
+            backing.record_path.clone_from(&record_path);
+            let mut encoder = RecordEncoder::with_header(self.file_id, &backing.header);
+            backing.content.get_listing().inspect(|listing| encoder.push_listing(listing));
+            encoder
+        };
+        let signed_hashes = self.pieces.lock().signed_hashes.clone();
+        encoder.push_pieces(&Vec::from_iter((0..).zip(signed_hashes.into_iter().flatten())));
+        replace_file(&record_path, &encoder.bytes, 0o600).add_context("write", &record_path)
+    }
+
+    /// Ends a staged copy, so that another handle can own its files. Waits for its running reads and writes.
+    pub fn close(&self) {
+        if let Content::Staged(output) = &self.backing.write().content {
+            self.is_invalid.store(true, Ordering::Release);
+            output.close_descriptor();
+        }
+    }
+
+    fn check_valid(&self) -> Result<()> {
+        if self.is_valid() { Ok(()) } else { Err(StoreError::CopyLost { file_id: self.file_id }) }
+    }
+}

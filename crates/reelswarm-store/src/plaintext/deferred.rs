@@ -1,0 +1,54 @@
+//! The pieces of a directory that arrive before its listing is complete. They wait as ciphertext in one file.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use reelswarm_crypto::{PieceLayout, SignedHash, hash_piece};
+
+use crate::buffer::PooledBuffer;
+use crate::file_io::open_private_file;
+use crate::platform;
+
+pub(super) struct DeferredPieces {
+    path: PathBuf,
+    layout: PieceLayout,
+    /// The offset of each piece in the file.
+    pieces: BTreeMap<u32, (u64, SignedHash)>,
+    end_offset: u64,
+    /// The pieces before this index have been added to the incomplete listing.
+    pub next_listing_index: u32,
+}
+
+impl DeferredPieces {
+    pub fn new(path: PathBuf, layout: PieceLayout) -> Self {
+        Self { path, layout, pieces: BTreeMap::new(), end_offset: 0, next_listing_index: 0 }
+    }
+
+    pub fn get_first_index(&self) -> Option<u32> {
+        self.pieces.keys().next().copied()
+    }
+
+    pub fn insert_piece(&mut self, index: u32, ciphertext: &[u8], signed_hash: SignedHash) -> io::Result<()> {
+        platform::write_at(&open_private_file(&self.path, true)?, self.end_offset, ciphertext)?;
+        self.pieces.insert(index, (self.end_offset, signed_hash));
+        self.end_offset += ciphertext.len() as u64;
+        Ok(())
+    }
+
+    pub fn read_piece(&self, index: u32) -> io::Result<Option<(PooledBuffer, SignedHash)>> {
+        let Some(&(offset, signed_hash)) = self.pieces.get(&index) else { return Ok(None) };
+        let mut ciphertext = PooledBuffer::new(self.layout.ciphertext_len(index));
+        File::open(&self.path)?.read_exact_at(&mut ciphertext, offset)?;
+        let is_intact = hash_piece(&ciphertext) == signed_hash.hash;
+        is_intact.then_some(Some((ciphertext, signed_hash))).ok_or(io::ErrorKind::InvalidData.into())
+    }
+
+    pub fn remove_piece(&mut self, index: u32) {
+        if self.pieces.remove(&index).is_some() && self.pieces.is_empty() {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}

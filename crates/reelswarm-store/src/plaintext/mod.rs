@@ -1,0 +1,305 @@
+//! Copies that are backed by plaintext: the outputs of this device's fetches, with their records in the piece store.
+//!
+//! Invariant: the record of a staging directory is durable before that directory exists, and is deleted after it, so
+//! no crash leaves plaintext that the next start cannot find.
+
+mod content;
+mod copy;
+mod deferred;
+mod record;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashSet;
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
+use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareKind, SignedHash};
+
+use self::content::inspect_content;
+pub use self::copy::PlaintextCopy;
+use self::copy::{Backing, Content};
+use self::record::{Header, RecordEncoder, RecordReader};
+use crate::error::{IoContext, Result, StoreError, allow_missing};
+use crate::file_io::{create_file, sync_parent_directory};
+use crate::listing::PackedListing;
+use crate::mounts::{find_mount_point, is_mounted};
+use crate::output::{STAGING_PREFIX, StagedOutput, StagingDirectory, resolve_output_path};
+use crate::pieces::{OutputAllocation, PieceStore};
+
+const STAGING_EXTENSION: &str = "staging";
+const OUTPUT_EXTENSION: &str = "output";
+/// Of the records in which releases before this format kept the path of a staging directory.
+const PATH_EXTENSION: &str = "path";
+
+pub struct OutputRequest<'a> {
+    pub file_id: FileId,
+    pub file_key: &'a FileKey,
+    pub layout: PieceLayout,
+    pub kind: ShareKind,
+    pub path: &'a Path,
+}
+
+/// A staged output, which may be closed.
+#[derive(Clone)]
+pub struct Staging {
+    pub file_id: FileId,
+    header: Header,
+    record_path: PathBuf,
+}
+
+impl Staging {
+    pub fn output_path(&self) -> &Path {
+        self.header.output_path()
+    }
+
+    pub fn check_mounted(&self) -> Result<()> {
+        let path = self.output_path().to_owned();
+        is_mounted(self.header.mount_point()).then_some(()).ok_or(StoreError::VolumeUnmounted { path })
+    }
+}
+
+/// What the header of a published output's record says.
+#[derive(Clone, Debug)]
+pub struct OutputSummary {
+    pub file_id: FileId,
+    pub size_bytes: u64,
+    pub mount_point: PathBuf,
+    pub file_count: u32,
+    pub publication_time: SystemTime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutputCondition {
+    Unchanged,
+    /// Its volume, or that of its record, is not mounted.
+    Unmounted,
+    /// It was edited, moved or deleted.
+    Lost,
+}
+
+pub struct OutputStore {
+    pieces: Arc<PieceStore>,
+    /// Starts the name of each staging directory of this device.
+    staging_prefix: String,
+    /// Any other directory with `staging_prefix` has lost its record, together with the store.
+    staging_names: Mutex<HashSet<String>>,
+}
+
+impl OutputStore {
+    /// Also returns the stagings that an earlier process has left.
+    pub fn open(pieces: Arc<PieceStore>, device_id: DeviceId) -> Result<(Self, Vec<Staging>)> {
+        let staging_prefix = format!("{STAGING_PREFIX}{}-", hex::encode(&device_id.as_bytes()[..8]));
+        let (store, mut stagings) = (Self { pieces, staging_prefix, staging_names: Mutex::default() }, Vec::new());
+        for (file_id, record_path) in store.list_records(STAGING_EXTENSION)? {
+            match RecordReader::open(&record_path, file_id) {
+                Ok(Some(RecordReader { header, .. })) => stagings.push(Staging { file_id, header, record_path }),
+                Ok(None) => drop(fs::remove_file(record_path)),
+                Err(error @ StoreError::UnsupportedVersion { .. }) => return Err(error),
+                Err(_) => {}
+            }
+        }
+        store.staging_names.lock().extend(stagings.iter().map(|staging| staging.header.staging_name.clone()));
+        store.list_paths(PATH_EXTENSION)?.iter().for_each(|record_path| remove_earlier_staging(record_path));
+        Ok((store, stagings))
+    }
+
+    /// Stages an output whose space the caller has reserved. Fails if its path exists.
+    pub fn create_staging(&self, request: OutputRequest) -> Result<(Staging, Arc<PlaintextCopy>)> {
+        let OutputRequest { file_id, file_key, layout, kind, path: requested_path } = request;
+        let (path, directory) = resolve_output_path(requested_path)?;
+        if kind == ShareKind::File && requested_path.as_os_str().as_bytes().ends_with(b"/") {
+            return Err(StoreError::OutputNamesDirectory { path: requested_path.to_owned() });
+        }
+        self.remove_unrecorded_stagings(&directory);
+        let canonical_directory = fs::canonicalize(&directory).add_context("resolve", &directory)?;
+        let mount_point = find_mount_point(&canonical_directory).add_context("inspect", &directory)?;
+        let [output_path, mount_point] = [&path, mount_point].map(|path| path.as_os_str().as_bytes().to_vec().into());
+        let suffix = format!("{:016x}", rand::random::<u64>());
+        let (size_bytes, staging_name) = (layout.size_bytes(), format!("{}{suffix}", self.staging_prefix));
+        let header = Header { size_bytes, kind, output_path, mount_point, staging_name, publication: None };
+        let record_path = self.pieces.get_directory()?.join(format!("{file_id}.{suffix}.{STAGING_EXTENSION}"));
+        let record = RecordEncoder::with_header(file_id, &header).bytes;
+        create_file(&record_path, &record, 0o600).add_context("write", &record_path)?;
+        self.staging_names.lock().insert(header.staging_name.clone());
+        let staging = Staging { file_id, header: header.clone(), record_path: record_path.clone() };
+        let create_output = || StagedOutput::create(&path, header.get_staging_directory(), kind, size_bytes);
+        let output = self.pieces.allocate_output(&directory, create_output);
+        let allocation = output.inspect_err(|_| drop(self.remove_staging(&staging)))?;
+        let backing = Backing { header, record_path, content: Content::Staged(allocation.0.clone()) };
+        let (pieces, record_bytes) = (vec![None; layout.piece_count() as usize], record.len() as u64);
+        let copy = PlaintextCopy::new(file_id, layout, file_key, backing, pieces, record_bytes, Some(allocation));
+        Ok((staging, Arc::new(copy)))
+    }
+
+    /// Opens a closed staging with its recorded pieces. Returns `None` if nothing of it can be used.
+    pub fn resume_staging(&self, staging: &Staging, file_key: &FileKey) -> Result<Option<Arc<PlaintextCopy>>> {
+        staging.check_mounted()?;
+        let (path, directory) = (staging.output_path(), staging.header.get_staging_directory());
+        directory.release_reservation(path).add_context("remove the reservation", path)?;
+        let result = self.load_copy(staging.file_id, file_key, &staging.record_path, |layout, listing, pieces| {
+            let indexes = (0..).zip(pieces).filter_map(|(index, piece)| piece.and(Some(index)));
+            let ranges = indexes.map(|index| {
+                layout.plaintext_offset(index)..layout.plaintext_offset(index) + layout.plaintext_len(index) as u64
+            });
+            let open_output = || StagedOutput::open(path, directory.clone(), listing, layout.size_bytes(), ranges);
+            self.pieces.allocate_output(&directory.0, open_output).map(Some)
+        });
+        match result {
+            Err(StoreError::StagingLost { .. }) => Ok(None),
+            Err(_) if !directory.0.exists() => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Deletes whatever a closed or published staging has left. Fails while its volume is not mounted.
+    pub fn remove_staging(&self, staging: &Staging) -> Result<()> {
+        staging.check_mounted()?;
+        let directory = staging.header.get_staging_directory();
+        let result = directory.release_reservation(staging.output_path()).and_then(|()| directory.remove());
+        result.add_context("remove", &directory.0)?;
+        // Power loss must not bring the directory back without its record.
+        allow_missing(sync_parent_directory(&directory.0)).add_context("remove", &directory.0)?;
+        staging.check_mounted()?;
+        self.staging_names.lock().remove(&staging.header.staging_name);
+        allow_missing(fs::remove_file(&staging.record_path)).map(drop).add_context("delete", &staging.record_path)
+    }
+
+    /// Makes the published `copy` the output from which `file_id` is served, in place of any earlier one.
+    pub fn record_output(&self, file_id: FileId, copy: &PlaintextCopy) -> Result<OutputSummary> {
+        let record_path = self.get_output_record_path(file_id)?;
+        copy.write_record(record_path.clone())?;
+        summarize_output(file_id, &record_path)?.ok_or(StoreError::CopyLost { file_id })
+    }
+
+    pub fn open_output(&self, file_id: FileId, file_key: &FileKey) -> Result<Option<Arc<PlaintextCopy>>> {
+        let record_path = self.get_output_record_path(file_id)?;
+        let result = self.load_copy(file_id, file_key, &record_path, |_, _, pieces| {
+            pieces.iter().all(Option::is_some).then_some(None).ok_or(StoreError::CopyLost { file_id })
+        });
+        if let Ok(None) | Err(StoreError::CopyLost { .. }) = result {
+            return self.forget_output(file_id).map(|()| None);
+        }
+        result
+    }
+
+    /// Deletes the record of the published output of `file_id`. The output itself belongs to the user.
+    pub fn forget_output(&self, file_id: FileId) -> Result<()> {
+        let record_path = self.get_output_record_path(file_id)?;
+        allow_missing(fs::remove_file(&record_path)).map(drop).add_context("delete", &record_path)
+    }
+
+    pub fn list_outputs(&self) -> Result<Vec<OutputSummary>> {
+        let mut summaries = Vec::new();
+        for (file_id, record_path) in self.list_records(OUTPUT_EXTENSION)? {
+            match summarize_output(file_id, &record_path) {
+                Ok(Some(summary)) => summaries.push(summary),
+                Err(error @ StoreError::UnsupportedVersion { .. }) => return Err(error),
+                Ok(None) | Err(_) => drop(fs::remove_file(record_path)),
+            }
+        }
+        Ok(summaries)
+    }
+
+    /// Whether `file_id` has a staged or published output, or that cannot be determined.
+    pub fn has_record(&self, file_id: FileId) -> bool {
+        [STAGING_EXTENSION, OUTPUT_EXTENSION].into_iter().any(|extension| {
+            self.list_records(extension).map_or(true, |records| records.iter().any(|(other, _)| *other == file_id))
+        })
+    }
+
+    /// Inspects each file of the published output of `file_id`, without opening it.
+    pub fn check_output(&self, file_id: FileId) -> OutputCondition {
+        let Ok(record_path) = self.get_output_record_path(file_id) else { return OutputCondition::Unmounted };
+        let Ok(Some(mut record)) = RecordReader::open(&record_path, file_id) else { return OutputCondition::Lost };
+        let actual =
+            record.read_listing().and_then(|list| inspect_content(record.header.output_path(), list.as_deref()));
+        match actual.ok().zip(record.header.publication) {
+            Some((actual, expected)) if actual.fingerprint == expected.fingerprint => OutputCondition::Unchanged,
+            _ if is_mounted(record.header.mount_point()) => OutputCondition::Lost,
+            _ => OutputCondition::Unmounted,
+        }
+    }
+
+    /// `open_staging` returns `None` for a published output.
+    fn load_copy(
+        &self,
+        file_id: FileId,
+        file_key: &FileKey,
+        record_path: &Path,
+        open_staging: impl FnOnce(
+            PieceLayout,
+            Option<Arc<PackedListing>>,
+            &[Option<SignedHash>],
+        ) -> Result<Option<Arc<OutputAllocation>>>,
+    ) -> Result<Option<Arc<PlaintextCopy>>> {
+        let Some(mut record) = RecordReader::open(record_path, file_id)? else { return Ok(None) };
+        let listing = record.read_listing().add_context("read", record_path)?;
+        if listing.is_some() != (record.header.kind == ShareKind::Directory) {
+            return Ok(None);
+        }
+        let pieces = record.read_pieces().add_context("read", record_path)?;
+        let RecordReader { header, layout, offset, .. } = record;
+        let allocation = open_staging(layout, listing.clone(), &pieces)?;
+        let content =
+            allocation.as_ref().map_or(Content::Published(listing), |output| Content::Staged(output.0.clone()));
+        let backing = Backing { header, record_path: record_path.to_owned(), content };
+        Ok(Some(Arc::new(PlaintextCopy::new(file_id, layout, file_key, backing, pieces, offset, allocation))))
+    }
+
+    fn remove_unrecorded_stagings(&self, directory: &Path) {
+        for entry in fs::read_dir(directory).into_iter().flatten().map_while(Result::ok) {
+            let is_unrecorded =
+                |name: &str| name.starts_with(&self.staging_prefix) && !self.staging_names.lock().contains(name);
+            if entry.file_name().to_str().is_some_and(is_unrecorded) {
+                // The next staging in this directory repeats it after an error.
+                let _ = StagingDirectory(entry.path()).remove();
+            }
+        }
+    }
+
+    fn get_output_record_path(&self, file_id: FileId) -> Result<PathBuf> {
+        Ok(self.pieces.get_directory()?.join(format!("{file_id}.{OUTPUT_EXTENSION}")))
+    }
+
+    fn list_records(&self, extension: &str) -> Result<Vec<(FileId, PathBuf)>> {
+        let parse_name = |path: PathBuf| Some((path.file_prefix()?.to_str()?.parse().ok()?, path));
+        Ok(self.list_paths(extension)?.into_iter().filter_map(parse_name).collect())
+    }
+
+    fn list_paths(&self, extension: &str) -> Result<Vec<PathBuf>> {
+        let directory = self.pieces.get_directory()?;
+        let entries = fs::read_dir(directory).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let paths = entries.add_context("list", directory)?.into_iter().map(|entry| entry.path());
+        Ok(paths.filter(|path| path.extension().is_some_and(|actual| actual == extension)).collect())
+    }
+}
+
+fn summarize_output(file_id: FileId, record_path: &Path) -> Result<Option<OutputSummary>> {
+    let Some(RecordReader { header, .. }) = RecordReader::open(record_path, file_id)? else { return Ok(None) };
+    let time =
+        fs::metadata(record_path).and_then(|metadata| metadata.modified()).add_context("inspect", record_path)?;
+    Ok(header.publication.map(|publication| OutputSummary {
+        file_id,
+        size_bytes: header.size_bytes,
+        mount_point: header.mount_point().to_owned(),
+        file_count: publication.file_count,
+        publication_time: time,
+    }))
+}
+
+/// Keeps the record while the parent of its directory is missing, because that volume may be reconnected.
+fn remove_earlier_staging(record_path: &Path) {
+    let Ok(record) = fs::read(record_path) else { return };
+    let path = Path::new(OsStr::from_bytes(&record));
+    // A torn record may name an ancestor of the staging directory, which must never be removed.
+    let is_torn = path.file_name() != record_path.file_stem();
+    if is_torn || (path.parent().is_some_and(Path::exists) && StagingDirectory(path.to_owned()).remove().is_ok()) {
+        let _ = fs::remove_file(record_path);
+    }
+}

@@ -1,0 +1,202 @@
+//! Tests of copies that are backed by outputs.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use reelswarm_crypto::{Digest, PieceSealer, Signature, TAG_BYTES, compute_manifest_root, hash_piece};
+use tempfile::TempDir;
+
+use super::*;
+use crate::Source;
+use crate::test_support::{assert_error, generate_bytes, list_names};
+
+const FILE_ID: FileId = FileId::from_bytes([1; FileId::LENGTH]);
+
+struct Fixture {
+    root: TempDir,
+    file_key: FileKey,
+    layout: PieceLayout,
+    kind: ShareKind,
+    pieces: Vec<(Vec<u8>, SignedHash)>,
+    digest: Digest,
+}
+
+impl Fixture {
+    /// The directory's listing takes several pieces. Its first file is named `0` and has content in the last piece.
+    fn new(kind: ShareKind) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let source_path = root.path().join("source");
+        fs::create_dir(root.path().join("outputs")).unwrap();
+        if kind == ShareKind::Directory {
+            fs::create_dir(&source_path).unwrap();
+            (0..200)
+                .for_each(|index| fs::write(source_path.join(format!("{index:0200}")), generate_bytes(index)).unwrap());
+        }
+        fs::write(get_large_file(&source_path, kind), generate_bytes(100_000)).unwrap();
+        let source = Source::open(&source_path).unwrap();
+        let (layout, file_key) = (PieceLayout::new(source.size_bytes()).unwrap(), FileKey::from_secret([2; 32]));
+        let mut stream = vec![0; source.size_bytes() as usize];
+        source.read_at(0, &mut stream).unwrap();
+        let seal_piece = |(plaintext, index): (&[u8], u32)| {
+            let mut piece = [plaintext, &[0; TAG_BYTES]].concat();
+            PieceSealer::new(&file_key).seal_piece(index, &mut piece);
+            let signed_hash = SignedHash { hash: hash_piece(&piece), signature: Signature::from_bytes([3; 64]) };
+            (piece, signed_hash)
+        };
+        let pieces = stream.chunks(layout.piece_bytes()).zip(0..).map(seal_piece).collect();
+        Self { root, file_key, layout, kind, pieces, digest: blake3::hash(&stream).into() }
+    }
+
+    fn open_store(&self) -> (OutputStore, Vec<Staging>) {
+        let pieces = PieceStore::open(self.root.path().join("store")).unwrap();
+        OutputStore::open(Arc::new(pieces), DeviceId::from_bytes([4; 32])).unwrap()
+    }
+
+    fn get_output_path(&self) -> PathBuf {
+        self.root.path().join("outputs/out")
+    }
+
+    fn create_staging(&self, store: &OutputStore) -> (Staging, Arc<PlaintextCopy>) {
+        let (file_key, path) = (&self.file_key, &self.get_output_path());
+        store
+            .create_staging(OutputRequest { file_id: FILE_ID, file_key, layout: self.layout, kind: self.kind, path })
+            .unwrap()
+    }
+
+    fn write_pieces(&self, copy: &PlaintextCopy, indexes: impl Iterator<Item = u32>) {
+        for index in indexes {
+            let (ciphertext, signed_hash) = &self.pieces[index as usize];
+            copy.write_piece(index, ciphertext, *signed_hash).unwrap();
+            assert_eq!(*copy.read_piece(index).unwrap().0, *ciphertext, "{:?}, index={index}", self.kind);
+        }
+    }
+
+    fn publish_output(&self, store: &OutputStore) {
+        let (staging, copy) = self.create_staging(store);
+        self.write_pieces(&copy, (0..self.layout.piece_count()).rev());
+        let hashes = self.pieces.iter().map(|(_, signed_hash)| signed_hash.hash);
+        copy.verify_manifest(compute_manifest_root(self.layout, hashes)).unwrap();
+        copy.publish(self.digest, None).unwrap();
+        store.record_output(FILE_ID, &copy).unwrap();
+        store.remove_staging(&staging).unwrap();
+    }
+
+    fn list_output_names(&self) -> Vec<std::ffi::OsString> {
+        list_names(&self.root.path().join("outputs")).into_iter().map(Into::into).collect()
+    }
+}
+
+fn get_large_file(path: &Path, kind: ShareKind) -> PathBuf {
+    if kind == ShareKind::File { path.to_owned() } else { path.join("z") }
+}
+
+fn flip_last_byte(path: &Path) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let (metadata, mut byte) = (file.metadata().unwrap(), [0]);
+    file.read_exact_at(&mut byte, metadata.len() - 1).unwrap();
+    file.write_all_at(&[!byte[0]], metadata.len() - 1).unwrap();
+    file.set_modified(metadata.modified().unwrap()).unwrap();
+}
+
+fn iterate_fixtures() -> impl Iterator<Item = Fixture> {
+    [ShareKind::File, ShareKind::Directory].into_iter().map(Fixture::new)
+}
+
+#[test]
+fn published_output_yields_the_original_ciphertext_after_a_restart() {
+    for fixture in iterate_fixtures() {
+        fixture.publish_output(&fixture.open_store().0);
+        let (store, stagings) = fixture.open_store();
+        assert!(stagings.is_empty());
+        assert_eq!(fixture.list_output_names(), ["out"]);
+        assert_eq!(store.check_output(FILE_ID), OutputCondition::Unchanged);
+        let copy = store.open_output(FILE_ID, &fixture.file_key).unwrap().unwrap();
+        for (index, expected) in (0..).zip(&fixture.pieces) {
+            let (ciphertext, signed_hash) = copy.read_piece(index).unwrap();
+            assert!((ciphertext.to_vec(), signed_hash) == *expected, "index={index}");
+        }
+    }
+}
+
+#[test]
+fn edit_that_keeps_the_mtime_yields_no_ciphertext_and_ends_the_record() {
+    for fixture in iterate_fixtures() {
+        let (store, _) = fixture.open_store();
+        fixture.publish_output(&store);
+        flip_last_byte(&get_large_file(&fixture.get_output_path(), fixture.kind));
+        let copy = store.open_output(FILE_ID, &fixture.file_key).unwrap().unwrap();
+        assert_error!(copy.read_piece(fixture.layout.piece_count() - 1), CorruptPiece);
+        assert!(!copy.has_piece(0));
+        assert_eq!(store.check_output(FILE_ID), OutputCondition::Lost);
+    }
+}
+
+#[test]
+fn check_finds_an_edit_a_move_and_a_deletion_but_ignores_an_added_file() {
+    let changes: [fn(&Path) -> std::io::Result<()>; 3] = [
+        |path| File::open(path)?.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(1)),
+        |path| fs::rename(path, path.with_file_name("moved")),
+        |path| fs::remove_file(path),
+    ];
+    for (change_file, fixture) in
+        changes.into_iter().flat_map(|change| iterate_fixtures().map(move |other| (change, other)))
+    {
+        let (store, _) = fixture.open_store();
+        fixture.publish_output(&store);
+        let path = get_large_file(&fixture.get_output_path(), fixture.kind);
+        fs::write(path.with_file_name(".DS_Store"), b"finder").unwrap();
+        assert_eq!(store.check_output(FILE_ID), OutputCondition::Unchanged);
+        change_file(&path).unwrap();
+        assert_eq!(store.check_output(FILE_ID), OutputCondition::Lost);
+    }
+}
+
+#[test]
+fn resumed_staging_publishes_only_pieces_that_were_read_back_intact() {
+    for fixture in iterate_fixtures() {
+        let last_index = fixture.layout.piece_count() - 1;
+        let (_, copy) = fixture.create_staging(&fixture.open_store().0);
+        fixture.write_pieces(&copy, 0..=last_index);
+        copy.checkpoint().unwrap();
+        let (store, stagings) = fixture.open_store();
+        flip_last_byte(&get_large_file(&stagings[0].header.get_content_path(), fixture.kind));
+
+        let copy = store.resume_staging(&stagings[0], &fixture.file_key).unwrap().unwrap();
+        assert_error!(copy.publish(fixture.digest, None), StagingLost);
+        assert!((0..last_index).all(|index| copy.read_piece(index).is_ok() && copy.has_verified_piece(index)));
+        assert_error!(copy.read_piece(last_index), CorruptPiece);
+        fixture.write_pieces(&copy, last_index..=last_index);
+        assert_error!(copy.publish(blake3::hash(b"").into(), None), DigestMismatch);
+        assert!(!fixture.get_output_path().exists());
+        copy.publish(fixture.digest, None).unwrap();
+        assert!(fs::read(get_large_file(&fixture.get_output_path(), fixture.kind)).unwrap() == generate_bytes(100_000));
+    }
+}
+
+#[test]
+fn staging_whose_record_was_lost_is_removed_by_the_next_one_in_its_directory() {
+    let fixture = Fixture::new(ShareKind::File);
+    fixture.create_staging(&fixture.open_store().0);
+    let foreign_path = fixture.root.path().join(format!("outputs/{STAGING_PREFIX}other-device"));
+    fs::create_dir(&foreign_path).unwrap();
+    fixture.create_staging(&fixture.open_store().0);
+    assert_eq!(fixture.list_output_names().len(), 3);
+    fs::remove_dir_all(fixture.root.path().join("store")).unwrap();
+    fixture.create_staging(&fixture.open_store().0);
+    assert!(fixture.list_output_names().len() == 2 && foreign_path.exists());
+}
+
+#[test]
+fn staging_of_an_earlier_release_is_removed_unless_its_record_is_torn() {
+    let fixture = Fixture::new(ShareKind::File);
+    fixture.open_store();
+    let (name, directory) = (format!("{STAGING_PREFIX}0"), fixture.root.path().join("outputs"));
+    fs::create_dir(directory.join(&name)).unwrap();
+    for (record, expected_count) in [(directory.clone(), 1), (directory.join(&name), 0)] {
+        fs::write(fixture.root.path().join(format!("store/{name}.path")), record.as_os_str().as_bytes()).unwrap();
+        fixture.open_store();
+        assert_eq!(fixture.list_output_names().len(), expected_count);
+    }
+    assert_eq!(list_names(&fixture.root.path().join("store")), ["reelswarm-store"]);
+}
