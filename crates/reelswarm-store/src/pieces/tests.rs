@@ -318,8 +318,10 @@ fn measurement_counts_copies_and_outputs_until_they_are_gone() {
     let (copy, output_path) = (fixture.create_copy(), fixture.directory.path().join("output"));
     fixture.fill_copy(&copy).unwrap();
     assert!(fixture.store.measure_output_volume(&output_path).unwrap().is_none());
-    let output = fixture.store.stage_output(&output_path, ShareKind::File, 3).unwrap();
-    output.write_at(0, b"123").unwrap();
+    let (directory, kind) = (output_path.parent().unwrap(), reelswarm_crypto::ShareKind::File);
+    let staging = output::StagingDirectory(directory.join("staging"));
+    let output = fixture.store.allocate_output(directory, || StagedOutput::create(&output_path, staging, kind, 3)).unwrap();
+    output.0.write_at(0, b"123").unwrap();
     assert_eq!(count_allocated_bytes(), 1_000_003);
     drop(output);
     assert_eq!(count_allocated_bytes(), 1_000_000);
@@ -332,7 +334,7 @@ fn measurement_counts_copies_and_outputs_until_they_are_gone() {
 #[test]
 fn newer_format_version_is_not_overwritten() {
     let fixture = Fixture::new(1);
-    let header = format::encode_frame(FILE_ID, 0, b"RSWMCOPY\x02\0\0\0");
+    let header = crate::frame::encode_frame(FILE_ID, 0, b"RSWMCOPY\x02\0\0\0");
     fs::write(&fixture.copy_path, &header).unwrap();
     assert_error!(fixture.store.create_copy(FILE_ID, fixture.layout), UnsupportedVersion);
     assert_eq!(fs::read(&fixture.copy_path).unwrap(), header);
@@ -349,7 +351,7 @@ fn fuzzed_records_with_valid_checksums_never_yield_wrong_pieces() {
     let mut rng = StdRng::seed_from_u64(2);
     for _ in 0..1000 {
         let payload = mutate_bytes(&postcard::to_stdvec(record).unwrap(), &mut rng);
-        let mut frames = format::encode_frame(FILE_ID, log_end, &payload);
+        let mut frames = crate::frame::encode_frame(FILE_ID, log_end, &payload);
         frames.extend(format::encode_record(FILE_ID, log_end + frames.len() as u64, &Record::CheckpointMarker));
         file.set_len(log_end).unwrap();
         fixture.overwrite_bytes(log_end, &frames);
