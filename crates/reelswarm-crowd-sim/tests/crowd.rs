@@ -80,9 +80,9 @@ fn plan_with_an_unknown_node_is_refused() {
 }
 
 #[test]
-fn disk_limits_a_fetch_that_writes_each_byte_twice() {
+fn disk_limits_a_fetch() {
     let mut plan = create_plan_for([1], 1);
-    plan.disks.insert(1, DiskRates { read_mbit_s: 0.0, write_mbit_s: 2.0 });
+    plan.disks.insert(1, DiskRates { read_mbit_s: 0.0, write_mbit_s: 1.0 });
     let completion_s = get_completion_s(&simulate_plan(&plan).unwrap(), 1);
     assert!((64.0..67.0).contains(&completion_s), "completion_s={completion_s}");
 }

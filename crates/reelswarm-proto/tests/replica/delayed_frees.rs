@@ -132,12 +132,12 @@ fn fetch_waits_for_delayed_frees_and_keeps_most_cache_under_a_snapshot() {
     for free_delay in FREE_DELAYS {
         let (mut volume, file_id) = ModelledVolume::with_cache(10, free_delay);
         volume.capacity_bytes = 20 * FILE_BYTES;
-        let result = volume.reserve_fetch_space(file_id, 8 * FILE_BYTES);
+        let result = volume.reserve_fetch_space(file_id, 16 * FILE_BYTES);
         let free_bytes = volume.measure_volume().free_bytes;
         if free_delay == SNAPSHOT_DELAY {
             let expected = ReplicaError::SpaceNotFreed { needed_bytes: 16 * FILE_BYTES, pending_bytes: 4 * FILE_BYTES };
             assert_eq!(result.unwrap_err(), expected);
-            assert_eq!(volume.reserve_fetch_space(file_id, 8 * FILE_BYTES).unwrap_err(), expected);
+            assert_eq!(volume.reserve_fetch_space(file_id, 16 * FILE_BYTES).unwrap_err(), expected);
             volume.advance_clock(TIMEOUT);
             assert_eq!(volume.stored_ids.len(), 6);
         } else {

@@ -21,7 +21,7 @@ fn quota_evicts_the_least_recently_used_copy_that_is_neither_pinned_nor_leased()
         [pinned_id, leased_id, old_id, recent_id, new_id].map(|file_id| cluster.nodes[1].disk.has_intact_copy(file_id))
     };
     let reserve_large_file =
-        || Command::ReserveSpace { file_id: large_id, size_bytes: 3 * FILE_BYTES, purpose: SpacePurpose::Fetch };
+        || Command::ReserveSpace { file_id: large_id, size_bytes: 3 * FILE_BYTES, purpose: SpacePurpose::Share };
     let result = cluster.run_command(1, reserve_large_file());
     assert!(matches!(result, Err(ReplicaError::QuotaExceeded { missing_bytes: FILE_BYTES, .. })), "{result:?}");
     assert_eq!(list_presence(&cluster), [true, true, false, true, true]);

@@ -119,6 +119,9 @@ fn output_becomes_a_pin_when_it_is_the_last_copy() {
 fn pause_and_crash_keep_the_staging_and_a_cancellation_seals_it() {
     let workspace = Workspace::new();
     let SlowTransfer { mut sharer, mut fetcher, file_id } = SlowTransfer::new(&workspace);
+    // It would otherwise hold the second copy, and has begun to.
+    fetcher.run_json(&["drain"]);
+    fetcher.wait_for_json(&["status"], |status| status["stored_bytes"] == 0);
     fetcher.run_json(&["fetch", &file_id, "--no-wait", "--output", "outputs/first"]);
     fetcher.wait_for_transfer(&file_id, |transfer| transfer["completed_bytes"].as_u64() > Some(200_000));
     sharer.stop_daemon();
