@@ -157,6 +157,9 @@ impl Durability {
             let step = self.choose_step(file_id, state, &mut plan, context);
             self.apply_step(file_id, step, &mut plan, context);
             self.advance_collection(file_id, state, &mut plan, context);
+            if plan.needs_repair() || plan.get_backoff(Purpose::Release).is_some() {
+                self.copies.record_blocked_release(file_id);
+            }
         } else if !is_available || plan.collection.is_none() {
             self.end_collection(file_id, &mut plan);
             plan.step = plan.step.filter(|_| is_available);

@@ -108,6 +108,20 @@ fn pins_are_handed_over_until_the_reserve_is_free_again() {
 }
 
 #[test]
+fn pin_that_fits_nowhere_else_does_not_delay_the_handover_of_later_ones() {
+    let mut cluster = Cluster::new("aab", 4);
+    cluster.reconfigure_nodes([1], |node| node.settings.quota_bytes = Some(FILE_BYTES));
+    let large_id = cluster.begin_share(0, 2 * FILE_BYTES, 2);
+    cluster.finish_share(0, large_id);
+    cluster.wait_until_saved(0, large_id);
+    let (small_id, _) = cluster.save_file(0);
+    assert_eq!(list_presence(&cluster, 2, [large_id, small_id]), [true, true]);
+    set_capacity(&mut cluster, 2, 4);
+    cluster.advance_clock(2 * TIMEOUT);
+    assert_eq!(list_presence(&cluster, 2, [large_id, small_id]), [true, false]);
+}
+
+#[test]
 fn handovers_stop_when_a_lowered_quota_is_raised() {
     let mut cluster = Cluster::new("aab", 5);
     let (file_id, replica) = cluster.save_file(0);

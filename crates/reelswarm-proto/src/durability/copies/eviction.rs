@@ -107,10 +107,17 @@ impl CopyTable {
         }
         let excess_pins = self.select_excess_pins();
         self.marked_files.extend(excess_pins.symmetric_difference(&self.excess_pins));
+        self.blocked_pins.retain(|file_id| excess_pins.contains(file_id));
         self.excess_pins = excess_pins;
     }
 
-    /// Takes the pins that are leaving anyway first, and this device's own shares last.
+    /// Selects further pins beside that of `file_id`, if it is an excess pin.
+    pub fn record_blocked_release(&mut self, file_id: FileId) {
+        self.needs_limit_check |= self.excess_pins.contains(&file_id) && self.blocked_pins.insert(file_id);
+    }
+
+    /// Takes the pins that are leaving anyway first, and this device's own shares last. A blocked pin stays selected,
+    /// but does not count, because a later one may be smaller or have other holders that answer.
     fn select_excess_pins(&self) -> BTreeSet<FileId> {
         let (mut excess_pins, limit) = (BTreeSet::new(), self.ledger.get_copy_limit());
         let mut excess_bytes =
@@ -125,7 +132,9 @@ impl CopyTable {
         });
         for (file_id, copy) in pins {
             if excess_bytes > 0 {
-                excess_bytes = excess_bytes.saturating_sub(copy.size_bytes());
+                if !self.blocked_pins.contains(&file_id) {
+                    excess_bytes = excess_bytes.saturating_sub(copy.size_bytes());
+                }
                 excess_pins.insert(file_id);
             }
         }

@@ -53,6 +53,8 @@ pub(crate) struct CopyTable {
     needs_limit_check: bool,
     /// The pins that exceeded the ledger's limit at the last check. It is never stored.
     excess_pins: BTreeSet<FileId>,
+    /// Those of `excess_pins` whose release has failed or waits for a repair.
+    blocked_pins: BTreeSet<FileId>,
     /// The copies that peers are downloading.
     served_ids: BTreeSet<FileId>,
 
@@ -98,6 +100,7 @@ impl CopyTable {
             verification_queue: VerificationQueue::default(),
             needs_limit_check: true,
             excess_pins: BTreeSet::new(),
+            blocked_pins: BTreeSet::new(),
             served_ids: BTreeSet::new(),
             outputs: Vec::new(),
             dirty_files: BTreeSet::new(),
