@@ -56,7 +56,7 @@ impl Collection {
         let is_new = |device_id| self.contacts.get(&device_id).is_some_and(|contact| contact.selection_count > 0);
         let holder = holders.iter().max_by_key(|&&device_id| {
             let is_storage = context.is_storage(device_id);
-            (is_storage, !is_new(device_id), Reverse(compute_affinity(file_id, device_id)))
+            (is_storage, is_new(device_id) == is_storage, Reverse(compute_affinity(file_id, device_id)))
         });
         if let Some(contact) = holder.and_then(|device_id| self.contacts.get_mut(device_id)) {
             contact.request_reread(now);

@@ -65,10 +65,6 @@ impl Durability {
             None
         } else if context.now < self.displacement.end_time || self.displacement.release_time.is_some_and(is_paused) {
             Some(Refusal::NoSpace)
-        } else if !context.is_storage(self.device_id)
-            && !self.copies.has_spare_space(self.copies.get_size(file_id, context.log).unwrap_or(0))
-        {
-            Some(Refusal::NoSpace)
         } else {
             self.find_takeover_refusal(file_id)
         }

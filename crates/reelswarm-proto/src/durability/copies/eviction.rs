@@ -82,10 +82,6 @@ impl CopyTable {
         self.ledger.get_admission_limit().saturating_sub(self.totals.pinned_bytes())
     }
 
-    pub fn has_spare_space(&self, size_bytes: u64) -> bool {
-        self.totals.pinned_bytes() + size_bytes <= self.ledger.get_spare_limit()
-    }
-
     /// Deletes the cached copies that are not kept with `seed`, forgets the outputs, and returns the freed bytes.
     pub fn collect_garbage(&mut self) -> u64 {
         let is_kept = |copy: &CopyState| copy.record.is_kept && !copy.is_in_grace_period;

@@ -248,12 +248,6 @@ impl SpaceLedger {
         self.volume.get_limit(self.get_admission_margin(self.volume)).min(self.quota_bytes)
     }
 
-    /// Returns the total size of pins up to which a workstation accepts one that its file can do without.
-    pub fn get_spare_limit(&self) -> u64 {
-        let margin_bytes = self.get_admission_margin(self.volume) + self.get_reserve(self.volume) / HYSTERESIS_DIVISOR;
-        self.volume.get_limit(margin_bytes).min(self.quota_bytes)
-    }
-
     /// Returns the total size of copies up to which [`SpacePurpose::Repair`] is accepted.
     pub fn get_repair_limit(&self) -> u64 {
         self.volume.get_limit(self.get_repair_margin(self.volume)).min(self.quota_bytes)
