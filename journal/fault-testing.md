@@ -334,3 +334,30 @@ and about a second before the tool erased both machines, only because a fetch wa
 | 9 | `repairs`, two files | The voided shares of the previous section. One had a copy on another member's removed device. For the other that is inferred, because an audit stops at two copies |
 | 1, 9 | `evictions`, three times | The pieces of interrupted fetches stay while another program uses the reserve. Two, two and three such fetches left 20.6, 21.1 and 31.9 MB. Served copies and delayed frees were wrong guesses |
 | 9 | `refusals` | The checker was wrong. It demanded the key from a `reshare` that was signed after the removal and then rejected. It now exempts only a `reshare` that the removal may have missed, from the start of a successful `reject` of its device |
+
+## Long runs on f075572
+
+**`seeders`, once in each of `random` and `turnover` 1, 7 and 9.** The guess was a fetch that completed after its timeout. In all four histories an `unseed`
+had succeeded 2 to 6 s earlier, within the same 10 s period of the announcement schedule. The product was wrong: the end of a cached copy's seeding looks like an
+eviction, and a pinned copy's waits for a deferred pin change. The schedule now exempts a declined file. The check is unchanged.
+
+**`turnover` 6 lost a saved file.** It looked like a hang, but each later round waited 120 s for that file's repair. All 19 violations name it.
+
+| Time | Event |
+|---|---|
+| 1133.5 s | An admin on the minority side removes the sharer. Both storage devices have the file |
+| 1137.4 s | The sharer retracts it on the majority side, where the retraction looks valid |
+| 1134.0 to 1138.5 s, 1143.3 to 1145.0 s | First one and then the other storage volume is full. That each deleted its pin then is inferred, since no log records it. `gc` runs on every device that had cache |
+| 1154.5 s | `reject` brings the file back, without a copy |
+
+The manual allowed that deletion, and `copy_counts` excused it, but it contradicts I13. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| No pin ends early | A full volume would stay full for 7 days, against I14 |
+| Only after every admin was heard from since the retraction | An admin's laptop sleeps for days, and a sibling device can remove too |
+| The holders agree on one that keeps its pin | The log lists no holder of a retracted file, so it needs a new exchange |
+| **No pin ends in the first hour** | Covers a short shortage and a short partition. A user who retracts to free a volume waits an hour. A longer partition with all holders full still loses the file |
+
+The fault test's grace periods are shorter than an hour, so `copy_counts` no longer excuses a filled volume, and no fault run reaches an early deletion.
+The histories of seeds 1 and 7 have no further violation under that stricter check.

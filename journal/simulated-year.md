@@ -201,3 +201,32 @@ Four reports were errors of the oracle. A second reader found two of my correcti
 
 **The limit of 3 rereads is still missed in every small group,** with 3.4 to 8. These groups lose about 75 machines a year, and many are full, so each sealed
 byte gets 7 to 12 pins, and nearly all of those end with one read. Reaching the limit would take a release without a read, which was rejected above. At a studio's load it is 1.3.
+
+## A full volume behind blocked pins
+
+Seed 1004 had `VolumeFull` on day 283. A workstation with 529 GB of pins selected only the oldest ones that covered its shortage, and those found no successor
+in its side of a partition. In the trace's last 8 hours it asks about the same files up to 420 times each, and never about some 20 others that both reachable
+workstations had also fetched. A pin whose release has failed now stays selected but does not count, so the selection grows until some pins leave.
+Ranking spare pins first (reasoned) would miss a small file behind a large one that fits nowhere.
+
+The change costs probes in full groups. Requests in a year, before and after, in millions: 9.3 and 9.3 (seed 0), 6.2 and 9.4 (1004), 3.9 and 2.1 (1), 1.1 and 1.8 (1001).
+Seed 1008 had 3.9 in its year, and then 14.9 by day 298. The later years have other events, so seed 1004 without `VolumeFull` proves little; the regression test is the evidence.
+
+## Two more attempts at the rereads
+
+In the first 39 to 77 days of five seeds, moves and surplus pins caused about 50 to 80% of the rereads, and repairs that pinned a cached copy 13 to 32%.
+Most were the file's first reread in a day, so a shared read has little to save. Commit `8d63e97` has both attempts. Each ran alone.
+
+| Bytes reread for each sealed byte, by seed | 0 | 1 | 1001 | 1002 | 1003 | 1006 |
+|---|---|---|---|---|---|---|
+| Before the previous section's change | 6.4 | 7.2 | 5.6 | 4.9 | 4.3 | 9.6 |
+| With it | 6.2 | 6.5 | 6.2 | 7.5 | 3.5 | 8.9 |
+| A release prefers an old holder to the new one, so that two moves share a read | | 6.4 | 8.5 | 6.0 | 3.5 | |
+| A spare pin leaves a quarter more than the reserve, instead of an eighth | 6.4 | 4.2 | 7.4 | 5.8 | 6.0 | 7.9 |
+
+Neither gains more than the variation between two samples of one seed, so both were removed. The second left the spare traffic of seed 0 at 5.6 (5.3 without it),
+and had `SpareCopyMissing` in seeds 0 and 1008. Untried: a repair that pins a cached copy without reading it, which would count a decayed copy as a repair.
+
+One of those years (seed 2, day 240, with the second attempt) had `SurplusPin` for 52 files, **which is not fixed**. A new storage device attracted 4.9 TB of moves.
+In the one history that was read, a holder refused the release because it had not yet seen the new pin, and the release was not repeated for 34 hours.
+By reading, a second attempt queues behind every move that has not been tried, and the two share 2 slots.
