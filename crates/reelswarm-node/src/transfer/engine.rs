@@ -482,7 +482,8 @@ impl Engine {
         if self.stall_monitor.handle_tick(SystemTime::now(), sent_piece_bytes + received_piece_bytes) {
             transport.disconnect_all();
         }
-        self.is_batching = std::mem::take(&mut self.event_count) > BATCHING_EVENT_COUNT;
+        self.is_batching = std::mem::take(&mut self.event_count)
+            > std::env::var("RS_BATCH").map_or(BATCHING_EVENT_COUNT, |value| value.parse().unwrap());
         self.close_idle_files();
         self.report_served_copies();
         self.start_availability_query();
