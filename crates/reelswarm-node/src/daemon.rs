@@ -43,9 +43,7 @@ pub fn run_daemon(directory: &DataDirectory) -> Result<(), NodeError> {
     let config = Config::load(directory)?;
     raise_descriptor_limit();
 
-    let worker_count = std::thread::available_parallelism()
-        .map_or(1, usize::from)
-        .min(std::env::var("RS_THREADS").map_or(MAX_WORKER_COUNT, |value| value.parse().unwrap()));
+    let worker_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKER_COUNT);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build();
     let runtime = runtime.map_err(|error| NodeError::other(format!("cannot start the runtime: {error}")))?;
     let result = runtime.block_on(run_node(directory, &identity, &config));

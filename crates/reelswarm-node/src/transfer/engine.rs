@@ -482,8 +482,7 @@ impl Engine {
         if self.stall_monitor.handle_tick(SystemTime::now(), sent_piece_bytes + received_piece_bytes) {
             transport.disconnect_all();
         }
-        self.is_batching = std::mem::take(&mut self.event_count)
-            > std::env::var("RS_BATCH").map_or(BATCHING_EVENT_COUNT, |value| value.parse().unwrap());
+        self.is_batching = std::mem::take(&mut self.event_count) > BATCHING_EVENT_COUNT;
         self.close_idle_files();
         self.report_served_copies();
         self.start_availability_query();

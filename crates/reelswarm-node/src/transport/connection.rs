@@ -61,7 +61,7 @@ pub async fn run_lane(
 ) -> io::Result<()> {
     let Lane { mut socket, write_cipher, read_cipher } = Lane::from_tls(stream).await?;
     let (reader, writer) = socket.split();
-    let reader = BufReader::with_capacity(LANE_READ_BUFFER_BYTES, super::lane::LaneReader::new(reader));
+    let reader = BufReader::with_capacity(LANE_READ_BUFFER_BYTES, reader);
     let writing = write_frames(shared, state, LaneWriter(writer), Some(write_cipher), queues);
     tokio::try_join!(read_frames(shared, state, peer, reader, Some(read_cipher)), writing).map(drop)
 }

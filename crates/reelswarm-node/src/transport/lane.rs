@@ -63,38 +63,3 @@ pub async fn open_payload(
     reader.read_exact(&mut tag).await?;
     cipher.open_frame(&encode_frame_header(kind, payload.len())?, payload, tag).map_err(io::Error::other)
 }
-
-static LOWAT: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("RS_LOWAT").map_or(0, |value| value.parse().unwrap()));
-
-pub struct LaneReader<'a> {
-    socket: tokio::net::tcp::ReadHalf<'a>,
-    has_threshold: bool,
-}
-
-impl<'a> LaneReader<'a> {
-    pub fn new(socket: tokio::net::tcp::ReadHalf<'a>) -> Self {
-        Self { socket, has_threshold: false }
-    }
-}
-
-impl AsyncRead for LaneReader<'_> {
-    fn poll_read(
-        mut self: std::pin::Pin<&mut Self>,
-        context: &mut std::task::Context<'_>,
-        output: &mut tokio::io::ReadBuf<'_>,
-    ) -> std::task::Poll<io::Result<()>> {
-        if self.has_threshold {
-            std::task::ready!(self.socket.as_ref().poll_read_ready(context))?;
-            self.has_threshold = false;
-            reelswarm_store::set_receive_threshold(self.socket.as_ref(), 1)?;
-        }
-        let result = std::pin::Pin::new(&mut self.socket).poll_read(context, output);
-        let threshold_bytes = output.remaining().min(*LOWAT);
-        if result.is_pending() && threshold_bytes > 3000 {
-            reelswarm_store::set_receive_threshold(self.socket.as_ref(), threshold_bytes as u32)?;
-            self.has_threshold = true;
-        }
-        result
-    }
-}

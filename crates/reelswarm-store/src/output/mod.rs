@@ -147,9 +147,7 @@ impl StagedOutput {
             return Err(StoreError::EarlierSyncFailed { path: self.path.clone() });
         }
         let result = match &self.content {
-            Content::File(file) => {
-                file.get_file().and_then(|file| platform::sync_file(&file).map(|()| self.writer.evict_old_pages(&file)))
-            }
+            Content::File(file) => file.get_file().and_then(|file| platform::sync_file(&file)),
             Content::Tree(tree) => tree.sync_entries(),
         };
         self.close_descriptor();

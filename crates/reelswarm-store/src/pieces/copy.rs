@@ -158,7 +158,7 @@ impl StoredCopy {
 
     /// Makes the pieces stored so far survive power loss.
     pub fn checkpoint(&self) -> Result<()> {
-        self.persist_changes(None).map(|()| self.writer.evict_old_pages(&self.file))
+        self.persist_changes(None)
     }
 
     /// Checks that every piece is present and that the hashes match `manifest_root`, then makes the copy durable.

@@ -320,8 +320,7 @@ fn measurement_counts_copies_and_outputs_until_they_are_gone() {
     assert!(fixture.store.measure_output_volume(&output_path).unwrap().is_none());
     let (directory, kind) = (output_path.parent().unwrap(), reelswarm_crypto::ShareKind::File);
     let staging = output::StagingDirectory(directory.join("staging"));
-    let output =
-        fixture.store.allocate_output(directory, || StagedOutput::create(&output_path, staging, kind, 3)).unwrap();
+    let output = fixture.store.allocate_output(directory, || StagedOutput::create(&output_path, staging, kind, 3)).unwrap();
     output.0.write_at(0, b"123").unwrap();
     assert_eq!(count_allocated_bytes(), 1_000_003);
     drop(output);
