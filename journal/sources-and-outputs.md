@@ -8,7 +8,27 @@ The size and mtime miss a rewrite with a restored mtime. A second hashing pass c
 all the slack of the main job. The ctime cannot be restored and costs one `fstat` for each read, so it was chosen. Two
 writes in one clock tick can share a ctime, so opening a source waits until its ctime is 20 ms old (2 s without fractions).
 
-A `chmod` or a new extended attribute also fails the share.
+At first a `chmod`, a new extended attribute or a new `.DS_Store` also failed the share, and every fetch with it. A player or Finder causes
+those by only looking.
+
+| Option | Result |
+|---|---|
+| Ignore the ctime | Misses a rewrite with a restored mtime |
+| After any new ctime, read the file twice | The first plan. It accepts a rewrite with a restored mtime of a part that has not been read yet, which `source_that_changes_during_sealing_fails_the_share` can do |
+| Read it twice only if the mode, owner, link count, flags or attributes differ too; otherwise fail | Chosen. A change that leaves no trace, like a `chmod` to the same mode, still fails the share |
+
+A directory with a new timestamp is listed again, and only a new name of the user fails the share. Files like `.DS_Store` are copied into memory at the start,
+because Finder rewrites them in place. Leaving them out was rejected: `._NAME` holds the resource fork of `NAME`.
+
+## Links that leave a directory
+
+`--follow-links` replaces only the links that a share would refuse, so the links inside a bundle stay links. A link inside a followed directory is judged against that
+directory and not against the share: `../x` can be inside the share by its text, and name another file there than on the sharer's disk.
+
+## Names that a volume refuses
+
+The type of the file system does not tell the rules. Measured through FUSE: exfat-fuse refuses `a:b` with `ENOENT` and accepts `CON` and `c.`; ntfs-3g with `windows_names` refuses
+all three with `EINVAL`. So the output's name is created once inside the staging directory, and the Windows rules only explain a refusal.
 
 ## Writes that advance no timestamp
 
@@ -38,6 +58,9 @@ Every file is opened once more after sealing. That lease finds a mapping that wa
 makes an NFS client revalidate its cached attributes (reasoned from close-to-open consistency, not run). An unconditional second
 read on network volumes was rejected: it comes from the client's cache, and cannot see pages that another machine has not written back.
 
+The first run on those volumes found that exfat-fuse ignores `utimensat` with `UTIME_OMIT` for the access time, and reports success. Both times are now set, and the result is read back.
+exFAT also has neither a no-replace rename nor hard links, so an ASC MHL manifest is renamed over its own reservation there.
+
 ## Publishing
 
 The method is probed before the download: an unnamed file, then a no-replace rename, then a hard link. For a directory
@@ -63,9 +86,18 @@ for each entry and one full flush.
 
 ## macOS
 
-It has been neither compiled nor run there. The calls were checked against the source of rustix 1.1.7 and excerpts of
+It has not run there. `.ci/check-macos` type-checks it, and found an unused variable at its first run. conda-forge had no standard library for Apple silicon at
+1.95, so the script installs a whole 1.96 toolchain. The C code of `aws-lc-sys` and `blake3` needs Apple's SDK, and is replaced with empty files.
+
+The calls were checked against the source of rustix 1.1.7 and excerpts of
 Apple's `fcntl(2)`. `File::sync_all` is not enough: it is `F_FULLFSYNC`, which SMB mounts reject (golang/go pull request
 64258), so that error falls back to `fsync`. Linux tests run the portable paths by making the Linux-only calls fail.
+
+| Problem | Apple's source | Options |
+|---|---|---|
+| Long send queues | XNU 12377 calls `tcp_notsent_lowat_check` only in the kqueue filter, which `poll` also uses | A small `SO_SNDBUF` would also cap the bytes in flight. Chosen: a flush polls the socket, and waits for the event if it is not writable |
+| HFS+ stalls | `hfs_fsync` zero-fills every unwritten range at `F_FULLFSYNC`, and `hfs_filedone` at the last close | Only not extending the file is not enough: the picker also takes the newest pieces, and a stored copy has its log at the end. `UF_NODUMP` skips the fill at a sync but not at a close. Chosen: no extension, and no periodic sync or close while pieces arrive. A crash then loses that progress |
+| Idle sleep | `caffeinate(8)` | The `keepawake` crate would add a D-Bus stack to the lock file. Chosen: `caffeinate -i -w`, until 15 minutes pass without progress |
 
 ## ASC MHL
 

@@ -20,6 +20,8 @@ pub enum CryptoError {
     CommitmentMismatch { file_id: FileId },
     #[error("the sealed digest does not authenticate under the file key")]
     DigestAuthenticationFailed,
+    #[error("the sealed file record does not authenticate under the file key")]
+    RecordAuthenticationFailed,
     #[error("piece {piece_index} does not authenticate under the file key")]
     PieceAuthenticationFailed { piece_index: u32 },
     #[error("a frame does not authenticate under the key of its connection")]

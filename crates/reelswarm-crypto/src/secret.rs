@@ -13,6 +13,7 @@ pub const KEY_BYTES: usize = 32;
 const SEALED_VALUE_BYTES: usize = KEY_BYTES + TAG_BYTES;
 const COMMITMENT_CONTEXT: &str = "reelswarm v1 file key commitment";
 const DIGEST_KEY_CONTEXT: &str = "reelswarm v1 digest key";
+const RECORD_KEY_CONTEXT: &str = "reelswarm v1 file record key";
 
 /// A key that can be the payload of a key wrap.
 pub trait WrappableKey {
@@ -95,6 +96,21 @@ impl FileKey {
         open_value(&self.derive_digest_cipher(), &[], *sealed_digest.as_bytes())
             .map(Digest::from_bytes)
             .ok_or(CryptoError::DigestAuthenticationFailed)
+    }
+
+    /// Encrypts the metadata of a single file. The nonce is fixed, so a file key must seal only one `record`.
+    pub fn seal_record(&self, mut record: Vec<u8>) -> Vec<u8> {
+        derive_cipher(RECORD_KEY_CONTEXT, self.expose_secret(), &[])
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), &mut record)
+            .expect("a record is within the AES-GCM length limit");
+        record
+    }
+
+    pub fn open_record(&self, mut sealed_record: Vec<u8>) -> Result<Vec<u8>, CryptoError> {
+        derive_cipher(RECORD_KEY_CONTEXT, self.expose_secret(), &[])
+            .open_in_place(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), &mut sealed_record)
+            .map(|record| record.to_vec())
+            .map_err(|_| CryptoError::RecordAuthenticationFailed)
     }
 
     fn derive_digest_cipher(&self) -> LessSafeKey {

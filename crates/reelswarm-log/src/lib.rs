@@ -11,6 +11,7 @@ mod decisions;
 mod entry;
 mod epochs;
 mod error;
+mod file_record;
 mod file_validity;
 mod files;
 mod finalization;
@@ -41,6 +42,7 @@ pub use entry::{
     ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,
 };
 pub use error::{AuthorError, EntryError, ResolveError};
+pub use file_record::MAX_FILE_RECORD_BYTES;
 pub use files::FileState;
 pub use fold::{InsertOutcome, Log, LogChange};
 pub use ids::{EntryId, FileRef, GroupId, MachineId, MemberId, TokenId};

@@ -30,6 +30,12 @@ pub enum StoreError {
          fetch to a volume that distinguishes case and Unicode normalization"
     )]
     NameCollision { first: PathBuf, second: PathBuf },
+    #[error("the destination volume refuses the name {path:?}: {rule}; use another name or volume")]
+    NameRefused { path: PathBuf, rule: String },
+    #[error(
+        "the share has the symbolic link {path:?}, but the destination volume has no symbolic links; use another volume"
+    )]
+    LinksUnsupported { path: PathBuf },
     #[error("invalid directory listing: {reason}")]
     InvalidListing { reason: String },
     #[error("range of {length} bytes at offset {offset} exceeds the size of {size_bytes} bytes")]

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
+use reelswarm_crypto::ShareKind;
 use rustix::fs::{Mode, OFlags};
 use tempfile::NamedTempFile;
 
@@ -31,10 +32,25 @@ pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     sync_parent_directory(path)
 }
 
-/// As [`replace_file`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists.
+/// As [`replace_file`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists. On a volume
+/// without an atomic no-replace operation, a crash can leave it empty.
 pub fn create_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
-    stage_file(path, content, mode)?.persist_noclobber(path)?;
+    // Closed first, because an SMB server may refuse to rename an open file.
+    let staged_path = stage_file(path, content, mode)?.into_temp_path();
+    if !move_without_replacing(ShareKind::File, &staged_path, path)? {
+        create_private_file(path)?;
+        platform::rename(&staged_path, path).inspect_err(|_| drop(std::fs::remove_file(path)))?;
+    }
+    drop(staged_path);
     sync_parent_directory(path)
+}
+
+/// Gives `source` the name `destination` atomically, or fails with `EEXIST`. A file may also keep its first name.
+/// Returns `false` if the volume has no such operation.
+pub(crate) fn move_without_replacing(kind: ShareKind, source: &Path, destination: &Path) -> io::Result<bool> {
+    Ok(platform::allow_unsupported(platform::rename_no_replace(source, destination))?.is_some()
+        || (kind == ShareKind::File
+            && platform::allow_unsupported(platform::create_hard_link(source, destination))?.is_some()))
 }
 
 pub fn delete_file(path: &Path) -> io::Result<()> {

@@ -9,7 +9,7 @@ use reelswarm_crypto::Digest;
 
 use crate::error::{IoContext, Result};
 use crate::listing::Entry;
-use crate::scan::{scan_tree, scan_whole_tree};
+use crate::scan::{LinkPolicy, scan_source, scan_whole_tree};
 use crate::system_names::is_system_path;
 
 /// Finder writes this file when a user only looks at a directory.
@@ -30,9 +30,10 @@ pub struct Fingerprint {
 /// The size of a file, and the seconds and nanoseconds of its mtime and ctime. `None` for a directory.
 type FileSummary = Option<(u64, [[i64; 2]; 2])>;
 
-/// Omits system files. Follows no symbolic link in the last component of `path` or below it.
-pub fn compute_fingerprint(path: &Path) -> Result<Fingerprint> {
-    hash_files(path, || scan_tree(path, summarize_file), |relative_path| !is_system_path(relative_path))
+/// Omits system files. Follows no symbolic link in the last component of `path`.
+pub fn compute_fingerprint(path: &Path, link_policy: LinkPolicy) -> Result<Fingerprint> {
+    let scan_directory = || scan_source(path, link_policy, |_, metadata, _| summarize_file(metadata));
+    hash_files(path, scan_directory, |relative_path| !is_system_path(relative_path))
 }
 
 /// Omits only `.DS_Store`, like the fingerprints that the watches of release 0.1.0 stored.

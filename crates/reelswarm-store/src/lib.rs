@@ -1,5 +1,6 @@
 //! Entry database, piece store, source reading and output staging.
 
+mod attributes;
 mod buffer;
 mod bulk_writer;
 mod continuation;
@@ -12,6 +13,7 @@ mod frame;
 mod listing;
 mod mhl;
 mod mounts;
+mod name_rules;
 mod output;
 mod piece_copy;
 mod pieces;
@@ -22,8 +24,9 @@ mod source;
 mod system_names;
 #[cfg(test)]
 mod test_support;
-mod writers;
+mod warnings;
 
+pub use attributes::{FileMetadata, set_modified_time};
 pub use buffer::PooledBuffer;
 pub use continuation::{PlaintextReader, is_continuation};
 pub use database::{DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
@@ -35,7 +38,8 @@ pub use mhl::{compute_media_fingerprint, write_mhl_manifest};
 pub use mounts::{find_device_root, find_mount_point, read_mount_table};
 pub use piece_copy::PieceCopy;
 pub use pieces::{CopySummary, OutputAllocation, PieceStore, StoredCopy, VolumeUsage};
-pub use plaintext::{OutputCondition, OutputRequest, OutputStore, OutputSummary, PlaintextCopy, Staging};
+pub use plaintext::{OutputCondition, OutputRequest, OutputStore, OutputSummary, PlaintextCopy, Staging, StreamReader};
 pub use platform::{limit_unsent_bytes, read_volume_size, set_receive_threshold, sync_file};
+pub use scan::LinkPolicy;
 pub use source::Source;
 pub use system_names::is_system_path;

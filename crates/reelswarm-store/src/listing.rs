@@ -7,6 +7,7 @@ use std::ffi::OsStr;
 use std::ops::{Deref, Range};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::OnceLock;
 
 use reelswarm_crypto::MAX_FILE_BYTES;
 use serde::{Deserialize, Serialize};
@@ -105,6 +106,11 @@ impl Listing {
         &self.entries
     }
 
+    /// Returns the index of the entry with `path`.
+    pub fn find_entry(&self, path: &[u8]) -> Option<usize> {
+        self.entries.binary_search_by(|entry| entry.path.as_slice().cmp(path)).ok()
+    }
+
     /// The length of the packed stream, including the listing.
     pub fn stream_bytes(&self) -> u64 {
         self.offsets[self.entries.len()]
@@ -150,7 +156,7 @@ impl Listing {
                 .ok_or_else(|| format!("takes the share over the limit of {MAX_FILE_BYTES} bytes")),
             EntryKind::Symlink { target } if !is_contained_target(&entry.path, target) => Err(format!(
                 "is a symbolic link to {:?}, which may leave the directory; \
-                 replace it with its target or with a direct relative link",
+                 `--follow-links` shares the targets of such links",
                 abbreviate_path(target)
             )),
             _ => Ok(self.stream_bytes()),
@@ -167,8 +173,8 @@ impl Listing {
             ));
         }
         let parent_path = &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)];
-        match self.entries.binary_search_by(|entry| entry.path.as_slice().cmp(parent_path)) {
-            Ok(parent_index) if self.entries[parent_index].kind == EntryKind::Directory => Ok(()),
+        match self.find_entry(parent_path) {
+            Some(parent_index) if self.entries[parent_index].kind == EntryKind::Directory => Ok(()),
             _ => Err("has a parent that is not a listed directory".into()),
         }
     }
@@ -177,12 +183,14 @@ impl Listing {
 /// A listing together with its encoding, which is the start of the packed stream.
 pub(crate) struct PackedListing {
     pub encoded: Vec<u8>,
+    /// The content of the table of attributes, once it is complete. A published output does not contain it.
+    pub attribute_table: OnceLock<Vec<u8>>,
     listing: Listing,
 }
 
 impl PackedListing {
     pub fn decode(encoded: Vec<u8>) -> Result<Self> {
-        Ok(Self { listing: Listing::decode(&encoded)?, encoded })
+        Ok(Self { listing: Listing::decode(&encoded)?, encoded, attribute_table: OnceLock::new() })
     }
 }
 
@@ -225,7 +233,7 @@ pub(crate) fn decode_header(header: &[u8; HEADER_BYTES]) -> Result<(usize, usize
 
 /// Accepts `..` only at the start of `target`, where it traverses real directories. After a name it could traverse
 /// another link, and its result would not follow from the text.
-fn is_contained_target(link_path: &[u8], target: &[u8]) -> bool {
+pub(crate) fn is_contained_target(link_path: &[u8], target: &[u8]) -> bool {
     let get_components = || split_components(target).filter(|name| !matches!(*name, b"" | b"."));
     let parent_count = get_components().take_while(|name| *name == b"..").count();
     (1..=MAX_PATH_BYTES).contains(&target.len())

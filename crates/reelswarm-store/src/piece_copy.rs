@@ -84,6 +84,11 @@ impl PieceCopy {
         dispatch!(self, copy => copy.write_piece(piece_index, ciphertext, signed_hash))
     }
 
+    /// Whether a checkpoint first writes zeros in place of the missing pieces.
+    pub fn has_costly_sync(&self) -> bool {
+        dispatch!(self, copy => copy.has_costly_sync())
+    }
+
     /// Makes the pieces written so far survive power loss.
     pub fn checkpoint(&self) -> Result<()> {
         dispatch!(self, copy => copy.checkpoint())

@@ -8,7 +8,11 @@ const EXCLUDED_NAMES: &[&str] = &[
     // macOS
     ".DocumentRevisions-V100*",
     ".fseventsd",
+    ".HFS+ Private Directory Data*",
+    ".hotfiles.btree",
+    ".journal_info_block",
     ".MobileBackups",
+    ".PKInstallSandboxManager*",
     ".Spotlight-V100",
     ".TemporaryItems",
     ".Trash",
@@ -19,6 +23,8 @@ const EXCLUDED_NAMES: &[&str] = &[
     // Linux
     ".fuse_hidden*",
     ".Trash-*",
+    "aquota.group",
+    "aquota.user",
     "lost+found",
     // NFS, SMB and AFP
     ".afpDeleted*",
@@ -50,8 +56,9 @@ const EXCLUDED_NAMES: &[&str] = &[
     ".@upload_cache",
     "@Recently-Snapshot",
     "@Recycle",
-    // Sync clients, and the unverified output of a fetch
+    // Sync clients, the table of attributes that an earlier release has unpacked, and the unverified output of a fetch
     ".dropbox.cache",
+    crate::attributes::TABLE_NAME,
     ".reelswarm-staging-*",
     ".stversions",
 ];
@@ -77,17 +84,19 @@ const METADATA_NAMES: &[&str] = &[
 
 /// Whether an item with this name is left out of every share of a directory, with everything below it.
 pub(crate) fn is_excluded_name(name: &OsStr) -> bool {
-    is_listed_name(name, EXCLUDED_NAMES)
+    matches_any_pattern(name.as_encoded_bytes(), EXCLUDED_NAMES)
 }
 
 /// Whether `relative_path` is not the user's own work, so that a change of it is no change of an export. Metadata files
 /// are still shared with their directory, because `._NAME` holds the resource fork of `NAME`.
 pub fn is_system_path(relative_path: &Path) -> bool {
-    relative_path.iter().any(|name| is_excluded_name(name) || is_listed_name(name, METADATA_NAMES))
+    relative_path
+        .iter()
+        .any(|name| is_excluded_name(name) || matches_any_pattern(name.as_encoded_bytes(), METADATA_NAMES))
 }
 
-fn is_listed_name(name: &OsStr, patterns: &[&str]) -> bool {
-    let name = name.as_encoded_bytes();
+/// Ignores ASCII case. A final `*` in a pattern matches any suffix.
+pub(crate) fn matches_any_pattern(name: &[u8], patterns: &[&str]) -> bool {
     patterns.iter().any(|pattern| match pattern.as_bytes() {
         [prefix @ .., b'*'] => name.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix)),
         expected => name.eq_ignore_ascii_case(expected),

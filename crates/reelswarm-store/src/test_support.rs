@@ -7,6 +7,8 @@ use std::path::Path;
 
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
 
+use crate::platform::{self, USER_ATTRIBUTE_PREFIX};
+
 /// Asserts that `$result` is the `StoreError` variant `$variant`.
 macro_rules! assert_error {
     ($result:expr, $variant:ident) => {{
@@ -45,6 +47,12 @@ pub fn is_page_cached(file: &File, offset: u64) -> bool {
         assert_eq!((libc::mincore(page, 1, (&raw mut status).cast()), libc::munmap(page, 1)), (0, 0));
     }
     status & 1 == 1
+}
+
+/// `name` is the portable name.
+pub fn set_attribute(path: &Path, name: &str, value: &[u8]) {
+    let name = [USER_ATTRIBUTE_PREFIX, name.as_bytes()].concat();
+    platform::write_attribute(&File::open(path).unwrap(), &name, value).unwrap();
 }
 
 pub fn list_names(directory: &Path) -> Vec<OsString> {

@@ -300,6 +300,9 @@ pub struct ShareArguments {
     /// The number of devices that keep a pinned copy [default: 2]
     #[arg(long, value_name = "N")]
     pub copies: Option<u8>,
+    /// Replace each symbolic link that leaves the directory with its target
+    #[arg(long)]
+    pub follow_links: bool,
     #[command(flatten)]
     pub wait: WaitArguments,
 }

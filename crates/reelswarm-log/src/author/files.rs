@@ -7,7 +7,8 @@ use reelswarm_crypto::{DeviceId, FileId, FileKey};
 
 use super::{Author, AuthorResult};
 use crate::decisions::Validity;
-use crate::limits::MAX_RETRACT_RANGES;
+use crate::file_record::wrap_record;
+use crate::limits::{MAX_DIRECT_WRAPS, MAX_RETRACT_RANGES};
 use crate::payload::{FileDescription, Manifest, Payload, Retract, Wraps};
 use crate::retractions::Retraction;
 use crate::{AuthorError, FileState, ShareRange, ShareRanges, VerifiedEntry};
@@ -24,7 +25,7 @@ impl Author<'_> {
         self.require_quota()?;
         // The later files of this run follow this offer, so today's members are entitled to their keys too.
         let range = ShareRange { last: u32::MAX, ..file_id.share_number().into() };
-        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, range, rng)?;
+        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, range, &[], rng)?;
         entries.push(self.sign_payload(&Payload::Offer { file_id, description, wraps })?);
         Ok(entries)
     }
@@ -35,15 +36,17 @@ impl Author<'_> {
         Ok(vec![self.sign_payload(&Payload::Abandon { file_id })?])
     }
 
+    /// `record` is the metadata of a single file, or empty.
     pub fn share_file(
         &self,
         file_id: FileId,
         file_key: &FileKey,
         description: FileDescription,
         manifest: Manifest,
+        record: &[u8],
         rng: &mut impl CryptoRng,
     ) -> AuthorResult {
-        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, file_id.share_number().into(), rng)?;
+        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, file_id.share_number().into(), record, rng)?;
         entries.push(self.sign_payload(&Payload::Share { file_id, description, manifest, wraps })?);
         Ok(entries)
     }
@@ -54,7 +57,7 @@ impl Author<'_> {
         self.require_state(file_id, FileState::Live)?;
         self.require_quota()?;
         let file_key = self.keyring.unwrap_file_key(self.log, file_id).ok_or(AuthorError::NoFileKey(file_id))?;
-        let (mut entries, wraps) = self.wrap_file_key(file_id, &file_key, file_id.share_number().into(), rng)?;
+        let (mut entries, wraps) = self.wrap_file_key(file_id, &file_key, file_id.share_number().into(), &[], rng)?;
         entries.push(self.sign_grant(file_id, wraps)?);
         Ok(entries)
     }
@@ -156,13 +159,17 @@ impl Author<'_> {
         file_id: FileId,
         file_key: &FileKey,
         range: ShareRange,
+        record: &[u8],
         rng: &mut impl CryptoRng,
     ) -> Result<(Vec<VerifiedEntry>, Wraps), AuthorError> {
         let mut entries = Vec::new();
         if file_id.device() == self.device_id() {
             entries = self.record_withheld_keys(&ShareRanges::from_iter([range]), self.log.list_withheld_members())?;
         }
-        let wraps = self.wrap_for_group(file_key, file_id.as_bytes(), &mut entries, rng)?;
+        let record_wraps = wrap_record(file_key, record);
+        let max_direct_wraps = MAX_DIRECT_WRAPS.saturating_sub(record_wraps.len());
+        let mut wraps = self.wrap_within_limit(file_key, file_id.as_bytes(), max_direct_wraps, &mut entries, rng)?;
+        wraps.devices.extend(record_wraps);
         Ok((entries, wraps))
     }
 

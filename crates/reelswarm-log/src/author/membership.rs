@@ -8,6 +8,7 @@ use reelswarm_crypto::{EpochKey, SigningKey};
 use super::wraps::wrap_to_device;
 use super::{Author, AuthorResult};
 use crate::entry::GENESIS_GROUP_ID;
+use crate::file_record::RECORD_RECIPIENT;
 use crate::keyring::compute_commitment;
 use crate::limits::{MAX_INHERITED_EPOCHS, MAX_INHERITED_FILES};
 use crate::payload::{Admit, Epoch, Genesis, Invitation, JoinRequest, Payload, Role, Wraps};
@@ -136,5 +137,6 @@ impl<'a> Author<'a> {
 }
 
 fn has_direct_wraps(entry: &VerifiedEntry) -> bool {
-    entry.decode_payload().and_then(Payload::into_file_wraps).is_some_and(|(_, wraps)| !wraps.devices.is_empty())
+    let wraps = entry.decode_payload().and_then(Payload::into_file_wraps);
+    wraps.is_some_and(|(_, wraps)| wraps.devices.iter().any(|(device_id, _)| *device_id != RECORD_RECIPIENT))
 }

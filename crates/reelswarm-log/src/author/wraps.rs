@@ -48,10 +48,22 @@ impl Author<'_> {
         entries: &mut Vec<VerifiedEntry>,
         rng: &mut impl CryptoRng,
     ) -> Result<Wraps, AuthorError> {
+        self.wrap_within_limit(key, context, MAX_DIRECT_WRAPS, entries, rng)
+    }
+
+    /// As [`Self::wrap_for_group`], with at most `max_direct_wraps` direct wraps.
+    pub(super) fn wrap_within_limit(
+        &self,
+        key: &impl WrappableKey,
+        context: &[u8],
+        max_direct_wraps: usize,
+        entries: &mut Vec<VerifiedEntry>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Wraps, AuthorError> {
         self.require_current()?;
         let mut keys = self.keyring.derive_keys(self.log);
         let cover = keys.get_cover(self.log, self.device_id());
-        if cover.epochs.len() <= MAX_EPOCH_WRAPS && cover.uncovered_devices.len() <= MAX_DIRECT_WRAPS {
+        if cover.epochs.len() <= MAX_EPOCH_WRAPS && cover.uncovered_devices.len() <= max_direct_wraps {
             return Ok(self.wrap_key(key, context, &list_parents(&keys, &cover), &cover.uncovered_devices, rng));
         }
         let group_epoch = self.append_rekeys(&keys, entries, rng)?;

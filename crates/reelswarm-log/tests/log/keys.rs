@@ -6,7 +6,7 @@ use reelswarm_crypto::{DeviceId, Digest, DirectWrap, EpochKey, EpochWrap, FileId
 use reelswarm_log::*;
 
 use crate::history::{choose_node, create_mixed_group, run_honest_step};
-use crate::support::{ADMIN, Group};
+use crate::support::{ADMIN, Group, describe_file};
 
 /// Tries the agreement key of the node at `index`, and every key that results, on every wrap in the history, whoever
 /// it is labelled for. Returns the files whose keys are among the results.
@@ -348,4 +348,27 @@ fn dependencies_suffice_to_list_and_decrypt_a_share() {
     assert!(load_without(None).has_dependencies(file_id));
     assert!(keyring.unwrap_file_key(&load_without(None), file_id).is_some());
     assert!(dependency_ids.iter().all(|entry_id| !load_without(Some(*entry_id)).has_dependencies(file_id)));
+}
+
+#[test]
+fn file_record_travels_in_a_version_1_share_and_displaces_no_recipient() {
+    for record_bytes in [0, 1, 64, 65, MAX_FILE_RECORD_BYTES] {
+        let mut group = create_mixed_group(0);
+        let (file_id, file_key) = group.allocate_file(ADMIN);
+        let (root, record) = (Digest::from_bytes([1; _]), vec![7; record_bytes]);
+        let manifest = Manifest { root, sealed_digest: file_key.seal_digest(root) };
+        let mut share_file = |record: &[u8]| {
+            group.publish(ADMIN, |author, rng| {
+                author.share_file(file_id, &file_key, describe_file("cut.mov"), manifest, record, rng)
+            })
+        };
+        assert!(share_file(&[7; MAX_FILE_RECORD_BYTES + 1]).is_err());
+        let share = share_file(&record).unwrap().pop().unwrap();
+        assert_eq!((share.version(), share.kind()), (1, EntryKind::Share));
+        assert!(!share.as_bytes().windows(8).any(|window| window == [7; 8]));
+        let padded = share.open_file_record(&file_key).map(Result::unwrap).unwrap_or_default();
+        assert_eq!(padded.into_iter().filter(|&byte| byte != 0).collect::<Vec<_>>(), record);
+        assert!(share.open_file_record(&group.allocate_file(ADMIN).1).is_none_or(|result| result.is_err()));
+        assert_recipients(&mut group, file_id, &[]);
+    }
 }

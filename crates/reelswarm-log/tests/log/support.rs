@@ -199,7 +199,9 @@ impl Group {
         let file_key = self.file_keys[&file_id].clone();
         let root = Digest::from_bytes([content; 32]);
         let manifest = Manifest { root, sealed_digest: file_key.seal_digest(root) };
-        self.publish(index, |author, rng| author.share_file(file_id, &file_key, describe_file(name), manifest, rng))
+        self.publish(index, |author, rng| {
+            author.share_file(file_id, &file_key, describe_file(name), manifest, &[], rng)
+        })
     }
 
     pub fn retract_file(&mut self, index: usize, file_id: FileId) -> AuthorResult {

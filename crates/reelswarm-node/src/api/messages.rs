@@ -121,6 +121,9 @@ pub struct ShareFile {
     #[serde(default, deserialize_with = "deserialize_tag_lists")]
     pub tags: Vec<String>,
     pub copy_count: Option<u8>,
+    /// Replaces each symbolic link that leaves the directory with its target.
+    #[serde(default)]
+    pub follow_links: bool,
     /// Bounds the wait for the catch-up that precedes the share.
     pub timeout_seconds: Option<Seconds>,
 }
@@ -552,6 +555,9 @@ pub struct FetchedFile {
     /// The ASC MHL manifest, if the request asked for one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mhl_path: Option<LocalPath>,
+    /// The metadata that the output lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -43,6 +43,9 @@ pub struct Watch {
     /// Also shares what is in `directory` when the rule first runs.
     #[serde(default)]
     pub include_existing: bool,
+    /// Replaces each symbolic link that leaves a shared subdirectory with its target. Earlier releases refuse the key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub follow_links: bool,
 }
 
 impl Watch {

@@ -11,7 +11,7 @@ use std::{fs, io};
 use reelswarm_crypto::{Digest, FileId};
 use reelswarm_log::FileState;
 use reelswarm_store::{
-    ExportState, Fingerprint, FrameSequence, compute_fingerprint, find_latest_sequence, has_temporary_name,
+    ExportState, Fingerprint, FrameSequence, LinkPolicy, compute_fingerprint, find_latest_sequence, has_temporary_name,
     inspect_export, is_system_path,
 };
 use serde::{Deserialize, Serialize};
@@ -136,7 +136,7 @@ impl Rule for Watch {
             WatchState { migration: Some(FingerprintMigration::default()), mount_point, ..WatchState::default() };
         if !self.include_existing {
             for path in self.list_items().await? {
-                match inspect_item(&path).await {
+                match self.inspect_item(&path).await {
                     Ok(fingerprint) => drop(state.handled_versions.insert(fingerprint.content)),
                     Err(_) if matches!(tokio::fs::try_exists(&path).await, Ok(false)) => {}
                     // The item would count as new, and be shared as soon as it is readable.
@@ -189,11 +189,11 @@ impl Watch {
             && !has_temporary_name(name.as_ref())
             && self.pattern.as_ref().is_none_or(|pattern| pattern.is_match(&name))
     }
-}
 
-async fn inspect_item(path: &Path) -> Result<Fingerprint, NodeError> {
-    let path = path.to_owned();
-    run_blocking(move || compute_fingerprint(&path)).await
+    async fn inspect_item(&self, path: &Path) -> Result<Fingerprint, NodeError> {
+        let (path, link_policy) = (path.to_owned(), LinkPolicy::new(self.follow_links));
+        run_blocking(move || compute_fingerprint(&path, link_policy)).await
+    }
 }
 
 struct Watcher<'a> {
@@ -273,7 +273,7 @@ impl Watcher<'_> {
     }
 
     async fn poll_item(&mut self, path: &Path, previous: Option<Observation>) -> Result<Observation, NodeError> {
-        let fingerprint = inspect_item(path).await;
+        let fingerprint = self.rule.inspect_item(path).await;
         if let (Ok(fingerprint), Some(migration)) = (&fingerprint, &mut self.state.migration)
             && migration.migrate_item(path, fingerprint, &self.state.handled_versions).await
         {
@@ -318,7 +318,7 @@ impl Watcher<'_> {
                 return Ok(None);
             }
             // A writer may write and close during the search for writers, so the fingerprint is compared after it.
-            ExportState::Finished if inspect_item(path).await? == fingerprint => {}
+            ExportState::Finished if self.rule.inspect_item(path).await? == fingerprint => {}
             ExportState::Finished => return Ok(None),
             ExportState::OpenForWriting => return Ok(Some(NodeError::other("a program has it open for writing"))),
             ExportState::IncompleteFile(path) => return Err(describe_defect(&path, "is incomplete or not finalized")),
@@ -326,8 +326,9 @@ impl Watcher<'_> {
         }
         let tags = self.rule.tags.iter().map(Label::to_string).collect();
         let copy_count = reelswarm_proto::replica::MIN_COPY_COUNT;
-        let options = ShareOptions { path: path.to_owned(), name: None, tags, copy_count };
-        let file_id = self.context.environment.transfers.start_share(options).await?;
+        let link_policy = LinkPolicy::new(self.rule.follow_links);
+        let options = ShareOptions { path: path.to_owned(), name: None, tags, copy_count, link_policy };
+        let (file_id, _) = self.context.environment.transfers.start_share(options).await?;
         self.state.sealing = Some((fingerprint.content, file_id));
         Ok(None)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use parking_lot::MutexGuard;
 use reelswarm_crypto::{DeviceId, Digest, FileId, FileKey, SealedDigest, ShareKind};
-use reelswarm_log::{File, FileDescription, FileState, Log, ResolveError};
+use reelswarm_log::{File, FileDescription, FileState, Log, ResolveError, VerifiedEntry};
 use reelswarm_proto::replica::{self, Command, CommandOutput, ReplicaError};
 use reelswarm_proto::transfer::{
     FileProgress, MISSING_SHARE_TIMEOUT, TransferKind, Unavailability, check_availability, find_file_progress,
@@ -115,6 +115,14 @@ impl Control {
             cause = self.wait_until_unavailable(file_id, kind, MISSING_SHARE_TIMEOUT) => Err(NodeError::new(cause.classify().into(), format!("file {file_id} is not available: {cause}"))),
             result = job => result,
         }
+    }
+
+    /// Returns the entry that supplies the description of `file_id`.
+    pub fn get_share_entry(&self, file_id: FileId) -> Option<VerifiedEntry> {
+        let replica = self.lock_replica();
+        let entry_id = replica.log().get_file(file_id)?.entry_id;
+        // A preserved entry is not in the log under its own ID.
+        replica.log().list_file_entries(file_id).into_iter().find(|entry| entry.id() == entry_id)
     }
 
     /// Returns `None` while the key may depend on a `Rekey` or an `Admit` that has not arrived.
@@ -226,6 +234,7 @@ impl Control {
             key_holders: None,
             unreachable_holders: Vec::new(),
             is_single_machine: false,
+            warnings: Vec::new(),
         };
         if let Some(durability) = replica.get_file_durability(file_id) {
             status.required_copy_count = durability.required_copy_count;
@@ -290,15 +299,16 @@ impl Control {
         }
     }
 
-    /// The local copy must be committed.
+    /// The local copy must be committed. `record` is the encoded metadata of a single file, or empty.
     pub async fn finish_share(
         &self,
         file_id: FileId,
         manifest_root: Digest,
         sealed_digest: SealedDigest,
+        record: Vec<u8>,
     ) -> Result<(), NodeError> {
         self.record_first_commit(file_id).await;
-        self.run_command(Command::FinishShare { file_id, manifest_root, sealed_digest }).await.map(drop)
+        self.run_command(Command::FinishShare { file_id, manifest_root, sealed_digest, record }).await.map(drop)
     }
 
     pub async fn fail_share(&self, file_id: FileId, reason: String) {

@@ -138,8 +138,9 @@ async fn fetch_from_an_offer_fails_if_the_share_has_another_size_or_kind() {
         let sealed_digest = file_key.seal_digest(blake3::hash(b"x").into());
         let (description, manifest) =
             (describe_file(size_bytes, kind), Manifest { root: copy.compute_manifest_root(), sealed_digest });
-        let share = admin
-            .author_entries(|author, rng| author.share_file(file_id, &file_key, description, manifest, rng).unwrap());
+        let share = admin.author_entries(|author, rng| {
+            author.share_file(file_id, &file_key, description, manifest, &[], rng).unwrap()
+        });
         control.receive_entries(share.into_iter().collect());
         let result = fetch.and_then(PreparedOutput::publish).await;
         if (size_bytes, kind) == (1, ShareKind::File) {
@@ -162,8 +163,8 @@ async fn fetch_awaits_the_share_of_a_removed_device_for_a_limited_time() {
     let root = blake3::hash(b"x").into();
     let (description, manifest) =
         (describe_file(1, ShareKind::File), Manifest { root, sealed_digest: file_key.seal_digest(root) });
-    let share =
-        admin.author_entries(|author, rng| author.share_file(file_id, &file_key, description, manifest, rng).unwrap());
+    let share = admin
+        .author_entries(|author, rng| author.share_file(file_id, &file_key, description, manifest, &[], rng).unwrap());
     let author = Author::new(&admin.log, &admin.signing_key, &admin.keyring).with_root_key(&admin.root_key);
     let removal = author.remove_target(RemovalTarget::Device(file_id.device())).unwrap();
     control.receive_entries(removal.into_iter().collect());

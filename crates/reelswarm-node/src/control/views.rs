@@ -115,6 +115,9 @@ pub struct ShareStatus {
     pub unreachable_holders: Vec<UnreachableHolder>,
     /// The whole group runs on one machine, so each device counts as a copy.
     pub is_single_machine: bool,
+    /// The metadata that the share lacks. Present only in the reply that starts the share.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 /// A device with a pinned copy, from which no member of the group has heard for some time.

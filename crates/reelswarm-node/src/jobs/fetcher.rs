@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{DeviceId, Digest, FileId};
-use reelswarm_store::{Source, compute_media_fingerprint, sync_parent_directory, write_mhl_manifest};
+use reelswarm_store::{
+    Source, StreamReader, compute_media_fingerprint, set_modified_time, sync_parent_directory, write_mhl_manifest,
+};
 use tokio_util::sync::CancellationToken;
 
 use super::{Job, get_output_directory};
@@ -41,6 +43,9 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
     /// Returns `false` only if no fetch of the file can have reached its publication.
     fn may_have_fetched(&self, file_id: FileId) -> impl Future<Output = bool> + Send;
 
+    /// Returns the packed stream of the directory that this device has published at `path`. It blocks.
+    fn open_recorded_stream(&self, file_id: FileId, path: &Path) -> Option<StreamReader>;
+
     /// Returns `None` once the fetch needs nothing more from other devices.
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64>;
 
@@ -71,7 +76,7 @@ impl Fetcher for SwarmFetcher {
         let mut output =
             self.transfers.prepare_publication(job.file_id, path, freshness, job.accepts_unconfirmed).await?;
         // A later change of the mtime would end the seeding of the output.
-        output.modified_time = get_modified_time(job);
+        output.metadata.modified_time = get_modified_time(job);
         Ok(output)
     }
 
@@ -92,6 +97,10 @@ impl Fetcher for SwarmFetcher {
         let outputs = self.control.outputs().clone();
         !matches!(get_expected_content(&self.control, file_id), Ok(None))
             || tokio::task::spawn_blocking(move || outputs.has_record(file_id)).await.unwrap_or(true)
+    }
+
+    fn open_recorded_stream(&self, file_id: FileId, path: &Path) -> Option<StreamReader> {
+        self.control.outputs().open_recorded_stream(file_id, path)
     }
 
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64> {
@@ -131,7 +140,7 @@ pub(crate) fn get_expected_content(control: &Control, file_id: FileId) -> Result
     let Some((_, sealed_digest)) = &file.manifest else { return Ok(None) };
     let Some(file_key) = control.unwrap_file_key(file_id)? else { return Ok(None) };
     let digest = file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
-    Ok(Some(FetchOutcome { size_bytes: file.size_bytes, digest }))
+    Ok(Some(FetchOutcome { size_bytes: file.size_bytes, digest, warnings: Vec::new() }))
 }
 
 /// The step that an attempt has completed. A job records the first before it starts the second, because a manifest or
@@ -191,7 +200,7 @@ async fn set_output_time(job: &Job) {
     let (Some(time), path) = (get_modified_time(job), job.path.clone()) else { return };
     let result = run_blocking(move || {
         File::open(&*path)
-            .and_then(|file| file.set_modified(time).and_then(|()| file.sync_all()))
+            .and_then(|file| set_modified_time(&file, time).and_then(|()| file.sync_all()))
             .map_err(describe_io_error("set the mtime of", &path))
     });
     if let Err(error) = result.await {
@@ -245,7 +254,12 @@ async fn fetch_output(
             let verification = async {
                 let expected = fetcher.wait_for_expected_content(file_id).await?;
                 let cancellation = cancellation.clone();
-                let verify = move || verify_output(&path, &expected, &cancellation).map(|()| expected);
+                let verify = move || {
+                    let stream = fetcher
+                        .open_recorded_stream(file_id, &path)
+                        .or_else(|| open_source_stream(&path, &expected))?;
+                    verify_output(&path, stream, &expected, &cancellation).map(|()| expected)
+                };
                 tokio::task::spawn_blocking(verify).await.map_err(NodeError::other)?.ok_or(error)
             };
             // An interrupted verification is not a mismatch.
@@ -274,9 +288,18 @@ async fn prepare_on_volume<F: Fetcher>(fetcher: &F, job: &Job) -> Result<F::Outp
     check_job_volume().await.map(|_| output)
 }
 
-/// Returns `Some` if `path` has the `expected` content and its directory entry is durable.
-fn verify_output(path: &Path, expected: &FetchOutcome, cancellation: &CancellationToken) -> Option<()> {
+fn open_source_stream(path: &Path, expected: &FetchOutcome) -> Option<StreamReader> {
     let source = Source::open(path).ok().filter(|source| source.size_bytes() == expected.size_bytes)?;
+    Some(Box::new(move |offset, buffer| source.read_at(offset, buffer).map_err(std::io::Error::other)))
+}
+
+/// Returns `Some` if `path` has the `expected` content and its directory entry is durable.
+fn verify_output(
+    path: &Path,
+    read_stream: StreamReader,
+    expected: &FetchOutcome,
+    cancellation: &CancellationToken,
+) -> Option<()> {
     let mut hasher = blake3::Hasher::new();
     let mut buffer = vec![0; HASH_BUFFER_BYTES];
     for offset in (0..expected.size_bytes).step_by(HASH_BUFFER_BYTES) {
@@ -284,7 +307,7 @@ fn verify_output(path: &Path, expected: &FetchOutcome, cancellation: &Cancellati
             return None;
         }
         let chunk = &mut buffer[..(expected.size_bytes - offset).min(HASH_BUFFER_BYTES as u64) as usize];
-        source.read_at(offset, chunk).ok()?;
+        read_stream(offset, chunk).ok()?;
         hasher.update(chunk);
     }
     if hasher.finalize().as_bytes() != expected.digest.as_bytes() {

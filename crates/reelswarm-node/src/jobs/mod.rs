@@ -76,6 +76,9 @@ pub struct Job {
     /// Present once the output is published, like `digest`.
     pub size_bytes: Option<u64>,
     pub digest: Option<Digest>,
+    /// The metadata that the published output lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
     /// Why the job failed, or why it waits for a retry.
     pub reason: Option<String>,
     /// The class of the error in `reason`.
@@ -180,6 +183,7 @@ impl JobRequest {
             priority,
             size_bytes: None,
             digest: None,
+            warnings: Vec::new(),
             reason: None,
             error_kind: None,
             is_retracted: false,

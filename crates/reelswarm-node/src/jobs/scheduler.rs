@@ -202,6 +202,7 @@ impl<F: Fetcher> Scheduler<F> {
                 job.output_fingerprint = fingerprint;
                 job.state = if needs_metadata { JobState::Queued } else { JobState::Completed };
                 (job.size_bytes, job.digest) = (Some(outcome.size_bytes), Some(outcome.digest));
+                job.warnings = outcome.warnings;
             }
             (Ok(CompletedStep::Metadata { mhl_path }), _) => {
                 (job.state, job.mhl_path) = (JobState::Completed, mhl_path)

@@ -58,11 +58,19 @@ impl Fetcher for MockFetcher {
     }
 
     async fn wait_for_expected_content(&self, _: FileId) -> FetchResult {
-        Ok(FetchOutcome { size_bytes: CONTENT.len() as u64, digest: Digest::from_bytes(blake3::hash(CONTENT).into()) })
+        Ok(FetchOutcome {
+            size_bytes: CONTENT.len() as u64,
+            digest: Digest::from_bytes(blake3::hash(CONTENT).into()),
+            warnings: Vec::new(),
+        })
     }
 
     async fn may_have_fetched(&self, _: FileId) -> bool {
         true
+    }
+
+    fn open_recorded_stream(&self, _: FileId, _: &Path) -> Option<reelswarm_store::StreamReader> {
+        None
     }
 
     fn list_holders(&self, _: FileId) -> Vec<reelswarm_crypto::DeviceId> {

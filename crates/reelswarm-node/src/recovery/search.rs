@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
-use reelswarm_log::{FileState, VerifiedEntry};
+use reelswarm_log::{EntryKind, FileState, VerifiedEntry};
 use reelswarm_proto::replica;
 use tokio::time::timeout;
 
@@ -24,6 +24,7 @@ const RECOVERABLE_FILES: CandidateKind =
 pub(crate) struct Recovery {
     pub file: replica::RecoverableFile,
     pub file_key: FileKey,
+    pub share: Option<VerifiedEntry>,
     /// The other devices that have a copy, in the order of their answers.
     pub holders: Vec<DeviceId>,
 }
@@ -32,6 +33,7 @@ pub(crate) struct Recovery {
 pub(crate) struct Finding {
     file: replica::RecoverableFile,
     file_key: Option<FileKey>,
+    share: Option<VerifiedEntry>,
     holders: Vec<DeviceId>,
     is_unconfirmed: bool,
 }
@@ -44,6 +46,7 @@ impl Finding {
         let is_consistent = entries.iter().all(|entry| entry.file_id() == Some(file.file_id));
         (is_consistent && replica.log().get_file_state(file.file_id) == FileState::Retracted).then(|| Self {
             file_key: replica.recover_file_key(entries),
+            share: entries.iter().find(|entry| entry.kind() == EntryKind::Share).cloned(),
             holders: vec![holder],
             is_unconfirmed: replica.log().is_recovery_unconfirmed(file.file_id),
             file,
@@ -69,17 +72,18 @@ impl RecoverySearch {
     pub async fn list_files(mut self) -> Vec<RecoverableFile> {
         self.ask_devices().await;
         let own_id = self.control.device_id();
-        let files = self.findings.into_values().filter_map(|Finding { file, file_key, holders, is_unconfirmed }| {
-            let is_local = holders.contains(&own_id);
-            (is_local || file_key.is_some()).then_some(RecoverableFile {
-                file_id: file.file_id,
-                name: file.name,
-                size_bytes: file.size_bytes,
-                remaining_seconds: file.remaining_grace_period.as_secs(),
-                is_local,
-                is_unconfirmed,
-            })
-        });
+        let files =
+            self.findings.into_values().filter_map(|Finding { file, file_key, holders, is_unconfirmed, .. }| {
+                let is_local = holders.contains(&own_id);
+                (is_local || file_key.is_some()).then_some(RecoverableFile {
+                    file_id: file.file_id,
+                    name: file.name,
+                    size_bytes: file.size_bytes,
+                    remaining_seconds: file.remaining_grace_period.as_secs(),
+                    is_local,
+                    is_unconfirmed,
+                })
+            });
         files.collect()
     }
 
@@ -91,7 +95,7 @@ impl RecoverySearch {
             Ok(file_id) if self.findings.contains_key(&file_id) => file_id,
             _ => self.resolve_selector(selector)?,
         };
-        let Finding { file, file_key, mut holders, .. } =
+        let Finding { file, file_key, share, mut holders, .. } =
             self.findings.remove(&file_id).expect("`file_id` is a key of `findings`");
         let file_key = file_key.ok_or_else(|| {
             let message = format!(
@@ -102,7 +106,7 @@ impl RecoverySearch {
             NodeError::new(ErrorKind::NotPermitted, message)
         })?;
         holders.retain(|&holder| holder != self.control.device_id());
-        Ok(Recovery { file, file_key, holders })
+        Ok(Recovery { file, file_key, share, holders })
     }
 
     fn resolve_selector(&self, selector: &str) -> Result<FileId, NodeError> {

@@ -37,7 +37,7 @@ impl Transfers {
         fetch.output_path = Some(output_path);
         let sealed_digest = fetch.run_steps().await?;
         let output = fetch.output.expect("`Step::Reserve` has staged the output");
-        PreparedOutput::new(output, fetch.guard, &sealed_digest)
+        PreparedOutput::new(output, fetch.guard, &sealed_digest, self.context.control.get_share_entry(file_id))
     }
 
     /// Completes or repairs the sealed copy. On success, it is verified and synced.

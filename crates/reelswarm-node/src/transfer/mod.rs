@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use reelswarm_crypto::{Digest, FileId, SigningKey};
 use reelswarm_proto::swarm::{Bottleneck, TrafficClass};
 pub use reelswarm_proto::transfer::Phase;
-use reelswarm_store::PieceStore;
+use reelswarm_store::{LinkPolicy, PieceStore};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
@@ -69,12 +69,15 @@ pub struct ShareOptions {
     pub name: Option<String>,
     pub tags: Vec<String>,
     pub copy_count: u8,
+    pub link_policy: LinkPolicy,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct FetchOutcome {
     pub size_bytes: u64,
     pub digest: Digest,
+    /// The metadata that the output lacks.
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

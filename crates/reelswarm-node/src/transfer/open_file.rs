@@ -14,6 +14,8 @@ use super::{JobClasses, Phase, TransferProgress};
 /// A crash loses at most about this much of a download, and the final sync has about this much to write.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const CHECKPOINT_BYTES: u64 = 64 << 20;
+/// On HFS+, a checkpoint stalls the writers, so it waits until no piece has been written for this long.
+const COSTLY_CHECKPOINT_DELAY: Duration = Duration::from_secs(30);
 /// A fetch without a piece for this long reports why it waits.
 const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
 const RECENT_UPLOAD_PERIOD: Duration = Duration::from_secs(5);
@@ -31,6 +33,8 @@ pub struct OpenFile {
     pub unsynced_bytes: u64,
     /// `None` while a checkpoint runs.
     pub checkpoint_time: Option<Duration>,
+    /// `unsynced_bytes` at the previous tick, and the time since which it has had that value.
+    observed_writes: (u64, Duration),
 }
 
 impl OpenFile {
@@ -46,6 +50,7 @@ impl OpenFile {
             last_upload_time: now,
             unsynced_bytes: 0,
             checkpoint_time: Some(now),
+            observed_writes: (0, now),
         }
     }
 
@@ -67,6 +72,12 @@ impl OpenFile {
 
     /// Checkpoints become more frequent towards the end, since a fetch has to wait for the last one.
     pub fn start_due_checkpoint(&mut self, stored_count: u32, now: Duration) {
+        if self.observed_writes.0 != self.unsynced_bytes {
+            self.observed_writes = (self.unsynced_bytes, now);
+        }
+        if now < self.observed_writes.1 + COSTLY_CHECKPOINT_DELAY && self.session.storage.has_costly_sync() {
+            return;
+        }
         let layout = self.session.storage.layout();
         let missing_bytes = u64::from(layout.piece_count() - stored_count) * layout.piece_bytes() as u64;
         let max_unsynced_bytes = CHECKPOINT_BYTES.min(missing_bytes / 4);

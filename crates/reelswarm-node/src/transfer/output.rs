@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use reelswarm_crypto::{FileId, FileKey, PieceLayout, SealedDigest};
-use reelswarm_store::{OutputAllocation, OutputRequest, PlaintextCopy};
+use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
+use reelswarm_log::VerifiedEntry;
+use reelswarm_store::{FileMetadata, OutputAllocation, OutputRequest, PlaintextCopy};
 
 use super::session::SessionGuard;
 use super::staging::StagingClaim;
@@ -57,9 +57,8 @@ pub struct PreparedOutput {
     /// Keeps serving the output until it is published. `None` for a recovery, whose output is never served.
     guard: Option<SessionGuard>,
     output: LeasedOutput,
-    expected: FetchOutcome,
-    /// The mtime that a file gets before it appears.
-    pub modified_time: Option<SystemTime>,
+    expected_digest: Digest,
+    pub metadata: FileMetadata,
 }
 
 impl PreparedOutput {
@@ -67,10 +66,11 @@ impl PreparedOutput {
         output: LeasedOutput,
         guard: Option<SessionGuard>,
         sealed_digest: &SealedDigest,
+        share: Option<VerifiedEntry>,
     ) -> Result<Self, NodeError> {
-        let digest = output.file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
-        let expected = FetchOutcome { size_bytes: output.copy.layout().size_bytes(), digest };
-        Ok(Self { guard, output, expected, modified_time: None })
+        let expected_digest = output.file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
+        let record = share.and_then(|share| share.open_file_record(&output.file_key));
+        Ok(Self { guard, output, expected_digest, metadata: FileMetadata { record, modified_time: None } })
     }
 
     /// Checks the digest and makes the output visible. Dropping the future does not stop the publication, so a caller
@@ -78,12 +78,13 @@ impl PreparedOutput {
     pub async fn publish(mut self) -> Result<FetchOutcome, NodeError> {
         run_blocking(move || {
             let LeasedOutput { copy, control, file_id, claim, .. } = &mut self.output;
-            copy.publish(self.expected.digest, self.modified_time)?;
+            let warnings = copy.publish(self.expected_digest, &self.metadata)?;
             if self.guard.is_some() {
                 control.seed_output(*file_id, copy);
             }
             claim.remove_staging(control.outputs());
-            let outcome = self.expected;
+            let outcome =
+                FetchOutcome { size_bytes: copy.layout().size_bytes(), digest: self.expected_digest, warnings };
             drop(self);
             Ok::<_, NodeError>(outcome)
         })

@@ -21,7 +21,7 @@ impl Transfers {
         recovery: Recovery,
         output_path: PathBuf,
     ) -> Result<FetchOutcome, NodeError> {
-        let Recovery { file, file_key, holders } = recovery;
+        let Recovery { file, file_key, holders, share } = recovery;
         let (file_id, manifest) = (file.file_id, Some((file.manifest_root, file.sealed_digest)));
         let info = FileInfo { name: file.name, size_bytes: file.size_bytes, kind: file.kind, manifest };
         let output = self.stage_output(file_id, &info, file_key, output_path).await?;
@@ -49,7 +49,7 @@ impl Transfers {
             );
             return Err(NodeError::new(ErrorKind::UnknownFile, message));
         }
-        PreparedOutput::new(output, None, &file.sealed_digest)?.publish().await
+        PreparedOutput::new(output, None, &file.sealed_digest, share)?.publish().await
     }
 
     async fn decrypt_remote_copy(

@@ -21,12 +21,15 @@ use crate::error::{ErrorKind, NodeError};
 
 impl Transfers {
     /// Returns as soon as the file can be fetched. Sealing continues in the background.
-    pub async fn start_share(&self, options: ShareOptions) -> Result<FileId, NodeError> {
-        let ShareOptions { path, name, tags, copy_count } = options;
+    /// Also returns warnings about the metadata that the share lacks.
+    pub async fn start_share(&self, options: ShareOptions) -> Result<(FileId, Vec<String>), NodeError> {
+        let ShareOptions { path, name, tags, copy_count, link_policy } = options;
         let name = name.or_else(|| Some(path.file_name()?.to_string_lossy().into_owned())).ok_or_else(|| {
             NodeError::new(ErrorKind::Usage, format!("{} has no file name; pass --name", path.display()))
         })?;
-        let source = run_blocking(move || Source::open(&path)).await?;
+        let source = run_blocking(move || Source::open_with_policy(&path, link_policy)).await?;
+        let warnings = source.warnings().to_vec();
+        warnings.iter().for_each(|reason| tracing::warn!(?name, ?reason, "a share lacks metadata"));
         let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
         let description =
             ShareDescription { name, size_bytes: layout.size_bytes(), kind: source.kind(), tags, copy_count };
@@ -45,7 +48,7 @@ impl Transfers {
                 drop(reply.try_send(Err(error)));
             }
         });
-        start_result.recv().await.ok_or_else(NodeError::daemon_stopping)?
+        Ok((start_result.recv().await.ok_or_else(NodeError::daemon_stopping)??, warnings))
     }
 
     async fn seal_source(
@@ -63,6 +66,7 @@ impl Transfers {
         let target = Target::new(PieceCopy::Sealed(copy.clone()));
         let guard = self.acquire_session(file_id, Vec::new(), target, FileUse::Seal).await?;
         on_start();
+        let record = source.encode_file_record();
         let sealer = Arc::new(Sealer {
             session: guard.session.clone(),
             copy: copy.clone(),
@@ -87,7 +91,7 @@ impl Transfers {
                 .map(|()| (manifest_root, combine_subtrees(layout, &sealer.subtree_hashes.lock())))
         })
         .await?;
-        control.finish_share(file_id, manifest_root, file_key.seal_digest(digest)).await
+        control.finish_share(file_id, manifest_root, file_key.seal_digest(digest), record).await
     }
 }
 

@@ -133,6 +133,10 @@ impl PieceStorage {
         self.list_targets().into_iter().map(write_piece).reduce(Result::or).unwrap_or(Ok(()))
     }
 
+    pub fn has_costly_sync(&self) -> bool {
+        self.copies.read().targets.iter().any(|target| target.copy.has_costly_sync())
+    }
+
     /// Makes the written pieces durable. A failure ends the fetch of that copy.
     pub fn checkpoint(&self) -> Result<(), StepError> {
         let (sources, targets) = (self.copies.read().sources.clone(), self.list_targets());

@@ -4,7 +4,7 @@ import { postJson } from "./api.js";
 import { openConfirmation, openDialog } from "./dialog.js";
 import { createElement, replaceControlCharacters } from "./dom.js";
 import { formatBaseName, formatSize } from "./format.js";
-import { showChange, showNotification } from "./notifications.js";
+import { showChange, showError, showNotification } from "./notifications.js";
 import { createPathPicker, joinPath } from "./path-picker.js";
 import { followTransfer, invalidateIndex, trackShare, untrackShare } from "./state.js";
 import { createField, createHint, createInput } from "./widgets.js";
@@ -13,11 +13,16 @@ export function parseTags(text) {
   return [...new Set(text.split(",").map((tag) => tag.trim()))].filter(Boolean);
 }
 
+export function createLinkOption(input) {
+  return createElement("label.inline", {}, input, "Follow links: include what symbolic links point to outside");
+}
+
 export function openShareDialog() {
   const picker = createPathPicker({ label: "File or directory", shouldListFiles: true });
   const nameInput = createInput({ placeholder: "Same as on disk" });
   const tagsInput = createInput({ placeholder: "dailies, ep104" });
   const copyCountInput = createInput({ type: "number", min: 2, max: 16, value: 2, required: true });
+  const followLinksInput = createInput({ type: "checkbox" });
   const fields = [
     createField("Name", nameInput),
     createField("Tags", tagsInput),
@@ -28,14 +33,15 @@ export function openShareDialog() {
     const path = picker.getExplicitPath();
     const name = nameInput.value.trim() || undefined;
     const request = { path, name, tags: parseTags(tagsInput.value), copy_count: copyCountInput.valueAsNumber };
-    const { file_id } = await postJson("share", request);
+    const { file_id, warnings = [] } = await postJson("share", { ...request, follow_links: followLinksInput.checked });
     const displayName = name ?? formatBaseName(path);
     showNotification(`Sharing “${displayName}”. Keep the original until it is saved.`);
+    if (warnings.length > 0) showError(warnings.join(". "));
     trackShare(file_id, displayName);
     followTransfer();
   }
 
-  const content = [picker.element, createElement("div.field-row", {}, fields)];
+  const content = [picker.element, createElement("div.field-row", {}, fields), createLinkOption(followLinksInput)];
   openDialog({ title: "Share with the group", content, submitLabel: "Share", onSubmit: shareFile });
 }
 

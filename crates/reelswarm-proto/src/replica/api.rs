@@ -32,6 +32,8 @@ pub enum Command {
         file_id: FileId,
         manifest_root: Digest,
         sealed_digest: SealedDigest,
+        /// The encoded metadata of a single file, or empty.
+        record: Vec<u8>,
     },
     /// Withdraws an offer whose sealing failed.
     FailShare {

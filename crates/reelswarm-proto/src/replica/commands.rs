@@ -74,8 +74,8 @@ impl Replica {
         let (author, log) = (self.core.get_author(), &self.core.log);
         let entries = match command {
             Command::BeginShare(description) => return self.begin_share(description),
-            Command::FinishShare { file_id, manifest_root, sealed_digest } => {
-                self.finish_share(file_id, Manifest { root: manifest_root, sealed_digest })?
+            Command::FinishShare { file_id, manifest_root, sealed_digest, record } => {
+                self.finish_share(file_id, Manifest { root: manifest_root, sealed_digest }, &record)?
             }
             Command::FailShare { file_id, reason } => {
                 let is_sealing = self.durability.is_sealing(file_id, log.get_file_state(file_id));
@@ -176,11 +176,17 @@ impl Replica {
         Ok((CommandOutput::ShareBegun { file_id, file_key }, entries))
     }
 
-    fn finish_share(&mut self, file_id: FileId, manifest: Manifest) -> Result<Vec<VerifiedEntry>, ReplicaError> {
+    fn finish_share(
+        &mut self,
+        file_id: FileId,
+        manifest: Manifest,
+        record: &[u8],
+    ) -> Result<Vec<VerifiedEntry>, ReplicaError> {
         self.require_state(file_id, |state| self.durability.is_sealing(file_id, state))?;
         let description = self.core.log.get_file(file_id).expect("an offered file has an entry").description;
         let (file_key, size_bytes) = (self.unwrap_file_key(file_id)?, description.size_bytes);
-        let entries = self.core.get_author().share_file(file_id, &file_key, description, manifest, &mut self.rng)?;
+        let entries =
+            self.core.get_author().share_file(file_id, &file_key, description, manifest, record, &mut self.rng)?;
         self.durability.finish_share(file_id, size_bytes, self.core.now);
         self.registers.schedule_publication(self.core.now);
         Ok(entries)

@@ -296,7 +296,7 @@ impl Cluster {
     pub fn build_finish_command(&self, index: usize, file_id: FileId) -> Command {
         let digest = Digest::from_bytes([7; 32]);
         let sealed_digest = self.get_replica(index).unwrap_file_key(file_id).unwrap().seal_digest(digest);
-        Command::FinishShare { file_id, manifest_root: digest, sealed_digest }
+        Command::FinishShare { file_id, manifest_root: digest, sealed_digest, record: Vec::new() }
     }
 
     pub fn finish_share(&mut self, index: usize, file_id: FileId) {

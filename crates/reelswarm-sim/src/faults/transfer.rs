@@ -403,7 +403,7 @@ impl World {
         let log = machine.get_replica().log();
         file.required_readers = log.iter_current_device_ids().filter(|&id| log.may_receive_keys(id)).collect();
         self.get_job(machine_index, key).is_waiting = true;
-        let command = Command::FinishShare { file_id, manifest_root, sealed_digest };
+        let command = Command::FinishShare { file_id, manifest_root, sealed_digest, record: Vec::new() };
         self.submit_command(machine_index, command, Continuation::FinishShare(file_id));
     }
 }

@@ -128,7 +128,7 @@ impl Scenario {
         let manifest_root = Digest::from_bytes(self.rng.random());
         let sealed_digest = file_key.seal_digest(manifest_root);
         self.network.update_replica(sharer, |node, _| _ = node.copies.insert(file_id));
-        self.run_command(sharer, Command::FinishShare { file_id, manifest_root, sealed_digest });
+        self.run_command(sharer, Command::FinishShare { file_id, manifest_root, sealed_digest, record: Vec::new() });
         file_id
     }
 

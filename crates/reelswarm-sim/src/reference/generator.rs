@@ -253,7 +253,9 @@ impl<'a> Generator<'a> {
     ) {
         let root = Digest::from_bytes(self.rng.random());
         let manifest = Manifest { root, sealed_digest: file_key.seal_digest(Digest::from_bytes(self.rng.random())) };
-        self.publish(sharer_index, |author, rng| author.share_file(file_id, &file_key, description, manifest, rng));
+        self.publish(sharer_index, |author, rng| {
+            author.share_file(file_id, &file_key, description, manifest, &[], rng)
+        });
     }
 
     fn set_holding(&mut self, device_index: usize, file_id: FileId, holding: Holding) {

@@ -345,7 +345,7 @@ impl World {
         }
         let Manifest { root: manifest_root, sealed_digest } = self.oracle.files[&file_id].manifest;
         self.get_job(machine_index, key).driver.is_waiting = true;
-        let command = Command::FinishShare { file_id, manifest_root, sealed_digest };
+        let command = Command::FinishShare { file_id, manifest_root, sealed_digest, record: Vec::new() };
         self.submit_command(machine_index, command, Continuation::FinishShare(file_id));
     }
 }

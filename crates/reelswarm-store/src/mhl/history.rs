@@ -82,7 +82,9 @@ impl History {
         let paths = list_manifests(history_directory, &format!("{:04}_", self.get_next_sequence_number()));
         let mut remaining_bytes = MAX_HISTORY_BYTES;
         for path in &paths {
-            if !read_document(path, &mut remaining_bytes)?.contains(&format!(">{TOOL_NAME}</tool>")) {
+            // On exFAT, a crash can leave only the reservation of the name.
+            let text = read_document(path, &mut remaining_bytes)?;
+            if !text.is_empty() && !text.contains(&format!(">{TOOL_NAME}</tool>")) {
                 return Err(build_error(path, "another tool wrote it, and the chain does not list it; move it away"));
             }
         }

@@ -151,3 +151,16 @@ fn reference_tool_accepts_new_and_extended_histories() {
         }
     }
 }
+
+#[test]
+fn history_is_written_on_a_volume_without_an_atomic_no_replace_operation() {
+    use crate::platform::fault_injection::{SystemCall, fail_calls};
+    fail_calls(&[SystemCall::RenameNoReplace, SystemCall::HardLink], rustix::io::Errno::NOTSUP);
+    let card = tempfile::tempdir().unwrap();
+    fs::write(card.path().join("a.mov"), "frame").unwrap();
+    write_mhl_manifest(card.path()).unwrap();
+    // A crash has left the reservation of the next manifest.
+    fs::write(card.path().join("ascmhl/0002_card.mhl"), "").unwrap();
+    assert!(fs::read_to_string(write_mhl_manifest(card.path()).unwrap()).unwrap().contains("verified"));
+    assert_eq!(list_names(&card.path().join("ascmhl")).len(), 3);
+}

@@ -15,7 +15,6 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::ShareKind;
@@ -25,10 +24,13 @@ use self::lazy_file::LazyFile;
 use self::ranges::RangeSet;
 pub(crate) use self::staging::{STAGING_PREFIX, StagingDirectory};
 use self::tree::StagedTree;
+use crate::attributes::FileMetadata;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
 use crate::listing::PackedListing;
+use crate::name_rules::explain_refusal;
 use crate::platform;
+use crate::warnings::Warnings;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WriteOutcome {
@@ -59,11 +61,17 @@ impl StagedOutput {
     /// Creates `staging` and its content. `path` is a result of [`resolve_output_path`].
     pub(crate) fn create(path: &Path, staging: StagingDirectory, kind: ShareKind, size_bytes: u64) -> Result<Self> {
         staging.create().add_context("create a staging directory in", path.parent().unwrap_or(path))?;
+        // The staged content has another name, so the volume would otherwise refuse this one after the download.
+        let probe_path = staging.0.join(path.file_name().unwrap_or_default());
+        explain_refusal(File::create_new(&probe_path).map(drop), "stage", path)?;
+        fs::remove_file(probe_path).add_context("stage", path)?;
         let content_path = staging.content_path();
         let content = match kind {
             ShareKind::File => {
                 let file = File::create_new(&content_path).add_context("stage", path)?;
-                platform::allocate_file(&file, size_bytes).add_context("allocate", path)?;
+                if !platform::fills_holes(&content_path) {
+                    platform::allocate_file(&file, size_bytes).add_context("allocate", path)?;
+                }
                 Content::File(LazyFile::new(&content_path, OFlags::WRONLY))
             }
             ShareKind::Directory => {
@@ -157,24 +165,30 @@ impl StagedOutput {
 
     /// The next write opens it again.
     pub(crate) fn close_descriptor(&self) {
-        let (Content::File(file) | Content::Tree(StagedTree { root: file, .. })) = &self.content;
-        file.close();
+        match &self.content {
+            Content::File(file) => file.close(),
+            Content::Tree(tree) => tree.close_descriptors(),
+        }
     }
 
-    /// Sets the modification times and makes the content durable. No write is in progress.
-    pub(crate) fn finish(&self, modified_time: Option<SystemTime>) -> Result<()> {
+    /// Sets the times and attributes, makes the content durable, and describes what it lacks. No write is in progress.
+    pub(crate) fn finish(&self, metadata: &FileMetadata) -> Result<Vec<String>> {
         let (written_bytes, size_bytes) = (self.written_ranges.lock().count_bytes(), self.size_bytes);
         if written_bytes != size_bytes {
             return Err(StoreError::IncompleteOutput { path: self.path.clone(), written_bytes, size_bytes });
         }
+        let mut warnings = Warnings::default();
         match &self.content {
-            Content::Tree(tree) => tree.restore_modification_times()?,
+            Content::Tree(tree) => {
+                tree.restore_attributes(&mut warnings)?;
+                tree.restore_modification_times(&mut warnings)?;
+            }
             Content::File(file) => {
-                // A volume that refuses the time still gets the content. The job then tries again and logs it.
-                let _ = modified_time.map(|time| file.get_file()?.set_modified(time));
+                let file = file.get_file().add_context("open", &self.path)?;
+                metadata.apply(&file, &self.path, &mut warnings);
             }
         }
-        self.sync()
+        self.sync().map(|()| warnings.into_messages())
     }
 
     /// Makes the output visible. The caller has verified the digest, and [`Self::finish`] has succeeded.
@@ -195,7 +209,7 @@ impl StagedOutput {
 pub(crate) fn resolve_output_path(path: &Path) -> Result<(PathBuf, PathBuf)> {
     // Collecting the components drops a trailing slash, with which `lstat` would follow a symbolic link.
     let path: PathBuf = std::path::absolute(path).add_context("resolve", path)?.components().collect();
-    let is_existing = allow_missing(fs::symlink_metadata(&path)).add_context("inspect", &path)?.is_some();
+    let is_existing = explain_refusal(allow_missing(fs::symlink_metadata(&path)), "inspect", &path)?.is_some();
     let Some(parent_directory) = path.parent().filter(|_| !is_existing).map(Path::to_owned) else {
         return Err(StoreError::OutputExists { path });
     };

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use reelswarm_crypto::ShareKind;
 
 use crate::error::allow_missing;
-use crate::file_io::create_private_file;
+use crate::file_io::{create_private_file, move_without_replacing};
 use crate::platform;
 
 pub(crate) const STAGING_PREFIX: &str = ".reelswarm-staging-";
@@ -32,11 +32,7 @@ impl StagingDirectory {
 
     /// Fails with `EEXIST` if `output_path` exists.
     pub fn publish_content(&self, kind: ShareKind, output_path: &Path) -> io::Result<()> {
-        let content_path = self.content_path();
-        if platform::allow_unsupported(platform::rename_no_replace(&content_path, output_path))?.is_some()
-            || (kind == ShareKind::File
-                && platform::allow_unsupported(platform::create_hard_link(&content_path, output_path))?.is_some())
-        {
+        if move_without_replacing(kind, &self.content_path(), output_path)? {
             return Ok(());
         }
         self.rename_over_reservation(kind, output_path)

@@ -43,7 +43,7 @@ impl TestOutput {
     }
 
     fn publish(&self) -> Result<()> {
-        self.0.finish(None).and_then(|()| self.0.publish())
+        self.0.finish(&FileMetadata::default()).and_then(|_| self.0.publish())
     }
 }
 

@@ -2,26 +2,35 @@
 //!
 //! Every entry is created exclusively as soon as the listing is complete, so a name that the volume considers equal to
 //! another fails early. Directories come first, so no path can traverse a symbolic link. Writes do not wait for the
-//! creation of other files, and a file is open only during a write.
+//! creation of other files, and on most volumes a file is open only during a write.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::fs::{AtFlags, Mode, OFlags};
 
 use super::WriteOutcome;
 use super::lazy_file::LazyFile;
+use crate::attributes::{apply_table, build_timestamps, report_losses};
 use crate::error::{IoContext, Result, StoreError};
 use crate::listing::{self, Entry, EntryKind, PackedListing};
+use crate::name_rules::{check_link_creation, explain_refusal};
 use crate::platform;
+use crate::warnings::Warnings;
+
+/// Covers the oldest and the newest missing pieces, between which the swarm alternates.
+const MAX_OPEN_FILE_COUNT: usize = 32;
 
 pub(super) struct StagedTree {
-    pub root: LazyFile,
+    root: LazyFile,
+    /// The files of the latest writes by entry index, on a volume that would fill their holes when they are closed.
+    open_files: Option<Mutex<VecDeque<(usize, File)>>>,
     size_bytes: u64,
     /// The start of the stream, until it contains the whole listing.
     stream_prefix: Mutex<Vec<u8>>,
@@ -44,7 +53,7 @@ impl StagedTree {
     /// Returns `None` unless the tree at `path` has every entry of `listing`, and no file is longer than it should be.
     pub fn open(path: &Path, listing: Arc<PackedListing>) -> Option<Self> {
         let is_intact = |entry: &Entry| {
-            let path = path.join(entry.relative_path());
+            let path = path.join(entry.staged_path());
             fs::symlink_metadata(&path).is_ok_and(|metadata| match &entry.kind {
                 EntryKind::Directory => metadata.is_dir(),
                 EntryKind::File { size_bytes, .. } => metadata.is_file() && metadata.len() <= *size_bytes,
@@ -64,7 +73,8 @@ impl StagedTree {
 
     fn new(path: &Path, size_bytes: u64) -> Self {
         let root = LazyFile::new(path, OFlags::RDONLY | OFlags::DIRECTORY);
-        Self { root, size_bytes, stream_prefix: Mutex::default(), created: OnceLock::new() }
+        let open_files = platform::fills_holes(path).then(Mutex::default);
+        Self { root, open_files, size_bytes, stream_prefix: Mutex::default(), created: OnceLock::new() }
     }
 
     pub fn get_listing(&self) -> Option<&Arc<PackedListing>> {
@@ -86,30 +96,58 @@ impl StagedTree {
         for segment in created.listing.split_range(offset, bytes.len()) {
             self.ensure_created(created, segment.entry_index)?;
             let entry = &created.listing.entries()[segment.entry_index];
-            self.open_entry(entry, OFlags::WRONLY, Mode::empty())
-                .and_then(|file| platform::write_at(&file, segment.file_offset, &bytes[segment.buffer_range]))
+            let file =
+                self.open_entry(entry, OFlags::WRONLY, Mode::empty()).add_context("write", entry.relative_path())?;
+            platform::write_at(&file, segment.file_offset, &bytes[segment.buffer_range])
                 .add_context("write", entry.relative_path())?;
+            self.retain_descriptor(segment.entry_index, file);
             created.dirty_flags[segment.entry_index].store(true, Ordering::Release);
         }
         Ok(WriteOutcome::Written)
     }
 
+    fn retain_descriptor(&self, entry_index: usize, file: File) {
+        let Some(mut open_files) = self.open_files.as_ref().map(Mutex::lock) else { return };
+        open_files.retain(|(other, _)| *other != entry_index);
+        open_files.push_front((entry_index, file));
+        open_files.truncate(MAX_OPEN_FILE_COUNT);
+    }
+
+    pub fn close_descriptors(&self) {
+        self.open_files.iter().for_each(|open_files| open_files.lock().clear());
+        self.root.close();
+    }
+
+    /// Must follow the last write, and precede [`Self::restore_modification_times`]: a resource fork changes the mtime.
+    pub fn restore_attributes(&self, warnings: &mut Warnings) -> Result<()> {
+        let Some(listing) = self.get_listing() else { return Ok(()) };
+        let Some(entry) = listing.entries().iter().find(|entry| entry.is_attribute_table()) else { return Ok(()) };
+        let (open_entry, mut table) =
+            (|entry: &Entry| self.open_entry(entry, OFlags::RDONLY, Mode::empty()), Vec::new());
+        open_entry(entry)
+            .and_then(|mut file| file.read_to_end(&mut table))
+            .add_context("read", entry.relative_path())?;
+        apply_table(listing.attribute_table.get_or_init(|| table), listing, open_entry, warnings);
+        Ok(())
+    }
+
     /// Must follow the last write. Also fails if an entry was removed from the staged tree.
-    pub fn restore_modification_times(&self) -> Result<()> {
+    pub fn restore_modification_times(&self, warnings: &mut Warnings) -> Result<()> {
         let created = self.created.get().ok_or_else(|| listing::build_error("the stream ends inside the listing"))?;
         for (entry, is_dirty) in created.listing.entries().iter().zip(&created.dirty_flags) {
-            let times = Timestamps {
-                last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
-                last_modification: Timespec {
-                    tv_sec: entry.modified_seconds,
-                    tv_nsec: entry.modified_nanoseconds.into(),
-                },
-            };
-            (self.root.get_file())
+            let (path, times) =
+                (entry.staged_path(), build_timestamps(entry.modified_seconds, entry.modified_nanoseconds));
+            let status = (self.root.get_file())
                 .and_then(|root| {
-                    Ok(rustix::fs::utimensat(root, entry.relative_path(), &times, AtFlags::SYMLINK_NOFOLLOW)?)
+                    let result = rustix::fs::utimensat(&root, path, &times, AtFlags::SYMLINK_NOFOLLOW);
+                    platform::allow_unsupported(result.map_err(Into::into))?;
+                    Ok(rustix::fs::statat(&root, path, AtFlags::SYMLINK_NOFOLLOW)?)
                 })
                 .add_context("set the modification time of", entry.relative_path())?;
+            let is_executable = matches!(entry.kind, EntryKind::File { is_executable: true, .. });
+            if !entry.is_attribute_table() {
+                report_losses(&status, entry.modified_seconds, is_executable, entry.relative_path(), warnings);
+            }
             is_dirty.store(true, Ordering::Release);
         }
         Ok(())
@@ -195,7 +233,10 @@ impl StagedTree {
             let [first, second] = names.map(|entry| entry.relative_path().to_owned());
             return Err(StoreError::NameCollision { first, second });
         }
-        result.add_context("create", path)
+        if matches!(entry.kind, EntryKind::Symlink { .. }) {
+            return check_link_creation(result, path);
+        }
+        explain_refusal(result, "create", path)
     }
 
     fn get_inode(&self, entry: &Entry) -> Option<u64> {
@@ -206,6 +247,6 @@ impl StagedTree {
 
     fn open_entry(&self, entry: &Entry, flags: OFlags, mode: Mode) -> io::Result<File> {
         let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        Ok(rustix::fs::openat(self.root.get_file()?, entry.relative_path(), flags, mode)?.into())
+        Ok(rustix::fs::openat(self.root.get_file()?, entry.staged_path(), flags, mode)?.into())
     }
 }

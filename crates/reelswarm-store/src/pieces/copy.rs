@@ -21,6 +21,7 @@ use crate::platform;
 /// Dropping the last handle discards the progress made after the last [`Self::checkpoint`].
 pub struct StoredCopy {
     file_id: FileId,
+    has_costly_sync: bool,
     layout: PieceLayout,
     path: PathBuf,
     file: File,
@@ -45,6 +46,7 @@ impl StoredCopy {
         }
         Ok(Self {
             file_id,
+            has_costly_sync: platform::fills_holes(&path),
             layout,
             path,
             file,
@@ -94,6 +96,10 @@ impl StoredCopy {
     }
 
     /// If this is false, replace the handle by calling `PieceStore::create_copy`.
+    pub(crate) fn has_costly_sync(&self) -> bool {
+        self.has_costly_sync
+    }
+
     pub fn is_valid(&self) -> bool {
         !self.is_invalid.load(Ordering::Acquire)
     }

@@ -2,7 +2,7 @@
 //! eject its volume.
 
 use std::fs;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -24,8 +24,11 @@ pub(super) fn read_content(
     let part_bytes = listing_part.len().min(buffer.len());
     buffer[..part_bytes].copy_from_slice(&listing_part[..part_bytes]);
     listing.split_range(offset, buffer.len()).try_for_each(|segment| {
-        let file = open_for_reading(&path.join(listing.entries()[segment.entry_index].relative_path()))?;
-        file.read_exact_at(&mut buffer[segment.buffer_range], segment.file_offset)
+        let (entry, buffer) = (&listing.entries()[segment.entry_index], &mut buffer[segment.buffer_range]);
+        match listing.attribute_table.get().filter(|_| entry.is_attribute_table()) {
+            Some(table) => table.get(segment.file_offset as usize..).unwrap_or_default().read_exact(buffer),
+            None => open_for_reading(&path.join(entry.staged_path()))?.read_exact_at(buffer, segment.file_offset),
+        }
     })
 }
 
@@ -34,7 +37,7 @@ pub(super) fn inspect_content(path: &Path, listing: Option<&PackedListing>) -> i
     let file_paths: Box<dyn Iterator<Item = PathBuf>> = match listing {
         Some(listing) => {
             let files = listing.entries().iter().filter(|entry| matches!(entry.kind, EntryKind::File { .. }));
-            Box::new(files.map(|entry| path.join(entry.relative_path())))
+            Box::new(files.filter(|entry| !entry.is_attribute_table()).map(|entry| path.join(entry.relative_path())))
         }
         None => Box::new([path.to_owned()].into_iter()),
     };

@@ -5,7 +5,6 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::time::SystemTime;
 
 use parking_lot::{Condvar, Mutex, RwLock};
 use reelswarm_crypto::{
@@ -16,6 +15,7 @@ use reelswarm_crypto::{
 use super::content::{inspect_content, read_content};
 use super::deferred::DeferredPieces;
 use super::record::{Header, RecordEncoder, RecordReader};
+use crate::attributes::FileMetadata;
 use crate::buffer::PooledBuffer;
 use crate::error::{IoContext, Result, StoreError};
 use crate::file_io::{open_private_file, replace_file};
@@ -32,6 +32,7 @@ pub struct PlaintextCopy {
     /// Held for reading during each access, so that none follows the publication or [`Self::close`].
     backing: RwLock<Backing>,
     is_invalid: AtomicBool,
+    has_costly_sync: bool,
     allocation: Mutex<Option<Arc<OutputAllocation>>>,
     missing_listing_count: AtomicU32,
     pieces: Mutex<PieceTable>,
@@ -91,6 +92,8 @@ impl PlaintextCopy {
             record_end: Mutex::new((record_bytes, backing.content.get_listing().is_some())),
             allocation: Mutex::new(allocation),
             missing_listing_count: u32::from(lacks_listing).into(),
+            has_costly_sync: matches!(&backing.content, Content::Staged(_))
+                && platform::fills_holes(&backing.header.get_content_path()),
             backing: RwLock::new(backing),
             is_invalid: AtomicBool::new(false),
             pieces: Mutex::new(PieceTable {
@@ -105,6 +108,10 @@ impl PlaintextCopy {
 
     pub fn layout(&self) -> PieceLayout {
         self.layout
+    }
+
+    pub(crate) fn has_costly_sync(&self) -> bool {
+        self.has_costly_sync
     }
 
     pub fn is_valid(&self) -> bool {
@@ -294,11 +301,12 @@ impl PlaintextCopy {
     }
 
     /// Checks the digest and makes the output visible. [`Self::has_verified_piece`] holds for every piece.
-    pub fn publish(&self, expected: Digest, modified_time: Option<SystemTime>) -> Result<()> {
+    /// Returns warnings about the metadata that the output lacks.
+    pub fn publish(&self, expected: Digest, metadata: &FileMetadata) -> Result<Vec<String>> {
         let output = self.get_staged_output().expect("an output is published once");
         self.check_valid()?;
         self.write_deferred_pieces(&output)?;
-        output.finish(modified_time)?;
+        let warnings = output.finish(metadata)?;
         let mut backing = self.backing.write();
         let subtree_hashes: Option<Vec<_>> = self.pieces.lock().subtree_hashes.iter().copied().collect();
         let staging_lost = || StoreError::StagingLost { path: output.path().to_owned() };
@@ -313,7 +321,7 @@ impl PlaintextCopy {
         output.publish()?;
         (backing.header.publication, backing.content) = (Some(publication), Content::Published(listing));
         self.pieces.lock().subtree_hashes = Vec::new();
-        Ok(())
+        Ok(warnings)
     }
 
     /// Writes the record of a published output to `record_path`, from which it is served later.

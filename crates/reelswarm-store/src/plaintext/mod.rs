@@ -21,7 +21,7 @@ use std::time::SystemTime;
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareKind, SignedHash};
 
-use self::content::inspect_content;
+use self::content::{inspect_content, read_content};
 pub use self::copy::PlaintextCopy;
 use self::copy::{Backing, Content};
 use self::record::{Header, RecordEncoder, RecordReader};
@@ -82,6 +82,8 @@ pub enum OutputCondition {
     /// It was edited, moved or deleted.
     Lost,
 }
+
+pub type StreamReader = Box<dyn Fn(u64, &mut [u8]) -> std::io::Result<()>>;
 
 pub struct OutputStore {
     pieces: Arc<PieceStore>,
@@ -210,6 +212,17 @@ impl OutputStore {
     pub fn has_record(&self, file_id: FileId) -> bool {
         [STAGING_EXTENSION, OUTPUT_EXTENSION].into_iter().any(|extension| {
             self.list_records(extension).map_or(true, |records| records.iter().any(|(other, _)| *other == file_id))
+        })
+    }
+
+    /// Returns a function that reads the published directory `file_id` at an offset, if it is unchanged at `path`. Unlike
+    /// a `Source`, it takes a directory's times, modes and attributes from the record, because the volume may have changed them.
+    pub fn open_recorded_stream(&self, file_id: FileId, path: &Path) -> Option<StreamReader> {
+        let mut record = RecordReader::open(&self.get_output_record_path(file_id).ok()?, file_id).ok()??;
+        let (listing, header) = (record.read_listing().ok()??, record.header);
+        let is_unchanged = inspect_content(path, Some(&listing)).ok()?.fingerprint == header.publication?.fingerprint;
+        (is_unchanged && header.output_path() == path).then(|| -> StreamReader {
+            Box::new(move |offset, buffer| read_content(header.output_path(), Some(&listing), offset, buffer))
         })
     }
 

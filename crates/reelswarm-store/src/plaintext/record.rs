@@ -15,7 +15,7 @@ use serde_bytes::ByteBuf;
 
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::frame::{MAX_PAYLOAD_BYTES, encode_frame, read_frame};
-use crate::listing::PackedListing;
+use crate::listing::{PackedListing, decode_header};
 use crate::output::StagingDirectory;
 
 const MAGIC: &[u8; 8] = b"RSWMOUTP";
@@ -90,7 +90,8 @@ impl RecordEncoder {
     }
 
     pub fn push_listing(&mut self, listing: &PackedListing) {
-        for part in listing.encoded.chunks(MAX_LISTING_PART_BYTES) {
+        let table = listing.attribute_table.get().map_or(&[][..], Vec::as_slice);
+        for part in listing.encoded.chunks(MAX_LISTING_PART_BYTES).chain(table.chunks(MAX_LISTING_PART_BYTES)) {
             self.push_frame(&Frame::ListingPart(part.to_vec().into()));
         }
     }
@@ -139,7 +140,12 @@ impl RecordReader {
             encoded.extend_from_slice(&part);
             self.offset = end;
         }
+        let Some(Ok((listing_bytes, _))) = encoded.first_chunk().map(decode_header) else { return Ok(None) };
+        let table = encoded.split_off(listing_bytes.min(encoded.len()));
         let listing = PackedListing::decode(encoded).ok();
+        if let Some(listing) = listing.as_ref().filter(|_| self.header.publication.is_some()) {
+            listing.attribute_table.get_or_init(|| table);
+        }
         Ok(listing.filter(|listing| listing.stream_bytes() == self.header.size_bytes).map(Arc::new))
     }
 

@@ -9,7 +9,8 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::Source;
-use crate::test_support::{assert_error, generate_bytes, list_names};
+use crate::platform::fault_injection::{SystemCall, fail_calls};
+use crate::test_support::{assert_error, generate_bytes, list_names, set_attribute};
 
 const FILE_ID: FileId = FileId::from_bytes([1; FileId::LENGTH]);
 
@@ -34,6 +35,7 @@ impl Fixture {
                 .for_each(|index| fs::write(source_path.join(format!("{index:0200}")), generate_bytes(index)).unwrap());
         }
         fs::write(get_large_file(&source_path, kind), generate_bytes(100_000)).unwrap();
+        set_attribute(&get_large_file(&source_path, kind), "label", b"red");
         let source = Source::open(&source_path).unwrap();
         let (layout, file_key) = (PieceLayout::new(source.size_bytes()).unwrap(), FileKey::from_secret([2; 32]));
         let mut stream = vec![0; source.size_bytes() as usize];
@@ -77,7 +79,7 @@ impl Fixture {
         self.write_pieces(&copy, (0..self.layout.piece_count()).rev());
         let hashes = self.pieces.iter().map(|(_, signed_hash)| signed_hash.hash);
         copy.verify_manifest(compute_manifest_root(self.layout, hashes)).unwrap();
-        copy.publish(self.digest, None).unwrap();
+        copy.publish(self.digest, &Default::default()).unwrap();
         store.record_output(FILE_ID, &copy).unwrap();
         store.remove_staging(&staging).unwrap();
     }
@@ -163,13 +165,13 @@ fn resumed_staging_publishes_only_pieces_that_were_read_back_intact() {
         flip_last_byte(&get_large_file(&stagings[0].header.get_content_path(), fixture.kind));
 
         let copy = store.resume_staging(&stagings[0], &fixture.file_key).unwrap().unwrap();
-        assert_error!(copy.publish(fixture.digest, None), StagingLost);
+        assert_error!(copy.publish(fixture.digest, &Default::default()), StagingLost);
         assert!((0..last_index).all(|index| copy.read_piece(index).is_ok() && copy.has_verified_piece(index)));
         assert_error!(copy.read_piece(last_index), CorruptPiece);
         fixture.write_pieces(&copy, last_index..=last_index);
-        assert_error!(copy.publish(blake3::hash(b"").into(), None), DigestMismatch);
+        assert_error!(copy.publish(blake3::hash(b"").into(), &Default::default()), DigestMismatch);
         assert!(!fixture.get_output_path().exists());
-        copy.publish(fixture.digest, None).unwrap();
+        copy.publish(fixture.digest, &Default::default()).unwrap();
         assert!(fs::read(get_large_file(&fixture.get_output_path(), fixture.kind)).unwrap() == generate_bytes(100_000));
     }
 }
@@ -199,4 +201,40 @@ fn staging_of_an_earlier_release_is_removed_unless_its_record_is_torn() {
         assert_eq!(fixture.list_output_names().len(), expected_count);
     }
     assert_eq!(list_names(&fixture.root.path().join("store")), ["reelswarm-store"]);
+}
+
+/// XNU returns `ENOTSUP` for each operation that a file system lacks, as its SMB and NFS clients do for these.
+#[test]
+fn output_on_a_volume_without_atomic_renames_links_or_attributes_is_published_and_verified() {
+    use SystemCall::*;
+    for fixture in iterate_fixtures() {
+        fail_calls(&[RenameNoReplace, HardLink, SyncVolume, WriteAttribute], rustix::io::Errno::NOTSUP);
+        let (store, path) = (fixture.open_store().0, fixture.get_output_path());
+        fixture.publish_output(&store);
+        if fixture.kind == ShareKind::Directory {
+            let mut stream = vec![0; fixture.layout.size_bytes() as usize];
+            store.open_recorded_stream(FILE_ID, &path).unwrap()(0, &mut stream).unwrap();
+            assert_eq!(Digest::from(blake3::hash(&stream)), fixture.digest);
+            assert_eq!(list_names(&path).len(), 201);
+            assert!(store.open_recorded_stream(FILE_ID, &fixture.root.path().join("source")).is_none());
+        }
+        fail_calls(&[], rustix::io::Errno::NOTSUP);
+    }
+}
+
+#[test]
+fn partial_output_on_hfs_is_not_extended_and_keeps_its_files_open_until_a_checkpoint() {
+    fail_calls(&[SystemCall::KeepHoles], rustix::io::Errno::NOTSUP);
+    for fixture in iterate_fixtures() {
+        let (store, last_index) = (fixture.open_store().0, fixture.layout.piece_count() - 1);
+        let (staging, copy) = fixture.create_staging(&store);
+        fixture.write_pieces(&copy, 0..last_index);
+        let path = get_large_file(&staging.header.get_content_path(), fixture.kind).canonicalize().unwrap();
+        assert!(copy.has_costly_sync() && path.metadata().unwrap().len() < 100_000);
+        assert!(crate::platform::has_visible_writer(&path).unwrap());
+        copy.checkpoint().unwrap();
+        assert!(!crate::platform::has_visible_writer(&path).unwrap());
+        fixture.write_pieces(&copy, last_index..=last_index);
+        copy.publish(fixture.digest, &Default::default()).unwrap();
+    }
 }

@@ -13,6 +13,9 @@ pub(crate) enum SystemCall {
     Rename,
     RenameNoReplace,
     HardLink,
+    WriteAttribute,
+    /// Its failure makes the volume count as HFS+.
+    KeepHoles,
 }
 
 type Interceptor = Box<dyn FnMut(SystemCall) -> Result<(), Errno>>;

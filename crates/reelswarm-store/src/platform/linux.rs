@@ -5,7 +5,7 @@ use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 pub(super) use libc::TCP_NOTSENT_LOWAT;
@@ -13,6 +13,9 @@ use rustix::fs::Advice;
 use rustix::io::Errno;
 
 use super::{CacheAdvice, LeaseOutcome};
+
+/// The only namespace that affects neither access nor execution.
+pub(crate) const USER_ATTRIBUTE_PREFIX: &[u8] = b"user.";
 
 // Values of `f_type`, from <linux/magic.h>.
 const BTRFS_MAGIC: u32 = 0x9123_683e;
@@ -40,6 +43,10 @@ pub(super) fn sync_volume(file: &File) -> io::Result<()> {
 /// Whether the volume of `path` may keep the blocks of a deleted file, until its next commit or in a snapshot.
 pub(crate) fn may_delay_frees(path: &Path) -> bool {
     !rustix::fs::statfs(path).is_ok_and(|volume| matches!(volume.f_type as u32, EXT4_MAGIC | TMPFS_MAGIC | XFS_MAGIC))
+}
+
+pub(super) fn fills_holes(_path: &Path) -> bool {
+    false
 }
 
 /// On tmpfs, `fallocate` allocates every page, which would delay the first piece in proportion to the size.
@@ -111,7 +118,7 @@ pub(crate) fn protect_dirty_pages(file: &File, offset: u64, length: usize) -> io
 }
 
 /// Finds nothing: [`probe_lease`] and [`protect_dirty_pages`] cover mappings.
-pub(crate) fn start_mapping_search(_path: &Path) -> Arc<OnceLock<bool>> {
+pub(crate) fn start_mapping_search(_paths: &[PathBuf]) -> Arc<OnceLock<bool>> {
     Arc::new(false.into())
 }
 

@@ -4,13 +4,15 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use rustix::io::Errno;
 
 use super::{CacheAdvice, LeaseOutcome};
 
+/// Extended attributes have no namespaces.
+pub(crate) const USER_ATTRIBUTE_PREFIX: &[u8] = b"";
 /// From <netinet/tcp.h>. The `libc` crate lacks it.
 pub(super) const TCP_NOTSENT_LOWAT: libc::c_int = 0x201;
 
@@ -30,6 +32,11 @@ pub(super) fn sync_volume(_file: &File) -> io::Result<()> {
 /// Time Machine takes hourly snapshots of APFS volumes, and a file server may take its own.
 pub(crate) fn may_delay_frees(_path: &Path) -> bool {
     true
+}
+
+/// HFS+ has no sparse files. It remembers unwritten ranges only until `F_FULLFSYNC` or the last `close`.
+pub(super) fn fills_holes(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|volume| volume.f_fstypename.map(|byte| byte as u8).starts_with(b"hfs\0"))
 }
 
 /// `rustix::fs::fallocate` is `F_PREALLOCATE` followed by `ftruncate`.
@@ -66,22 +73,27 @@ pub(crate) fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) 
 
 /// `lsof` prints the field `aw` or `au` for a descriptor with write access.
 pub(crate) fn has_visible_writer(path: &Path) -> io::Result<bool> {
-    has_lsof_field(path, &[b"aw", b"au"])
+    has_lsof_field(&[path.to_owned()], &[b"aw", b"au"])
 }
 
-/// Determines in the background whether a process has a file of `path` open for writing or mapped. `lsof` prints
+/// Determines in the background whether a process has a file of `paths` open for writing or mapped. `lsof` prints
 /// `ftxt` for a mapping, whatever its protection. A failed search counts as a match.
-pub(crate) fn start_mapping_search(path: &Path) -> Arc<OnceLock<bool>> {
-    let (path, result) = (path.to_owned(), Arc::new(OnceLock::new()));
+pub(crate) fn start_mapping_search(paths: &[PathBuf]) -> Arc<OnceLock<bool>> {
+    let (paths, result) = (paths.to_owned(), Arc::new(OnceLock::new()));
     let thread_result = result.clone();
-    std::thread::spawn(move || thread_result.set(has_lsof_field(&path, &[b"aw", b"au", b"ftxt"]).unwrap_or(true)));
+    std::thread::spawn(move || thread_result.set(has_lsof_field(&paths, &[b"aw", b"au", b"ftxt"]).unwrap_or(true)));
     result
 }
 
 /// The exit status of `lsof` is also 1 if it finds no descriptor, so only the output counts.
-fn has_lsof_field(path: &Path, fields: &[&[u8]]) -> io::Result<bool> {
-    let selector = if path.is_dir() { "+D" } else { "--" };
-    let output = std::process::Command::new("/usr/sbin/lsof").args(["-w", "-F", "af", selector]).arg(path).output()?;
+fn has_lsof_field(paths: &[PathBuf], fields: &[&[u8]]) -> io::Result<bool> {
+    let (directories, files): (Vec<_>, Vec<_>) = paths.iter().partition(|path| path.is_dir());
+    let mut command = std::process::Command::new("/usr/sbin/lsof");
+    command.args(["-w", "-F", "af"]);
+    for directory in directories {
+        command.arg("+D").arg(directory);
+    }
+    let output = command.arg("--").args(files).output()?;
     Ok(output.stdout.split(|byte| *byte == b'\n').any(|line| fields.contains(&line)))
 }
 

@@ -17,8 +17,8 @@ use rustix::io::Errno;
 
 use crate::error::{IoContext, Result};
 pub(crate) use system::{
-    advise_cache, evict_cached_pages, has_visible_writer, may_delay_frees, probe_lease, protect_dirty_pages,
-    start_mapping_search,
+    USER_ATTRIBUTE_PREFIX, advise_cache, evict_cached_pages, has_visible_writer, may_delay_frees, probe_lease,
+    protect_dirty_pages, start_mapping_search,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,6 +99,16 @@ pub(crate) fn sync_volume(file: &File) -> io::Result<()> {
     system::sync_volume(file)
 }
 
+/// Whether the volume of `path` writes zeros to the holes of a file when that is synced or closed. That stalls the
+/// writers of a partial file for as long as writing all of it takes.
+pub(crate) fn fills_holes(path: &Path) -> bool {
+    #[cfg(test)]
+    if fault_injection::intercept_call(fault_injection::SystemCall::KeepHoles).is_err() {
+        return true;
+    }
+    system::fills_holes(path)
+}
+
 /// Extends the empty `file` to `size_bytes`, and reserves its blocks where that takes no pass over the data.
 pub(crate) fn allocate_file(file: &File, size_bytes: u64) -> io::Result<()> {
     if size_bytes > 0 && system::should_preallocate(file)? {
@@ -128,6 +138,41 @@ pub(crate) fn rename(source: &Path, destination: &Path) -> io::Result<()> {
 pub(crate) fn create_hard_link(source: &Path, destination: &Path) -> io::Result<()> {
     fail_if_injected!(HardLink);
     fs::hard_link(source, destination)
+}
+
+/// Does not follow a symbolic link. A volume without extended attributes has none.
+pub(crate) fn list_attribute_names(path: &Path) -> io::Result<Vec<Vec<u8>>> {
+    let list_names = |buffer: &mut [u8]| rustix::fs::llistxattr(path, buffer);
+    let list = allow_unsupported(read_sized_value(|| rustix::fs::llistxattr_query(path), list_names, usize::MAX))?;
+    Ok(list.unwrap_or_default().split(|&byte| byte == 0).filter(|name| !name.is_empty()).map(Vec::from).collect())
+}
+
+/// Does not follow a symbolic link. Fails if the value exceeds `max_bytes`.
+pub(crate) fn read_attribute(path: &Path, name: &[u8], max_bytes: usize) -> io::Result<Vec<u8>> {
+    let read_value = |buffer: &mut [u8]| rustix::fs::lgetxattr(path, name, buffer);
+    read_sized_value(|| rustix::fs::lgetxattr_query(path, name), read_value, max_bytes)
+}
+
+/// Asks for the length first, because macOS fills a short buffer with the start of a resource fork and reports no error.
+fn read_sized_value(
+    get_length: impl Fn() -> rustix::io::Result<usize>,
+    read_value: impl Fn(&mut [u8]) -> rustix::io::Result<usize>,
+    max_bytes: usize,
+) -> io::Result<Vec<u8>> {
+    /// Covers a value that grows between the two calls.
+    const SLACK_BYTES: usize = 4096;
+    let mut value = match get_length()? {
+        0 => return Ok(Vec::new()),
+        length if length <= max_bytes => vec![0; length + SLACK_BYTES],
+        length => return Err(io::Error::other(format!("it has {length} bytes, and the limit is {max_bytes}"))),
+    };
+    let length = read_value(&mut value)?;
+    Ok(value[..length].to_vec())
+}
+
+pub(crate) fn write_attribute(file: &File, name: &[u8], value: &[u8]) -> io::Result<()> {
+    fail_if_injected!(WriteAttribute);
+    Ok(rustix::fs::fsetxattr(file, name, value, rustix::fs::XattrFlags::empty())?)
 }
 
 /// Returns the total and the free bytes of the volume of `path`, without the blocks that only root can allocate.

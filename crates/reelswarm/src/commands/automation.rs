@@ -58,6 +58,9 @@ pub enum AutomationCommand {
         /// Also share what is in the directory now
         #[arg(long)]
         include_existing: bool,
+        /// Replace each symbolic link that leaves a shared subdirectory with its target
+        #[arg(long)]
+        follow_links: bool,
     },
     /// List the watched directories
     Watches,
@@ -83,9 +86,9 @@ pub async fn run_command(session: &Session, command: AutomationCommand) -> Comma
         AutomationCommand::Unsubscribe { rule_id } => {
             session.print_reply(RemoveSubscription { rule_id }, |_| "Removed the subscription.".to_owned()).await
         }
-        AutomationCommand::Watch { directory, tags, pattern, quiet_period, include_existing } => {
+        AutomationCommand::Watch { directory, tags, pattern, quiet_period, include_existing, follow_links } => {
             let quiet_period = quiet_period.map_or(Watch::get_default_quiet_period(), |seconds| seconds.0);
-            let rule = Watch { directory, tags, pattern, quiet_period, include_existing };
+            let rule = Watch { directory, tags, pattern, quiet_period, include_existing, follow_links };
             let hint =
                 format!("It shares an item after {} without a change.", humantime::format_duration(quiet_period));
             session.print_reply(rule, |status| format!("Watch {} is active. {hint}", status.rule_id)).await
@@ -129,5 +132,6 @@ pub fn describe_watch(rule: &Watch) -> [String; 2] {
     let mut options: Vec<_> = rule.tags.iter().map(|tag| format!("tag {tag}")).collect();
     options.extend(rule.pattern.as_ref().map(|pattern| format!("pattern {pattern}")));
     options.push(format!("quiet period {}", humantime::format_duration(rule.quiet_period)));
+    options.extend(rule.follow_links.then(|| "follows links".to_owned()));
     [rule.directory.display().to_string(), options.join(", ")]
 }

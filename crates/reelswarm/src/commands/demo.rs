@@ -88,7 +88,8 @@ async fn deliver_file(nodes: &[DemoNode], path: LocalPath) -> Result<DemoReport,
     let (size_bytes, digest) = hash_file(&path)?;
     let sharer = &nodes[0].client;
     let start_time = Instant::now();
-    let request = ShareFile { path, name: None, tags: Vec::new(), copy_count: None, timeout_seconds: None };
+    let request =
+        ShareFile { path, name: None, tags: Vec::new(), copy_count: None, follow_links: false, timeout_seconds: None };
     let file_id = sharer.send_request(request).await?.file_id;
     let mut reports = try_join_all(nodes.iter().map(|node| fetch_output(node, file_id, start_time))).await?;
     let should_wait = nodes.len() >= MIN_SAVING_MEMBER_COUNT;

@@ -13,9 +13,9 @@ use reelswarm_node::{ErrorKind, NodeError};
 
 use super::{CommandResult, REPLY_GRACE_PERIOD};
 use crate::arguments::{FetchArguments, JobCommand};
-use crate::output::print_diagnostic;
 use crate::output::table::{render_fields, render_table};
 use crate::output::text::{format_size, format_variant};
+use crate::output::{print_diagnostic, print_warnings};
 use crate::session::Session;
 
 const LIVENESS_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,7 +36,12 @@ pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> Command
         reply = session.send_with_progress(request, async || session.sample_transfer(&file).await) => reply?,
         Some(error) = cancel_unanswered_fetch(&session.client, timeout, ticket.as_ref()) => return Err(error.into()),
     };
-    session.format.print_result(&fetched_file, render_fetched_file)
+    print_fetched_file(session, &fetched_file)
+}
+
+pub fn print_fetched_file(session: &Session, file: &FetchedFile) -> CommandResult {
+    print_warnings(&file.warnings);
+    session.format.print_result(file, render_fetched_file)
 }
 
 /// Returns the error to report once `timeout` has passed and the daemon no longer answers. Returns `None` if the daemon
@@ -59,7 +64,7 @@ async fn cancel_unanswered_fetch(
     Some(NodeError::new(ErrorKind::Timeout, message))
 }
 
-pub fn render_fetched_file(file: &FetchedFile) -> String {
+fn render_fetched_file(file: &FetchedFile) -> String {
     let fields = [
         ("Verified", file.path.display().to_string()),
         ("Size", format_size(file.size_bytes)),
@@ -104,6 +109,7 @@ pub async fn list_jobs(session: &Session) -> CommandResult {
                     .or(job
                         .is_retracted
                         .then(|| "its share was retracted; this output may be incomplete or wrong".to_owned()))
+                    .or(job.warnings.first().cloned())
                     .or(job.size_bytes.map(format_size))
                     .unwrap_or_default(),
             ]

@@ -11,27 +11,29 @@ use reelswarm_node::{ErrorKind, NodeError};
 
 use super::CommandResult;
 use crate::arguments::ShareArguments;
-use crate::output::Failure;
 use crate::output::progress::Progress;
 use crate::output::table::{render_fields, render_table};
 use crate::output::text::{format_count, format_duration, format_size, format_timestamp, format_variant};
+use crate::output::{Failure, print_warnings};
 use crate::session::{Session, confirm_action};
 
 pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {
-    let ShareArguments { path, name, tags, copies, wait } = arguments;
+    let ShareArguments { path, name, tags, copies, follow_links, wait } = arguments;
     let start_time = Instant::now();
-    let request = ShareFile { path, name, tags, copy_count: copies, timeout_seconds: wait.timeout };
+    let request = ShareFile { path, name, tags, copy_count: copies, follow_links, timeout_seconds: wait.timeout };
     let mut status = session.client.send_request(request).await?;
+    print_warnings(&status.warnings);
     let short_id = abbreviate_id(status.file_id);
     if !wait.no_wait {
         // Receipts decide the state of this share, so it is right even before the daemon has reached the group.
         session.client.set_offline(true);
         let remaining_time = wait.timeout.map(|timeout| Seconds(timeout.0.saturating_sub(start_time.elapsed())));
         let result = wait_until_settled(session, &status.file_id.to_string(), remaining_time).await;
-        status = result.map_err(|error| {
+        let settled_status = result.map_err(|error| {
             let message = format!("share {short_id} is not confirmed as saved: {error}");
             Failure::with_partial_result(NodeError::new(error.kind, message), &status)
         })?;
+        status = ShareStatus { warnings: status.warnings, ..settled_status };
     }
     let reason = status.reason.as_deref().unwrap_or_default();
     let error = match status.state {

@@ -9,7 +9,7 @@ use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{ErrorKind, NodeError};
 
 use super::CommandResult;
-use super::fetching::render_fetched_file;
+use super::fetching::print_fetched_file;
 use crate::arguments::DrainArguments;
 use crate::output::Failure;
 use crate::output::progress::Progress;
@@ -110,5 +110,5 @@ pub async fn recover_file(session: &Session, file: String, path: LocalPath) -> C
     let sample_progress =
         async || Some(Progress::Waiting { reason: "finding and decrypting a stored copy".to_owned() });
     let file = session.send_with_progress(RecoverFile { file, path }, sample_progress).await?;
-    session.format.print_result(&file, render_fetched_file)
+    print_fetched_file(session, &file)
 }

@@ -81,6 +81,10 @@ pub fn print_diagnostic(message: &str) {
     drop(io::stderr().write_all((lines.join("\n  ") + "\n").as_bytes()));
 }
 
+pub fn print_warnings(messages: &[String]) {
+    messages.iter().for_each(|message| print_diagnostic(&format!("warning: {message}")));
+}
+
 fn print_line(text: String) -> Result<(), Failure> {
     match io::stdout().write_all((text + "\n").as_bytes()) {
         // A reader such as `head` closes the pipe once it has enough.

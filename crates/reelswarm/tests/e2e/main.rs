@@ -4,12 +4,14 @@
 
 mod admission;
 mod api;
+mod attributes;
 #[cfg(target_os = "linux")]
 mod clock_faults;
 mod command_line;
 mod directories;
 mod fetch_faults;
 mod fleet;
+mod foreign_volumes;
 mod formats;
 mod harness;
 mod jobs;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use serde_json::json;
 
+use crate::attributes::{assert_tagged_file, write_tagged_file};
 use crate::fleet::wait_for_check;
 use crate::harness::{Node, Workspace, collect_field, wait_for_equal_indexes, wait_until};
 
@@ -193,4 +194,36 @@ fn share_through_an_earlier_daemon_is_refused_and_publishes_nothing() {
         assert_eq!(ana.run_json(&["status"])["file_count"], 0);
         assert_eq!(ana.run_json(&["shares"])["shares"].to_string(), "[]");
     }
+}
+
+#[test]
+#[ignore = "needs the binary of 3583b36"]
+fn stable_build_indexes_fetches_and_serves_shares_with_attributes() {
+    let (workspace, stable) = (Workspace::new(), Some(STABLE_BINARY_VARIABLE));
+    let [mut ana, ben, cleo] = start_mixed_group(&workspace, [("ana", None), ("ben", stable), ("cleo", None)]);
+    workspace.create_directory("card");
+    write_tagged_file(&workspace, "card/a.mov", 2400);
+    let [file_id, directory_id] = ["card/a.mov", "card"].map(|path| ana.save_file(path));
+    wait_for_equal_logs(&[&ana, &ben, &cleo], 2);
+    for fetcher in [&ben, &cleo] {
+        let [file_path, directory_path] = ["a.mov", "card"].map(|name| format!("{}-{name}", fetcher.name));
+        fetcher.fetch_file(&file_id, &file_path).expect_json();
+        fetcher.fetch_file(&directory_id, &directory_path).expect_json();
+        workspace.assert_equal_files(&file_path, "card/a.mov");
+        workspace.assert_equal_files(&format!("{directory_path}/a.mov"), "card/a.mov");
+        if fetcher.name == "ben" {
+            cleo.wait_for_json(&["seeders", &directory_id], |reply| {
+                collect_field(&reply["seeders"], "member").contains(&"ben")
+            });
+            ana.stop_daemon();
+        }
+    }
+    assert_eq!(workspace.list_directory("ben-card"), [".reelswarm-attributes", "a.mov"]);
+    ["cleo-a.mov", "cleo-card/a.mov"].into_iter().for_each(|path| assert_tagged_file(&workspace, path, 2400));
+    // This share has no file record.
+    assert_fetches(&workspace, &cleo, &ben.publish_file(&["ben-a.mov"]), "ben-a.mov");
+
+    ana.start_daemon();
+    [&file_id, &directory_id].into_iter().for_each(|file_id| _ = ana.run_json(&["retract", file_id]));
+    wait_for_equal_logs(&[&ana, &ben, &cleo], 1);
 }

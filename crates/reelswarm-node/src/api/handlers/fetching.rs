@@ -45,7 +45,14 @@ async fn write_output(
     let outcome =
         block_in_place(|| Handle::current().block_on(fetcher.publish_output(file_id, &request.path, output)))?;
     let mhl_path = if request.should_write_mhl { Some(write_manifest(&request.path).await?) } else { None };
-    Ok(FetchedFile { file_id, path: request.path, size_bytes: outcome.size_bytes, digest: outcome.digest, mhl_path })
+    Ok(FetchedFile {
+        file_id,
+        path: request.path,
+        size_bytes: outcome.size_bytes,
+        digest: outcome.digest,
+        mhl_path,
+        warnings: outcome.warnings,
+    })
 }
 
 pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result<Job, NodeError> {

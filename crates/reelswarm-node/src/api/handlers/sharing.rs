@@ -1,6 +1,7 @@
 //! The sharer's operations on a file.
 
 use reelswarm_proto::replica::MIN_COPY_COUNT;
+use reelswarm_store::LinkPolicy;
 
 use super::RequestContext;
 use crate::api::Services;
@@ -14,8 +15,10 @@ use crate::transfer::ShareOptions;
 pub async fn share_file(services: &Services, request: ShareFile) -> Result<ShareStatus, NodeError> {
     let copy_count = request.copy_count.unwrap_or(MIN_COPY_COUNT);
     let tags = request.tags.iter().map(|tag| tag.trim().to_owned()).collect();
-    let options = ShareOptions { path: request.path.to_path_buf(), name: request.name, tags, copy_count };
-    services.control.get_share_status(services.transfers.start_share(options).await?)
+    let link_policy = LinkPolicy::new(request.follow_links);
+    let options = ShareOptions { path: request.path.to_path_buf(), name: request.name, tags, copy_count, link_policy };
+    let (file_id, warnings) = services.transfers.start_share(options).await?;
+    Ok(ShareStatus { warnings, ..services.control.get_share_status(file_id)? })
 }
 
 pub async fn get_share_status(services: &RequestContext, request: GetShareStatus) -> Result<ShareStatus, NodeError> {

@@ -90,5 +90,6 @@ pub async fn recover_file(services: &RequestContext, request: RecoverFile) -> Re
         size_bytes: outcome.size_bytes,
         digest: outcome.digest,
         mhl_path: None,
+        warnings: outcome.warnings,
     })
 }

@@ -3,7 +3,7 @@
 import { coalesceCalls, getJson, postJson } from "../api.js";
 import { openConfirmation, openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
-import { parseTags } from "../file-actions.js";
+import { createLinkOption, parseTags } from "../file-actions.js";
 import { capitalizeText, formatPath } from "../format.js";
 import { createPathPicker } from "../path-picker.js";
 import {
@@ -72,8 +72,8 @@ function renderRule(kind, { rule_id, is_configured, error, waiting_reason, rule 
   });
 }
 
-/** `fields` and `getParameters` supply what only this `kind` of rule has. */
-function openRuleDialog({ kind, title, directoryLabel, submitLabel, fields, getParameters }) {
+/** `fields`, `options` and `getParameters` supply what only this `kind` of rule has. */
+function openRuleDialog({ kind, title, directoryLabel, submitLabel, fields, options = [], getParameters }) {
   const picker = createPathPicker({ label: directoryLabel });
   const patternInput = createInput({ placeholder: "*.mov" });
   const existingInput = createInput({ type: "checkbox" });
@@ -85,6 +85,7 @@ function openRuleDialog({ kind, title, directoryLabel, submitLabel, fields, getP
       picker.element,
       createElement("div.field-row", {}, fields, createField("Name pattern", patternInput)),
       createElement("label.inline", {}, existingInput, "Include files that already exist"),
+      ...options,
     ],
     onSubmit: async () => {
       const directory = picker.getExplicitPath();
@@ -119,13 +120,19 @@ function openSubscriptionDialog() {
 function openWatchDialog() {
   const tagsInput = createInput({ placeholder: "dailies, ep104" });
   const quietPeriodInput = createInput({ placeholder: "30s" });
+  const followLinksInput = createInput({ type: "checkbox" });
   openRuleDialog({
     kind: WATCHES,
     title: "Watch a directory",
     directoryLabel: "Export directory",
     submitLabel: "Watch",
     fields: [createField("Tags", tagsInput), createField("Quiet period", quietPeriodInput)],
-    getParameters: () => ({ tags: parseTags(tagsInput.value), quiet_period: readOptionalText(quietPeriodInput) }),
+    options: [createLinkOption(followLinksInput)],
+    getParameters: () => ({
+      tags: parseTags(tagsInput.value),
+      quiet_period: readOptionalText(quietPeriodInput),
+      follow_links: followLinksInput.checked,
+    }),
   });
 }
 

@@ -90,6 +90,7 @@ function renderJob(job) {
       createHint(formatPath(job.path)),
       transfer && renderProgress(transfer),
       job.reason && createElement("p.form-error", {}, capitalizeText(job.reason)),
+      job.warnings && createElement("p", {}, job.warnings.map(capitalizeText).join(". ")),
       job.is_retracted &&
         createElement("p.form-error", {}, "Its share was retracted. This output may be incomplete or wrong."),
     ],

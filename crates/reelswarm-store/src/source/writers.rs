@@ -1,46 +1,70 @@
 //! Covers the writes to a source that advance no timestamp: stores through a shared memory mapping, and a `write` call
 //! that began before the source was opened. `journal/sources-and-outputs.md` has the experiments.
 
-use std::fs::File;
-use std::io;
-use std::path::Path;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use super::version::ItemVersion;
+use crate::error::{IoContext, Result};
+use crate::file_io::open_for_reading;
 use crate::platform::{self, LeaseOutcome};
 
-pub(crate) struct WriterDetector {
+pub(super) struct WriterDetector {
+    /// The source, and the targets of the links that it follows.
+    roots: Vec<PathBuf>,
     has_lease_conflict: AtomicBool,
     initial_search: Arc<OnceLock<bool>>,
 }
 
 impl WriterDetector {
-    pub fn new(root: &Path) -> Self {
-        Self { has_lease_conflict: AtomicBool::new(false), initial_search: platform::start_mapping_search(root) }
-    }
-
-    /// Call it once for each descriptor, before its first read.
-    pub fn inspect_file(&self, file: File) -> io::Result<SourceFile> {
-        let outcome = platform::probe_lease(&file)?;
-        self.has_lease_conflict.fetch_or(outcome == LeaseOutcome::Refused, Ordering::Relaxed);
-        Ok(SourceFile { handle: file, needs_write_back: outcome == LeaseOutcome::Unavailable })
+    pub fn new(roots: Vec<PathBuf>) -> Self {
+        let initial_search = platform::start_mapping_search(&roots);
+        Self { roots, has_lease_conflict: AtomicBool::new(false), initial_search }
     }
 
     /// Call it after the last read.
-    pub fn has_found_writer(&self, root: &Path) -> bool {
-        let final_search = platform::start_mapping_search(root);
+    pub fn has_found_writer(&self) -> bool {
+        let final_search = platform::start_mapping_search(&self.roots);
         self.has_lease_conflict.load(Ordering::Relaxed) || *self.initial_search.wait() || *final_search.wait()
     }
 }
 
-pub(crate) struct SourceFile {
+pub(super) struct SourceFile {
     pub handle: File,
+    path: PathBuf,
     needs_write_back: bool,
 }
 
 impl SourceFile {
+    pub fn open(path: PathBuf, version: &ItemVersion, writers: &WriterDetector) -> Result<Self> {
+        let result = open_for_reading(&path).and_then(|file| Ok((platform::probe_lease(&file)?, file)));
+        if result.is_err() {
+            version.check_file(fs::symlink_metadata(&path), &path)?;
+        }
+        let (outcome, handle) = result.add_context("open", &path)?;
+        writers.has_lease_conflict.fetch_or(outcome == LeaseOutcome::Refused, Ordering::Relaxed);
+        Ok(Self { handle, path, needs_write_back: outcome == LeaseOutcome::Unavailable })
+    }
+
+    /// Finds a writer that appeared during sealing. An NFS client also caches attributes for up to a minute, which hides
+    /// the writes of other machines, and revalidates them when the file is opened.
+    pub fn reopen(path: PathBuf, version: &ItemVersion, writers: &WriterDetector) -> Result<()> {
+        let file = Self::open(path, version, writers)?;
+        version.check_file(file.handle.metadata(), &file.path)
+    }
+
+    pub fn read_unchanged(&self, version: &ItemVersion, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let result = self.prepare_read(offset, buffer.len()).and_then(|()| self.handle.read_exact_at(buffer, offset));
+        // A write updates the ctime before the data, so a check after the read covers the bytes that were read.
+        version.check_file(self.handle.metadata(), &self.path)?;
+        result.add_context("read", &self.path)
+    }
+
     /// If the writers of the file are unknown, makes each later store to the range advance the ctime.
-    pub fn prepare_read(&self, offset: u64, length: usize) -> io::Result<()> {
+    fn prepare_read(&self, offset: u64, length: usize) -> std::io::Result<()> {
         if self.needs_write_back { platform::protect_dirty_pages(&self.handle, offset, length) } else { Ok(()) }
     }
 }
@@ -48,8 +72,8 @@ impl SourceFile {
 #[cfg(all(test, target_os = "linux"))]
 #[allow(unsafe_code)]
 mod tests {
-    use std::fs;
     use std::os::fd::AsRawFd;
+    use std::path::Path;
 
     use reelswarm_crypto::{PieceLayout, hash_plaintext_piece};
 
@@ -116,7 +140,7 @@ mod tests {
         let path = directory.path().join("cut.mov");
         let store_byte = create_mapped_file(&path);
         let source = Source::open(&path).unwrap();
-        SourceFile { handle: File::open(&path).unwrap(), needs_write_back: true }.prepare_read(0, 1).unwrap();
+        SourceFile { handle: File::open(&path).unwrap(), path, needs_write_back: true }.prepare_read(0, 1).unwrap();
         store_byte(2);
         assert_error!(source.verify_unchanged(), SourceChanged);
     }

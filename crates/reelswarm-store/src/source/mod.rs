@@ -1,0 +1,162 @@
+//! Reads the plaintext of a share, and detects a source that changes while it is being sealed.
+
+mod directory;
+#[cfg(test)]
+mod tests;
+mod version;
+mod writers;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use reelswarm_crypto::{PieceLayout, ShareKind, SubtreeHash, hash_plaintext_piece};
+
+use self::directory::PackedDirectory;
+use self::version::{ItemVersion, wait_for_timestamp_tick};
+use self::writers::{SourceFile, WriterDetector};
+use crate::attributes::{AttributeSnapshot, FileRecord};
+use crate::error::{IoContext, Result, StoreError, check_range};
+use crate::listing::EntryKind;
+use crate::platform::{self, CacheAdvice};
+use crate::scan::{LinkPolicy, read_entry_kind};
+use crate::warnings::Warnings;
+
+/// The unit of [`Source::advise_sequential_read`]. No page cache folio or piece crosses a multiple of it.
+const ADVICE_BLOCK_BYTES: u64 = 4 << 20;
+/// About 13 ms at 10 Gbit/s.
+const PREFETCH_DISTANCE_BYTES: u64 = 16 << 20;
+/// Exceeds the distance between concurrent readers.
+const EVICTION_DISTANCE_BYTES: u64 = 64 << 20;
+
+/// A regular file, or a directory presented as its packed stream.
+pub struct Source {
+    path: PathBuf,
+    content: Content,
+    size_bytes: u64,
+    should_evict: bool,
+    warnings: Vec<String>,
+}
+
+enum Content {
+    File { file: SourceFile, version: ItemVersion, writers: WriterDetector, record: FileRecord },
+    Directory(PackedDirectory),
+}
+
+impl Source {
+    /// Follows `path` if it is a symbolic link, but no link below it.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        Self::open_with_policy(path, LinkPolicy::Keep)
+    }
+
+    pub fn open_with_policy(path: impl AsRef<Path>, link_policy: LinkPolicy) -> Result<Self> {
+        let path = fs::canonicalize(&path).add_context("open", path.as_ref())?;
+        // Check the type before opening: opening a device can have side effects.
+        let metadata = fs::metadata(&path).add_context("inspect", &path)?;
+        let mut warnings = Warnings::default();
+        let (size_bytes, content) = if read_entry_kind(&path, &metadata)? == EntryKind::Directory {
+            let directory = PackedDirectory::open(&path, link_policy, &mut warnings)?;
+            (directory.size_bytes(), Content::Directory(directory))
+        } else {
+            let attributes = AttributeSnapshot::read(&path, &mut warnings);
+            let (version, writers) =
+                (ItemVersion::new(&metadata, &attributes), WriterDetector::new(vec![path.clone()]));
+            let file = SourceFile::open(path.clone(), &version, &writers)?;
+            let record = FileRecord::new(&path, &metadata, attributes, &mut warnings);
+            wait_for_timestamp_tick([&version]);
+            (metadata.len(), Content::File { file, version, writers, record })
+        };
+        PieceLayout::new(size_bytes)?;
+        let should_evict = platform::should_evict(&path, size_bytes);
+        Ok(Self { path, content, size_bytes, should_evict, warnings: warnings.into_messages() })
+    }
+
+    pub fn kind(&self) -> ShareKind {
+        match self.content {
+            Content::File { .. } => ShareKind::File,
+            Content::Directory(_) => ShareKind::Directory,
+        }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// Returns nothing for a directory, whose packed stream contains its metadata.
+    pub fn encode_file_record(&self) -> Vec<u8> {
+        if let Content::File { record, .. } = &self.content { record.encode() } else { Vec::new() }
+    }
+
+    /// Describes the attributes that the share cannot keep.
+    pub fn warnings(&self) -> &[String] {
+        &self.warnings
+    }
+
+    /// Fills `buffer` from `offset`. Fails if a file that it read has changed since [`Self::open`].
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        check_range(offset, buffer.len(), self.size_bytes)?;
+        match &self.content {
+            Content::File { file, version, .. } => file.read_unchanged(version, offset, buffer),
+            Content::Directory(directory) => directory.read_at(offset, buffer),
+        }
+    }
+
+    /// Prefetches a directory ahead of `offset`, and evicts a large source behind it. Call it before reading each piece.
+    pub fn advise_sequential_read(&self, offset: u64) {
+        if !offset.is_multiple_of(ADVICE_BLOCK_BYTES) {
+            return;
+        }
+        // The kernel's readahead ends with each file.
+        if self.kind() == ShareKind::Directory {
+            self.advise_block(offset + PREFETCH_DISTANCE_BYTES, CacheAdvice::Prefetch);
+        }
+        if self.should_evict && offset >= EVICTION_DISTANCE_BYTES {
+            self.advise_block(offset - EVICTION_DISTANCE_BYTES, CacheAdvice::Evict);
+        }
+    }
+
+    fn advise_block(&self, offset: u64, advice: CacheAdvice) {
+        match &self.content {
+            Content::File { file, .. } => {
+                platform::advise_cache(&file.handle, offset..offset + ADVICE_BLOCK_BYTES, advice)
+            }
+            Content::Directory(directory) => directory.advise_cache(offset, ADVICE_BLOCK_BYTES as usize, advice),
+        }
+    }
+
+    /// Reads again each piece that a process was able to change without a trace in the timestamps, and fails unless it has
+    /// the `expected` hash. Call it after the last read.
+    pub fn verify_content(&self, layout: PieceLayout, expected: &[SubtreeHash]) -> Result<()> {
+        let writers = match &self.content {
+            Content::File { version, writers, .. } => {
+                SourceFile::reopen(self.path.clone(), version, writers).map(|()| writers)?
+            }
+            Content::Directory(directory) => directory.reopen_files().map(|()| directory.writers())?,
+        };
+        let (has_writer, mut buffer) = (writers.has_found_writer(), vec![0; layout.piece_bytes()]);
+        for (index, expected) in (0..).zip(expected) {
+            let (offset, plaintext) = (layout.plaintext_offset(index), &mut buffer[..layout.plaintext_len(index)]);
+            if has_writer || self.needs_second_read(offset, plaintext.len()) {
+                self.read_at(offset, plaintext)?;
+                if hash_plaintext_piece(layout, index, plaintext) != *expected {
+                    return Err(StoreError::SourceChanged { path: self.path.clone() });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn needs_second_read(&self, offset: u64, length: usize) -> bool {
+        match &self.content {
+            Content::File { version, .. } => version.needs_second_read(),
+            Content::Directory(directory) => directory.needs_second_read(offset, length),
+        }
+    }
+
+    /// Fails if an item of the user was modified, replaced, added or removed since [`Self::open`]. Call it after the last read.
+    pub fn verify_unchanged(&self) -> Result<()> {
+        match &self.content {
+            Content::File { version, .. } => version.check_file(fs::metadata(&self.path), &self.path),
+            Content::Directory(directory) => directory.verify_unchanged(),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Decides from its metadata whether an item of a source has changed.
+//!
+//! A write that restores the mtime advances only the ctime, but so does a new extended attribute, mode or hard link. An
+//! item whose other metadata explains its new ctime is accepted, and its content has to be read again.
+
+use std::fs::Metadata;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+
+use crate::attributes::AttributeSnapshot;
+use crate::error::{IoContext, Result, StoreError, allow_missing};
+use crate::warnings::Warnings;
+
+/// Twice the longest kernel tick. Two writes within one tick can get the same ctime.
+const FINE_TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
+/// The resolution of FAT, assumed for every ctime without a fractional part.
+const COARSE_TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
+
+pub(super) struct ItemVersion {
+    /// The device and the inode.
+    identity: (u64, u64),
+    size_bytes: u64,
+    modified_time: (i64, i64),
+    changed_time: (i64, i64),
+    metadata_hash: u64,
+    has_metadata_change: AtomicBool,
+}
+
+impl ItemVersion {
+    pub fn new(metadata: &Metadata, attributes: &AttributeSnapshot) -> Self {
+        Self {
+            identity: (metadata.dev(), metadata.ino()),
+            size_bytes: metadata.len(),
+            modified_time: (metadata.mtime(), metadata.mtime_nsec()),
+            changed_time: (metadata.ctime(), metadata.ctime_nsec()),
+            metadata_hash: hash_metadata(metadata, attributes),
+            has_metadata_change: AtomicBool::new(false),
+        }
+    }
+
+    /// Whether the ctime no longer shows a write.
+    pub fn needs_second_read(&self) -> bool {
+        self.has_metadata_change.load(Ordering::Relaxed)
+    }
+
+    /// Fails unless `metadata`, which is that of the file or link `path`, allows that its content is unchanged.
+    pub fn check_file(&self, metadata: io::Result<Metadata>, path: &Path) -> Result<()> {
+        let metadata = self.check_identity(metadata, path)?;
+        if metadata.len() != self.size_bytes || (metadata.mtime(), metadata.mtime_nsec()) != self.modified_time {
+            return Err(StoreError::SourceChanged { path: path.to_owned() });
+        }
+        if (metadata.ctime(), metadata.ctime_nsec()) != self.changed_time && !self.needs_second_read() {
+            let attributes = AttributeSnapshot::read(path, &mut Warnings::default());
+            if hash_metadata(&metadata, &attributes) == self.metadata_hash {
+                return Err(StoreError::SourceChanged { path: path.to_owned() });
+            }
+            self.has_metadata_change.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Fails if the directory `path` was replaced. Returns whether it may have gained a name.
+    pub fn check_directory(&self, metadata: io::Result<Metadata>, path: &Path) -> Result<bool> {
+        let metadata = self.check_identity(metadata, path)?;
+        Ok((metadata.mtime(), metadata.mtime_nsec()) != self.modified_time
+            || (metadata.ctime(), metadata.ctime_nsec()) != self.changed_time)
+    }
+
+    fn check_identity(&self, metadata: io::Result<Metadata>, path: &Path) -> Result<Metadata> {
+        let metadata = allow_missing(metadata).add_context("inspect", path)?;
+        (metadata.filter(|metadata| (metadata.dev(), metadata.ino()) == self.identity))
+            .ok_or_else(|| StoreError::SourceChanged { path: path.to_owned() })
+    }
+}
+
+fn hash_metadata(metadata: &Metadata, attributes: &AttributeSnapshot) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (metadata.mode(), metadata.uid(), metadata.gid(), metadata.nlink(), attributes.hash).hash(&mut hasher);
+    #[cfg(target_os = "macos")]
+    std::os::macos::fs::MetadataExt::st_flags(metadata).hash(&mut hasher);
+    hasher.finish()
+}
+
+/// Sleeps until a new write would get a different ctime than each of `versions`. Older files cause no delay.
+pub(super) fn wait_for_timestamp_tick<'a>(versions: impl IntoIterator<Item = &'a ItemVersion>) {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let delays = versions.into_iter().map(|version| {
+        let (seconds, nanoseconds) = version.changed_time;
+        let resolution = if nanoseconds == 0 { COARSE_TIMESTAMP_RESOLUTION } else { FINE_TIMESTAMP_RESOLUTION };
+        resolution.saturating_sub(now.abs_diff(Duration::new(seconds.max(0) as u64, nanoseconds as u32)))
+    });
+    std::thread::sleep(delays.max().unwrap_or_default());
+}
