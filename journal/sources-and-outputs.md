@@ -103,5 +103,5 @@ Apple's `fcntl(2)`. `File::sync_all` is not enough: it is `F_FULLFSYNC`, which S
 
 Its hashes are sequential and pieces arrive in any order, so the manifest needs its own read pass. `ascmhl` 1.2 verifies
 new histories, and extended and nested ones in all six formats:
-`cargo test -p reelswarm-store reference_tool -- --ignored`. `gix-ignore` was tried for the ignore patterns. It added
+`cargo test -p reelswarm-media reference_tool -- --ignored`. `gix-ignore` was tried for the ignore patterns. It added
 about 18 crates and rebuilt the derive macros, so `glob` replaced it.

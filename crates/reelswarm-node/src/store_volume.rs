@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::{fs, io};
 
-use reelswarm_store::find_device_root;
+use reelswarm_sys::find_device_root;
 use serde::{Deserialize, Serialize};
 
 use crate::data_directory::{DataDirectory, describe_io_error, read_optional_file, replace_private_file};

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use reelswarm_store::{find_mount_point, read_mount_table};
+use reelswarm_sys::{find_mount_point, read_mount_table};
 
 use crate::blocking::run_blocking;
 use crate::data_directory::describe_io_error;

@@ -8,8 +8,6 @@ use std::sync::LazyLock;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::platform;
-
 /// Waking a thread takes about half as long as writing a piece. So if there are spare cores, one thread does wait in the
 /// kernel, and its write starts without that delay.
 static MAX_WRITER_COUNT: LazyLock<usize> =
@@ -26,7 +24,7 @@ impl BulkWriter {
         let mut writer_count = self.writer_count.lock();
         self.write_finished.wait_while(&mut writer_count, |count| *count == *MAX_WRITER_COUNT);
         *writer_count += 1;
-        let result = MutexGuard::unlocked(&mut writer_count, || platform::write_at(file, offset, bytes));
+        let result = MutexGuard::unlocked(&mut writer_count, || reelswarm_sys::write_at(file, offset, bytes));
         *writer_count -= 1;
         self.write_finished.notify_one();
         result

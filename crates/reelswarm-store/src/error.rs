@@ -81,9 +81,9 @@ impl StoreError {
     }
 }
 
-pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 
-pub(crate) trait IoContext<T> {
+pub trait IoContext<T> {
     /// Converts an I/O error. `operation` completes the phrase "cannot ... `path`".
     fn add_context(self, operation: &'static str, path: &Path) -> Result<T>;
 }

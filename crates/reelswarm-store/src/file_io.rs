@@ -9,7 +9,7 @@ use reelswarm_crypto::ShareKind;
 use rustix::fs::{Mode, OFlags};
 use tempfile::NamedTempFile;
 
-use crate::platform;
+use crate::error::{IoContext, Result};
 
 pub(crate) fn open_private_file(path: &Path, should_create: bool) -> io::Result<File> {
     File::options().read(true).write(true).create(should_create).truncate(false).mode(0o600).open(path)
@@ -21,7 +21,7 @@ pub(crate) fn create_private_file(path: &Path) -> io::Result<File> {
 }
 
 /// `O_NONBLOCK` and `O_NOFOLLOW` cover a regular file that was replaced by a FIFO or a link after its inspection.
-pub(crate) fn open_for_reading(path: &Path) -> io::Result<File> {
+pub fn open_for_reading(path: &Path) -> io::Result<File> {
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
 }
@@ -39,7 +39,7 @@ pub fn create_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     let staged_path = stage_file(path, content, mode)?.into_temp_path();
     if !move_without_replacing(ShareKind::File, &staged_path, path)? {
         create_private_file(path)?;
-        platform::rename(&staged_path, path).inspect_err(|_| drop(std::fs::remove_file(path)))?;
+        reelswarm_sys::rename(&staged_path, path).inspect_err(|_| drop(std::fs::remove_file(path)))?;
     }
     drop(staged_path);
     sync_parent_directory(path)
@@ -48,9 +48,9 @@ pub fn create_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
 /// Gives `source` the name `destination` atomically, or fails with `EEXIST`. A file may also keep its first name.
 /// Returns `false` if the volume has no such operation.
 pub(crate) fn move_without_replacing(kind: ShareKind, source: &Path, destination: &Path) -> io::Result<bool> {
-    Ok(platform::allow_unsupported(platform::rename_no_replace(source, destination))?.is_some()
+    Ok(reelswarm_sys::allow_unsupported(reelswarm_sys::rename_no_replace(source, destination))?.is_some()
         || (kind == ShareKind::File
-            && platform::allow_unsupported(platform::create_hard_link(source, destination))?.is_some()))
+            && reelswarm_sys::allow_unsupported(reelswarm_sys::create_hard_link(source, destination))?.is_some()))
 }
 
 pub fn delete_file(path: &Path) -> io::Result<()> {
@@ -58,16 +58,27 @@ pub fn delete_file(path: &Path) -> io::Result<()> {
     sync_parent_directory(path)
 }
 
+/// Makes the entries of `directory` durable.
+pub fn sync_directory(directory: &Path) -> Result<()> {
+    let handle = File::open(directory).add_context("open directory", directory)?;
+    reelswarm_sys::sync_open_directory(&handle).add_context("sync directory", directory)
+}
+
 /// Makes the creation or deletion of `path` durable.
 pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    platform::sync_open_directory(&File::open(get_parent_directory(path))?)
+    reelswarm_sys::sync_open_directory(&File::open(get_parent_directory(path))?)
+}
+
+/// Returns the total and the free bytes of the volume of `path`.
+pub fn read_volume_size(path: &Path) -> Result<(u64, u64)> {
+    reelswarm_sys::read_volume_size(path).add_context("read the free space of", path)
 }
 
 fn stage_file(path: &Path, content: &[u8], mode: u32) -> io::Result<NamedTempFile> {
     let permissions = Permissions::from_mode(mode);
     let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(get_parent_directory(path))?;
     file.write_all(content)?;
-    platform::sync_file(file.as_file())?;
+    reelswarm_sys::sync_file(file.as_file())?;
     Ok(file)
 }
 

@@ -42,7 +42,7 @@ pub fn compute_whole_fingerprint(path: &Path) -> Result<Fingerprint> {
 }
 
 /// As [`compute_whole_fingerprint`], but covers only the files whose relative path passes `filter`.
-pub(crate) fn compute_partial_fingerprint(path: &Path, filter: impl Fn(&Path) -> bool) -> Result<Fingerprint> {
+pub fn compute_partial_fingerprint(path: &Path, filter: impl Fn(&Path) -> bool) -> Result<Fingerprint> {
     let is_covered = |relative_path: &Path| !relative_path.ends_with(FINDER_METADATA_NAME) && filter(relative_path);
     hash_files(path, || scan_whole_tree(path, summarize_file), is_covered)
 }

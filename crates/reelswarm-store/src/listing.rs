@@ -31,7 +31,7 @@ const FORMAT_VERSION: u32 = 1;
 pub(crate) const HEADER_BYTES: usize = MAGIC.len() + 3 * size_of::<u32>();
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Entry {
+pub struct Entry {
     /// Relative to the root, with `/` separators. Empty for the root.
     #[serde(with = "serde_bytes")]
     pub path: Vec<u8>,
@@ -41,7 +41,7 @@ pub(crate) struct Entry {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum EntryKind {
+pub enum EntryKind {
     Directory,
     File {
         size_bytes: u64,

@@ -3,10 +3,10 @@
 use std::io;
 use std::path::Path;
 
+use reelswarm_sys::is_unsupported;
 use rustix::io::Errno;
 
 use crate::error::{IoContext, Result, StoreError};
-use crate::platform::is_unsupported;
 
 const WINDOWS_RESERVED_CHARACTERS: &str = "\"*:<>?\\|";
 const WINDOWS_DEVICE_NAMES: [&str; 4] = ["AUX", "CON", "NUL", "PRN"];

@@ -38,12 +38,12 @@ struct Subtree {
 
 /// Returns `root` and everything below it in path order, each with the result of `summarize` for its metadata.
 /// Recycle bins, snapshots and similar system items below `root` are neither listed nor opened.
-pub(crate) fn scan_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Result<Vec<(Entry, T)>> {
+pub fn scan_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Result<Vec<(Entry, T)>> {
     scan_source(root, LinkPolicy::Keep, |_, metadata, _| summarize(metadata))
 }
 
 /// As [`scan_tree`], with the system items.
-pub(crate) fn scan_whole_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Result<Vec<(Entry, T)>> {
+pub fn scan_whole_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Result<Vec<(Entry, T)>> {
     scan_entries(root, LinkPolicy::Keep, |_| false, |_, metadata, _| summarize(metadata))
 }
 

@@ -1,22 +1,21 @@
-//! Helpers shared by the unit tests.
+//! Helpers shared by the unit tests of this crate and of `reelswarm-media`.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::os::fd::AsRawFd;
 use std::path::Path;
 
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
-
-use crate::platform::{self, USER_ATTRIBUTE_PREFIX};
+use reelswarm_sys::USER_ATTRIBUTE_PREFIX;
 
 /// Asserts that `$result` is the `StoreError` variant `$variant`.
+#[macro_export]
 macro_rules! assert_error {
     ($result:expr, $variant:ident) => {{
         let error = $result.err();
-        assert!(matches!(error, Some(crate::StoreError::$variant { .. })), "unexpected error: {error:?}");
+        assert!(matches!(error, Some($crate::StoreError::$variant { .. })), "unexpected error: {error:?}");
     }};
 }
-pub(crate) use assert_error;
+pub use assert_error;
 
 pub fn generate_bytes(length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
@@ -37,8 +36,11 @@ pub fn mutate_bytes(bytes: &[u8], rng: &mut StdRng) -> Vec<u8> {
 }
 
 /// `offset` is a multiple of the page size.
+#[cfg(test)]
 #[allow(unsafe_code)]
 pub fn is_page_cached(file: &File, offset: u64) -> bool {
+    use std::os::fd::AsRawFd;
+
     let mut status = 0_u8;
     // SAFETY: the kernel chooses the address, the mapping is never dereferenced, and `mincore` writes one byte.
     unsafe {
@@ -52,7 +54,7 @@ pub fn is_page_cached(file: &File, offset: u64) -> bool {
 /// `name` is the portable name.
 pub fn set_attribute(path: &Path, name: &str, value: &[u8]) {
     let name = [USER_ATTRIBUTE_PREFIX, name.as_bytes()].concat();
-    platform::write_attribute(&File::open(path).unwrap(), &name, value).unwrap();
+    reelswarm_sys::write_attribute(&File::open(path).unwrap(), &name, value).unwrap();
 }
 
 pub fn list_names(directory: &Path) -> Vec<OsString> {

@@ -10,10 +10,8 @@ use std::{fs, io};
 
 use reelswarm_crypto::{Digest, FileId};
 use reelswarm_log::FileState;
-use reelswarm_store::{
-    ExportState, Fingerprint, FrameSequence, LinkPolicy, compute_fingerprint, find_latest_sequence, has_temporary_name,
-    inspect_export, is_system_path,
-};
+use reelswarm_media::{ExportState, FrameSequence, find_latest_sequence, has_temporary_name, inspect_export};
+use reelswarm_store::{Fingerprint, LinkPolicy, compute_fingerprint, is_system_path};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{DeviceId, Digest, FileId};
-use reelswarm_store::{
-    Source, StreamReader, compute_media_fingerprint, set_modified_time, sync_parent_directory, write_mhl_manifest,
-};
+use reelswarm_media::{compute_media_fingerprint, write_mhl_manifest};
+use reelswarm_store::{Source, StreamReader, set_modified_time, sync_parent_directory};
 use tokio_util::sync::CancellationToken;
 
 use super::{Job, get_output_directory};

@@ -6,7 +6,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use reelswarm_crypto::SigningKey;
-use reelswarm_store::{delete_file, sync_file, sync_parent_directory};
+use reelswarm_store::{delete_file, sync_parent_directory};
+use reelswarm_sys::sync_file;
 
 use crate::data_directory::{DataDirectory, FILE_MODE, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};

@@ -8,7 +8,8 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use reelswarm_store::{PooledBuffer, set_receive_threshold};
+use reelswarm_store::PooledBuffer;
+use reelswarm_sys::set_receive_threshold;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;

@@ -67,7 +67,7 @@ mod tests {
     use std::time::Duration;
 
     use futures_util::FutureExt;
-    use reelswarm_store::limit_unsent_bytes;
+    use reelswarm_sys::limit_unsent_bytes;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpSocket;
     use tokio::time::timeout;

@@ -3,7 +3,7 @@
 use std::io;
 
 use reelswarm_proto::link::{MAX_UNSENT_BYTES, get_max_unsent_lane_bytes};
-use reelswarm_store::limit_unsent_bytes;
+use reelswarm_sys::limit_unsent_bytes;
 use tokio::net::TcpStream;
 
 pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {

@@ -5,9 +5,9 @@
 use std::fs::File;
 use std::path::Path;
 
+use reelswarm_sys::USER_ATTRIBUTE_PREFIX;
 use serde::{Deserialize, Serialize};
 
-use crate::platform::{self, USER_ATTRIBUTE_PREFIX};
 use crate::system_names::matches_any_pattern;
 use crate::warnings::Warnings;
 
@@ -71,14 +71,14 @@ pub(crate) struct AttributeSnapshot {
 impl AttributeSnapshot {
     /// Does not follow a symbolic link. An attribute that cannot be read causes a warning.
     pub fn read(path: &Path, warnings: &mut Warnings) -> Self {
-        let mut names = platform::list_attribute_names(path).unwrap_or_else(|error| {
+        let mut names = reelswarm_sys::list_attribute_names(path).unwrap_or_else(|error| {
             warnings.add_message(format!("the extended attributes of {path:?} are not shared: {error}"));
             Vec::new()
         });
         names.sort_unstable();
         let (mut shared, mut hasher) = (Vec::new(), blake3::Hasher::new());
         for name in names {
-            let value = platform::read_attribute(path, &name, MAX_VALUE_BYTES);
+            let value = reelswarm_sys::read_attribute(path, &name, MAX_VALUE_BYTES);
             hasher.update(&name).update(&[0]).update(value.as_deref().unwrap_or_default());
             let Some(name) = name.strip_prefix(USER_ATTRIBUTE_PREFIX).filter(|name| is_shared_name(name)) else {
                 continue;
@@ -99,7 +99,7 @@ pub(super) fn apply_attribute(file: &File, path: &Path, attribute: &Attribute, w
     let Attribute { name, value } = attribute;
     if !is_shared_name(name) || value.len() > MAX_VALUE_BYTES {
         warnings.add_message(format!("{} is not permitted in a share", describe_attribute(name, path)));
-    } else if let Err(error) = platform::write_attribute(file, &[USER_ATTRIBUTE_PREFIX, name].concat(), value) {
+    } else if let Err(error) = reelswarm_sys::write_attribute(file, &[USER_ATTRIBUTE_PREFIX, name].concat(), value) {
         warnings.add_message(format!("the volume cannot hold {}: {error}", describe_attribute(name, path)));
     }
 }

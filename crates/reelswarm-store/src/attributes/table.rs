@@ -18,13 +18,13 @@ const MAX_ROW_COUNT: usize = 2_000_000;
 const MAGIC: &[u8; 8] = b"RSWMATTR";
 
 impl Entry {
-    pub fn is_attribute_table(&self) -> bool {
+    pub(crate) fn is_attribute_table(&self) -> bool {
         matches!(self.kind, EntryKind::File { size_bytes, .. } if size_bytes <= MAX_TABLE_BYTES as u64)
             && self.path == TABLE_NAME.as_bytes()
     }
 
     /// Relative to the root of a staged tree. The table is staged beside the tree, so that it is not published.
-    pub fn staged_path(&self) -> &Path {
+    pub(crate) fn staged_path(&self) -> &Path {
         if self.is_attribute_table() { Path::new("../attributes") } else { self.relative_path() }
     }
 }

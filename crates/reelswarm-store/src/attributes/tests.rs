@@ -4,13 +4,13 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use rand::{SeedableRng, rngs::StdRng};
+use reelswarm_sys::fault_injection::{SystemCall, fail_calls};
 use rustix::io::Errno;
 
 use super::extended::Attribute;
 use super::*;
 use crate::Source;
 use crate::listing::{Entry, Listing, encode_listing};
-use crate::platform::fault_injection::{SystemCall, fail_calls};
 use crate::scan::scan_tree;
 use crate::test_support::{mutate_bytes, set_attribute};
 use crate::warnings::Warnings;
@@ -85,7 +85,7 @@ fn security_relevant_and_malformed_names_are_never_applied() {
     for name in names {
         assert!(apply_record(&build_record(&[name]), &path)[0].contains("not permitted"), "{name:?}");
     }
-    assert!(crate::platform::list_attribute_names(&path).unwrap().iter().all(|name| name.ends_with(b".provenance")));
+    assert!(reelswarm_sys::list_attribute_names(&path).unwrap().iter().all(|name| name.ends_with(b".provenance")));
 }
 
 #[test]

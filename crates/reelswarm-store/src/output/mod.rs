@@ -27,9 +27,9 @@ use self::tree::StagedTree;
 use crate::attributes::FileMetadata;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
+use crate::file_io::sync_directory;
 use crate::listing::PackedListing;
 use crate::name_rules::explain_refusal;
-use crate::platform;
 use crate::warnings::Warnings;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,8 +69,8 @@ impl StagedOutput {
         let content = match kind {
             ShareKind::File => {
                 let file = File::create_new(&content_path).add_context("stage", path)?;
-                if !platform::fills_holes(&content_path) {
-                    platform::allocate_file(&file, size_bytes).add_context("allocate", path)?;
+                if !reelswarm_sys::fills_holes(&content_path) {
+                    reelswarm_sys::allocate_file(&file, size_bytes).add_context("allocate", path)?;
                 }
                 Content::File(LazyFile::new(&content_path, OFlags::WRONLY))
             }
@@ -127,7 +127,8 @@ impl StagedOutput {
     pub(crate) fn count_allocated_bytes(&self) -> u64 {
         let written_bytes = self.written_ranges.lock().count_bytes();
         let Content::File(_) = &self.content else { return written_bytes };
-        platform::get_allocated_bytes(fs::metadata(self.staging.content_path())).clamp(written_bytes, self.size_bytes)
+        reelswarm_sys::get_allocated_bytes(fs::metadata(self.staging.content_path()))
+            .clamp(written_bytes, self.size_bytes)
     }
 
     /// Writes `bytes` at `offset` of the file or of the directory's packed stream.
@@ -155,7 +156,7 @@ impl StagedOutput {
             return Err(StoreError::EarlierSyncFailed { path: self.path.clone() });
         }
         let result = match &self.content {
-            Content::File(file) => file.get_file().and_then(|file| platform::sync_file(&file)),
+            Content::File(file) => file.get_file().and_then(|file| reelswarm_sys::sync_file(&file)),
             Content::Tree(tree) => tree.sync_entries(),
         };
         self.close_descriptor();
@@ -200,7 +201,7 @@ impl StagedOutput {
             }
             result => result.add_context("publish", &self.path)?,
         }
-        platform::sync_directory(self.path.parent().expect("a resolved output path has a parent"))
+        sync_directory(self.path.parent().expect("a resolved output path has a parent"))
     }
 }
 

@@ -9,7 +9,6 @@ use reelswarm_crypto::ShareKind;
 
 use crate::error::allow_missing;
 use crate::file_io::{create_private_file, move_without_replacing};
-use crate::platform;
 
 pub(crate) const STAGING_PREFIX: &str = ".reelswarm-staging-";
 const CONTENT_NAME: &str = "content";
@@ -44,13 +43,13 @@ impl StagingDirectory {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
         let marker_path = self.0.join(RESERVATION_MARKER_NAME);
-        File::create(&marker_path).and_then(|marker| platform::sync_file(&marker))?;
+        File::create(&marker_path).and_then(|marker| reelswarm_sys::sync_file(&marker))?;
         let result = reserve_path(kind, output_path).and_then(|reservation| {
             let is_own = || is_empty(output_path, |actual| actual.ino() == reservation.ino());
             if !is_own() {
                 return Err(io::ErrorKind::AlreadyExists.into());
             }
-            platform::rename(&self.content_path(), output_path).map_err(|error| match is_own() {
+            reelswarm_sys::rename(&self.content_path(), output_path).map_err(|error| match is_own() {
                 true => remove_empty(output_path).err().unwrap_or(error),
                 false => io::ErrorKind::AlreadyExists.into(),
             })

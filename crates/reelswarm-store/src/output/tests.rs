@@ -6,12 +6,12 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::time::{Duration, SystemTime};
 
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use reelswarm_sys::fault_injection::{SystemCall::*, *};
 use rustix::io::Errno;
 
 use super::*;
 use crate::Source;
 use crate::listing::{Entry, EntryKind, Listing, encode_listing};
-use crate::platform::fault_injection::{SystemCall::*, *};
 use crate::scan::scan_tree;
 use crate::test_support::{assert_error, generate_bytes, list_names, mutate_bytes};
 

@@ -21,7 +21,6 @@ use crate::attributes::{apply_table, build_timestamps, report_losses};
 use crate::error::{IoContext, Result, StoreError};
 use crate::listing::{self, Entry, EntryKind, PackedListing};
 use crate::name_rules::{check_link_creation, explain_refusal};
-use crate::platform;
 use crate::warnings::Warnings;
 
 /// Covers the oldest and the newest missing pieces, between which the swarm alternates.
@@ -73,7 +72,7 @@ impl StagedTree {
 
     fn new(path: &Path, size_bytes: u64) -> Self {
         let root = LazyFile::new(path, OFlags::RDONLY | OFlags::DIRECTORY);
-        let open_files = platform::fills_holes(path).then(Mutex::default);
+        let open_files = reelswarm_sys::fills_holes(path).then(Mutex::default);
         Self { root, open_files, size_bytes, stream_prefix: Mutex::default(), created: OnceLock::new() }
     }
 
@@ -98,7 +97,7 @@ impl StagedTree {
             let entry = &created.listing.entries()[segment.entry_index];
             let file =
                 self.open_entry(entry, OFlags::WRONLY, Mode::empty()).add_context("write", entry.relative_path())?;
-            platform::write_at(&file, segment.file_offset, &bytes[segment.buffer_range])
+            reelswarm_sys::write_at(&file, segment.file_offset, &bytes[segment.buffer_range])
                 .add_context("write", entry.relative_path())?;
             self.retain_descriptor(segment.entry_index, file);
             created.dirty_flags[segment.entry_index].store(true, Ordering::Release);
@@ -140,7 +139,7 @@ impl StagedTree {
             let status = (self.root.get_file())
                 .and_then(|root| {
                     let result = rustix::fs::utimensat(&root, path, &times, AtFlags::SYMLINK_NOFOLLOW);
-                    platform::allow_unsupported(result.map_err(Into::into))?;
+                    reelswarm_sys::allow_unsupported(result.map_err(Into::into))?;
                     Ok(rustix::fs::statat(&root, path, AtFlags::SYMLINK_NOFOLLOW)?)
                 })
                 .add_context("set the modification time of", entry.relative_path())?;
@@ -156,17 +155,17 @@ impl StagedTree {
     pub fn sync_entries(&self) -> io::Result<()> {
         let Some(created) = self.created.get() else { return Ok(()) };
         let root = self.root.get_file()?;
-        if platform::allow_unsupported(platform::sync_volume(&root))?.is_none() {
+        if reelswarm_sys::allow_unsupported(reelswarm_sys::sync_volume(&root))?.is_none() {
             for (entry, is_dirty) in created.listing.entries().iter().zip(&created.dirty_flags) {
                 if !matches!(entry.kind, EntryKind::Symlink { .. }) && is_dirty.swap(false, Ordering::AcqRel) {
-                    match platform::flush_file(&self.open_entry(entry, OFlags::RDONLY, Mode::empty())?) {
-                        Err(error) if entry.kind == EntryKind::Directory && platform::is_unsupported(&error) => {}
+                    match reelswarm_sys::flush_file(&self.open_entry(entry, OFlags::RDONLY, Mode::empty())?) {
+                        Err(error) if entry.kind == EntryKind::Directory && reelswarm_sys::is_unsupported(&error) => {}
                         result => result?,
                     }
                 }
             }
         }
-        platform::allow_unsupported(platform::sync_file(&root)).map(drop)
+        reelswarm_sys::allow_unsupported(reelswarm_sys::sync_file(&root)).map(drop)
     }
 
     /// Appends to the buffered start of the stream, and creates the entries once that contains the listing.

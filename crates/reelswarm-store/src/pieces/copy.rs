@@ -16,7 +16,7 @@ use super::state::CopyState;
 use crate::buffer::PooledBuffer;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
-use crate::platform;
+use crate::file_io::sync_directory;
 
 /// Dropping the last handle discards the progress made after the last [`Self::checkpoint`].
 pub struct StoredCopy {
@@ -42,11 +42,11 @@ impl StoredCopy {
         let metadata = file.metadata().add_context("inspect", &path)?;
         if metadata.len() != log_end {
             // Without the sync, power loss could bring back an old marker behind new, unsynced records.
-            file.set_len(log_end).and_then(|()| platform::sync_file(&file)).add_context("resize", &path)?;
+            file.set_len(log_end).and_then(|()| reelswarm_sys::sync_file(&file)).add_context("resize", &path)?;
         }
         Ok(Self {
             file_id,
-            has_costly_sync: platform::fills_holes(&path),
+            has_costly_sync: reelswarm_sys::fills_holes(&path),
             layout,
             path,
             file,
@@ -181,7 +181,7 @@ impl StoredCopy {
     pub fn evict_cached_pages(&self) -> Result<()> {
         // Through a read-only descriptor, no system can change the file's ctime.
         File::open(&self.path)
-            .and_then(|file| platform::evict_cached_pages(&file))
+            .and_then(|file| reelswarm_sys::evict_cached_pages(&file))
             .add_context("evict the cache of", &self.path)
     }
 
@@ -312,7 +312,7 @@ impl StoredCopy {
         self.sync_file()?;
         if offset == format::get_log_offset(self.layout) {
             let directory = self.path.parent().expect("a copy is inside the store directory");
-            platform::sync_directory(directory).inspect_err(|_| self.mark_invalid())?;
+            sync_directory(directory).inspect_err(|_| self.mark_invalid())?;
         }
         let end = self.append_record(marker_offset, marker)?;
         self.sync_file()?;
@@ -321,12 +321,12 @@ impl StoredCopy {
 
     fn append_record(&self, offset: u64, record: &Record) -> Result<u64> {
         let frame = format::encode_record(self.file_id, offset, record);
-        platform::write_at(&self.file, offset, &frame).add_context("write", &self.path)?;
+        reelswarm_sys::write_at(&self.file, offset, &frame).add_context("write", &self.path)?;
         Ok(offset + frame.len() as u64)
     }
 
     fn sync_file(&self) -> Result<()> {
-        platform::sync_file(&self.file).inspect_err(|_| self.mark_invalid()).add_context("sync", &self.path)
+        reelswarm_sys::sync_file(&self.file).inspect_err(|_| self.mark_invalid()).add_context("sync", &self.path)
     }
 
     fn build_mismatch(&self, reason: String) -> StoreError {

@@ -29,9 +29,8 @@ pub use self::copy::StoredCopy;
 use self::usage::Allocations;
 pub use self::usage::{OutputAllocation, VolumeUsage};
 use crate::error::{IoContext, Result, StoreError, allow_missing};
-use crate::file_io::open_private_file;
+use crate::file_io::{open_private_file, sync_directory};
 use crate::output::{self, StagedOutput};
-use crate::platform;
 
 const MARKER_FILE_NAME: &str = "reelswarm-store";
 const COPY_SUFFIX: &str = ".copy";
@@ -101,10 +100,10 @@ impl PieceStore {
             let path = store.get_copy_path(file_id);
             match File::open(&path) {
                 Err(error) if is_unreadable(&error) => {}
-                file => file.and_then(|file| platform::flush_file(&file)).add_context("sync", &path)?,
+                file => file.and_then(|file| reelswarm_sys::flush_file(&file)).add_context("sync", &path)?,
             }
         }
-        platform::sync_directory(&store.directory)?;
+        sync_directory(&store.directory)?;
         Ok(store)
     }
 
@@ -125,12 +124,12 @@ impl PieceStore {
         let path = self.get_copy_path(file_id);
         let file = open_private_file(&path, true).add_context("create", &path)?;
         if file.metadata().add_context("inspect", &path)?.len() == 0 {
-            platform::allocate_file(&file, format::get_log_offset(layout))
+            reelswarm_sys::allocate_file(&file, format::get_log_offset(layout))
                 .inspect_err(|_| drop(fs::remove_file(&path)))
                 .add_context("allocate", &path)?;
         }
         drop(allocations);
-        platform::write_at(&file, 0, &format::encode_header(file_id, layout)).add_context("write", &path)?;
+        reelswarm_sys::write_at(&file, 0, &format::encode_header(file_id, layout)).add_context("write", &path)?;
         Ok(register_copy(&mut shard, StoredCopy::load(file, path, file_id, layout)?))
     }
 
@@ -197,12 +196,12 @@ impl PieceStore {
         let deadline = Instant::now() + HANDLE_CLOSE_TIMEOUT;
         // Unlike the blocks, the inode stays allocated until the last handle closes.
         while handle.strong_count() > 0
-            && platform::read_free_inode_count(&self.directory) < LOW_INODE_COUNT
+            && reelswarm_sys::read_free_inode_count(&self.directory) < LOW_INODE_COUNT
             && Instant::now() < deadline
         {
             thread::sleep(HANDLE_POLL_INTERVAL);
         }
-        platform::sync_directory(&self.directory)
+        sync_directory(&self.directory)
     }
 
     /// Creates an unnamed file, because the mode and the mount flags do not show every volume that refuses writes.
@@ -214,7 +213,9 @@ impl PieceStore {
     /// Makes Btrfs free the blocks of deleted copies now, instead of at its next commit. Syncs the whole volume.
     pub fn expedite_frees(&self) -> Result<()> {
         let directory = File::open(&self.directory).add_context("open directory", &self.directory)?;
-        platform::allow_unsupported(platform::sync_volume(&directory)).map(drop).add_context("sync", &self.directory)
+        reelswarm_sys::allow_unsupported(reelswarm_sys::sync_volume(&directory))
+            .map(drop)
+            .add_context("sync", &self.directory)
     }
 
     pub fn get_free_bytes(&self) -> Result<u64> {
@@ -314,7 +315,7 @@ impl PieceStore {
 fn initialize_store(directory: &Path) -> Result<()> {
     match allow_missing(DirBuilder::new().mode(0o700).create(directory)) {
         Ok(None) => return Err(StoreError::StoreUnavailable { path: directory.to_owned() }),
-        Ok(Some(())) => platform::sync_directory(&directory.join(".."))?,
+        Ok(Some(())) => sync_directory(&directory.join(".."))?,
         Err(_) if directory.is_dir() => {}
         Err(error) => return Err(error).add_context("create", directory),
     }

@@ -6,10 +6,10 @@ use std::rc::Rc;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use reelswarm_crypto::{Digest, MIN_PIECE_BYTES, Signature, SignedHash, compute_manifest_root, hash_piece};
+use reelswarm_sys::fault_injection::{SystemCall, clear_interceptor, set_interceptor};
 
 use super::format::Record;
 use super::*;
-use crate::platform::fault_injection::{SystemCall, clear_interceptor, set_interceptor};
 use crate::test_support::{assert_error, generate_bytes, list_names, mutate_bytes};
 
 const FILE_ID: FileId = FileId::from_bytes([1; FileId::LENGTH]);
@@ -320,7 +320,8 @@ fn measurement_counts_copies_and_outputs_until_they_are_gone() {
     assert!(fixture.store.measure_output_volume(&output_path).unwrap().is_none());
     let (directory, kind) = (output_path.parent().unwrap(), reelswarm_crypto::ShareKind::File);
     let staging = output::StagingDirectory(directory.join("staging"));
-    let output = fixture.store.allocate_output(directory, || StagedOutput::create(&output_path, staging, kind, 3)).unwrap();
+    let output =
+        fixture.store.allocate_output(directory, || StagedOutput::create(&output_path, staging, kind, 3)).unwrap();
     output.0.write_at(0, b"123").unwrap();
     assert_eq!(count_allocated_bytes(), 1_000_003);
     drop(output);

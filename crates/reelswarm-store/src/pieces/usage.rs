@@ -9,8 +9,8 @@ use std::sync::{Arc, Weak};
 use reelswarm_crypto::FileId;
 
 use crate::error::Result;
+use crate::file_io::read_volume_size;
 use crate::output::StagedOutput;
-use crate::platform;
 
 #[derive(Clone, Copy, Debug)]
 pub struct VolumeUsage {
@@ -52,13 +52,13 @@ impl Allocations {
         let (size_bytes, _) = self.copies.remove(&file_id).unwrap_or_default();
         let (metadata, directory) = (fs::metadata(path), path.parent().unwrap_or(path));
         let has_other_link = metadata.as_ref().is_ok_and(|metadata| metadata.nlink() > 1);
-        let copy_bytes = platform::get_allocated_bytes(metadata).min(size_bytes);
-        let read_free_bytes = || platform::read_volume_size(directory).map_or(0, |(_, free_bytes)| free_bytes);
+        let copy_bytes = reelswarm_sys::get_allocated_bytes(metadata).min(size_bytes);
+        let read_free_bytes = || read_volume_size(directory).map_or(0, |(_, free_bytes)| free_bytes);
         let initial_free_bytes = read_free_bytes();
         delete()?;
         // Other writers disturb the difference, so it only decides between all of the copy and none of it.
         let is_freed = || read_free_bytes() >= initial_free_bytes.saturating_add(copy_bytes / 2);
-        if has_other_link || (platform::may_delay_frees(directory) && !is_freed()) {
+        if has_other_link || (reelswarm_sys::may_delay_frees(directory) && !is_freed()) {
             self.unfreed_bytes += copy_bytes;
         }
         Ok(())
@@ -78,20 +78,20 @@ impl Allocations {
         let mut allocated_bytes = 0;
         for (&file_id, (size_bytes, copy_bytes)) in &mut self.copies {
             if copy_bytes < size_bytes {
-                *copy_bytes = platform::get_allocated_bytes(fs::metadata(get_copy_path(file_id))).min(*size_bytes);
+                *copy_bytes = reelswarm_sys::get_allocated_bytes(fs::metadata(get_copy_path(file_id))).min(*size_bytes);
             }
             allocated_bytes += *copy_bytes;
         }
         let outputs: Vec<_> = self.outputs.iter().filter_map(Weak::upgrade).collect();
         allocated_bytes += outputs.iter().map(|output| output.0.count_allocated_bytes()).sum::<u64>();
-        let (total_bytes, free_bytes) = platform::read_volume_size(directory)?;
+        let (total_bytes, free_bytes) = read_volume_size(directory)?;
         Ok(VolumeUsage {
             total_bytes,
             free_bytes,
             allocated_bytes,
             unfreed_bytes: self.unfreed_bytes,
-            may_delay_frees: platform::may_delay_frees(directory),
-            free_inode_count: platform::read_free_inode_count(directory),
+            may_delay_frees: reelswarm_sys::may_delay_frees(directory),
+            free_inode_count: reelswarm_sys::read_free_inode_count(directory),
         })
     }
 }

@@ -11,6 +11,7 @@ use reelswarm_crypto::{
     Digest, FileId, FileKey, PieceCipher, PieceLayout, ShareKind, SignedHash, SubtreeHash, combine_subtrees,
     compute_manifest_root, hash_plaintext_piece,
 };
+use reelswarm_sys::is_mounted;
 
 use super::content::{inspect_content, read_content};
 use super::deferred::DeferredPieces;
@@ -20,10 +21,8 @@ use crate::buffer::PooledBuffer;
 use crate::error::{IoContext, Result, StoreError};
 use crate::file_io::{open_private_file, replace_file};
 use crate::listing::PackedListing;
-use crate::mounts::is_mounted;
 use crate::output::StagedOutput;
 use crate::pieces::OutputAllocation;
-use crate::platform;
 
 pub struct PlaintextCopy {
     file_id: FileId,
@@ -93,7 +92,7 @@ impl PlaintextCopy {
             allocation: Mutex::new(allocation),
             missing_listing_count: u32::from(lacks_listing).into(),
             has_costly_sync: matches!(&backing.content, Content::Staged(_))
-                && platform::fills_holes(&backing.header.get_content_path()),
+                && reelswarm_sys::fills_holes(&backing.header.get_content_path()),
             backing: RwLock::new(backing),
             is_invalid: AtomicBool::new(false),
             pieces: Mutex::new(PieceTable {
@@ -275,7 +274,7 @@ impl PlaintextCopy {
         encoder.push_pieces(&pieces);
         output.sync()?;
         let result = open_private_file(&backing.record_path, false).and_then(|file| {
-            platform::write_at(&file, record_end.0, &encoder.bytes).and_then(|()| platform::flush_file(&file))
+            reelswarm_sys::write_at(&file, record_end.0, &encoder.bytes).and_then(|()| reelswarm_sys::flush_file(&file))
         });
         // The fetch needs its record only to resume, so it continues if the store is full or lost.
         match result {

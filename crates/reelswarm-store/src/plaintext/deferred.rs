@@ -10,7 +10,6 @@ use reelswarm_crypto::{PieceLayout, SignedHash, hash_piece};
 
 use crate::buffer::PooledBuffer;
 use crate::file_io::open_private_file;
-use crate::platform;
 
 pub(super) struct DeferredPieces {
     path: PathBuf,
@@ -32,7 +31,7 @@ impl DeferredPieces {
     }
 
     pub fn insert_piece(&mut self, index: u32, ciphertext: &[u8], signed_hash: SignedHash) -> io::Result<()> {
-        platform::write_at(&open_private_file(&self.path, true)?, self.end_offset, ciphertext)?;
+        reelswarm_sys::write_at(&open_private_file(&self.path, true)?, self.end_offset, ciphertext)?;
         self.pieces.insert(index, (self.end_offset, signed_hash));
         self.end_offset += ciphertext.len() as u64;
         Ok(())

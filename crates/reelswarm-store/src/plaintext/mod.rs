@@ -20,6 +20,7 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareKind, SignedHash};
+use reelswarm_sys::{find_mount_point, is_mounted};
 
 use self::content::{inspect_content, read_content};
 pub use self::copy::PlaintextCopy;
@@ -28,7 +29,6 @@ use self::record::{Header, RecordEncoder, RecordReader};
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::{create_file, sync_parent_directory};
 use crate::listing::PackedListing;
-use crate::mounts::{find_mount_point, is_mounted};
 use crate::output::{STAGING_PREFIX, StagedOutput, StagingDirectory, resolve_output_path};
 use crate::pieces::{OutputAllocation, PieceStore};
 

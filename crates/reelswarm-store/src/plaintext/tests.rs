@@ -5,11 +5,11 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use reelswarm_crypto::{Digest, PieceSealer, Signature, TAG_BYTES, compute_manifest_root, hash_piece};
+use reelswarm_sys::fault_injection::{SystemCall, fail_calls};
 use tempfile::TempDir;
 
 use super::*;
 use crate::Source;
-use crate::platform::fault_injection::{SystemCall, fail_calls};
 use crate::test_support::{assert_error, generate_bytes, list_names, set_attribute};
 
 const FILE_ID: FileId = FileId::from_bytes([1; FileId::LENGTH]);
@@ -85,7 +85,7 @@ impl Fixture {
     }
 
     fn list_output_names(&self) -> Vec<std::ffi::OsString> {
-        list_names(&self.root.path().join("outputs")).into_iter().map(Into::into).collect()
+        list_names(&self.root.path().join("outputs"))
     }
 }
 
@@ -231,9 +231,9 @@ fn partial_output_on_hfs_is_not_extended_and_keeps_its_files_open_until_a_checkp
         fixture.write_pieces(&copy, 0..last_index);
         let path = get_large_file(&staging.header.get_content_path(), fixture.kind).canonicalize().unwrap();
         assert!(copy.has_costly_sync() && path.metadata().unwrap().len() < 100_000);
-        assert!(crate::platform::has_visible_writer(&path).unwrap());
+        assert!(reelswarm_sys::has_visible_writer(&path).unwrap());
         copy.checkpoint().unwrap();
-        assert!(!crate::platform::has_visible_writer(&path).unwrap());
+        assert!(!reelswarm_sys::has_visible_writer(&path).unwrap());
         fixture.write_pieces(&copy, last_index..=last_index);
         copy.publish(fixture.digest, &Default::default()).unwrap();
     }

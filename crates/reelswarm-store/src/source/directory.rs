@@ -5,13 +5,14 @@ use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use reelswarm_sys::CacheAdvice;
+
 use super::version::{ItemVersion, wait_for_timestamp_tick};
 use super::writers::{SourceFile, WriterDetector};
 use crate::attributes::{AttributeSnapshot, TABLE_NAME, TableEncoder};
 use crate::error::{IoContext, Result, StoreError};
 use crate::file_io::open_for_reading;
 use crate::listing::{Entry, EntryKind, Listing, encode_listing};
-use crate::platform::{self, CacheAdvice};
 use crate::scan::{LinkPolicy, is_inaccessible, scan_source};
 use crate::system_names::is_system_path;
 use crate::warnings::Warnings;
@@ -114,7 +115,7 @@ impl PackedDirectory {
     pub fn advise_cache(&self, offset: u64, length: usize, advice: CacheAdvice) {
         for segment in self.listing.split_range(offset, length) {
             if let Ok(file) = open_for_reading(&self.get_path(segment.entry_index)) {
-                platform::advise_cache(&file, segment.file_range(), advice);
+                reelswarm_sys::advise_cache(&file, segment.file_range(), advice);
             }
         }
     }

@@ -10,6 +10,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::{PieceLayout, ShareKind, SubtreeHash, hash_plaintext_piece};
+use reelswarm_sys::CacheAdvice;
 
 use self::directory::PackedDirectory;
 use self::version::{ItemVersion, wait_for_timestamp_tick};
@@ -17,7 +18,6 @@ use self::writers::{SourceFile, WriterDetector};
 use crate::attributes::{AttributeSnapshot, FileRecord};
 use crate::error::{IoContext, Result, StoreError, check_range};
 use crate::listing::EntryKind;
-use crate::platform::{self, CacheAdvice};
 use crate::scan::{LinkPolicy, read_entry_kind};
 use crate::warnings::Warnings;
 
@@ -66,7 +66,7 @@ impl Source {
             (metadata.len(), Content::File { file, version, writers, record })
         };
         PieceLayout::new(size_bytes)?;
-        let should_evict = platform::should_evict(&path, size_bytes);
+        let should_evict = reelswarm_sys::should_evict(&path, size_bytes);
         Ok(Self { path, content, size_bytes, should_evict, warnings: warnings.into_messages() })
     }
 
@@ -117,7 +117,7 @@ impl Source {
     fn advise_block(&self, offset: u64, advice: CacheAdvice) {
         match &self.content {
             Content::File { file, .. } => {
-                platform::advise_cache(&file.handle, offset..offset + ADVICE_BLOCK_BYTES, advice)
+                reelswarm_sys::advise_cache(&file.handle, offset..offset + ADVICE_BLOCK_BYTES, advice)
             }
             Content::Directory(directory) => directory.advise_cache(offset, ADVICE_BLOCK_BYTES as usize, advice),
         }

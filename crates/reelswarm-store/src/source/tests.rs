@@ -37,7 +37,7 @@ fn large_source_is_evicted_behind_the_reader() {
             file.set_len(size_bytes).and_then(|()| file.sync_all()).unwrap();
             let source = Source::open(path).unwrap();
             source.advise_sequential_read(EVICTION_DISTANCE_BYTES);
-            let expected = [!platform::should_evict(path, size_bytes), true];
+            let expected = [!reelswarm_sys::should_evict(path, size_bytes), true];
             assert_eq!(offsets.map(|offset| is_page_cached(&file, offset)), expected, "{path:?}, {size_bytes} bytes");
             source.advise_sequential_read(size_bytes - ADVICE_BLOCK_BYTES);
             source.verify_unchanged().unwrap();

@@ -7,10 +7,11 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use reelswarm_sys::LeaseOutcome;
+
 use super::version::ItemVersion;
 use crate::error::{IoContext, Result};
 use crate::file_io::open_for_reading;
-use crate::platform::{self, LeaseOutcome};
 
 pub(super) struct WriterDetector {
     /// The source, and the targets of the links that it follows.
@@ -21,13 +22,13 @@ pub(super) struct WriterDetector {
 
 impl WriterDetector {
     pub fn new(roots: Vec<PathBuf>) -> Self {
-        let initial_search = platform::start_mapping_search(&roots);
+        let initial_search = reelswarm_sys::start_mapping_search(&roots);
         Self { roots, has_lease_conflict: AtomicBool::new(false), initial_search }
     }
 
     /// Call it after the last read.
     pub fn has_found_writer(&self) -> bool {
-        let final_search = platform::start_mapping_search(&self.roots);
+        let final_search = reelswarm_sys::start_mapping_search(&self.roots);
         self.has_lease_conflict.load(Ordering::Relaxed) || *self.initial_search.wait() || *final_search.wait()
     }
 }
@@ -40,7 +41,7 @@ pub(super) struct SourceFile {
 
 impl SourceFile {
     pub fn open(path: PathBuf, version: &ItemVersion, writers: &WriterDetector) -> Result<Self> {
-        let result = open_for_reading(&path).and_then(|file| Ok((platform::probe_lease(&file)?, file)));
+        let result = open_for_reading(&path).and_then(|file| Ok((reelswarm_sys::probe_lease(&file)?, file)));
         if result.is_err() {
             version.check_file(fs::symlink_metadata(&path), &path)?;
         }
@@ -65,7 +66,7 @@ impl SourceFile {
 
     /// If the writers of the file are unknown, makes each later store to the range advance the ctime.
     fn prepare_read(&self, offset: u64, length: usize) -> std::io::Result<()> {
-        if self.needs_write_back { platform::protect_dirty_pages(&self.handle, offset, length) } else { Ok(()) }
+        if self.needs_write_back { reelswarm_sys::protect_dirty_pages(&self.handle, offset, length) } else { Ok(()) }
     }
 }
 

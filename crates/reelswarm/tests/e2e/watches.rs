@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::harness::{Node, Workspace, collect_field, get_string, wait_until};
 
-const MEDIA_ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../reelswarm-store/fixtures/media.tar.gz");
+const MEDIA_ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../reelswarm-media/fixtures/media.tar.gz");
 
 #[track_caller]
 fn wait_for_names(node: &Node, expected: &[&str]) {

@@ -28,6 +28,6 @@ pub fn read_mount_table(table_path: &str) -> Vec<PathBuf> {
 }
 
 /// Whether a volume is mounted at the canonical `mount_point`.
-pub(crate) fn is_mounted(mount_point: &Path) -> bool {
+pub fn is_mounted(mount_point: &Path) -> bool {
     find_mount_point(mount_point).is_ok_and(|actual| actual == mount_point)
 }

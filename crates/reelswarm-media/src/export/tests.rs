@@ -2,9 +2,9 @@ use std::os::unix::fs::FileExt;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use reelswarm_store::test_support::{list_names, mutate_bytes};
 
 use super::*;
-use crate::test_support::{list_names, mutate_bytes};
 
 const MEDIA_ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/media.tar.gz");
 
@@ -165,7 +165,7 @@ fn concurrent_open_for_writing_succeeds() {
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| (0..20_000).all(|_| File::options().write(true).open(&path).is_ok()));
         while !writer.is_finished() {
-            platform::probe_lease(&reader).unwrap();
+            reelswarm_sys::probe_lease(&reader).unwrap();
         }
         assert!(writer.join().unwrap());
     });

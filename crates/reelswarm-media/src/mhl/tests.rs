@@ -3,9 +3,9 @@
 use std::process::Command;
 
 use rand::{SeedableRng, rngs::StdRng};
+use reelswarm_store::test_support::{assert_error, list_names, mutate_bytes};
 
 use super::*;
-use crate::test_support::{assert_error, list_names, mutate_bytes};
 
 fn create_card() -> tempfile::TempDir {
     let card = tempfile::tempdir().unwrap();
@@ -154,7 +154,7 @@ fn reference_tool_accepts_new_and_extended_histories() {
 
 #[test]
 fn history_is_written_on_a_volume_without_an_atomic_no_replace_operation() {
-    use crate::platform::fault_injection::{SystemCall, fail_calls};
+    use reelswarm_sys::fault_injection::{SystemCall, fail_calls};
     fail_calls(&[SystemCall::RenameNoReplace, SystemCall::HardLink], rustix::io::Errno::NOTSUP);
     let card = tempfile::tempdir().unwrap();
     fs::write(card.path().join("a.mov"), "frame").unwrap();

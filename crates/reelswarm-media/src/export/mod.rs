@@ -12,13 +12,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use reelswarm_store::{IoContext, Result, is_system_path, open_for_reading, scan_tree};
+use reelswarm_sys::LeaseOutcome;
+
 use self::reader::MediaReader;
 pub use self::sequence::FrameSequence;
-use crate::error::{IoContext, Result};
-use crate::file_io::open_for_reading;
-use crate::platform::{self, LeaseOutcome};
-use crate::scan::scan_tree;
-use crate::system_names::is_system_path;
 
 /// Programs rename files with these extensions when they have finished.
 const TEMPORARY_EXTENSIONS: &[&str] = &["tmp", "part", "partial", "crdownload", "download"];
@@ -46,7 +44,7 @@ pub fn has_temporary_name(path: &Path) -> bool {
 /// Inspects the file `path`, or every file below the directory `path`.
 pub fn inspect_export(path: &Path) -> Result<ExportState> {
     let root = fs::canonicalize(path).add_context("open", path)?;
-    if platform::has_visible_writer(&root).add_context("list the writers of", path)? {
+    if reelswarm_sys::has_visible_writer(&root).add_context("list the writers of", path)? {
         return Ok(ExportState::OpenForWriting);
     }
     let file_paths =
@@ -57,7 +55,7 @@ pub fn inspect_export(path: &Path) -> Result<ExportState> {
     let has_playlist = file_paths.iter().any(|path| has_extension(path, PLAYLIST_EXTENSIONS));
     for file_path in file_paths {
         let file = open_for_reading(&file_path).add_context("open", &file_path)?;
-        if platform::probe_lease(&file).add_context("test for writers of", &file_path)? == LeaseOutcome::Refused {
+        if reelswarm_sys::probe_lease(&file).add_context("test for writers of", &file_path)? == LeaseOutcome::Refused {
             return Ok(ExportState::OpenForWriting);
         } else if !is_complete_file(&file, &file_path, has_playlist).add_context("read", &file_path)? {
             return Ok(ExportState::IncompleteFile(file_path));

@@ -16,16 +16,15 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use reelswarm_crypto::Digest;
+use reelswarm_store::{
+    IoContext, Result, StoreError, compute_partial_fingerprint, create_file, replace_file, scan_whole_tree,
+    sync_directory,
+};
 
 use self::hashing::HashFormat;
 use self::history::{History, ManifestReference};
 use self::ignore::IgnoreRules;
 use self::xml::FileRecord;
-use crate::error::{IoContext, Result, StoreError};
-use crate::file_io::{create_file, replace_file};
-use crate::fingerprint::compute_partial_fingerprint;
-use crate::platform;
-use crate::scan::scan_whole_tree;
 
 const HISTORY_DIRECTORY_NAME: &str = "ascmhl";
 const MANIFEST_SUFFIX: &str = ".mhl";
@@ -86,7 +85,7 @@ struct Generation<'a> {
 fn write_generations(root: &Path, file_paths: &[&str], scope: Scope) -> Result<ManifestReference> {
     // Excludes other fetches into the same directory, which would drop a generation.
     let lock = File::open(root).add_context("open", root)?;
-    platform::allow_unsupported(lock.lock()).add_context("lock", root)?;
+    reelswarm_sys::allow_unsupported(lock.lock()).add_context("lock", root)?;
     append_manifest(check_files(root.to_owned(), file_paths, scope)?)
 }
 
@@ -214,7 +213,7 @@ fn append_manifest(generation: Generation) -> Result<ManifestReference> {
         }
         return Err(error);
     }
-    platform::sync_directory(root)?;
+    sync_directory(root)?;
     Ok(ManifestReference { path: format!("{HISTORY_DIRECTORY_NAME}/{name}"), c4_hash })
 }
 

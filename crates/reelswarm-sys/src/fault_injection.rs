@@ -1,4 +1,4 @@
-//! Makes platform calls fail on the current thread. Compiled only for unit tests.
+//! Makes platform calls fail on the current thread. Compiled only for tests.
 
 use std::cell::RefCell;
 use std::io;
@@ -6,7 +6,7 @@ use std::io;
 use rustix::io::Errno;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum SystemCall {
+pub enum SystemCall {
     Write,
     Sync,
     SyncVolume,
@@ -25,18 +25,18 @@ thread_local! {
 }
 
 /// Runs `interceptor` before each platform call. Its error replaces the call.
-pub(crate) fn set_interceptor(interceptor: impl FnMut(SystemCall) -> Result<(), Errno> + 'static) {
+pub fn set_interceptor(interceptor: impl FnMut(SystemCall) -> Result<(), Errno> + 'static) {
     INTERCEPTOR.set(Some(Box::new(interceptor)));
 }
 
-pub(crate) fn fail_calls(calls: &'static [SystemCall], error: Errno) {
+pub fn fail_calls(calls: &'static [SystemCall], error: Errno) {
     set_interceptor(move |call| if calls.contains(&call) { Err(error) } else { Ok(()) });
 }
 
-pub(crate) fn clear_interceptor() {
+pub fn clear_interceptor() {
     INTERCEPTOR.set(None);
 }
 
-pub(super) fn intercept_call(call: SystemCall) -> io::Result<()> {
+pub(crate) fn intercept_call(call: SystemCall) -> io::Result<()> {
     Ok(INTERCEPTOR.with_borrow_mut(|interceptor| interceptor.as_mut().map_or(Ok(()), |intercept| intercept(call)))?)
 }

@@ -9,44 +9,44 @@ use std::sync::{Arc, OnceLock};
 
 use rustix::io::Errno;
 
-use super::{CacheAdvice, LeaseOutcome};
+use crate::{CacheAdvice, LeaseOutcome};
 
 /// Extended attributes have no namespaces.
-pub(crate) const USER_ATTRIBUTE_PREFIX: &[u8] = b"";
+pub const USER_ATTRIBUTE_PREFIX: &[u8] = b"";
 /// From <netinet/tcp.h>. The `libc` crate lacks it.
-pub(super) const TCP_NOTSENT_LOWAT: libc::c_int = 0x201;
+pub(crate) const TCP_NOTSENT_LOWAT: libc::c_int = 0x201;
 
 /// `fsync` leaves data in the drive's cache; `F_FULLFSYNC` flushes it. SMB mounts may support only `fsync`.
 /// An I/O error is never retried, because the retry could succeed without the data.
-pub(super) fn sync_file(file: &File) -> io::Result<()> {
+pub(crate) fn sync_file(file: &File) -> io::Result<()> {
     match rustix::io::retry_on_intr(|| rustix::fs::fcntl_fullfsync(file)).map_err(io::Error::from) {
-        Err(error) if super::is_unsupported(&error) => super::flush_file(file),
+        Err(error) if crate::is_unsupported(&error) => crate::flush_file(file),
         result => result,
     }
 }
 
-pub(super) fn sync_volume(_file: &File) -> io::Result<()> {
+pub(crate) fn sync_volume(_file: &File) -> io::Result<()> {
     Err(Errno::NOTSUP.into())
 }
 
 /// Time Machine takes hourly snapshots of APFS volumes, and a file server may take its own.
-pub(crate) fn may_delay_frees(_path: &Path) -> bool {
+pub fn may_delay_frees(_path: &Path) -> bool {
     true
 }
 
 /// HFS+ has no sparse files. It remembers unwritten ranges only until `F_FULLFSYNC` or the last `close`.
-pub(super) fn fills_holes(path: &Path) -> bool {
+pub(crate) fn fills_holes(path: &Path) -> bool {
     rustix::fs::statfs(path).is_ok_and(|volume| volume.f_fstypename.map(|byte| byte as u8).starts_with(b"hfs\0"))
 }
 
 /// `rustix::fs::fallocate` is `F_PREALLOCATE` followed by `ftruncate`.
-pub(super) fn should_preallocate(_file: &File) -> io::Result<bool> {
+pub(crate) fn should_preallocate(_file: &File) -> io::Result<bool> {
     Ok(true)
 }
 
 /// Drops the pages of `file` from the page cache. macOS lacks `posix_fadvise`, and `F_NOCACHE` still reads cached pages.
 #[allow(unsafe_code)]
-pub(crate) fn evict_cached_pages(file: &File) -> io::Result<()> {
+pub fn evict_cached_pages(file: &File) -> io::Result<()> {
     let size_bytes = file.metadata()?.len() as usize;
     // SAFETY: the kernel chooses the address, and the mapping is never dereferenced.
     unsafe {
@@ -55,30 +55,30 @@ pub(crate) fn evict_cached_pages(file: &File) -> io::Result<()> {
         if address == libc::MAP_FAILED {
             return Err(io::Error::last_os_error());
         }
-        let result = super::check_status(libc::msync(address, size_bytes, libc::MS_SYNC | libc::MS_INVALIDATE));
-        result.and(super::check_status(libc::munmap(address, size_bytes)))
+        let result = crate::check_status(libc::msync(address, size_bytes, libc::MS_SYNC | libc::MS_INVALIDATE));
+        result.and(crate::check_status(libc::munmap(address, size_bytes)))
     }
 }
 
 /// macOS lacks `posix_fadvise`.
-pub(super) fn supports_eviction(_path: &Path) -> bool {
+pub(crate) fn supports_eviction(_path: &Path) -> bool {
     false
 }
 
-pub(crate) fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) {
+pub fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) {
     if let CacheAdvice::Prefetch = advice {
         let _ = rustix::fs::fcntl_rdadvise(file, range.start, range.end - range.start);
     }
 }
 
 /// `lsof` prints the field `aw` or `au` for a descriptor with write access.
-pub(crate) fn has_visible_writer(path: &Path) -> io::Result<bool> {
+pub fn has_visible_writer(path: &Path) -> io::Result<bool> {
     has_lsof_field(&[path.to_owned()], &[b"aw", b"au"])
 }
 
 /// Determines in the background whether a process has a file of `paths` open for writing or mapped. `lsof` prints
 /// `ftxt` for a mapping, whatever its protection. A failed search counts as a match.
-pub(crate) fn start_mapping_search(paths: &[PathBuf]) -> Arc<OnceLock<bool>> {
+pub fn start_mapping_search(paths: &[PathBuf]) -> Arc<OnceLock<bool>> {
     let (paths, result) = (paths.to_owned(), Arc::new(OnceLock::new()));
     let thread_result = result.clone();
     std::thread::spawn(move || thread_result.set(has_lsof_field(&paths, &[b"aw", b"au", b"ftxt"]).unwrap_or(true)));
@@ -98,11 +98,11 @@ fn has_lsof_field(paths: &[PathBuf], fields: &[&[u8]]) -> io::Result<bool> {
 }
 
 /// macOS grants leases only to processes with a private entitlement.
-pub(crate) fn probe_lease(_file: &File) -> io::Result<LeaseOutcome> {
+pub fn probe_lease(_file: &File) -> io::Result<LeaseOutcome> {
     Ok(LeaseOutcome::Unavailable)
 }
 
 /// Does nothing: macOS has no such call, and [`start_mapping_search`] covers mappings.
-pub(crate) fn protect_dirty_pages(_file: &File, _offset: u64, _length: usize) -> io::Result<()> {
+pub fn protect_dirty_pages(_file: &File, _offset: u64, _length: usize) -> io::Result<()> {
     Ok(())
 }

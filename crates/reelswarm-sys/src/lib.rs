@@ -1,7 +1,8 @@
 //! Every system call whose behaviour differs between Linux and macOS, or between file systems.
 
-#[cfg(test)]
-pub(crate) mod fault_injection;
+#[cfg(feature = "fault-injection")]
+pub mod fault_injection;
+mod mounts;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(target_os = "macos", path = "macos.rs")]
 mod system;
@@ -15,15 +16,14 @@ use std::path::Path;
 use rustix::fs::{CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
-use crate::error::{IoContext, Result};
-pub(crate) use system::{
+pub use mounts::{find_device_root, find_mount_point, is_mounted, read_mount_table};
+pub use system::{
     USER_ATTRIBUTE_PREFIX, advise_cache, evict_cached_pages, has_visible_writer, may_delay_frees, probe_lease,
     protect_dirty_pages, start_mapping_search,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[cfg_attr(target_os = "macos", allow(dead_code))]
-pub(crate) enum LeaseOutcome {
+pub enum LeaseOutcome {
     /// Nothing on this machine can write to the file without opening it first.
     Granted,
     /// The file is open or mapped for writing.
@@ -34,17 +34,17 @@ pub(crate) enum LeaseOutcome {
 /// A smaller source displaces little, and stays cached for the programs that open it next.
 const MIN_EVICTED_BYTES: u64 = 1 << 30;
 
-/// In unit tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
+/// In tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
 macro_rules! fail_if_injected {
     ($call:ident) => {
-        #[cfg(test)]
+        #[cfg(feature = "fault-injection")]
         fault_injection::intercept_call(fault_injection::SystemCall::$call)?;
     };
 }
 
 /// A hint about a byte range of a file. It changes no data, so its failure is ignored.
 #[derive(Clone, Copy)]
-pub(crate) enum CacheAdvice {
+pub enum CacheAdvice {
     /// Starts reading the range into the page cache.
     Prefetch,
     /// Frees its clean pages.
@@ -52,20 +52,20 @@ pub(crate) enum CacheAdvice {
 }
 
 /// Whether `error` means that the file system lacks the operation. `link` reports that as `EPERM`.
-pub(crate) fn is_unsupported(error: &io::Error) -> bool {
+pub fn is_unsupported(error: &io::Error) -> bool {
     let codes = [Errno::NOTSUP, Errno::OPNOTSUPP, Errno::NOSYS, Errno::INVAL, Errno::NOTTY, Errno::PERM];
     Errno::from_io_error(error).is_some_and(|code| codes.contains(&code))
 }
 
 /// Maps the errors of [`is_unsupported`] to `None`.
-pub(crate) fn allow_unsupported<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub fn allow_unsupported<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if is_unsupported(&error) => Ok(None),
         result => result.map(Some),
     }
 }
 
-pub(crate) fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+pub fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
     fail_if_injected!(Write);
     file.write_all_at(bytes, offset)
 }
@@ -77,32 +77,26 @@ pub fn sync_file(file: &File) -> io::Result<()> {
 }
 
 /// Writes `file` to its drive. It is durable after the next [`sync_file`] on the same volume.
-pub(crate) fn flush_file(file: &File) -> io::Result<()> {
+pub fn flush_file(file: &File) -> io::Result<()> {
     fail_if_injected!(Sync);
     Ok(rustix::io::retry_on_intr(|| rustix::fs::fsync(file))?)
 }
 
-/// Makes the entries of `directory` durable.
-pub(crate) fn sync_directory(directory: &Path) -> Result<()> {
-    let handle = File::open(directory).add_context("open directory", directory)?;
-    sync_open_directory(&handle).add_context("sync directory", directory)
-}
-
 /// Network file systems that reject the sync of a directory update its entries synchronously.
-pub(crate) fn sync_open_directory(handle: &File) -> io::Result<()> {
+pub fn sync_open_directory(handle: &File) -> io::Result<()> {
     allow_unsupported(sync_file(handle)).map(drop)
 }
 
 /// Makes every file on the volume of `file` durable with one call. May be unsupported.
-pub(crate) fn sync_volume(file: &File) -> io::Result<()> {
+pub fn sync_volume(file: &File) -> io::Result<()> {
     fail_if_injected!(SyncVolume);
     system::sync_volume(file)
 }
 
 /// Whether the volume of `path` writes zeros to the holes of a file when that is synced or closed. That stalls the
 /// writers of a partial file for as long as writing all of it takes.
-pub(crate) fn fills_holes(path: &Path) -> bool {
-    #[cfg(test)]
+pub fn fills_holes(path: &Path) -> bool {
+    #[cfg(feature = "fault-injection")]
     if fault_injection::intercept_call(fault_injection::SystemCall::KeepHoles).is_err() {
         return true;
     }
@@ -110,7 +104,7 @@ pub(crate) fn fills_holes(path: &Path) -> bool {
 }
 
 /// Extends the empty `file` to `size_bytes`, and reserves its blocks where that takes no pass over the data.
-pub(crate) fn allocate_file(file: &File, size_bytes: u64) -> io::Result<()> {
+pub fn allocate_file(file: &File, size_bytes: u64) -> io::Result<()> {
     if size_bytes > 0 && system::should_preallocate(file)? {
         allow_unsupported(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size_bytes).map_err(Into::into))?;
     }
@@ -118,37 +112,37 @@ pub(crate) fn allocate_file(file: &File, size_bytes: u64) -> io::Result<()> {
 }
 
 /// Whether the plaintext at `path` is evicted after its use, which leaves the page cache to stored pieces.
-pub(crate) fn should_evict(path: &Path, size_bytes: u64) -> bool {
+pub fn should_evict(path: &Path, size_bytes: u64) -> bool {
     size_bytes >= MIN_EVICTED_BYTES && system::supports_eviction(path)
 }
 
 /// `renameat2(RENAME_NOREPLACE)` on Linux, `renameatx_np(RENAME_EXCL)` on macOS. May be unsupported.
-pub(crate) fn rename_no_replace(source: &Path, destination: &Path) -> io::Result<()> {
+pub fn rename_no_replace(source: &Path, destination: &Path) -> io::Result<()> {
     fail_if_injected!(RenameNoReplace);
     Ok(rustix::fs::renameat_with(CWD, source, CWD, destination, RenameFlags::NOREPLACE)?)
 }
 
 /// Replaces `destination`, unless that is a directory with entries.
-pub(crate) fn rename(source: &Path, destination: &Path) -> io::Result<()> {
+pub fn rename(source: &Path, destination: &Path) -> io::Result<()> {
     fail_if_injected!(Rename);
     fs::rename(source, destination)
 }
 
 /// Never replaces `destination`. May be unsupported.
-pub(crate) fn create_hard_link(source: &Path, destination: &Path) -> io::Result<()> {
+pub fn create_hard_link(source: &Path, destination: &Path) -> io::Result<()> {
     fail_if_injected!(HardLink);
     fs::hard_link(source, destination)
 }
 
 /// Does not follow a symbolic link. A volume without extended attributes has none.
-pub(crate) fn list_attribute_names(path: &Path) -> io::Result<Vec<Vec<u8>>> {
+pub fn list_attribute_names(path: &Path) -> io::Result<Vec<Vec<u8>>> {
     let list_names = |buffer: &mut [u8]| rustix::fs::llistxattr(path, buffer);
     let list = allow_unsupported(read_sized_value(|| rustix::fs::llistxattr_query(path), list_names, usize::MAX))?;
     Ok(list.unwrap_or_default().split(|&byte| byte == 0).filter(|name| !name.is_empty()).map(Vec::from).collect())
 }
 
 /// Does not follow a symbolic link. Fails if the value exceeds `max_bytes`.
-pub(crate) fn read_attribute(path: &Path, name: &[u8], max_bytes: usize) -> io::Result<Vec<u8>> {
+pub fn read_attribute(path: &Path, name: &[u8], max_bytes: usize) -> io::Result<Vec<u8>> {
     let read_value = |buffer: &mut [u8]| rustix::fs::lgetxattr(path, name, buffer);
     read_sized_value(|| rustix::fs::lgetxattr_query(path, name), read_value, max_bytes)
 }
@@ -170,19 +164,19 @@ fn read_sized_value(
     Ok(value[..length].to_vec())
 }
 
-pub(crate) fn write_attribute(file: &File, name: &[u8], value: &[u8]) -> io::Result<()> {
+pub fn write_attribute(file: &File, name: &[u8], value: &[u8]) -> io::Result<()> {
     fail_if_injected!(WriteAttribute);
     Ok(rustix::fs::fsetxattr(file, name, value, rustix::fs::XattrFlags::empty())?)
 }
 
 /// Returns the total and the free bytes of the volume of `path`, without the blocks that only root can allocate.
-pub fn read_volume_size(path: &Path) -> Result<(u64, u64)> {
+pub fn read_volume_size(path: &Path) -> io::Result<(u64, u64)> {
     // On macOS, the counts of `statvfs` have 32 bits.
     #[cfg(target_os = "macos")]
     let volume = rustix::fs::statfs(path).map(|volume| (u64::from(volume.f_bsize), volume));
     #[cfg(not(target_os = "macos"))]
     let volume = rustix::fs::statvfs(path).map(|volume| (volume.f_frsize, volume));
-    let (block_bytes, volume) = volume.add_context("read the free space of", path)?;
+    let (block_bytes, volume) = volume?;
     // A volume that reports no capacity (unlimited tmpfs, FUSE without statfs) has no known limit.
     if volume.f_blocks == 0 {
         return Ok((0, u64::MAX));
@@ -192,12 +186,12 @@ pub fn read_volume_size(path: &Path) -> Result<(u64, u64)> {
 }
 
 /// Returns `u64::MAX` for a volume that allocates inodes on demand, or does not report them.
-pub(crate) fn read_free_inode_count(path: &Path) -> u64 {
+pub fn read_free_inode_count(path: &Path) -> u64 {
     rustix::fs::statvfs(path).ok().filter(|volume| volume.f_files > 0).map_or(u64::MAX, |volume| volume.f_ffree)
 }
 
 /// Returns 0 for a file that cannot be inspected.
-pub(crate) fn get_allocated_bytes(metadata: io::Result<fs::Metadata>) -> u64 {
+pub fn get_allocated_bytes(metadata: io::Result<fs::Metadata>) -> u64 {
     const STAT_BLOCK_BYTES: u64 = 512;
     metadata.map_or(0, |metadata| metadata.blocks() * STAT_BLOCK_BYTES)
 }

@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
+use reelswarm_store::{IoContext, Result, open_for_reading};
 use roxmltree::{Document, Node, ParsingOptions};
 
 use super::hashing::HashFormat;
 use super::xml::TOOL_NAME;
 use super::{CHAIN_FILE_NAME, HISTORY_DIRECTORY_NAME, MANIFEST_SUFFIX, build_error};
-use crate::error::{IoContext, Result};
-use crate::file_io::open_for_reading;
 
 /// Bounds the chain file and all manifests of one history together: about a million file records.
 const MAX_HISTORY_BYTES: u64 = 256 << 20;

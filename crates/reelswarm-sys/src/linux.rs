@@ -8,14 +8,14 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-pub(super) use libc::TCP_NOTSENT_LOWAT;
+pub(crate) use libc::TCP_NOTSENT_LOWAT;
 use rustix::fs::Advice;
 use rustix::io::Errno;
 
-use super::{CacheAdvice, LeaseOutcome};
+use crate::{CacheAdvice, LeaseOutcome};
 
 /// The only namespace that affects neither access nor execution.
-pub(crate) const USER_ATTRIBUTE_PREFIX: &[u8] = b"user.";
+pub const USER_ATTRIBUTE_PREFIX: &[u8] = b"user.";
 
 // Values of `f_type`, from <linux/magic.h>.
 const BTRFS_MAGIC: u32 = 0x9123_683e;
@@ -28,12 +28,12 @@ const SMB2_MAGIC: u32 = 0xfe53_4d42;
 /// From <asm-generic/fcntl.h>. The `libc` crate lacks it.
 const F_SETSIG: libc::c_int = 10;
 
-pub(super) fn sync_file(file: &File) -> io::Result<()> {
+pub(crate) fn sync_file(file: &File) -> io::Result<()> {
     file.sync_all()
 }
 
 /// `syncfs` can succeed on FUSE without reaching the server, so only local file systems use it.
-pub(super) fn sync_volume(file: &File) -> io::Result<()> {
+pub(crate) fn sync_volume(file: &File) -> io::Result<()> {
     match get_file_system_type(file)? {
         BTRFS_MAGIC | EXT4_MAGIC | TMPFS_MAGIC | XFS_MAGIC => Ok(rustix::fs::syncfs(file)?),
         _ => Err(Errno::NOTSUP.into()),
@@ -41,30 +41,30 @@ pub(super) fn sync_volume(file: &File) -> io::Result<()> {
 }
 
 /// Whether the volume of `path` may keep the blocks of a deleted file, until its next commit or in a snapshot.
-pub(crate) fn may_delay_frees(path: &Path) -> bool {
+pub fn may_delay_frees(path: &Path) -> bool {
     !rustix::fs::statfs(path).is_ok_and(|volume| matches!(volume.f_type as u32, EXT4_MAGIC | TMPFS_MAGIC | XFS_MAGIC))
 }
 
-pub(super) fn fills_holes(_path: &Path) -> bool {
+pub(crate) fn fills_holes(_path: &Path) -> bool {
     false
 }
 
 /// On tmpfs, `fallocate` allocates every page, which would delay the first piece in proportion to the size.
-pub(super) fn should_preallocate(file: &File) -> io::Result<bool> {
+pub(crate) fn should_preallocate(file: &File) -> io::Result<bool> {
     get_file_system_type(file).map(is_local_disk)
 }
 
 /// Drops the clean pages of `file` from the page cache.
-pub(crate) fn evict_cached_pages(file: &File) -> io::Result<()> {
+pub fn evict_cached_pages(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
 /// Eviction reopens the files of a directory, which takes a round trip on a network volume.
-pub(super) fn supports_eviction(path: &Path) -> bool {
+pub(crate) fn supports_eviction(path: &Path) -> bool {
     rustix::fs::statfs(path).is_ok_and(|volume| is_local_disk(volume.f_type as u32))
 }
 
-pub(crate) fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) {
+pub fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) {
     let advice = match advice {
         CacheAdvice::Prefetch => Advice::WillNeed,
         CacheAdvice::Evict => Advice::DontNeed,
@@ -76,7 +76,7 @@ pub(crate) fn advise_cache(file: &File, range: Range<u64>, advice: CacheAdvice) 
 }
 
 /// `path` is canonical. The mode of a link in `/proc/PID/fd` is the access mode of its descriptor.
-pub(crate) fn has_visible_writer(path: &Path) -> io::Result<bool> {
+pub fn has_visible_writer(path: &Path) -> io::Result<bool> {
     let processes = fs::read_dir("/proc")?.flatten();
     let descriptor_lists = processes.filter_map(|process| fs::read_dir(process.path().join("fd")).ok());
     Ok(descriptor_lists.flat_map(|list| list.map_while(Result::ok)).any(|descriptor| {
@@ -90,14 +90,14 @@ pub(crate) fn has_visible_writer(path: &Path) -> io::Result<bool> {
 ///
 /// Two threads must not probe one descriptor: the end of a lease resets its signal.
 #[allow(unsafe_code)]
-pub(crate) fn probe_lease(file: &File) -> io::Result<LeaseOutcome> {
+pub fn probe_lease(file: &File) -> io::Result<LeaseOutcome> {
     // These clients also refuse a lease whenever their server has not delegated the file.
     if matches!(get_file_system_type(file)?, CIFS_MAGIC | NFS_MAGIC | SMB2_MAGIC) {
         return Ok(LeaseOutcome::Unavailable);
     }
     // SAFETY: each command below takes an integer and accesses no memory of this process.
     let call_fcntl =
-        |command, value: libc::c_int| super::check_status(unsafe { libc::fcntl(file.as_raw_fd(), command, value) });
+        |command, value: libc::c_int| crate::check_status(unsafe { libc::fcntl(file.as_raw_fd(), command, value) });
     // A writer that arrives during the lease causes a signal. SIGIO, the default, terminates; SIGURG is ignored.
     call_fcntl(F_SETSIG, libc::SIGURG)?;
     match call_fcntl(libc::F_SETLEASE, libc::F_RDLCK) {
@@ -110,15 +110,15 @@ pub(crate) fn probe_lease(file: &File) -> io::Result<LeaseOutcome> {
 /// Starts the write-back of a range, which write-protects its pages in every mapping. The fault of the next store then
 /// advances the ctime.
 #[allow(unsafe_code)]
-pub(crate) fn protect_dirty_pages(file: &File, offset: u64, length: usize) -> io::Result<()> {
+pub fn protect_dirty_pages(file: &File, offset: u64, length: usize) -> io::Result<()> {
     let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
     // SAFETY: the call takes only integers.
     let status = unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags) };
-    super::allow_unsupported(super::check_status(status)).map(drop)
+    crate::allow_unsupported(crate::check_status(status)).map(drop)
 }
 
 /// Finds nothing: [`probe_lease`] and [`protect_dirty_pages`] cover mappings.
-pub(crate) fn start_mapping_search(_paths: &[PathBuf]) -> Arc<OnceLock<bool>> {
+pub fn start_mapping_search(_paths: &[PathBuf]) -> Arc<OnceLock<bool>> {
     Arc::new(false.into())
 }
 
