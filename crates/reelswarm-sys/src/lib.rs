@@ -31,7 +31,7 @@ pub enum LeaseOutcome {
     Unavailable,
 }
 
-/// A smaller source displaces little, and stays cached for the programs that open it next.
+/// A smaller source or output displaces little, and stays cached for the programs that open it next.
 const MIN_EVICTED_BYTES: u64 = 1 << 30;
 
 /// In tests, returns the error that the test injected for the system call. Expands to nothing otherwise.
@@ -111,7 +111,7 @@ pub fn allocate_file(file: &File, size_bytes: u64) -> io::Result<()> {
     file.set_len(size_bytes)
 }
 
-/// Whether the plaintext at `path` is evicted after its use, which leaves the page cache to stored pieces.
+/// Whether the plaintext at `path` is evicted from the page cache after its use.
 pub fn should_evict(path: &Path, size_bytes: u64) -> bool {
     size_bytes >= MIN_EVICTED_BYTES && system::supports_eviction(path)
 }

@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 
 use super::frame::{FrameKind, append_frame, encode_frame_header, read_frame, read_piece_payload};
 use super::lane::{Lane, open_payload, seal_payload};
+use super::lane_reader::LaneReader;
 use super::link_state::LinkState;
 use super::piece_queue::PieceQueue;
 use super::rate_limit::Direction;
@@ -61,7 +62,7 @@ pub async fn run_lane(
 ) -> io::Result<()> {
     let Lane { mut socket, write_cipher, read_cipher } = Lane::from_tls(stream).await?;
     let (reader, writer) = socket.split();
-    let reader = BufReader::with_capacity(LANE_READ_BUFFER_BYTES, reader);
+    let reader = BufReader::with_capacity(LANE_READ_BUFFER_BYTES, LaneReader::new(reader));
     let writing = write_frames(shared, state, LaneWriter(writer), Some(write_cipher), queues);
     tokio::try_join!(read_frames(shared, state, peer, reader, Some(read_cipher)), writing).map(drop)
 }

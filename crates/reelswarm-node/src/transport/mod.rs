@@ -14,6 +14,7 @@ mod frame;
 mod handshake;
 mod handshake_pacer;
 mod lane;
+mod lane_reader;
 mod link;
 mod link_state;
 mod listener;

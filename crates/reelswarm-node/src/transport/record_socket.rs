@@ -26,7 +26,7 @@ const BURST_FLAGS: SendFlags = SendFlags::EOR.union(SendFlags::NOSIGNAL);
 #[cfg(not(target_os = "linux"))]
 const BURST_FLAGS: SendFlags = SendFlags::empty();
 /// Fewer missing bytes than this arrive in one or two packets, so a threshold would cost more than it saves.
-const MIN_THRESHOLD_BYTES: usize = 3000;
+pub const MIN_THRESHOLD_BYTES: usize = 3000;
 /// The content type, the version and a 16-bit length (RFC 8446, section 5.1).
 const RECORD_HEADER_BYTES: usize = 5;
 /// RFC 8446, section 5.2. `rustls` rejects a longer record.

@@ -134,7 +134,7 @@ pub(crate) enum Output {
     FetchCopy(FileId),
     CancelFetch(FileId),
     DeleteCopy(FileId),
-    ForgetOutput(FileId),
+    DeleteOutputRecord(FileId),
     VerifyCopy(FileId),
     CheckCopyPresence(FileId),
     Send(DeviceId, DurabilityMessage),

@@ -37,7 +37,7 @@ fn get_slot_count(risk: Risk) -> usize {
     match risk {
         Risk::SingleCopy | Risk::MissingCopy | Risk::Handover => 8,
         Risk::WeakHolders => 4,
-        Risk::None => 2,
+        Risk::SurplusPin | Risk::None => 2,
     }
 }
 

@@ -30,7 +30,9 @@ pub(super) enum Risk {
     Handover,
     /// Fewer than two members have a pin on a storage device.
     WeakHolders,
-    /// A pin is surplus, or would cover a further site elsewhere.
+    /// Its release moves no data, so it does not wait behind the moves.
+    SurplusPin,
+    /// A pin would cover a further site elsewhere.
     None,
 }
 
@@ -139,6 +141,7 @@ pub(super) fn derive_step(facts: &Facts, planner: &PlacementPlanner) -> Option<S
         return Some(Step {
             delay: if is_on_storage { MOVE_DELAY } else { SURPLUS_DELAY },
             role: Role::Surplus,
+            risk: risk.min(Risk::SurplusPin),
             ..step
         });
     }

@@ -330,7 +330,7 @@ impl Replica {
                 Output::FetchCopy(file_id) => self.actions.push_back(Action::FetchCopy(file_id)),
                 Output::CancelFetch(file_id) => self.actions.push_back(Action::CancelFetch(file_id)),
                 Output::DeleteCopy(file_id) => self.actions.push_back(Action::DeleteCopy(file_id)),
-                Output::ForgetOutput(file_id) => self.actions.push_back(Action::ForgetOutput(file_id)),
+                Output::DeleteOutputRecord(file_id) => self.actions.push_back(Action::ForgetOutput(file_id)),
                 Output::VerifyCopy(file_id) => self.actions.push_back(Action::VerifyCopy(file_id)),
                 Output::CheckCopyPresence(file_id) => self.actions.push_back(Action::CheckCopyPresence(file_id)),
                 Output::Send(peer, message) => self.send_message(peer, &ControlMessage::Durability(message)),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 use reelswarm_proto::durability::Operation;
-use reelswarm_proto::replica::{Command, Event, ReplicaError, SpacePurpose, VolumeSpace};
+use reelswarm_proto::replica::{Command, Event, OutputState, ReplicaError, SpacePurpose, VolumeSpace};
 
 use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT};
 use crate::handover::build_request;
@@ -19,6 +19,7 @@ pub fn set_capacity(cluster: &mut Cluster, index: usize, capacity_file_count: u6
     cluster.advance_clock(STEP * 2);
 }
 
+/// Leaves a sealed copy that is seeded but not kept, as a sharer has after its pin has moved.
 fn fetch_file(cluster: &mut Cluster, index: usize, file_id: FileId) -> Result<(), ReplicaError> {
     complete_copy(cluster, index, file_id, SpacePurpose::Share)
 }
@@ -83,7 +84,7 @@ fn only_a_fetch_or_a_share_may_use_the_reserve() {
     let mut cluster = Cluster::new("aab", 3);
     let ([file_id], index) = add_empty_node(&mut cluster);
     set_capacity(&mut cluster, index, 10);
-    for (purpose, max_file_count) in [(SpacePurpose::Store, 4), (SpacePurpose::Share, 8), (SpacePurpose::Fetch, 4)] {
+    for (purpose, max_file_count) in [(SpacePurpose::Store, 4), (SpacePurpose::Share, 8), (SpacePurpose::Fetch, 8)] {
         let result = cluster.reserve_space(index, file_id, (max_file_count + 1) * FILE_BYTES, purpose);
         assert!(matches!(result, Err(ReplicaError::VolumeFull { .. })), "{purpose:?}: {result:?}");
         let lease = cluster.reserve_space(index, file_id, max_file_count * FILE_BYTES, purpose).unwrap();
@@ -163,7 +164,7 @@ fn retracted_pins_end_early_only_on_a_nearly_full_volume_and_never_for_a_replica
     assert_eq!((replica, list_presence(&cluster, 2, file_ids)), (1, [true; 3]));
     set_capacity(&mut cluster, 2, 4);
     assert_eq!(list_presence(&cluster, 2, file_ids), [true, true, false]);
-    fetch_file(&mut cluster, 2, live_id).unwrap();
+    let _lease = cluster.reserve_space(2, live_id, 2 * FILE_BYTES, SpacePurpose::Fetch).unwrap();
     assert_eq!(list_presence(&cluster, 2, file_ids), [false; 3]);
 }
 
@@ -180,19 +181,29 @@ fn retracted_pin_survives_a_full_volume_for_an_hour() {
     assert_eq!(list_presence(&cluster, replica, [file_id]), [false]);
 }
 
+fn publish_output(cluster: &mut Cluster, index: usize, file_id: FileId) {
+    let lease = cluster.reserve_space(index, file_id, FILE_BYTES, SpacePurpose::Fetch).unwrap();
+    cluster.nodes[index].disk.outputs.insert(file_id, FILE_BYTES);
+    cluster.send_event(index, Event::OutputPublished(file_id));
+    cluster.run_step();
+    cluster.get_process(index).replica.release_lease(lease);
+}
+
 #[test]
-fn partial_copy_stays_in_the_reserve_for_an_hour_unless_other_data_grows() {
-    for (age_mins, capacity_file_count, is_expected) in [(59, 14, true), (61, 14, false), (0, 12, false)] {
-        let mut cluster = Cluster::new("a", 8);
-        set_capacity(&mut cluster, 0, 24);
-        let (file_id, size_bytes) = (FileId::from_bytes([1; FileId::LENGTH]), 10 * FILE_BYTES);
-        let lease = cluster.reserve_space(0, file_id, size_bytes, SpacePurpose::Fetch).unwrap();
-        cluster.nodes[0].disk.copies.insert(file_id, StoredCopy { size_bytes, ..StoredCopy::default() });
-        cluster.get_process(0).replica.release_lease(lease);
-        cluster.now += Duration::from_mins(age_mins);
-        set_capacity(&mut cluster, 0, capacity_file_count);
-        assert_eq!(list_presence(&cluster, 0, [file_id]), [is_expected], "age_mins={age_mins}");
-    }
+fn copy_beside_an_output_is_evicted_first_and_the_file_stays_seeded_until_the_output_is_lost() {
+    let mut cluster = Cluster::new("aab", 8);
+    let (file_ids, index) = add_empty_node::<2>(&mut cluster);
+    file_ids.into_iter().for_each(|file_id| fetch_file(&mut cluster, index, file_id).unwrap());
+    publish_output(&mut cluster, index, file_ids[1]);
+    set_capacity(&mut cluster, index, 3);
+    cluster.reconfigure_nodes([index], |_| {});
+    cluster.advance_clock(TIMEOUT);
+    assert_eq!(list_presence(&cluster, index, file_ids), [true, false]);
+    assert!(cluster.is_listed_seeder(0, index, file_ids[1]));
+
+    cluster.send_event(index, Event::OutputChecked(file_ids[1], OutputState::Missing));
+    cluster.wait_until(|cluster| !cluster.is_listed_seeder(0, index, file_ids[1]));
+    assert!(cluster.nodes[index].disk.outputs.is_empty());
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! Invariant: no content appears at the output path until every byte is written and synced, and the operation that
 //! makes it appear fails if the path exists. The parent of the output path is never created.
 
+mod cache_window;
 mod lazy_file;
 mod ranges;
 mod staging;
@@ -18,8 +19,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::ShareKind;
+use reelswarm_sys::CacheAdvice;
 use rustix::fs::OFlags;
 
+use self::cache_window::CacheWindow;
 use self::lazy_file::LazyFile;
 use self::ranges::RangeSet;
 pub(crate) use self::staging::{STAGING_PREFIX, StagingDirectory};
@@ -47,6 +50,8 @@ pub(crate) struct StagedOutput {
     content: Content,
     staging: StagingDirectory,
     written_ranges: Mutex<RangeSet>,
+    /// `None` if the output stays cached.
+    cache_window: Option<Mutex<CacheWindow>>,
     /// The kernel reports a writeback error once, so syncs are serialized and a failure is permanent.
     has_sync_failed: Mutex<bool>,
     writer: BulkWriter,
@@ -104,7 +109,17 @@ impl StagedOutput {
 
     fn new(path: &Path, staging: StagingDirectory, content: Content, size_bytes: u64) -> Self {
         let (written_ranges, has_sync_failed, writer) = Default::default();
-        Self { path: path.to_owned(), size_bytes, content, staging, written_ranges, has_sync_failed, writer }
+        let cache_window = reelswarm_sys::should_evict(&staging.0, size_bytes).then(|| Mutex::new(CacheWindow::new()));
+        Self {
+            path: path.to_owned(),
+            size_bytes,
+            content,
+            staging,
+            written_ranges,
+            cache_window,
+            has_sync_failed,
+            writer,
+        }
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -145,7 +160,9 @@ impl StagedOutput {
                 }
             }
         }
-        self.written_ranges.lock().insert(offset..offset + bytes.len() as u64);
+        let range = offset..offset + bytes.len() as u64;
+        self.cache_window.iter().for_each(|window| window.lock().record_write(range.clone()));
+        self.written_ranges.lock().insert(range);
         Ok(WriteOutcome::Written)
     }
 
@@ -155,10 +172,18 @@ impl StagedOutput {
         if *has_sync_failed {
             return Err(StoreError::EarlierSyncFailed { path: self.path.clone() });
         }
+        // Only clean pages can be evicted, so the ranges are taken before the sync.
+        let old_ranges = self.cache_window.as_ref().map(|window| window.lock().take_old_ranges());
         let result = match &self.content {
             Content::File(file) => file.get_file().and_then(|file| reelswarm_sys::sync_file(&file)),
             Content::Tree(tree) => tree.sync_entries(),
         };
+        old_ranges.into_iter().flatten().for_each(|range| match &self.content {
+            Content::File(file) => {
+                _ = file.get_file().map(|file| reelswarm_sys::advise_cache(&file, range, CacheAdvice::Evict))
+            }
+            Content::Tree(tree) => tree.evict_range(range),
+        });
         self.close_descriptor();
         *has_sync_failed = result.is_err();
         result.add_context("sync", &self.path)

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -110,6 +111,16 @@ impl StagedTree {
         open_files.retain(|(other, _)| *other != entry_index);
         open_files.push_front((entry_index, file));
         open_files.truncate(MAX_OPEN_FILE_COUNT);
+    }
+
+    /// Evicts `range` of the packed stream from the page cache.
+    pub fn evict_range(&self, range: Range<u64>) {
+        let Some(listing) = self.get_listing() else { return };
+        for segment in listing.split_range(range.start, (range.end - range.start) as usize) {
+            if let Ok(file) = self.open_entry(&listing.entries()[segment.entry_index], OFlags::RDONLY, Mode::empty()) {
+                reelswarm_sys::advise_cache(&file, segment.file_range(), reelswarm_sys::CacheAdvice::Evict);
+            }
+        }
     }
 
     pub fn close_descriptors(&self) {

@@ -98,13 +98,8 @@ impl CopyTable {
         if !may_evict || !std::mem::take(&mut self.needs_limit_check) {
             return;
         }
-        let uptime = self.clock.get_uptime(context.now);
-        for file_id in self.ledger.plan_evictions(|| self.list_candidates(None, context.now)) {
-            let is_resumable = self.copies[&file_id].get_eviction_class(uptime) == Some(EvictionClass::Resumable);
-            if !is_resumable || !self.ledger.can_keep_partial_copy() {
-                self.evict_copy(file_id);
-            }
-        }
+        let file_ids = self.ledger.plan_evictions(|| self.list_candidates(None, context.now));
+        file_ids.into_iter().for_each(|file_id| self.evict_copy(file_id));
         let excess_pins = self.select_excess_pins();
         self.marked_files.extend(excess_pins.symmetric_difference(&self.excess_pins));
         self.blocked_pins.retain(|file_id| excess_pins.contains(file_id));

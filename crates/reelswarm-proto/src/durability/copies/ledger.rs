@@ -158,7 +158,6 @@ pub(super) struct SpaceLedger {
     free_inode_count: u64,
     /// The capacity for copies after the last reservation of a fetch or share. Other data has taken any loss since.
     leased_capacity_bytes: Option<i128>,
-    initial_capacity_bytes: i128,
     copy_bytes: u64,
     /// The reserved plaintext by volume ID. `None` is the store's volume.
     output_bytes: BTreeMap<Option<u64>, u64>,
@@ -171,7 +170,6 @@ impl SpaceLedger {
             may_delay_frees: space.may_delay_frees,
             free_inode_count: space.free_inode_count,
             leased_capacity_bytes: None,
-            initial_capacity_bytes: Volume::new(space, 0).copy_capacity_bytes,
             quota_bytes: quota_bytes.unwrap_or(u64::MAX),
             max_reserve_percent: MAX_RESERVE_PERCENT,
             volume: Volume::new(space, 0),
@@ -230,12 +228,6 @@ impl SpaceLedger {
     /// Returns the total size of copies above which cache is evicted and pins are handed over.
     pub fn get_copy_limit(&self) -> u64 {
         self.volume.get_limit(self.get_reserve(self.volume)).min(self.quota_bytes)
-    }
-
-    /// Whether the pieces of an interrupted fetch may stay in the reserve, which that fetch was allowed to use.
-    pub fn can_keep_partial_copy(&self) -> bool {
-        self.copy_bytes <= self.volume.get_limit(self.volume.get_min_reserve()).min(self.quota_bytes)
-            && !self.has_other_data_grown(self.leased_capacity_bytes.unwrap_or(self.initial_capacity_bytes))
     }
 
     fn has_other_data_grown(&self, earlier_capacity_bytes: i128) -> bool {

@@ -621,7 +621,7 @@ impl CopyTable {
         assert!(!copy.is_pinned(), "copy of {file_id} is deleted while it is pinned");
         self.verification_queue.remove_read(file_id);
         self.mark_record(file_id);
-        self.outputs.extend((copy.output != OutputState::Missing).then_some(Output::ForgetOutput(file_id)));
+        self.outputs.extend((copy.output != OutputState::Missing).then_some(Output::DeleteOutputRecord(file_id)));
         if !copy.is_sealed() {
             return 0;
         }

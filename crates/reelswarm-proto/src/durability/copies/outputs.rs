@@ -23,7 +23,7 @@ impl CopyTable {
         copy.output = if is_deferred { OutputState::Unmounted } else { state };
         if copy.output == OutputState::Missing {
             copy.record.is_seeded &= copy.is_complete || copy.record.is_kept;
-            self.outputs.push(Output::ForgetOutput(file_id));
+            self.outputs.push(Output::DeleteOutputRecord(file_id));
         }
         self.mark_record(file_id);
     }

@@ -77,7 +77,7 @@ pub(super) enum EvictionClass {
     Retracted,
     Unseeded,
     Fetched,
-    /// The pieces of a fetch that was recently paused or interrupted.
+    /// The pieces of a fetch that was recently cancelled or interrupted.
     Resumable,
     Kept,
     /// A pin in its grace period.
