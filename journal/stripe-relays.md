@@ -64,3 +64,27 @@ A piece of a 60 GB file has 512 KiB, twice a lane's limit of unsent bytes. Its w
 | Before | 1.196 / 1.269 |
 | A limit of 512 KiB, and the lane that became idle last | 1.143 / 1.186 |
 | With relays too | 1.088 / 1.140 |
+
+## On real machines
+
+The working day: 54 fetchers and 55 idle machines in six sites, 6 GB at 1 Gbit/s, an MTU of 60,000, CUBIC and no priority. Topology 611 and seeds 611 to 613 were not used for tuning.
+The three runs of `3583b36` preceded the other three instead of alternating with them.
+
+| Build | p50 | Last |
+|---|---|---|
+| `3583b36` | 1.167, 1.183, 1.195 | 1.318, 1.365, 1.276 |
+| Relays; a fetcher with a relay gives its uplink to other shares first (`f075572`) | 1.144 | 1.244 |
+| **The same, but an importer keeps its uploads first** (`390fda1`) | 1.066, 1.081, 1.070 | 1.158, 1.163, 1.217 |
+
+The second row was my error, and the simulator had not shown it: an importer that gave way to another share starved its whole site of one stripe.
+
+`transfers` named `sources` or `downlink` for each late machine, and all of them were in the sites with three to five fetchers. A site of three recruits no relay, and in the last run
+each of its three machines also shared or fetched another file. In that run, the sites with eight or more fetchers finished within 1.13.
+
+Giving other shares their speed back worked only in part. In the simulator, four times the weight for a first replica took `saved` from 3.7 to 2.6, and the crowd from 1.066 / 1.113
+to 1.066 / 1.129. On the machines, `saved` went from about 3.9 to 3.3. Other fetches stayed at 2.9 to 4.3, because their own downlinks carry the cut, which no relay can change.
+
+## 60 GB
+
+One simulated run of `studio` takes an hour on 8 cores, so it was run once, at `f075572`: p50 522 s, 95% within 537 s, p99 552 s and the last 619 s. The last machine shared another file, and one that took 601 s
+was a replica. That build still had the importer's error above; whether it caused the tail is not known.

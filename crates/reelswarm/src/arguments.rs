@@ -203,7 +203,7 @@ pub enum ClientCommand {
     },
     /// Verify every stored piece and repair damaged copies
     Scrub,
-    /// Free cached ciphertext, except that of files kept with `seed`
+    /// Free cached ciphertext and stop seeding fetched files, except those kept with `seed`
     Gc,
     /// Export the shares, fetches, retractions and membership changes that this device made or saw
     Audit {

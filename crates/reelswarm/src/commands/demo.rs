@@ -19,7 +19,7 @@ use crate::output::table::{render_fields, render_table};
 use crate::output::text::{format_size, format_variant};
 use crate::output::{Failure, Format, print_diagnostic};
 
-/// Every node has the ciphertext when this wait starts, so only receipts are outstanding.
+/// Every node has the file when this wait starts, so no piece has to cross the network.
 const SAVED_TIMEOUT: Seconds = Seconds(Duration::from_secs(60));
 
 #[derive(Serialize)]
