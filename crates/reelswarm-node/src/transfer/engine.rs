@@ -29,9 +29,9 @@ use crate::control::FileAvailability;
 use crate::error::NodeError;
 use crate::transport::{SwarmEvent, TransportStatistics};
 
-/// Above this many events in a tick, which is about 2 Gbit/s, events are handled in batches with `BATCH_DELAY` between
+/// Above this many events in a tick, which is about half a gigabit a second, events are handled in batches with `BATCH_DELAY` between
 /// them. One wakeup and one packet of messages then serve many pieces. A window holds far more than that delay.
-const BATCHING_EVENT_COUNT: usize = 300;
+const BATCHING_EVENT_COUNT: usize = 80;
 const BATCH_DELAY: Duration = Duration::from_millis(1);
 
 /// The channel has no bound of its own: each event ends a piece, a load or a command, and those are bounded.

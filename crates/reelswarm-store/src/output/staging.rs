@@ -29,6 +29,17 @@ impl StagingDirectory {
         self.0.join(CONTENT_NAME)
     }
 
+    /// If the user has renamed an ancestor of this directory, returns its present path.
+    pub fn follow_rename(self) -> Self {
+        let find_directory = || {
+            let missing_path = self.0.parent()?.ancestors().take_while(|path| !path.exists()).last()?;
+            let (siblings, remainder) =
+                (fs::read_dir(missing_path.parent()?).ok()?, self.0.strip_prefix(missing_path).ok()?);
+            siblings.map_while(Result::ok).map(|sibling| sibling.path().join(remainder)).find(|path| path.is_dir())
+        };
+        find_directory().map_or(self, Self)
+    }
+
     /// Fails with `EEXIST` if `output_path` exists.
     pub fn publish_content(&self, kind: ShareKind, output_path: &Path) -> io::Result<()> {
         if move_without_replacing(kind, &self.content_path(), output_path)? {

@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::Digest;
+use rustix::io::Errno;
 
 use super::record::Publication;
 use crate::file_io::open_for_reading;
@@ -50,4 +51,11 @@ pub(super) fn inspect_content(path: &Path, listing: Option<&PackedListing>) -> i
         file_count += 1;
     }
     Ok(Publication { fingerprint: Digest::from_bytes(hasher.finalize().into()), file_count })
+}
+
+/// Whether `error` says that the output has changed or is unreadable, and not that this process or a server is overloaded.
+pub(super) fn is_lasting_error(error: &io::Error) -> bool {
+    use io::ErrorKind::{IsADirectory, NotADirectory, NotFound, PermissionDenied, UnexpectedEof};
+    matches!(error.kind(), IsADirectory | NotADirectory | NotFound | PermissionDenied | UnexpectedEof)
+        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::LOOP | Errno::SPIPE))
 }

@@ -13,7 +13,7 @@ use reelswarm_crypto::{
 };
 use reelswarm_sys::is_mounted;
 
-use super::content::{inspect_content, read_content};
+use super::content::{inspect_content, is_lasting_error, read_content};
 use super::deferred::DeferredPieces;
 use super::record::{Header, RecordEncoder, RecordReader};
 use crate::attributes::FileMetadata;
@@ -184,11 +184,11 @@ impl PlaintextCopy {
     fn write_deferred_pieces(&self, output: &StagedOutput) -> Result<()> {
         while output.get_listing().is_some() {
             let mut deferred_pieces = self.deferred_pieces.lock();
-            let Some(index) = deferred_pieces.get_first_index() else { break };
+            let Some(index) = deferred_pieces.get_last_index() else { break };
             if let Some((ciphertext, hash)) = deferred_pieces.read_piece(index).add_context("read", output.path())? {
                 self.write_plaintext(output, index, &ciphertext, hash)?;
             }
-            deferred_pieces.remove_piece(index);
+            deferred_pieces.remove_last_piece().add_context("write", output.path())?;
         }
         Ok(())
     }
@@ -228,8 +228,9 @@ impl PlaintextCopy {
         let offset = self.layout.plaintext_offset(index);
         let result = read_content(&backing.header.get_content_path(), listing.map(Arc::as_ref), offset, plaintext);
         let subtree_hash = needs_subtree.then(|| hash_plaintext_piece(self.layout, index, plaintext));
+        let is_lasting = result.as_ref().err().is_none_or(is_lasting_error);
         let Some(piece) = result.ok().and_then(|()| self.cipher.reseal_piece(index, buffer, signed_hash.hash)) else {
-            self.discard_piece(&backing, index);
+            self.discard_piece(&backing, index, is_lasting);
             return Err(corrupt_piece);
         };
         if subtree_hash.is_some() {
@@ -238,7 +239,7 @@ impl PlaintextCopy {
         Ok((piece.into_ciphertext(), signed_hash))
     }
 
-    fn discard_piece(&self, backing: &Backing, index: u32) {
+    fn discard_piece(&self, backing: &Backing, index: u32, is_lasting: bool) {
         if let Content::Staged(_) = backing.content {
             let mut pieces = self.pieces.lock();
             (pieces.signed_hashes[index as usize], pieces.subtree_hashes[index as usize]) = (None, None);
@@ -247,7 +248,8 @@ impl PlaintextCopy {
         self.is_invalid.store(true, Ordering::Release);
         // A later output of the file may have replaced the record.
         let record = RecordReader::open(&backing.record_path, self.file_id).ok().flatten();
-        if record.is_some_and(|record| record.header.staging_name == backing.header.staging_name)
+        if is_lasting
+            && record.is_some_and(|record| record.header.staging_name == backing.header.staging_name)
             && is_mounted(backing.header.mount_point())
         {
             let _ = fs::remove_file(&backing.record_path);

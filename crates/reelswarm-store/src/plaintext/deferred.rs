@@ -1,7 +1,7 @@
 //! The pieces of a directory that arrive before its listing is complete. They wait as ciphertext in one file.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -16,6 +16,8 @@ pub(super) struct DeferredPieces {
     layout: PieceLayout,
     /// The offset of each piece in the file.
     pieces: BTreeMap<u32, (u64, SignedHash)>,
+    /// In the order of their offsets. They leave from the end, so the file shrinks as the output grows.
+    indexes: Vec<u32>,
     end_offset: u64,
     /// The pieces before this index have been added to the incomplete listing.
     pub next_listing_index: u32,
@@ -23,16 +25,17 @@ pub(super) struct DeferredPieces {
 
 impl DeferredPieces {
     pub fn new(path: PathBuf, layout: PieceLayout) -> Self {
-        Self { path, layout, pieces: BTreeMap::new(), end_offset: 0, next_listing_index: 0 }
+        Self { path, layout, pieces: BTreeMap::new(), indexes: Vec::new(), end_offset: 0, next_listing_index: 0 }
     }
 
-    pub fn get_first_index(&self) -> Option<u32> {
-        self.pieces.keys().next().copied()
+    pub fn get_last_index(&self) -> Option<u32> {
+        self.indexes.last().copied()
     }
 
     pub fn insert_piece(&mut self, index: u32, ciphertext: &[u8], signed_hash: SignedHash) -> io::Result<()> {
         reelswarm_sys::write_at(&open_private_file(&self.path, true)?, self.end_offset, ciphertext)?;
         self.pieces.insert(index, (self.end_offset, signed_hash));
+        self.indexes.push(index);
         self.end_offset += ciphertext.len() as u64;
         Ok(())
     }
@@ -45,9 +48,9 @@ impl DeferredPieces {
         is_intact.then_some(Some((ciphertext, signed_hash))).ok_or(io::ErrorKind::InvalidData.into())
     }
 
-    pub fn remove_piece(&mut self, index: u32) {
-        if self.pieces.remove(&index).is_some() && self.pieces.is_empty() {
-            let _ = fs::remove_file(&self.path);
-        }
+    pub fn remove_last_piece(&mut self) -> io::Result<()> {
+        let Some((offset, _)) = self.indexes.pop().and_then(|index| self.pieces.remove(&index)) else { return Ok(()) };
+        self.end_offset = offset;
+        open_private_file(&self.path, false)?.set_len(offset)
     }
 }

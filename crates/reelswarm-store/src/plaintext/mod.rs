@@ -77,7 +77,7 @@ pub struct OutputSummary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OutputCondition {
     Unchanged,
-    /// Its volume, or that of its record, is not mounted.
+    /// Its volume, or that of its record, is not mounted or does not answer.
     Unmounted,
     /// It was edited, moved or deleted.
     Lost,
@@ -162,7 +162,7 @@ impl OutputStore {
     /// Deletes whatever a closed or published staging has left. Fails while its volume is not mounted.
     pub fn remove_staging(&self, staging: &Staging) -> Result<()> {
         staging.check_mounted()?;
-        let directory = staging.header.get_staging_directory();
+        let directory = staging.header.get_staging_directory().follow_rename();
         let result = directory.release_reservation(staging.output_path()).and_then(|()| directory.remove());
         result.add_context("remove", &directory.0)?;
         // Power loss must not bring the directory back without its record.
@@ -232,6 +232,9 @@ impl OutputStore {
         let Ok(Some(mut record)) = RecordReader::open(&record_path, file_id) else { return OutputCondition::Lost };
         let actual =
             record.read_listing().and_then(|list| inspect_content(record.header.output_path(), list.as_deref()));
+        if actual.as_ref().is_err_and(|error| !content::is_lasting_error(error)) {
+            return OutputCondition::Unmounted;
+        }
         match actual.ok().zip(record.header.publication) {
             Some((actual, expected)) if actual.fingerprint == expected.fingerprint => OutputCondition::Unchanged,
             _ if is_mounted(record.header.mount_point()) => OutputCondition::Lost,

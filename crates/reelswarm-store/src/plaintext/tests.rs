@@ -177,6 +177,16 @@ fn resumed_staging_publishes_only_pieces_that_were_read_back_intact() {
 }
 
 #[test]
+fn staging_is_removed_after_its_directory_was_renamed() {
+    let fixture = Fixture::new(ShareKind::File);
+    let (store, _) = fixture.open_store();
+    let (staging, _) = fixture.create_staging(&store);
+    fs::rename(fixture.root.path().join("outputs"), fixture.root.path().join("renamed")).unwrap();
+    store.remove_staging(&staging).unwrap();
+    assert!(list_names(&fixture.root.path().join("renamed")).is_empty());
+}
+
+#[test]
 fn staging_whose_record_was_lost_is_removed_by_the_next_one_in_its_directory() {
     let fixture = Fixture::new(ShareKind::File);
     fixture.create_staging(&fixture.open_store().0);
