@@ -18,6 +18,7 @@ from faulttest.checker.report import report_history
 from faulttest.driver import RandomDriver, RoundDriver
 from faulttest.group import Group, create_group
 from faulttest.history import HISTORY_FILE_NAME, HistoryWriter
+from faulttest.outputs_scenario import driver as outputs
 from faulttest.theft import TheftDriver
 from faulttest.turnover import driver as turnover
 from faulttest.volume import enter_private_mount_namespace
@@ -39,6 +40,8 @@ SCENARIOS = {
     "theft": Scenario(TheftDriver, settings.select_profile_without_quota, 12),
     # Each site has about six fetchers and six idle devices.
     "relays": Scenario(relays.RelayDriver, settings.select_profile_without_quota, 24, relays.SITE_COUNT),
+    # Three devices hold the sealed copies, and each of the others runs one case of a staging round.
+    "outputs": Scenario(outputs.OutputDriver, outputs.select_profile, 19),
 }
 
 

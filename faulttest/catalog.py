@@ -23,6 +23,8 @@ class SharedFile:
     is_directory: bool
     tag: str = ""
     file_id: str = ""
+    # The description of the source without the mtime of its root, which every intact output has.
+    content: str = ""
     # `pending`, `saved` or `failed` as last reported, or `untracked` once the driver has stopped waiting for it.
     state: str = "pending"
     is_retraction_requested: bool = False

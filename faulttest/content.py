@@ -8,6 +8,8 @@ import struct
 import subprocess
 from pathlib import Path
 
+from faulttest.history import hash_bytes
+
 # Two normalizations of one name, invalid UTF-8, a control character and the longest name.
 UNUSUAL_NAMES = ["caf\u00e9.xml", "cafe\u0301.xml", os.fsdecode(b"\xff.bin"), "line\nbreak", "n" * 255]
 MAX_FRAME_COUNT = 40
@@ -24,6 +26,34 @@ def write_tree(root: Path, size_bytes: int, rng: random.Random) -> None:
     (root / "first").symlink_to("frames/0000.exr")
     for path in [*sorted(root.rglob("*")), root]:
         os.utime(path, ns=(0, rng.randrange(10**18, 2 * 10**18)), follow_symlinks=False)
+
+
+def write_file(path: Path, content: bytes) -> None:
+    """Derives the mode and the mtime from the name, so that they take no draw from a client's generator."""
+    rng = random.Random(path.name)
+    path.write_bytes(content)
+    path.chmod(rng.choice([0o644, 0o755]))
+    os.utime(path, ns=(0, rng.randrange(10**18, 2 * 10**18)))
+
+
+def describe_plaintext(path: Path, has_root_mtime: bool = True) -> str:
+    """Returns `HASH` for a directory, and `HASH/EXECUTABLE/MTIME` for a file. See `read_plaintext` for the flag."""
+    content_hash, status = hash_bytes(read_plaintext(path, has_root_mtime)), path.stat()
+    if stat.S_ISDIR(status.st_mode):
+        return content_hash
+    return f"{content_hash}/{bool(status.st_mode & stat.S_IXUSR):d}/{status.st_mtime_ns if has_root_mtime else 0}"
+
+
+def edit_content(path: Path, rng: random.Random, should_restore_mtime: bool) -> None:
+    """Flips one bit of a file, or of the largest file of a directory, in place. An empty file gets one byte."""
+    files = [child for child in [path, *sorted(path.rglob("*"))] if child.is_file() and not child.is_symlink()]
+    path = max(files, key=lambda child: child.stat().st_size)
+    status = path.stat()
+    offset = rng.randrange(max(status.st_size, 1))
+    with open(path, "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([(os.pread(file.fileno(), 1, offset) or b"\0")[0] ^ 1]), offset)
+    if should_restore_mtime:
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
 def read_plaintext(path: Path, has_root_mtime: bool = True) -> bytes:

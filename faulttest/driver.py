@@ -19,6 +19,7 @@ from faulttest.group import Group
 from faulttest.jobs import JobObserver, create_job_observers
 from faulttest.load import start_load
 from faulttest.node import Node
+from faulttest.output_workload import OutputClient
 from faulttest.recovery import Recovery
 from faulttest.schedule import OPERATIONS, Fault, Round, plan_rounds
 from faulttest.watches import Exporter
@@ -123,7 +124,12 @@ class RandomDriver(RoundDriver):
             for node in jobs:
                 rng = random.Random(f"{seed}/features/{node.index}")
                 client = FeatureClient(self._group, self._workload, node, jobs[node], rng)
-                load.start_task(partial(client.run_client, self._nodes_by_activity.index(node) + 1, load.stop_event))
+                output_rng = random.Random(f"{seed}/outputs/{node.index}")
+                for run_client in (
+                    client.run_client,
+                    OutputClient(self._group, self._workload, node, output_rng).run_client,
+                ):
+                    load.start_task(partial(run_client, self._nodes_by_activity.index(node) + 1, load.stop_event))
             load.start_task(partial(exporter.write_exports, random.Random(f"{seed}/exports"), load.stop_event))
             load.start_fault(partial(crowd.run_crowd, load))
             load.run_partition(plan.partition)

@@ -158,7 +158,8 @@ def _cut_power(group: Group, nodes: list[Node], duration_s: float) -> None:
 
     def drop_writes(node: Node) -> None:
         node.wait_for_exit()
-        group.history.record_event("control_file", node.index, is_reverted=node.volume.drop_unsynced_writes())
+        for volume in node.volumes:
+            group.history.record_event("control_file", node.index, is_reverted=volume.drop_unsynced_writes())
         node.volume.release_free_space()
 
     map_concurrently(drop_writes, nodes, len(nodes))

@@ -142,9 +142,9 @@ def create_group(
         network = cleanup.enter_context(Network(sites))
         cluster = VolumeCluster(network.hosts, [root / str(host.index) for host in network.hosts], binary)
         machines = [Node(host, cluster, history, select_profile(host.index)) for host in network.hosts]
-        for node in machines:
-            node.volume.create_file_system()
-            cleanup.callback(node.volume.unmount_image)
+        for volume in (volume for node in machines for volume in node.volumes):
+            volume.create_file_system()
+            cleanup.callback(volume.unmount_image)
         cleanup.callback(_save_logs, cluster, output_directory, history)
         cleanup.callback(cluster.stop_processes)
 

@@ -18,6 +18,8 @@ from typing import Any
 HISTORY_FILE_NAME = "history.jsonl.xz"
 # The content description of a path that does not exist.
 ABSENT = "absent"
+# Starts the name of the directory in which a daemon stages an output, beside its path.
+STAGING_DIRECTORY_PREFIX = ".reelswarm-staging-"
 
 
 class ExitCode(IntEnum):

@@ -47,7 +47,7 @@ class JobObserver:
             if rng.random() < 0.25:
                 path = directory / self._plan.crowd.file_name
                 write_durably(path, f"user data at {path}".encode())
-                self._existing_contents[str(path)] = describe_content(self._node, path)
+                self._existing_contents[str(path)] = self._describe_output(path)
 
     def queue_fetch(self, file: SharedFile, rng: random.Random) -> None:
         path = self._root / "queued" / f"output-{self._group.allocate_number()}"

@@ -38,6 +38,8 @@ class Node:
         self.host, self.index = host, host.index
         self.directory = cluster.directories[host.index]
         self.volume = Volume(self.directory, profile.image_bytes)
+        self.external_volume = Volume(self.directory / "external")
+        self.volumes = [self.volume, *([self.external_volume] if profile.has_external_volume else [])]
         self.data_directory = cluster.get_data_directory(host)
         self.listen_address = f"{host.address}:{PORT}"
         # All daemons share one kernel, so they would otherwise detect a single machine.

@@ -8,13 +8,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-from faulttest.content import delete_path, measure_size_bytes, read_plaintext
+from faulttest.content import delete_path, describe_plaintext, measure_size_bytes
 from faulttest.group import Group
-from faulttest.history import ABSENT, Call, Phase, hash_bytes
+from faulttest.history import ABSENT, Call, Phase
 from faulttest.node import CLIENT_TIMEOUT_S, Node
 from faulttest.volume import sync_path, write_durably
 
 POLL_INTERVAL_S = 0.02
+# For the outputs that clients edit, move and delete.
+ALTERED_DIRECTORY_NAME = "altered"
 # Outputs stay on the volume until the end of the round, exposed to later faults, up to this part of its image.
 MAX_RETAINED_FRACTION = 1 / 32
 
@@ -32,7 +34,7 @@ def describe_content(node: Node, path: Path, has_root_mtime: bool = True) -> str
         try:
             if path.is_symlink():
                 return f"symlink:{os.readlink(path)}"
-            return hash_bytes(read_plaintext(path, has_root_mtime))
+            return describe_plaintext(path, has_root_mtime)
         except FileNotFoundError:
             return ABSENT
 
@@ -43,6 +45,7 @@ class OutputObserver:
         self._retained_bytes = [0] * len(group.machines)
         for node in group.machines:
             self._get_output_directory(node).mkdir()
+            (node.volume.path / ALTERED_DIRECTORY_NAME).mkdir()
             sync_path(node.volume.path)
 
     def fetch_files(
@@ -53,19 +56,26 @@ class OutputObserver:
         phase: Phase = Phase.LOAD,
         existing: ExistingOutput | None = None,
         kill_after_s: float = CLIENT_TIMEOUT_S,
+        path: Path | None = None,
     ) -> list[Call]:
-        """Fetches all of `file_ids` concurrently to one new path."""
+        """Fetches all of `file_ids` concurrently to one new path. The caller owns the output if it chooses `path`."""
         commands = [["fetch", file_id, "--timeout", str(timeout_s)] for file_id in file_ids]
-        return self._observe_commands(node, commands, phase, existing, kill_after_s)
+        return self._observe_commands(node, commands, phase, existing, kill_after_s, path)
 
     def recover_file(self, node: Node, file_id: str, phase: Phase = Phase.LOAD) -> None:
-        self._observe_commands(node, [["recover", file_id]], phase, None, CLIENT_TIMEOUT_S)
+        self._observe_commands(node, [["recover", file_id]], phase, None, CLIENT_TIMEOUT_S, None)
 
     def _observe_commands(
-        self, node: Node, commands: list[list[str]], phase: Phase, existing: ExistingOutput | None, kill_after_s: float
+        self,
+        node: Node,
+        commands: list[list[str]],
+        phase: Phase,
+        existing: ExistingOutput | None,
+        kill_after_s: float,
+        chosen_path: Path | None,
     ) -> list[Call]:
         history = self._group.history
-        path = self._get_output_directory(node) / f"output-{self._group.allocate_number()}"
+        path = chosen_path or self._get_output_directory(node) / f"output-{self._group.allocate_number()}"
         start, existing_content, first_content = history.get_time(), ABSENT, ABSENT
         if existing and not existing.delay_s:
             existing_content = self._create_existing_output(node, path, existing)
@@ -82,7 +92,7 @@ class OutputObserver:
             calls = [fetch.result() for fetch in fetches]
         with node.volume.lock:
             contents = {"existing": existing_content, "first": first_content, "final": describe_content(node, path)}
-            is_retained = self._retain_or_delete(node, path)
+            is_retained = not chosen_path and self._retain_or_delete(node, path)
         history.record_event("output", node.index, start, path=str(path), is_retained=is_retained, **contents)
         return calls
 

@@ -15,7 +15,7 @@ from faulttest.group import Group
 from faulttest.history import Call, ExitCode, Phase, are_replies_identical
 from faulttest.node import CLIENT_TIMEOUT_S, Node
 from faulttest.settings import PERMANENT_NODE_COUNT
-from faulttest.stores import hash_copy
+from faulttest.stores import describe_recorded_output, hash_copy
 from faulttest.workload import Workload
 
 # Twice the promised 30 s, so that a miss is measured rather than only detected.
@@ -67,7 +67,7 @@ class Recovery:
         self.measure_convergence("repair")
 
     def wait_for_repair(self, inspected_nodes: list[Node]) -> None:
-        """Waits until saved files have their copies, and `inspected_nodes` store every copy that they announce."""
+        """Waits until saved files have their copies, and `inspected_nodes` have every file that they announce."""
         start = self._history.get_time()
         files = {file.file_id: file for file in self._catalog.list_files() if file.needs_copies}
         copies: dict[str, dict[int, str]] = {}
@@ -78,7 +78,12 @@ class Recovery:
         def list_false_holdings(node: Node) -> tuple[int, list[str]]:
             held_ids = node.run_command("list", "--held", phase=Phase.VERIFY).list_file_ids() & files.keys()
             hashes = {file_id: hash_copy(node, file_id, files[file_id].size_bytes) for file_id in held_ids}
-            return node.index, [file_id for file_id in held_ids if hashes[file_id] not in copies[file_id].values()]
+            return node.index, [
+                file_id
+                for file_id in held_ids
+                if hashes[file_id] not in copies[file_id].values()
+                and describe_recorded_output(node, file_id) != files[file_id].content
+            ]
 
         def is_repaired() -> bool:
             nonlocal at_risk_ids, unrepaired_ids
@@ -110,11 +115,15 @@ class Recovery:
         self.fetch_saved_files(files)
 
     def fetch_saved_files(self, files: list[SharedFile]) -> None:
-        """Fetches each file on a member that has every key, preferring one without a local copy."""
+        """Fetches each file on a member that has every key, preferring one without a local copy or output."""
 
         def verify_file(file: SharedFile) -> None:
-            verifiers = self._group.machines[:PERMANENT_NODE_COUNT]
-            node = min(verifiers, key=lambda node: bool(hash_copy(node, file.file_id, file.size_bytes)))
+            def has_file(node: Node) -> bool:
+                return bool(
+                    hash_copy(node, file.file_id, file.size_bytes) or describe_recorded_output(node, file.file_id)
+                )
+
+            node = min(self._group.machines[:PERMANENT_NODE_COUNT], key=has_file)
             self._workload.outputs.fetch_files(node, [file.file_id], VERIFY_TIMEOUT_S, Phase.VERIFY)
 
         map_concurrently(verify_file, files, 4)

@@ -148,7 +148,7 @@ def _plan_crowd(
     # The first fault is the destructive one. Its target may have no daemon at the peak.
     nodes = [node for node in nodes if node not in faults[0].nodes]
     victim_count = math.ceil(len(nodes) / 4)
-    # The file exceeds the small quota, so those nodes refuse it at once.
+    # The sharer is one of these, and the file exceeds the small quota.
     candidates = [node for node in rng.sample(nodes, len(nodes)) if get_quota_bytes(node) != SMALL_QUOTA_BYTES]
 
     def list_idle_nodes(offset_s: float) -> list[int]:

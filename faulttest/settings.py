@@ -21,6 +21,8 @@ FLOOR_FRACTION = 0.02
 class MachineProfile:
     settings: dict[str, str]
     image_bytes: int = LARGE_IMAGE_BYTES
+    # A second volume, for outputs, which can be unmounted while the daemon runs.
+    has_external_volume: bool = False
 
 
 def has_storage_role(node_index: int) -> bool:

@@ -12,7 +12,7 @@ from faulttest.node import Node
 from faulttest.outputs import OutputObserver
 from faulttest.recovery import REPAIR_TIMEOUT_S, VERIFY_TIMEOUT_S, Recovery, poll_until
 from faulttest.settings import LARGE_QUOTA_BYTES, LOWERED_QUOTA_BYTES
-from faulttest.stores import measure_copies
+from faulttest.stores import list_recorded_ids, measure_copies
 from faulttest.workload import retract_file
 
 
@@ -54,14 +54,15 @@ def probe_recovery(group: Group, recovery: Recovery, outputs: OutputObserver, fi
 
 
 def wait_for_expiry(group: Group) -> None:
-    """Waits until no store has a copy of a retracted file."""
+    """Waits until no store has a copy of a retracted file, or the record of its output."""
     start = group.history.get_time()
     retracted_ids = {file.file_id for file in group.catalog.list_files() if file.is_retraction_requested}
     retracted_ids -= group.admin.run_command("list", phase=Phase.VERIFY).list_file_ids()
 
     def list_expired_copies() -> dict[int, list[str]]:
         copies = {
-            node.index: sorted(retracted_ids & measure_copies(node).keys()) for node in group.list_current_nodes()
+            node.index: sorted(retracted_ids & (measure_copies(node).keys() | list_recorded_ids(node)))
+            for node in group.list_current_nodes()
         }
         return {index: file_ids for index, file_ids in copies.items() if file_ids}
 

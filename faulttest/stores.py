@@ -7,7 +7,7 @@ import shutil
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from faulttest.content import delete_path
+from faulttest.content import delete_path, describe_plaintext
 from faulttest.history import hash_bytes
 from faulttest.node import Node
 from faulttest.volume import sync_path
@@ -24,6 +24,8 @@ COMMIT_FRAME_BYTES = 21
 COMMIT_FRAME_PREFIX = b"\x01\x00\x00\x00\x02"
 # Metadata logs differ between intact copies, so damage to one is recognized by this content instead of by its hash.
 LOG_DAMAGE = b"FAULTTEST-DAMAGE"
+# In the first frame of an output's record, the format version, the size, the kind and the path follow these bytes.
+OUTPUT_RECORD_MAGIC = b"RSWMOUTP"
 
 
 def hash_copy(node: Node, file_id: str, size_bytes: int) -> str | None:
@@ -37,6 +39,25 @@ def hash_copy(node: Node, file_id: str, size_bytes: int) -> str | None:
             descriptor = file.fileno()
             data_hash = hash_bytes(os.pread(descriptor, size_bytes, data_offset))
             return hash_bytes(os.pread(descriptor, HEADER_BYTES, 0) + data_hash.encode())
+    return None
+
+
+def list_recorded_ids(node: Node) -> set[str]:
+    """Returns the files that have the record of a staged or published output."""
+    with node.volume.lock:
+        paths = list((node.data_directory / STORE_DIRECTORY_NAME).glob("*"))
+    return {path.name.partition(".")[0] for path in paths if path.suffix in (".staging", ".output")}
+
+
+def describe_recorded_output(node: Node, file_id: str) -> str | None:
+    """Reads the output from which `node` serves a file, without the mtime of its root. Returns None if it has none."""
+    with node.volume.lock, suppress(FileNotFoundError):
+        record = (node.data_directory / STORE_DIRECTORY_NAME / f"{file_id}.output").read_bytes()
+        offset = record.index(OUTPUT_RECORD_MAGIC) + len(OUTPUT_RECORD_MAGIC) + 4
+        for _ in ("size", "kind"):
+            _, offset = _decode_varint(record, offset)
+        path_bytes, offset = _decode_varint(record, offset)
+        return describe_plaintext(Path(os.fsdecode(record[offset : offset + path_bytes])), has_root_mtime=False)
     return None
 
 
@@ -93,6 +114,16 @@ def delete_rules_and_jobs(node: Node) -> None:
     """For a clone. All machines share one mount namespace, so these would write to the original's volume."""
     for name in ("jobs", "subscriptions", "watches"):
         delete_path(node.data_directory / name)
+    for path in (node.data_directory / STORE_DIRECTORY_NAME).glob("*.staging"):
+        path.unlink()
+
+
+def _decode_varint(data: bytes, offset: int) -> tuple[int, int]:
+    """Returns the value and the offset of its end."""
+    if data[offset] < 0x80:
+        return data[offset], offset + 1
+    value, end = _decode_varint(data, offset + 1)
+    return value << 7 | data[offset] & 0x7F, end
 
 
 def _compute_offsets(size_bytes: int) -> tuple[int, int]:

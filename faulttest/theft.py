@@ -13,7 +13,7 @@ from faulttest.catalog import SharedFile
 from faulttest.content import delete_path
 from faulttest.driver import RoundDriver, RoundResult
 from faulttest.group import Group
-from faulttest.history import ABSENT, Phase
+from faulttest.history import ABSENT, STAGING_DIRECTORY_PREFIX, Phase
 from faulttest.load import Load, start_load
 from faulttest.node import Node
 from faulttest.outputs import describe_content
@@ -24,7 +24,7 @@ from faulttest.settings import GRACE_PERIOD_S
 from faulttest.storage_probes import probe_recovery
 from faulttest.stores import hash_copy
 from faulttest.volume import sync_path
-from faulttest.workload import REQUEST_TIMEOUT_S, Workload, draw_file_size, retract_file
+from faulttest.workload import REQUEST_TIMEOUT_S, Workload, create_cached_copy, draw_file_size, retract_file
 
 FILE_SIZE_RANGE = (10_000, 3_000_000)
 ID_PREFIX_LENGTH = 16
@@ -115,6 +115,7 @@ class TheftRound:
     def _create_cached_copies(self, file: SharedFile, nodes: list[Node]) -> None:
         seeder, fetcher = nodes
         seeder.run_command("seed", file.file_id, "--timeout", VERIFY_TIMEOUT_S, phase=Phase.VERIFY)
+        create_cached_copy(fetcher, file, VERIFY_TIMEOUT_S, Phase.VERIFY)
         self._workload.outputs.fetch_files(fetcher, [file.file_id], VERIFY_TIMEOUT_S, Phase.VERIFY)
 
     def _audit_cached_copies(self, file: SharedFile, nodes: list[Node]) -> None:
@@ -176,7 +177,8 @@ class TheftRound:
             delete_path(path)
 
     def _record_delivery(self, node: Node, start: float, selector: str, stage: str, paths: list[Path]) -> None:
-        contents = [content for path in paths if (content := describe_content(node, path)) != ABSENT]
+        has_root_mtime = selector != self._tag
+        contents = [content for path in paths if (content := describe_content(node, path, has_root_mtime)) != ABSENT]
         details = {"device": node.device, "selector": selector, "stage": stage, "contents": contents}
         self._history.record_event("delivery", node.index, start, **details)
 
@@ -196,7 +198,8 @@ class TheftRound:
         self._fetch_by_selector(admin, self._cut_name, decision, Phase.VERIFY)
 
         def are_delivered() -> bool:
-            return all((item.directory / file.name).exists() for item in subscriptions for file in self._late_files)
+            paths = [item.directory / file.name for item in subscriptions for file in self._late_files]
+            return all(path.exists() and not any(path.parent.glob(f"{STAGING_DIRECTORY_PREFIX}*")) for path in paths)
 
         timeout_s = VERIFY_TIMEOUT_S if decision == "confirm" else DELETION_DELAY_S
         poll_until(are_delivered, time.monotonic() + timeout_s, 0.2)

@@ -68,15 +68,20 @@ class Volume:
             image.truncate(self.image_bytes)
         options = f"-q -m 0 -b {BLOCK_BYTES} -N 32768 -J size=16 -E lazy_journal_init=1".split()
         subprocess.run(["mkfs.ext4", *options, self._image_path], check=True)
-        self._mount_image()
+        self.mount_image()
         write_durably(self._control_path, SYNCED_CONTROL)
+
+    def mount_image(self) -> None:
+        subprocess.run(["mount", "-t", "ext4", "-o", MOUNT_OPTIONS, self._image_path, self.path], check=True)
+
+    def try_unmount(self) -> bool:
+        """Returns whether the volume is now unmounted."""
+        is_mounted = self.path.parent.stat().st_dev != self.path.stat().st_dev
+        return not is_mounted or subprocess.run(["umount", self.path], capture_output=True).returncode == 0
 
     def unmount_image(self) -> None:
         # A child between fork and exec briefly holds the descriptors of other threads, which makes the mount busy.
-        def try_unmount() -> bool:
-            return subprocess.run(["umount", self.path], capture_output=True).returncode == 0
-
-        wait_until(try_unmount, 30, f"unmount of {self.path}")
+        wait_until(self.try_unmount, 30, f"unmount of {self.path}")
 
     def drop_unsynced_writes(self) -> bool:
         """Remounts as after a power loss. Returns whether the control file reverted to its synced content."""
@@ -85,7 +90,7 @@ class Volume:
                 control.write(UNSYNCED_CONTROL)
                 fcntl.ioctl(control, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
             self.unmount_image()
-            self._mount_image()
+            self.mount_image()
             return self._control_path.read_bytes() == SYNCED_CONTROL
 
     def sync_file_system(self) -> None:
@@ -118,6 +123,3 @@ class Volume:
         with self.lock:
             self._filler_path.unlink(missing_ok=True)
             sync_path(self.path)
-
-    def _mount_image(self) -> None:
-        subprocess.run(["mount", "-t", "ext4", "-o", MOUNT_OPTIONS, self._image_path, self.path], check=True)

@@ -38,7 +38,8 @@ class Exporter:
                 export.write(content[: len(content) // 2])
                 stop_event.wait(STALL_DURATION_S)
                 export.write(content[len(content) // 2 :])
-            history.record_event("export", self._node.index, start, device=file.sharer, source=describe_source(file))
+            source = describe_source(file, self._directory / file.name)
+            history.record_event("export", self._node.index, start, device=file.sharer, source=source)
             self._group.catalog.add_file(file)
             self._files.append(file)
 

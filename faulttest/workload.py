@@ -4,14 +4,15 @@ import math
 import random
 import threading
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from bench.concurrency import map_concurrently
 from faulttest.audit import audit_copies, list_holders
 from faulttest.catalog import SharedFile
-from faulttest.content import compute_digest, delete_path, read_plaintext, write_tree
+from faulttest.content import compute_digest, delete_path, describe_plaintext, read_plaintext, write_file, write_tree
 from faulttest.group import Group
-from faulttest.history import Call, Phase, get_member_name, hash_bytes
+from faulttest.history import Call, Phase, get_member_name
 from faulttest.node import Node
 from faulttest.outputs import ExistingOutput, OutputObserver
 
@@ -41,18 +42,23 @@ def draw_request_delay_s(activity_rank: int, rng: random.Random) -> float:
     return rng.expovariate(1 / (BASE_REQUEST_INTERVAL_S * math.sqrt(activity_rank)))
 
 
-def describe_source(file: SharedFile) -> dict[str, Any]:
-    plaintext = read_plaintext(file.source_path)
-    hashes = {"content": hash_bytes(plaintext), "digest": compute_digest(plaintext)}
-    hashes["subscribed_content"] = (
-        hash_bytes(read_plaintext(file.source_path, has_root_mtime=False)) if file.is_directory else hashes["content"]
-    )
+def describe_source(file: SharedFile, path: Path) -> dict[str, Any]:
+    """Also sets `file.content`."""
+    file.content = describe_plaintext(path, has_root_mtime=False)
+    hashes = {"content": describe_plaintext(path), "subscribed_content": file.content}
+    hashes["digest"] = compute_digest(read_plaintext(path))
     return hashes | {name: getattr(file, name) for name in ("name", "size_bytes", "copy_count", "is_directory", "tag")}
 
 
 def retract_file(node: Node, file: SharedFile, phase: Phase = Phase.LOAD) -> Call:
     file.is_retraction_requested = True
     return node.run_command("retract", file.file_id, phase=phase)
+
+
+def create_cached_copy(node: Node, file: SharedFile, timeout_s: float, phase: Phase = Phase.LOAD) -> None:
+    """Leaves a sealed copy that `gc` and eviction may delete. A fetch leaves none."""
+    if node.run_command("seed", file.file_id, "--timeout", timeout_s, phase=phase).is_success:
+        node.run_command("unseed", file.file_id, phase=phase)
 
 
 class Workload:
@@ -95,7 +101,7 @@ class Workload:
             write_tree(path, size_bytes, rng)
             size_bytes = len(read_plaintext(path))
         else:
-            path.write_bytes(rng.randbytes(size_bytes))
+            write_file(path, rng.randbytes(size_bytes))
         is_permanent = rng.random() < PERMANENT_SHARE_PROBABILITY
         copy_count = 3 if rng.random() < 0.1 else 2
         return SharedFile(path.name, size_bytes, node.device, path, is_permanent, copy_count, is_directory)
@@ -103,7 +109,8 @@ class Workload:
     def share_source(self, node: Node, file: SharedFile, *options: object, phase: Phase = Phase.LOAD) -> Call:
         options = (*options, "--copies", file.copy_count, *(["--tag", file.tag] if file.tag else []))
         self._catalog.add_file(file)
-        call = node.run_command("share", file.source_path, *options, phase=phase, source=describe_source(file))
+        source = describe_source(file, file.source_path)
+        call = node.run_command("share", file.source_path, *options, phase=phase, source=source)
         self.update_file(file, call)
         return call
 

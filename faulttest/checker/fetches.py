@@ -5,15 +5,14 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from faulttest.checker.model import Model, Violation
-from faulttest.history import ABSENT, Call, Event, ExitCode, Phase
+from faulttest.history import ABSENT, STAGING_DIRECTORY_PREFIX, Call, Event, ExitCode, Phase
 
 # With these exit codes the client did not receive the result, so the daemon may have published the output.
 INDETERMINATE_EXIT_CODES = (None, ExitCode.DAEMON_NOT_RUNNING)
 # A partition can keep a crowd from starting, so a short run may interrupt none.
 MAX_UNINTERRUPTED_CROWD_COUNT = 3
-QUOTA_MESSAGE = "exceeds the quota"
-# On ext4, only the fetch of a directory has named staging.
-STAGING_DIRECTORY_PREFIX = ".reelswarm-staging-"
+# A daemon keeps running during these faults, and so still knows the stagings whose records it has lost.
+FAULTS_WITHOUT_RESTART = {"pause", "offline", "full_disk", "corrupt_store", "cloned_disk"}
 
 
 def check_fetched_bytes(model: Model) -> Iterator[Violation]:
@@ -78,8 +77,7 @@ def check_crowds(model: Model) -> Iterator[Violation]:
     ):
         yield Violation(crowds[0], "no fault hit a fetcher of a crowd in mid-transfer")
     for call in model.calls["fetch"]:
-        is_over_quota = call.exit_code == ExitCode.NO_SPACE and QUOTA_MESSAGE in call.stderr
-        is_failed_retry = call.phase == Phase.RESOLVE and not call.is_success and not is_over_quota
+        is_failed_retry = call.phase == Phase.RESOLVE and not call.is_success
         if is_failed_retry and model.must_have_key(call.device, model.shares[call.operand]):
             yield Violation(call, f"fetch of {call.operand} exited {call.exit_code} without faults: {call.stderr}")
 
@@ -89,15 +87,31 @@ def count_interrupted_fetchers(crowd: Event) -> int:
 
 
 def may_leave_staging(model: Model, inspection: Event, path: str) -> bool:
-    """A daemon finds its staging directories through its store, so it cannot remove them once that is destroyed."""
-    load_start = max((load.start for load in model.events["load"] if load.start < inspection.start), default=0)
-    is_store_lost = any(
-        fault.node == inspection.node and load_start <= fault.start < inspection.start
-        for fault in model.destructive_faults
-        if fault.details["name"] not in ("corrupt_store", "cloned_disk")
+    """A device that has lost the record of a staging removes it only when it next stages in the same directory."""
+    if not os.path.basename(path).startswith(STAGING_DIRECTORY_PREFIX):
+        return False
+    if inspection.node == model.events["start"][0].details["node_count"]:
+        return True  # A clone was discarded while it ran.
+    inspections = [event for event in model.events[inspection.kind] if event.node == inspection.node]
+    start = max((event.end for event in inspections if event.end < inspection.start), default=0)
+    faults = [
+        fault
+        for fault in model.events["fault"]
+        if (fault.node == inspection.node or fault.details["name"] == "group_power_loss")
+        and start <= fault.start < inspection.start
+        and fault.details["name"] not in FAULTS_WITHOUT_RESTART
+    ]
+    if not (losses := [fault for fault in faults if fault.details["is_destructive"]]):
+        return False
+    device, restart_time = losses[-1].details["device"], max(fault.end for fault in faults)
+    # A removed device is erased while it runs.
+    return model.may_be_removed(device, restart_time, inspection.start) or not any(
+        call.is_success
+        and call.device == device
+        and restart_time < call.start < inspection.start
+        and os.path.dirname(call.get_option("--output")) == os.path.dirname(path)
+        for call in model.calls["fetch"]
     )
-    is_discarded_clone = inspection.node == model.events["start"][0].details["node_count"]
-    return (is_store_lost or is_discarded_clone) and os.path.basename(path).startswith(STAGING_DIRECTORY_PREFIX)
 
 
 def _list_outputs(model: Model) -> list[tuple[Event, list[Call]]]:

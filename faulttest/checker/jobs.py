@@ -1,14 +1,12 @@
 """Subscriptions, queued jobs and watches do their work exactly once, whatever happens to the daemon meanwhile."""
 
-import re
 from collections.abc import Iterator
 from typing import Any
 
-from faulttest.checker.fetches import QUOTA_MESSAGE, may_leave_staging
+from faulttest.checker.fetches import may_leave_staging
 from faulttest.checker.model import BackgroundFetch, Model, Violation
 from faulttest.history import ABSENT, Call
 
-NO_SPACE_REASON = re.compile("space|quota")
 # The time of a share is rounded down to a second.
 MTIME_RESOLUTION_S = 1
 
@@ -86,10 +84,10 @@ def _check_completion(model: Model, fetch: BackgroundFetch) -> Iterator[Violatio
     if not share.must_exist_during(fetch.listings[-1]):
         return
     first_job, last_job = _find_job(fetch, fetch.listings[0]), _find_job(fetch, fetch.listings[-1])
-    may_fail = request.command == "queue" and NO_SPACE_REASON.search(first_job.get("reason") or "")
+    may_fail = request.command == "queue" and "space" in (first_job.get("reason") or "")
     if first_job.get("state") == "failed" and not may_fail:
         yield Violation(request, f"the job for saved file {fetch.file_id} failed: {first_job['reason']}")
-    elif not fetch.output_paths and QUOTA_MESSAGE not in (last_job.get("reason") or ""):
+    elif not fetch.output_paths:
         yield Violation(request, f"saved file {fetch.file_id} never arrived at {fetch.paths[0]}; its job: {last_job}")
 
 

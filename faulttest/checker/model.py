@@ -37,6 +37,10 @@ class Share:
     # When a device of the sharer first sent `retract`. Whatever the reply, the file may be gone from then on.
     retraction_time: float = math.inf
 
+    def get_selected_content(self, selector: str) -> str:
+        """Only a subscription selects by tag."""
+        return self.subscribed_content if selector == self.tag else self.content
+
     def must_exist_during(self, record: Call | Event) -> bool:
         return self.saved_time <= record.start and record.end < self.retraction_time
 
@@ -248,7 +252,8 @@ class Model:
         for event in self.events["delivery"]:
             caller = (event.start, event.end, event.node or 0, event.details["device"], Phase.LOAD)
             for file_id, share in self.select_shares(event.details["selector"]).items():
-                yield Call(*caller, ["fetch", file_id], int(share.content not in event.details["contents"]), {}, "")
+                is_delivered = share.get_selected_content(event.details["selector"]) in event.details["contents"]
+                yield Call(*caller, ["fetch", file_id], int(not is_delivered), {}, "")
 
     def _index_removals(self) -> dict[str, list[Removal]]:
         removals: dict[str, list[Removal]] = defaultdict(list)

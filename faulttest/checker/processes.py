@@ -49,6 +49,11 @@ def check_run_validity(model: Model) -> Iterator[Violation]:
     crowds = model.events["relayed_crowd"]
     if start.details["scenario"] == "relays" and not any(crowd.details["failed_relays"] for crowd in crowds):
         yield Violation(start, "no fault hit a device that was relaying a crowd's pieces")
+    if start.details["scenario"] == "outputs":
+        if all(event.details["has_sealed_copy"] for event in model.events["seeding"]):
+            yield Violation(start, "no device seeded from an output alone")
+        if not any(event.details["staged_bytes"] for event in model.events["resumption"]):
+            yield Violation(start, "no fetch was interrupted in mid-transfer")
     for theft in model.events["theft"]:
         if any(model.shares[file_id].saved_time == math.inf for file_id in theft.details["late_ids"]):
             yield Violation(theft, "a late share of the removed device was never saved")

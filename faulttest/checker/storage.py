@@ -9,6 +9,7 @@ from faulttest.checker.model import Model, Violation
 from faulttest.history import ExitCode, Phase
 from faulttest.settings import FLOOR_FRACTION
 
+QUOTA_MESSAGE = "exceeds the quota"
 MIN_FREE_FRACTION = FLOOR_FRACTION / 4
 # One handover or upload of the largest file may end, and so create cache, between a request and the following `gc`.
 CACHE_TOLERANCE_BYTES = 12_000_000
@@ -19,6 +20,9 @@ def check_quotas(model: Model) -> Iterator[Violation]:
         stored_bytes, quota_bytes = audit.details["stored_bytes"], audit.details["quota_bytes"]
         if stored_bytes > quota_bytes:
             yield Violation(audit, f"the store has {stored_bytes} bytes of ciphertext, expected at most {quota_bytes}")
+    for call in model.calls["fetch"] + model.calls["recover"]:
+        if call.exit_code == ExitCode.NO_SPACE and QUOTA_MESSAGE in call.stderr:
+            yield Violation(call, f"the quota refused {call.command}, which stores no copy: {call.stderr}")
 
 
 def check_free_space(model: Model) -> Iterator[Violation]:

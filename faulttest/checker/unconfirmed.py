@@ -14,12 +14,12 @@ def check_unconfirmed_deliveries(model: Model) -> Iterator[Violation]:
     late_ids = {file_id for theft in model.events["theft"] for file_id in theft.details["late_ids"]}
     for delivery in model.events["delivery"]:
         selector, stage, contents = (delivery.details[key] for key in ("selector", "stage", "contents"))
-        shares = model.select_shares(selector)
+        shares = {key: share.get_selected_content(selector) for key, share in model.select_shares(selector).items()}
         if stage == "confirm":
             expected_ids = shares.keys() & late_ids
-            if sorted(contents) != sorted(shares[file_id].content for file_id in expected_ids):
+            if sorted(contents) != sorted(shares[file_id] for file_id in expected_ids):
                 yield Violation(delivery, f"{selector} delivered {contents} after confirm, expected {expected_ids}")
-        elif set(contents) - {shares[file_id].content for file_id in shares.keys() - late_ids}:
+        elif set(contents) - {shares[file_id] for file_id in shares.keys() - late_ids}:
             yield Violation(delivery, f"{selector} delivered {contents}, which no valid share has, in stage {stage}")
 
 

@@ -1,11 +1,12 @@
 """The description of a directory follows the specification of the packed stream."""
 
 import os
+import random
 import tempfile
 import unittest
 from pathlib import Path
 
-from faulttest.content import read_plaintext
+from faulttest.content import describe_plaintext, edit_content, read_plaintext, write_file
 
 
 class ContentTests(unittest.TestCase):
@@ -16,3 +17,15 @@ class ContentTests(unittest.TestCase):
             os.utime(path, ns=(0, 1_000_000_002))
         listing = bytes.fromhex("5253574d5041434b 01000000 20000000 02000000  00 02 02 00  0161 02 02 01 ac02 00")
         self.assertEqual(read_plaintext(root), listing + b"x" * 300)
+
+    def test_description_of_a_file_covers_its_bytes_mode_and_mtime(self) -> None:
+        path = Path(self.enterContext(tempfile.TemporaryDirectory())) / "a"
+        write_file(path, b"content")
+        status, descriptions = path.stat(), [describe_plaintext(path)]
+        edit_content(path, random.Random(1), should_restore_mtime=True)
+        self.assertEqual((path.stat().st_size, path.stat().st_mtime_ns), (status.st_size, status.st_mtime_ns))
+        descriptions.append(describe_plaintext(path))
+        path.chmod(status.st_mode ^ 0o111)
+        descriptions.append(describe_plaintext(path))
+        os.utime(path, ns=(0, 1))
+        self.assertEqual(len({*descriptions, describe_plaintext(path)}), 4)

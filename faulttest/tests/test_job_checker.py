@@ -82,10 +82,10 @@ class SubscriptionTests(JobTestCase):
             self.assert_failed_checks(*expected)
 
     def test_job_fails_again_without_faults(self) -> None:
-        for reason, expected in (("exceeds the quota", []), ("no space left", ["subscriptions"])):
+        for reason in ("exceeds the quota", "no space left"):
             self.start_round()
             self.finish_round({}, {"state": "queued", "reason": reason})
-            self.assert_failed_checks(*expected)
+            self.assert_failed_checks("subscriptions")
 
     def test_rule_may_be_lost_with_its_disk(self) -> None:
         self.start_round()

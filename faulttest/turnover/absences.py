@@ -15,7 +15,7 @@ from faulttest.load import start_load
 from faulttest.node import Node
 from faulttest.recovery import CONVERGENCE_TIMEOUT_S, VERIFY_TIMEOUT_S, Recovery, poll_until
 from faulttest.schedule import Fault
-from faulttest.workload import REQUEST_TIMEOUT_S, Workload, retract_file
+from faulttest.workload import REQUEST_TIMEOUT_S, Workload, create_cached_copy, retract_file
 
 # A daemon detects a suspension from 1 s, and closes its links from 15 s.
 PAUSE_DURATIONS_S = [1.5, 1.5, 3, 6, 12, 16]
@@ -53,6 +53,9 @@ def run_absence_round(group: Group, workload: Workload, recovery: Recovery, seed
     # With a local copy, a fetch needs no peer that could report the retraction.
     retracted_file = workload.share_permanent_file(sharer, FILE_SIZE_BYTES, rng, VERIFY_TIMEOUT_S, Phase.VERIFY)
     for absence in absences:
+        # A small volume may not retain the output.
+        if absence.node.volume.is_small:
+            create_cached_copy(absence.node, retracted_file, REQUEST_TIMEOUT_S)
         workload.outputs.fetch_files(absence.node, [retracted_file.file_id], REQUEST_TIMEOUT_S)
     if names[0] == "old_disk":
         damaged_node.copy_data_directory(get_backup_path(damaged_node, _convert_to_fault(absences[0])))

@@ -89,7 +89,11 @@ class SpaceClient:
 
     def send_requests(self, files: list[SharedFile]) -> None:
         for file in self._rng.sample(files, len(files)):
-            self._send_request("fetch", 2 * file.size_bytes, partial(self._fetch_file, file))
+            self._send_request("fetch", file.size_bytes, partial(self._fetch_file, file))
+            # A fetch leaves no sealed copy, so `seed` and `unseed` fill the cache. `seed` may not use the reserve.
+            self._send_request("seed", file.size_bytes + self._compute_reserve_bytes(), partial(self._seed_file, file))
+            self._wait_for_daemon()
+            self._node.run_command("unseed", file.file_id)
         for _ in range(SHARE_COUNT):
             size_bytes = self._rng.randint(*FILE_SIZE_RANGE)
             self._send_request("share", size_bytes, partial(self._share_file, size_bytes))
@@ -119,13 +123,19 @@ class SpaceClient:
     def _fetch_file(self, file: SharedFile) -> int | None:
         return self._workload.outputs.fetch_files(self._node, [file.file_id], REQUEST_TIMEOUT_S)[0].exit_code
 
+    def _seed_file(self, file: SharedFile) -> int | None:
+        return self._node.run_command("seed", file.file_id, "--timeout", REQUEST_TIMEOUT_S).exit_code
+
+    def _wait_for_daemon(self) -> None:
+        """A stopped daemon would fail all remaining requests at once."""
+        poll_until(lambda: self._node.run_command("status").is_success, time.monotonic() + REQUEST_TIMEOUT_S, 0.2)
+
     def _share_file(self, size_bytes: int) -> int | None:
         self.shared_files.append(file := self._workload.create_source(self._node, size_bytes, self._rng))
         return self._workload.share_source(self._node, file, "--timeout", REQUEST_TIMEOUT_S).exit_code
 
     def _send_request(self, purpose: str, needed_bytes: int, run_command: Callable[[], int | None]) -> None:
-        """Waits for a stopped daemon, which would otherwise fail all remaining requests at once."""
-        poll_until(lambda: self._node.run_command("status").is_success, time.monotonic() + REQUEST_TIMEOUT_S, 0.2)
+        self._wait_for_daemon()
         with self._record_evictions(purpose):
             exit_code = run_command()
         if exit_code == ExitCode.NO_SPACE:
