@@ -15,7 +15,7 @@ use reelswarm_crypto::{
     TAG_BYTES, combine_subtrees, hash_piece, hash_plaintext_piece,
 };
 use reelswarm_store::PooledBuffer;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use reelswarm_sys::{allocate_file, evict_cached_pages};
 use rustix::net::{RecvFlags, recv};
 
 const SIGNATURE_BYTES: usize = 64;
@@ -52,16 +52,14 @@ fn run_source(layout: PieceLayout, address: &str) -> Result {
 fn run_member(layout: PieceLayout, listen_address: &str, sink_address: &str, output_path: &str) -> Result {
     let ((_, file_key, file_id), mut sink) = (create_keys(), TcpStream::connect(sink_address)?);
     let (source, output) = (TcpListener::bind(listen_address)?.accept()?.0, File::create_new(output_path)?);
-    fallocate(&output, FallocateFlags::empty(), 0, layout.size_bytes())?;
+    allocate_file(&output, layout.size_bytes())?;
     let (cipher, [mut read_cipher, mut write_cipher]) =
         (PieceCipher::new(&file_key), [3, 4].map(|byte| LaneCipher::new([byte; 32])));
     let (sync_requests, requests) = mpsc::channel();
     let synced_output = output.try_clone()?;
     // The eviction lets the kernel reuse its pages.
     let sync_thread = std::thread::spawn(move || {
-        requests.iter().try_for_each(|()| {
-            synced_output.sync_all().and_then(|()| Ok(fadvise(&synced_output, 0, None, Advice::DontNeed)?))
-        })
+        requests.iter().try_for_each(|()| synced_output.sync_all().and_then(|()| evict_cached_pages(&synced_output)))
     });
     let mut subtree_hashes = Vec::new();
     for index in 0..layout.piece_count() {
