@@ -265,14 +265,16 @@ pub fn save_files(cluster: &mut Cluster, index: usize, file_count: usize, size_b
 fn handovers_that_fit_nowhere_do_not_delay_a_repair() {
     let mut cluster = Cluster::new("abcd", 14);
     cluster.reconfigure_nodes([2, 3], |node| node.settings.quota_bytes = Some(0));
-    save_files(&mut cluster, 1, 60, FILE_BYTES);
-    cluster.reconfigure_nodes([0, 3], |node| node.settings.quota_bytes = Some(1000));
+    let large_ids = save_files(&mut cluster, 1, 60, FILE_BYTES);
+    cluster.reconfigure_nodes([1], |node| node.settings.quota_bytes = Some(60 * FILE_BYTES));
+    cluster.reconfigure_nodes([3], |node| node.settings.quota_bytes = Some(1000));
     let [file_id] = save_files(&mut cluster, 0, 1, 1000)[..] else { unreachable!() };
-    let victim = cluster.list_pinners(file_id)[1];
+    assert_eq!(cluster.list_pinners(file_id), [0, 3]);
+    large_ids.into_iter().for_each(|large_id| drop(cluster.run_command(0, Command::Unseed(large_id)).unwrap()));
     cluster.reconfigure_nodes([2], |node| node.settings.quota_bytes = Some(1000));
     cluster.advance_clock(Duration::from_secs(5));
     assert_eq!(cluster.get_replica(0).get_backlog().move_file_count, 60);
-    cluster.erase_disk(victim);
+    cluster.erase_disk(3);
     cluster.wait_until(|cluster| cluster.get_replica(0).get_backlog().repair_file_count > 0);
     let elapsed_time = cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 2);
     assert!(elapsed_time < Duration::from_secs(5), "elapsed_time={elapsed_time:?}");
