@@ -325,7 +325,8 @@ impl Watcher<'_> {
         let tags = self.rule.tags.iter().map(Label::to_string).collect();
         let copy_count = reelswarm_proto::replica::MIN_COPY_COUNT;
         let link_policy = LinkPolicy::new(self.rule.follow_links);
-        let options = ShareOptions { path: path.to_owned(), name: None, tags, copy_count, link_policy };
+        let options =
+            ShareOptions { path: path.to_owned(), name: None, tags, copy_count, link_policy, replaced_id: None };
         let (file_id, _) = self.context.environment.transfers.start_share(options).await?;
         self.state.sealing = Some((fingerprint.content, file_id));
         Ok(None)

@@ -54,6 +54,7 @@ pub struct ShareDescription {
     pub kind: ShareKind,
     pub tags: Vec<String>,
     pub copy_count: u8,
+    pub replaced_id: Option<FileId>,
 }
 
 /// Queries.
@@ -290,7 +291,7 @@ impl Control {
         if self.has_reconciled() {
             self.wait_until_synced().await;
         }
-        let ShareDescription { name, size_bytes, kind, tags, copy_count } = description;
+        let ShareDescription { name, size_bytes, kind, tags, copy_count, .. } = description;
         let description =
             FileDescription { name, size_bytes, kind, tags, copy_count, shared_at_unix_seconds: get_unix_seconds() };
         match self.run_command(Command::BeginShare(description)).await? {

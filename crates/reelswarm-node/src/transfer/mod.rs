@@ -70,6 +70,8 @@ pub struct ShareOptions {
     pub tags: Vec<String>,
     pub copy_count: u8,
     pub link_policy: LinkPolicy,
+    /// The file whose next version this share is.
+    pub replaced_id: Option<FileId>,
 }
 
 #[derive(Clone, Debug)]

@@ -23,7 +23,7 @@ impl Transfers {
     /// Returns as soon as the file can be fetched. Sealing continues in the background.
     /// Also returns warnings about the metadata that the share lacks.
     pub async fn start_share(&self, options: ShareOptions) -> Result<(FileId, Vec<String>), NodeError> {
-        let ShareOptions { path, name, tags, copy_count, link_policy } = options;
+        let ShareOptions { path, name, tags, copy_count, link_policy, replaced_id } = options;
         let name = name.or_else(|| Some(path.file_name()?.to_string_lossy().into_owned())).ok_or_else(|| {
             NodeError::new(ErrorKind::Usage, format!("{} has no file name; pass --name", path.display()))
         })?;
@@ -31,8 +31,14 @@ impl Transfers {
         let warnings = source.warnings().to_vec();
         warnings.iter().for_each(|reason| tracing::warn!(?name, ?reason, "a share lacks metadata"));
         let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
-        let description =
-            ShareDescription { name, size_bytes: layout.size_bytes(), kind: source.kind(), tags, copy_count };
+        let description = ShareDescription {
+            name,
+            size_bytes: layout.size_bytes(),
+            kind: source.kind(),
+            tags,
+            copy_count,
+            replaced_id,
+        };
 
         // A task of its own, so that a client that disconnects cannot leave an offer without an outcome.
         let (transfers, (reply, mut start_result)) = (self.clone(), tokio::sync::mpsc::channel(1));

@@ -16,7 +16,14 @@ pub async fn share_file(services: &Services, request: ShareFile) -> Result<Share
     let copy_count = request.copy_count.unwrap_or(MIN_COPY_COUNT);
     let tags = request.tags.iter().map(|tag| tag.trim().to_owned()).collect();
     let link_policy = LinkPolicy::new(request.follow_links);
-    let options = ShareOptions { path: request.path.to_path_buf(), name: request.name, tags, copy_count, link_policy };
+    let options = ShareOptions {
+        path: request.path.to_path_buf(),
+        name: request.name,
+        tags,
+        copy_count,
+        link_policy,
+        replaced_id: None,
+    };
     let (file_id, warnings) = services.transfers.start_share(options).await?;
     Ok(ShareStatus { warnings, ..services.control.get_share_status(file_id)? })
 }
