@@ -9,6 +9,7 @@ mod lane;
 mod layout;
 mod manifest;
 mod piece;
+mod recipe;
 mod secret;
 mod signature;
 mod wrap;
@@ -22,7 +23,9 @@ pub use lane::LaneCipher;
 pub use layout::{MAX_FILE_BYTES, MAX_PIECE_BYTES, MIN_PIECE_BYTES, PieceLayout, TAG_BYTES};
 pub use manifest::{SignedHash, compute_manifest_root};
 pub use piece::{
-    PieceCipher, PieceSealer, ResealedPiece, SubtreeHash, combine_subtrees, hash_piece, hash_plaintext_piece,
+    PieceCipher, PieceSealer, RangeDecryptor, ResealedPiece, SubtreeHash, combine_subtrees, hash_piece,
+    hash_plaintext_piece,
 };
+pub use recipe::RecipeKey;
 pub use secret::{AgreementKey, EpochKey, FileKey, KEY_BYTES, WrappableKey};
 pub use signature::{SignatureBatch, SigningKey, verify_signature};

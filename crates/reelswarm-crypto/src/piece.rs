@@ -3,12 +3,17 @@
 use std::ops::DerefMut;
 
 use aws_lc_rs::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
+use aws_lc_rs::cipher::{AES_256, DecryptingKey, DecryptionContext, UnboundCipherKey};
 use blake3::hazmat::{ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
 use zeroize::Zeroize;
 
-use crate::{CryptoError, Digest, FileKey, PieceLayout, TAG_BYTES, secret::derive_cipher};
+use crate::secret::{derive_cipher, derive_secret};
+use crate::{CryptoError, Digest, FileKey, PieceLayout, TAG_BYTES};
 
 const PIECE_KEY_CONTEXT: &str = "reelswarm v1 piece key";
+const AES_BLOCK_BYTES: usize = 16;
+/// GCM encrypts the first block of a message with this counter value.
+const FIRST_BLOCK_COUNTER: u32 = 2;
 
 /// The sharer's AES-256-GCM under the piece key of one share.
 pub struct PieceSealer(LessSafeKey);
@@ -66,6 +71,35 @@ impl PieceCipher {
             self.0.0.open_separate_gather(build_nonce(piece_index), Aad::empty(), data, tag, plaintext).ok()
         };
         ciphertext.split_last_chunk().and_then(open).ok_or(CryptoError::PieceAuthenticationFailed { piece_index })
+    }
+}
+
+/// Decrypts any byte range of a piece, with the AES-CTR that GCM contains. It authenticates nothing, so the result is
+/// only a guess until [`PieceCipher::reseal_piece`] has accepted it.
+pub struct RangeDecryptor(DecryptingKey);
+
+impl RangeDecryptor {
+    pub fn new(file_key: &FileKey) -> Self {
+        let secret = derive_secret(PIECE_KEY_CONTEXT, file_key.expose_secret(), &[]);
+        let key = UnboundCipherKey::new(&AES_256, secret.as_slice()).and_then(DecryptingKey::ctr);
+        Self(key.expect("AES-256 accepts a 32-byte key"))
+    }
+
+    /// `buffer` has the ciphertext from `offset` of the piece, and receives the plaintext.
+    pub fn decrypt_range(&self, piece_index: u32, offset: usize, buffer: &mut [u8]) {
+        let decrypt_blocks = |block_index: usize, blocks: &mut [u8]| {
+            let counter = u128::from(piece_index) << 32 | u128::from(FIRST_BLOCK_COUNTER + block_index as u32);
+            let context = DecryptionContext::Iv128(counter.to_be_bytes().into());
+            self.0.decrypt(blocks, context).expect("CTR mode accepts any length");
+        };
+        let (head, blocks) = buffer.split_at_mut(buffer.len().min(offset.next_multiple_of(AES_BLOCK_BYTES) - offset));
+        if !head.is_empty() {
+            let (mut block, start) = ([0; AES_BLOCK_BYTES], offset % AES_BLOCK_BYTES);
+            block[start..][..head.len()].copy_from_slice(head);
+            decrypt_blocks(offset / AES_BLOCK_BYTES, &mut block);
+            head.copy_from_slice(&block[start..][..head.len()]);
+        }
+        decrypt_blocks(offset.div_ceil(AES_BLOCK_BYTES), blocks);
     }
 }
 

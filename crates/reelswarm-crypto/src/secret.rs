@@ -124,7 +124,7 @@ pub(crate) fn generate_secret(rng: &mut impl CryptoRng) -> Zeroizing<[u8; KEY_BY
     secret
 }
 
-fn derive_secret(context: &str, secret: &[u8; KEY_BYTES], suffix: &[u8]) -> Zeroizing<[u8; KEY_BYTES]> {
+pub(crate) fn derive_secret(context: &str, secret: &[u8; KEY_BYTES], suffix: &[u8]) -> Zeroizing<[u8; KEY_BYTES]> {
     let key_material = Zeroizing::new([secret, suffix].concat());
     Zeroizing::new(blake3::derive_key(context, &key_material))
 }
