@@ -6,11 +6,14 @@ import ssl
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 from typing import NamedTuple
 
 from bench.concurrency import map_concurrently
 
 CHUNK_BYTES = 8 << 20
+# About ProRes HQ at 1080p24 with stereo audio, in shots of 2 s.
+FRAME_BYTES, AUDIO_BYTES, SHOT_FRAME_COUNT = 917_001, 12_000, 48
 
 # The SHA-256 of each chunk, by path relative to the source (`.` for a single file) and offset.
 ChunkDigests = dict[tuple[Path, int], bytes]
@@ -48,6 +51,21 @@ def generate_source(path: Path, size_bytes: int, frame_count: int = 0) -> Source
     return Source(path, size_bytes, hash_chunks([path], write_random_chunk)[path])
 
 
+def generate_previous_version(source_path: Path, path: Path) -> None:
+    """Writes a version in which a tenth of the shots differ, a tenth are elsewhere, and every frame has other audio."""
+    rng, shot_bytes = Random(), FRAME_BYTES * SHOT_FRAME_COUNT
+    offsets = list(range(0, source_path.stat().st_size, shot_bytes))
+    changed_offsets = rng.sample(offsets, round(len(offsets) / 10))
+    for _ in changed_offsets:
+        offsets.insert(rng.randrange(len(offsets)), offsets.pop(rng.randrange(len(offsets))))
+    with open(source_path, "rb") as source, open(path, "xb") as output:
+        for offset in offsets:
+            source.seek(offset)
+            for _ in range(SHOT_FRAME_COUNT):
+                frame = ssl.RAND_bytes(FRAME_BYTES) if offset in changed_offsets else source.read(FRAME_BYTES)
+                output.writelines([frame[AUDIO_BYTES:], ssl.RAND_bytes(rng.randrange(2 * AUDIO_BYTES))])
+
+
 def load_source(path: Path) -> Source:
     size_bytes = sum(chunk.size_bytes for chunk in list_chunks(path))
     return Source(path, size_bytes, hash_chunks([path], read_chunk)[path])
@@ -61,7 +79,11 @@ def count_mismatches(source: Source, output_paths: list[Path]) -> int:
 
 def evict_from_page_cache(source: Source) -> None:
     """Makes the sharer read `source` from its disk, and keeps its writeback out of the measurement."""
-    for path in list_files(source.path):
+    evict_files(list_files(source.path))
+
+
+def evict_files(paths: list[Path]) -> None:
+    for path in paths:
         with open(path, "rb") as file:
             os.fsync(file)
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

@@ -117,6 +117,13 @@ def plan_machines(
     return plan
 
 
+def add_base_holders(plan: CrowdPlan, fraction: float, rng: Random) -> None:
+    """The main quantiles then cover only these fetchers."""
+    plan.base_holders = rng.sample(plan.fetchers, round(fraction * len(plan.fetchers)))
+    if others := sorted({*plan.fetchers} - {*plan.base_holders}):
+        plan.unranked = plan.groups["no_base"] = others
+
+
 def parse_megabytes(text: str) -> int:
     return round(float(text) * 1e6)
 
@@ -126,6 +133,7 @@ def add_plan_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--size-mb", dest="size_bytes", metavar="MB", type=parse_megabytes, default="6000")
     parser.add_argument("--node-mbit-s", type=float, default=1000, help="nominal rate of a machine's link")
     parser.add_argument("--idle-fraction", type=float, default=0, help="of each site's machines, which only relay")
+    parser.add_argument("--base-fraction", type=float, default=0, help="of the fetchers, which have the last version")
     parser.add_argument("--topology-seed", type=int, default=1, help="selects the round trips")
     parser.add_argument("--seed", type=int, default=1, help="selects roles and limits, not data")
 
@@ -133,4 +141,7 @@ def add_plan_options(parser: argparse.ArgumentParser) -> None:
 def read_plan(arguments: argparse.Namespace, site_sizes: Sequence[int]) -> CrowdPlan:
     seeds = arguments.topology_seed, arguments.seed
     options = arguments.node_mbit_s, arguments.idle_fraction
-    return plan_machines(arguments.scenario, site_sizes, arguments.size_bytes, *seeds, *options)
+    plan = plan_machines(arguments.scenario, site_sizes, arguments.size_bytes, *seeds, *options)
+    if arguments.base_fraction:
+        add_base_holders(plan, arguments.base_fraction, Random(arguments.seed))
+    return plan

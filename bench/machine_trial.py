@@ -10,8 +10,8 @@ from functools import partial
 
 from bench.api import request_json
 from bench.cluster import Cluster
-from bench.concurrency import Timeline
-from bench.dataset import evict_from_page_cache, generate_source, load_source
+from bench.concurrency import Timeline, wait_until
+from bench.dataset import evict_files, evict_from_page_cache, generate_previous_version, generate_source, load_source
 from bench.network import Host
 from bench.rendezvous import Rendezvous
 from bench.report import Result
@@ -21,6 +21,7 @@ from bench.usage import UsageMeter, read_host_ticks
 from bench.workload import SAVED_POLL_INTERVAL_S
 
 CUT_NAME = "cut.mov"
+BASE_NAME = "base.mov"
 SAMPLE_INTERVAL_S = 1
 LOG_TAIL_CHARACTERS = 2000
 
@@ -92,6 +93,7 @@ class MachineTrial(ABC):
             "completions_s": self.completions_s,
             "saved_s": self.saved_s,
             "relayed_bytes": self.relayed_bytes,
+            "received_copies": sum(self._received_bytes.values()) / self.shares[CUT_NAME].size_bytes,
             "digests": self._digests,
             "incomplete_count": incomplete_count,
             "crashed_count": len(self.swarm.list_crashed_hosts()),
@@ -147,8 +149,23 @@ class ReelswarmTrial(MachineTrial):
         else:
             cluster.join_group(host, self.rendezvous.wait_for_values("tokens", 1)[0][host.index - 1])
         cluster.wait_until_ready(host, len(cluster.hosts))
+        if self.plan.base_holders:
+            self._distribute_base()
         if CUT_NAME in self.fetches:
             cluster.add_subscription(host, self.directory / CUT_NAME, self.plan.priority)
+
+    def _distribute_base(self) -> None:
+        path = self.directory / BASE_NAME
+        if CUT_NAME in self.own_shares:
+            generate_previous_version(self.directory / CUT_NAME, path)
+            file_id = self.swarm.share_file(self.host, path)
+            self.rendezvous.publish_value(BASE_NAME, file_id)
+            wait_until(lambda: self.swarm.is_saved(self.host, file_id), math.inf, "the base", SAVED_POLL_INTERVAL_S)
+            path.unlink()
+        elif self.host.index in self.plan.base_holders:
+            self.swarm.fetch_file(self.host, self.rendezvous.wait_for_values(BASE_NAME, 1)[0], path)
+        self.rendezvous.exchange_values("base")
+        evict_files([*self.directory.glob(BASE_NAME), *self.directory.rglob("*.copy")])
 
     def share_file(self, timeline: Timeline, name: str) -> None:
         self.saved_s[name] = math.inf

@@ -81,7 +81,7 @@ def summarize_trial(plan: CrowdPlan, size_bytes: int, links: dict[int, Link], re
                 summary.setdefault("other_fetch_ratios", []).append(ratio)
             if name in results[index]["digests"]:
                 mismatches.append(results[index]["digests"][name] != sharer["digests"][name])
-    for name in ("daemon_cpu_s_per_gb", "peak_rss_mb", "host_cpu_utilization"):
+    for name in ("daemon_cpu_s_per_gb", "peak_rss_mb", "host_cpu_utilization", "received_copies"):
         summary[name] = compute_percentiles((results[index][name] for index in durations_s), (50, 100))
     if relays := [result for result in results if result.get("relayed_bytes")]:
         summary["relayed_copies"] = compute_percentiles((r["relayed_bytes"] / size_bytes for r in relays), (50, 100))

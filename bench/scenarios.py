@@ -108,6 +108,8 @@ class CrowdPlan:
     background_shares: list[PlannedShare] = field(default_factory=list)
     # The host and the time of each SIGKILL.
     kills: list[tuple[int, float]] = field(default_factory=list)
+    # The fetchers that have the previous version of the cut. Not simulated.
+    base_holders: list[int] = field(default_factory=list)
     goodput_ratio: float = TCP_GOODPUT_RATIO
 
     def replace_links(self, links: dict[int, Link]) -> None:
