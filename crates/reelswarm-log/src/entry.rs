@@ -156,7 +156,7 @@ impl VerifiedEntry {
         Signature::from_bytes(self.read_field(self.as_bytes().len() - SIGNATURE_BYTES))
     }
 
-    fn payload_bytes(&self) -> &[u8] {
+    pub(crate) fn payload_bytes(&self) -> &[u8] {
         &self.as_bytes()[PAYLOAD_OFFSET..self.as_bytes().len() - SIGNATURE_BYTES]
     }
 

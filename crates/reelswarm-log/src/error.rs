@@ -44,6 +44,12 @@ pub enum AuthorError {
     NoFileKey(FileId),
     #[error("file {file_id} is {actual}, expected a {expected} file")]
     UnexpectedFileState { file_id: FileId, actual: FileState, expected: FileState },
+    #[error(
+        "a removed device shared file {0}, and that entry is unconfirmed; ask an admin to run `reelswarm unconfirmed`"
+    )]
+    UnconfirmedFile(FileId),
+    #[error("file {0} has the highest possible version number; share the new file without --replaces")]
+    VersionOverflow(FileId),
     #[error("a member named {0:?} already exists; choose another name")]
     DuplicateMemberName(String),
     #[error("device {0} was already admitted; join with a new data directory")]
@@ -98,6 +104,24 @@ pub enum ResolveError {
         format_alternative("use the full ID if you trust the removed device", unconfirmed_ids)
     )]
     Unconfirmed { query: String, valid_ids: Vec<FileId>, unconfirmed_ids: Vec<FileId> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum VersionError {
+    #[error("file {file_id} is {state}; name one of its live versions, which `reelswarm list` shows")]
+    NotLive { file_id: FileId, state: FileState },
+    #[error(
+        "the latest version is ambiguous, because none of these {} replaces another: {}; use one of the IDs until the \
+         sharer retracts the others",
+        .0.len(),
+        format_candidates(.0)
+    )]
+    Forked(Vec<FileId>),
+    #[error(
+        "the latest version is uncertain, because a removed device has shared or hidden a version and that entry is \
+         unconfirmed; ask an admin to run `reelswarm unconfirmed`"
+    )]
+    Unconfirmed,
 }
 
 fn format_alternative(action: &str, file_ids: &[FileId]) -> String {

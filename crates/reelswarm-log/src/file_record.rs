@@ -9,8 +9,8 @@ use crate::VerifiedEntry;
 use crate::limits::MAX_DIRECT_WRAPS;
 use crate::payload::Payload;
 
-/// The length of a record with its padding. The `Share` of a longer one would have too many direct wraps.
-pub const MAX_FILE_RECORD_BYTES: usize = MAX_DIRECT_WRAPS * DirectWrap::LENGTH - TAG_BYTES;
+/// The length of a record with its padding. A longer one would leave no direct wrap for a version link.
+pub const MAX_FILE_RECORD_BYTES: usize = (MAX_DIRECT_WRAPS - 1) * DirectWrap::LENGTH - TAG_BYTES;
 
 /// A point of small order, which no admission accepts.
 pub(crate) const RECORD_RECIPIENT: DeviceId = DeviceId::from_bytes([0; _]);

@@ -104,6 +104,10 @@ impl FileRef {
         u128::from_le_bytes(bytes)
     }
 
+    pub(crate) fn to_short_ref(self) -> [u8; 4] {
+        *self.0.first_chunk().expect("a file reference has 12 bytes")
+    }
+
     pub(crate) fn shard(self) -> u8 {
         self.0[0]
     }

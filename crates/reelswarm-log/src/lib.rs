@@ -35,13 +35,15 @@ mod snapshot;
 mod unconfirmed;
 mod usage;
 mod validation;
+mod version_link;
+mod versions;
 mod withholding;
 
 pub use author::{Author, create_group};
 pub use entry::{
     ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,
 };
-pub use error::{AuthorError, EntryError, ResolveError};
+pub use error::{AuthorError, EntryError, ResolveError, VersionError};
 pub use file_record::MAX_FILE_RECORD_BYTES;
 pub use files::FileState;
 pub use fold::{InsertOutcome, Log, LogChange};
@@ -58,3 +60,5 @@ pub use ranges::{ShareRange, ShareRanges};
 pub use snapshot::{FileMatch, FileSnapshot};
 pub use unconfirmed::{Effect, FileChange, UnconfirmedEffect};
 pub use usage::{Account, Charge};
+pub use version_link::LINKED_ANCESTOR_COUNT;
+pub use versions::{Version, VersionStack};

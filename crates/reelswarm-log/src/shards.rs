@@ -15,6 +15,8 @@ struct Shard {
     listed_count: usize,
     listed_hash: blake3::Hash,
     unconfirmed_ids: Vec<FileId>,
+    /// For each file with a version link, the reference of its first version and its index in `files`. Sorted.
+    links: Vec<(FileRef, usize)>,
 }
 
 #[derive(Clone)]
@@ -66,6 +68,15 @@ impl Log {
         FileSnapshot { shards, unconfirmed_ids: self.iter_unconfirmed_files().collect() }
     }
 
+    /// Iterates over the files of any member and state whose links name `first_ref` as their first version.
+    pub(crate) fn iter_linked_files(&self, first_ref: FileRef) -> impl Iterator<Item = FileId> {
+        (0..=u8::MAX).flat_map(move |shard| {
+            let Shard { files, links, .. } = self.get_shard(shard);
+            let links = links[links.partition_point(|link| link.0 < first_ref)..].iter();
+            links.take_while(move |link| link.0 == first_ref).filter_map(|&(_, index)| files[index].1.file_id())
+        })
+    }
+
     pub(crate) fn get_shard_files(&self, shard: u8) -> &ShardFiles {
         &self.get_shard(shard).files
     }
@@ -95,7 +106,12 @@ impl Log {
             }
             let unconfirmed_files = files.iter().filter(|(state, entry)| self.is_state_unconfirmed(*state, entry));
             let unconfirmed_ids = unconfirmed_files.filter_map(|(_, entry)| entry.file_id()).collect();
-            Shard { files, listed_count, listed_hash: blake3::hash(&input), unconfirmed_ids }
+            let entries = files.iter().map(|(_, entry)| entry).enumerate();
+            let mut links = Vec::from_iter(
+                entries.filter_map(|(index, entry)| Some((entry.read_version_link()?.first_ref, index))),
+            );
+            links.sort_unstable();
+            Shard { files, listed_count, listed_hash: blake3::hash(&input), unconfirmed_ids, links }
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use reelswarm_log::AuthorError;
+use reelswarm_log::{AuthorError, ResolveError, VersionError};
 use reelswarm_proto::replica::{ErrorClass, ReplicaError};
 use reelswarm_store::{DatabaseError, StoreError, is_out_of_space};
 use serde::{Deserialize, Serialize};
@@ -109,6 +109,18 @@ impl From<ReplicaError> for NodeError {
 impl From<AuthorError> for NodeError {
     fn from(error: AuthorError) -> Self {
         ReplicaError::from(error).into()
+    }
+}
+
+impl From<ResolveError> for NodeError {
+    fn from(error: ResolveError) -> Self {
+        Self::new(ErrorKind::UnknownFile, error.to_string())
+    }
+}
+
+impl From<VersionError> for NodeError {
+    fn from(error: VersionError) -> Self {
+        Self::new(ErrorKind::UnknownFile, error.to_string())
     }
 }
 

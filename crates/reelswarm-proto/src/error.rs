@@ -63,7 +63,8 @@ impl ReplicaError {
             Self::Author(error) if error.is_permission_error() => ErrorClass::NotPermitted,
             Self::NoFileKey(_) => ErrorClass::NotPermitted,
             Self::Author(AuthorError::Invalid(_)) | Self::InvalidCopyCount(_) => ErrorClass::Usage,
-            Self::Author(AuthorError::UnexpectedFileState { .. }) | Self::FileNotLive { .. } => ErrorClass::UnknownFile,
+            Self::Author(AuthorError::UnexpectedFileState { .. } | AuthorError::UnconfirmedFile(_))
+            | Self::FileNotLive { .. } => ErrorClass::UnknownFile,
             Self::QuotaExceeded { .. }
             | Self::VolumeFull { .. }
             | Self::SpaceNotFreed { .. }

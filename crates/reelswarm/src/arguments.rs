@@ -105,6 +105,8 @@ pub enum ClientCommand {
     Fetch(FetchArguments),
     /// List or search the live files
     List(ListArguments),
+    /// List the versions of a file, oldest first
+    Versions(FileSelector),
     /// Show or change the queue of background fetches
     Jobs {
         #[command(subcommand)]
@@ -303,6 +305,9 @@ pub struct ShareArguments {
     /// Replace each symbolic link that leaves the directory with its target
     #[arg(long)]
     pub follow_links: bool,
+    /// Make this share the next version of a file that you shared, which stays live
+    #[arg(long, value_name = "FILE", value_parser = NonEmptyStringValueParser::new())]
+    pub replaces: Option<String>,
     #[command(flatten)]
     pub wait: WaitArguments,
 }
@@ -311,6 +316,9 @@ pub struct ShareArguments {
 pub struct FetchArguments {
     #[command(flatten)]
     pub selector: FileSelector,
+    /// Fetch the latest version of FILE
+    #[arg(long)]
+    pub latest: bool,
     /// The path to create; it must not exist
     #[arg(long, short, value_name = "PATH", value_parser = build_path_parser())]
     pub output: LocalPath,

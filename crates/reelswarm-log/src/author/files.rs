@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::CryptoRng;
-use reelswarm_crypto::{DeviceId, FileId, FileKey};
+use reelswarm_crypto::{DeviceId, DirectWrap, FileId, FileKey};
 
 use super::{Author, AuthorResult};
 use crate::decisions::Validity;
@@ -11,23 +11,41 @@ use crate::file_record::wrap_record;
 use crate::limits::{MAX_DIRECT_WRAPS, MAX_RETRACT_RANGES};
 use crate::payload::{FileDescription, Manifest, Payload, Retract, Wraps};
 use crate::retractions::Retraction;
+use crate::version_link::VersionLink;
 use crate::{AuthorError, FileState, ShareRange, ShareRanges, VerifiedEntry};
 
 impl Author<'_> {
-    /// Announces a file before it is sealed, so that fetchers can start.
+    /// Announces a file before it is sealed, so that fetchers can start. It becomes the next version of `replaced_id`.
     pub fn offer_file(
         &self,
         file_id: FileId,
         file_key: &FileKey,
         description: FileDescription,
+        replaced_id: Option<FileId>,
         rng: &mut impl CryptoRng,
     ) -> AuthorResult {
         self.require_quota()?;
         // The later files of this run follow this offer, so today's members are entitled to their keys too.
         let range = ShareRange { last: u32::MAX, ..file_id.share_number().into() };
-        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, range, &[], rng)?;
+        let link = replaced_id.map(|replaced_id| self.build_version_link(replaced_id)).transpose()?;
+        let extensions = Vec::from_iter(link.map(VersionLink::to_wrap));
+        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, range, &extensions, rng)?;
         entries.push(self.sign_payload(&Payload::Offer { file_id, description, wraps })?);
         Ok(entries)
+    }
+
+    fn build_version_link(&self, replaced_id: FileId) -> Result<VersionLink, AuthorError> {
+        if self.log.get_file_state(replaced_id) != FileState::Offered {
+            self.require_state(replaced_id, FileState::Live)?;
+        }
+        self.require_sharer(replaced_id)?;
+        if self.log.is_file_unconfirmed(replaced_id) {
+            return Err(AuthorError::UnconfirmedFile(replaced_id));
+        }
+        self.log
+            .get_version_link(replaced_id)
+            .build_successor(replaced_id)
+            .ok_or(AuthorError::VersionOverflow(replaced_id))
     }
 
     /// Withdraws the offer of `file_id`. It has no effect if a `Share` of `file_id` exists on any node.
@@ -36,7 +54,7 @@ impl Author<'_> {
         Ok(vec![self.sign_payload(&Payload::Abandon { file_id })?])
     }
 
-    /// `record` is the metadata of a single file, or empty.
+    /// `record` is the metadata of a single file, or empty. The `Share` repeats the version link of the `Offer`.
     pub fn share_file(
         &self,
         file_id: FileId,
@@ -46,7 +64,11 @@ impl Author<'_> {
         record: &[u8],
         rng: &mut impl CryptoRng,
     ) -> AuthorResult {
-        let (mut entries, wraps) = self.wrap_file_key(file_id, file_key, file_id.share_number().into(), record, rng)?;
+        let (_, offer) = self.log.files.get_state(file_id, &self.log.membership);
+        let mut extensions = wrap_record(file_key, record);
+        extensions.extend(offer.and_then(VerifiedEntry::read_version_link).map(VersionLink::to_wrap));
+        let (mut entries, wraps) =
+            self.wrap_file_key(file_id, file_key, file_id.share_number().into(), &extensions, rng)?;
         entries.push(self.sign_payload(&Payload::Share { file_id, description, manifest, wraps })?);
         Ok(entries)
     }
@@ -154,22 +176,22 @@ impl Author<'_> {
     }
 
     /// Returns the entries that have to precede the wraps. `range` is what a `Withhold` covers, if one is needed.
+    /// `extensions` follow the direct wraps, and carry data instead of a key.
     fn wrap_file_key(
         &self,
         file_id: FileId,
         file_key: &FileKey,
         range: ShareRange,
-        record: &[u8],
+        extensions: &[(DeviceId, DirectWrap)],
         rng: &mut impl CryptoRng,
     ) -> Result<(Vec<VerifiedEntry>, Wraps), AuthorError> {
         let mut entries = Vec::new();
         if file_id.device() == self.device_id() {
             entries = self.record_withheld_keys(&ShareRanges::from_iter([range]), self.log.list_withheld_members())?;
         }
-        let record_wraps = wrap_record(file_key, record);
-        let max_direct_wraps = MAX_DIRECT_WRAPS.saturating_sub(record_wraps.len());
+        let max_direct_wraps = MAX_DIRECT_WRAPS.saturating_sub(extensions.len());
         let mut wraps = self.wrap_within_limit(file_key, file_id.as_bytes(), max_direct_wraps, &mut entries, rng)?;
-        wraps.devices.extend(record_wraps);
+        wraps.devices.extend(extensions);
         Ok((entries, wraps))
     }
 

@@ -362,7 +362,7 @@ fn file_record_travels_in_a_version_1_share_and_displaces_no_recipient() {
                 author.share_file(file_id, &file_key, describe_file("cut.mov"), manifest, record, rng)
             })
         };
-        assert!(share_file(&[7; MAX_FILE_RECORD_BYTES + 1]).is_err());
+        assert!(share_file(&[7; MAX_FILE_RECORD_BYTES + DirectWrap::LENGTH + 1]).is_err());
         let share = share_file(&record).unwrap().pop().unwrap();
         assert_eq!((share.version(), share.kind()), (1, EntryKind::Share));
         assert!(!share.as_bytes().windows(8).any(|window| window == [7; 8]));

@@ -12,3 +12,4 @@ mod membership;
 mod naive_fold;
 mod removal;
 mod support;
+mod versions;

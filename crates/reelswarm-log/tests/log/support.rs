@@ -183,8 +183,14 @@ impl Group {
     }
 
     pub fn offer_file(&mut self, index: usize) -> Result<FileId, AuthorError> {
+        self.offer_version(index, None)
+    }
+
+    pub fn offer_version(&mut self, index: usize, replaced_id: Option<FileId>) -> Result<FileId, AuthorError> {
         let (file_id, file_key) = self.allocate_file(index);
-        self.publish(index, |author, rng| author.offer_file(file_id, &file_key, describe_file("cut.mov"), rng))?;
+        self.publish(index, |author, rng| {
+            author.offer_file(file_id, &file_key, describe_file("cut.mov"), replaced_id, rng)
+        })?;
         Ok(file_id)
     }
 

@@ -49,14 +49,22 @@ impl RequestContext {
 
     /// A [`Freshness::BestEffort`] request acts on a file that an old index has, but reports none as unknown from it.
     pub(super) async fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
-        let result = self.control.resolve_file(selector);
+        self.resolve_with(|| self.control.resolve_file(selector)).await
+    }
+
+    /// As [`Self::resolve_file`], with another rule for selecting the file.
+    pub(super) async fn resolve_with(
+        &self,
+        select_file: impl Fn() -> Result<FileId, NodeError>,
+    ) -> Result<FileId, NodeError> {
+        let result = select_file();
         let is_known =
             result.as_ref().is_ok_and(|&file_id| !matches!(self.control.get_file(file_id), FileLookup::Unknown));
         if is_known || self.freshness != Freshness::BestEffort {
             return result;
         }
         self.control.require_freshness(Freshness::Reconciled, self.deadline.0).await?;
-        self.control.resolve_file(selector)
+        select_file()
     }
 }
 

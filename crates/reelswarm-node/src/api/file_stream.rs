@@ -59,6 +59,7 @@ mod tests {
             is_directory: false,
             tags: Vec::new(),
             shared_at: 0,
+            version_number: None,
         };
         for file_count in [0, 1, FILES_PER_CHUNK, 2 * FILES_PER_CHUNK + 1] {
             let page = FilePage { files: (0..file_count).map(build_summary).collect(), match_count: 7 };

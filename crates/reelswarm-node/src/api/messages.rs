@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::audit::AuditRecord;
 use crate::automation::RuleStatus;
 use crate::control::fleet::NamedDevice;
-use crate::control::{EffectSummary, FileSummary, Invitee, MemberSummary, SeederSummary, UnsavedShare};
+use crate::control::{EffectSummary, FileSummary, Invitee, MemberSummary, SeederSummary, UnsavedShare, VersionSummary};
 use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
 pub use crate::local_path::LocalPath;
@@ -99,6 +99,12 @@ pub struct ListSeeders {
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct ListVersions {
+    pub file: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ListTransfers {}
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -124,6 +130,9 @@ pub struct ShareFile {
     /// Replaces each symbolic link that leaves the directory with its target.
     #[serde(default)]
     pub follow_links: bool,
+    /// The file whose next version this share is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<String>,
     /// Bounds the wait for the catch-up that precedes the share.
     pub timeout_seconds: Option<Seconds>,
 }
@@ -165,6 +174,9 @@ pub struct ReshareFile {
 #[serde(deny_unknown_fields)]
 pub struct FetchFile {
     pub file: String,
+    /// Selects the latest version of `file`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub latest: bool,
     pub path: LocalPath,
     /// Adds an ASC MHL generation after the output is published.
     #[serde(default)]
@@ -182,6 +194,9 @@ pub struct ListJobs {}
 #[serde(deny_unknown_fields)]
 pub struct CreateJob {
     pub file: String,
+    /// Selects the latest version of `file`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub latest: bool,
     pub path: LocalPath,
     #[serde(default)]
     pub priority: i32,
@@ -472,6 +487,12 @@ pub struct SeederList {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct VersionList {
+    /// Oldest first.
+    pub versions: Vec<VersionSummary>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub struct MemberList {
     pub members: Vec<MemberSummary>,
 }
@@ -555,7 +576,7 @@ pub struct FetchedFile {
     /// The ASC MHL manifest, if the request asked for one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mhl_path: Option<LocalPath>,
-    /// The metadata that the output lacks.
+    /// The metadata that the output lacks, and the existence of a newer version.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
 }

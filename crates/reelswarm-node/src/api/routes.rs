@@ -95,6 +95,7 @@ define_routes! {
     GET  "/v1/status"        GetStatus        => NodeStatus,                queries::get_status, Local;
     GET  "/v1/files"         ListFiles        => FilePage,                  queries::list_files;
     GET  "/v1/seeders"       ListSeeders      => SeederList,                queries::list_seeders;
+    GET  "/v1/versions"      ListVersions     => VersionList,               queries::list_versions;
     GET  "/v1/transfers"     ListTransfers    => TransferList,              queries::list_transfers, Local;
     GET  "/v1/progress"      GetProgress      => FileProgress,              queries::get_progress, Local;
     POST "/v1/share"         ShareFile        => ShareStatus,               sharing::share_file, BestEffort;

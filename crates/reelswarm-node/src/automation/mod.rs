@@ -7,6 +7,7 @@ mod output_name;
 mod rules;
 mod subscription;
 mod table;
+mod version_stacks;
 mod versions;
 mod watch;
 

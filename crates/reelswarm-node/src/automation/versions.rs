@@ -23,6 +23,10 @@ impl ShareVersions {
         }
     }
 
+    pub fn get_last_share(&self, name: &str) -> Option<FileId> {
+        self.0.get(name)?.last().copied()
+    }
+
     pub fn retain_names(&mut self, is_present: impl Fn(&str) -> bool) {
         self.0.retain(|name, file_ids| file_ids.len() > 1 || is_present(name));
     }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::migration::FingerprintMigration;
 use super::table::{Rule, RuleContext, write_record};
+use super::version_stacks::VersionStacks;
 use super::versions::ShareVersions;
 use super::{Environment, Label, RuleDetails, Watch};
 use crate::blocking::run_blocking;
@@ -59,6 +60,8 @@ pub(crate) struct WatchState {
     sealing: Option<(Digest, FileId)>,
     #[serde(default)]
     shares: ShareVersions,
+    #[serde(default)]
+    stacks: VersionStacks,
     /// `None` in a state of release 0.1.0.
     migration: Option<FingerprintMigration>,
     /// The mount point of the directory when its existing items were listed.
@@ -244,6 +247,7 @@ impl Watcher<'_> {
         if !versions.is_empty() && self.state.handled_versions.len() > versions.len() + MAX_ABSENT_VERSION_COUNT {
             self.state.handled_versions.retain(|version| versions.contains(version));
             self.state.shares.retain_names(|name| self.observations.contains_key(&self.rule.directory.join(name)));
+            self.state.stacks.retain_items(self.observations.keys());
         }
         Ok(file_counts.iter().sum())
     }
@@ -325,11 +329,23 @@ impl Watcher<'_> {
         let tags = self.rule.tags.iter().map(Label::to_string).collect();
         let copy_count = reelswarm_proto::replica::MIN_COPY_COUNT;
         let link_policy = LinkPolicy::new(self.rule.follow_links);
-        let options =
-            ShareOptions { path: path.to_owned(), name: None, tags, copy_count, link_policy, replaced_id: None };
+        let replaced_id = self.select_replaced(path);
+        let options = ShareOptions { path: path.to_owned(), name: None, tags, copy_count, link_policy, replaced_id };
         let (file_id, _) = self.context.environment.transfers.start_share(options).await?;
         self.state.sealing = Some((fingerprint.content, file_id));
+        if replaced_id.is_none() {
+            self.state.stacks.start_stack(path, file_id);
+        }
         Ok(None)
+    }
+
+    fn select_replaced(&mut self, path: &Path) -> Option<FileId> {
+        let WatchState { shares, stacks, .. } = &mut self.state;
+        // A release without version links has recorded only the last share of the item.
+        if !stacks.contains_item(path) {
+            stacks.start_stack(path, shares.get_last_share(path.file_name()?.to_str()?)?);
+        }
+        stacks.select_replaced(self.context.environment.control.lock_replica().log(), path)
     }
 
     /// Waits until the share in `state.sealing` is sealed or has failed, and returns the cause of a failure.

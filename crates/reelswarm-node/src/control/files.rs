@@ -150,6 +150,10 @@ impl Control {
     /// Resolves a full file ID in any state, or the name or ID prefix of one listed or offered file that no unconfirmed
     /// entry touches.
     pub fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
+        Ok(self.match_file(selector)?)
+    }
+
+    pub(super) fn match_file(&self, selector: &str) -> Result<FileId, ResolveError> {
         if let Ok(file_id) = selector.parse() {
             return Ok(file_id);
         }
@@ -169,7 +173,7 @@ impl Control {
             };
             result = Err(ResolveError::Unconfirmed { query: selector.into(), valid_ids, unconfirmed_ids: Vec::new() });
         }
-        result.map_err(|error| NodeError::new(ErrorKind::UnknownFile, error.to_string()))
+        result
     }
 
     pub fn list_seeders(&self, file_id: FileId) -> Result<Vec<SeederSummary>, NodeError> {
@@ -291,10 +295,10 @@ impl Control {
         if self.has_reconciled() {
             self.wait_until_synced().await;
         }
-        let ShareDescription { name, size_bytes, kind, tags, copy_count, .. } = description;
+        let ShareDescription { name, size_bytes, kind, tags, copy_count, replaced_id } = description;
         let description =
             FileDescription { name, size_bytes, kind, tags, copy_count, shared_at_unix_seconds: get_unix_seconds() };
-        match self.run_command(Command::BeginShare(description)).await? {
+        match self.run_command(Command::BeginShare { description, replaced_id }).await? {
             CommandOutput::ShareBegun { file_id, file_key } => Ok((file_id, file_key)),
             output => unreachable!("BeginShare returned {output:?}"),
         }

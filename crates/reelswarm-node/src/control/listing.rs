@@ -50,6 +50,7 @@ impl FileSelection {
                 is_directory: file.kind == ShareKind::Directory,
                 tags: file.tags.iter().map(|&tag| tag.to_owned()).collect(),
                 shared_at: file.shared_at_unix_seconds,
+                version_number: entry.read_version_number(),
             }
         })
     }

@@ -74,7 +74,10 @@ impl Admin {
         let (file_key, device) = (FileKey::generate(&mut self.rng), self.signing_key.device_id());
         let file_id = file_key.compute_file_id(ShareNumber { device, run_id: 0, counter: counter.try_into().unwrap() });
         let description = describe_file(1, ShareKind::File);
-        (file_id, self.author_entries(|author, rng| author.offer_file(file_id, &file_key, description, rng).unwrap()))
+        (
+            file_id,
+            self.author_entries(|author, rng| author.offer_file(file_id, &file_key, description, None, rng).unwrap()),
+        )
     }
 }
 

@@ -61,6 +61,26 @@ pub struct FileSummary {
     pub tags: Vec<String>,
     /// The sharer's clock, in seconds since the Unix epoch. It is a label and orders nothing.
     pub shared_at: u64,
+    /// Present if the file was shared as the next version of another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version_number: Option<u32>,
+}
+
+/// One version of a file. Like a [`FileSummary`], it is a function of the entry set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionSummary {
+    pub file_id: FileId,
+    pub name: String,
+    pub version_number: u32,
+    pub size_bytes: u64,
+    pub shared_at: u64,
+    pub is_directory: bool,
+    /// False for every version while the latest is ambiguous or depends on an unconfirmed entry.
+    pub is_latest: bool,
+    /// A later version descends from this one.
+    pub is_replaced: bool,
+    pub is_sealing: bool,
+    pub is_unconfirmed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,7 +135,7 @@ pub struct ShareStatus {
     pub unreachable_holders: Vec<UnreachableHolder>,
     /// The whole group runs on one machine, so each device counts as a copy.
     pub is_single_machine: bool,
-    /// The metadata that the share lacks. Present only in the reply that starts the share.
+    /// The metadata that the share lacks, and a fork of its versions. Present only in the reply that starts the share.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
 }

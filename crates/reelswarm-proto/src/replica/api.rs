@@ -26,7 +26,11 @@ pub struct CommandId(pub u64);
 /// succeeds only after its effects are durable. If it fails, it has no effect; only `SetDeviceInfo` is retried.
 pub enum Command {
     /// Publishes an offer. Output: [`CommandOutput::ShareBegun`].
-    BeginShare(FileDescription),
+    BeginShare {
+        description: FileDescription,
+        /// The file whose next version this share is.
+        replaced_id: Option<FileId>,
+    },
     /// Publishes the share and pins the local copy, which must be committed.
     FinishShare {
         file_id: FileId,

@@ -73,7 +73,7 @@ impl Replica {
     pub(super) fn execute_command(&mut self, command: Command) -> CommandResult {
         let (author, log) = (self.core.get_author(), &self.core.log);
         let entries = match command {
-            Command::BeginShare(description) => return self.begin_share(description),
+            Command::BeginShare { description, replaced_id } => return self.begin_share(description, replaced_id),
             Command::FinishShare { file_id, manifest_root, sealed_digest, record } => {
                 self.finish_share(file_id, Manifest { root: manifest_root, sealed_digest }, &record)?
             }
@@ -162,7 +162,7 @@ impl Replica {
         is_allowed(state).then_some(()).ok_or(ReplicaError::FileNotLive { file_id, state })
     }
 
-    fn begin_share(&mut self, description: FileDescription) -> CommandResult {
+    fn begin_share(&mut self, description: FileDescription, replaced_id: Option<FileId>) -> CommandResult {
         if !(MIN_COPY_COUNT..=MAX_COPY_COUNT).contains(&description.copy_count) {
             return Err(ReplicaError::InvalidCopyCount(description.copy_count));
         }
@@ -171,7 +171,7 @@ impl Replica {
         }
         let file_key = FileKey::generate(&mut self.rng);
         let file_id = file_key.compute_file_id(self.next_share_number);
-        let entries = self.core.get_author().offer_file(file_id, &file_key, description, &mut self.rng)?;
+        let entries = self.core.get_author().offer_file(file_id, &file_key, description, replaced_id, &mut self.rng)?;
         self.next_share_number.counter += 1;
         Ok((CommandOutput::ShareBegun { file_id, file_key }, entries))
     }

@@ -1,7 +1,7 @@
 //! Read-only access to a replica's state.
 
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
-use reelswarm_log::{Author, Log, VerifiedEntry};
+use reelswarm_log::{Author, Log, VerifiedEntry, VersionError};
 
 use super::{Backlog, FileDurability, LocalCopy, RecoverableFile, Replica, ReplicaError, ShareStatus, StorageStatus};
 use crate::sync::{SyncState, Synchronizer};
@@ -75,6 +75,11 @@ impl Replica {
             entry.view_file().is_some_and(|file| names.iter().any(|name| name == file.name))
                 && self.core.log.is_wrongly_compacted(entry)
         })
+    }
+
+    /// Also fails while a retraction that is not valid has compacted a later version, which no device has republished yet.
+    pub fn select_latest_version(&self, file_id: FileId) -> Result<FileId, VersionError> {
+        self.core.log.select_latest_version(file_id, self.maintenance.compacted_entries.iter_entries())
     }
 
     /// Unwraps the key of a retracted file from the `entries` that a holder has kept.

@@ -137,7 +137,7 @@ impl World {
         };
         let continuation =
             Continuation::BeginShare { description: description.clone(), key_recipients: BTreeSet::new() };
-        self.submit_command(machine_index, Command::BeginShare(description), continuation);
+        self.submit_command(machine_index, Command::BeginShare { description, replaced_id: None }, continuation);
     }
 
     pub fn admit_member(&mut self, inviter_index: usize) {

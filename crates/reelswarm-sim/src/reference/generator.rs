@@ -231,7 +231,9 @@ impl<'a> Generator<'a> {
         let mut unsigned_share = Some(Box::new((file_key, description)));
         match unsigned_share.take_if(|_| !self.should_defer_signing) {
             Some(share) => {
-                self.publish(sharer_index, |author, rng| author.offer_file(file_id, &share.0, share.1.clone(), rng));
+                self.publish(sharer_index, |author, rng| {
+                    author.offer_file(file_id, &share.0, share.1.clone(), None, rng)
+                });
                 self.sign_share(sharer_index, file_id, *share);
             }
             None => self.history_length += 2,

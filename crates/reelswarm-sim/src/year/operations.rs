@@ -173,7 +173,7 @@ impl World {
         };
         self.submit_command(
             machine_index,
-            Command::BeginShare(description.clone()),
+            Command::BeginShare { description: description.clone(), replaced_id: None },
             Continuation::BeginShare(description),
         );
     }

@@ -88,8 +88,15 @@ async fn deliver_file(nodes: &[DemoNode], path: LocalPath) -> Result<DemoReport,
     let (size_bytes, digest) = hash_file(&path)?;
     let sharer = &nodes[0].client;
     let start_time = Instant::now();
-    let request =
-        ShareFile { path, name: None, tags: Vec::new(), copy_count: None, follow_links: false, timeout_seconds: None };
+    let request = ShareFile {
+        path,
+        name: None,
+        tags: Vec::new(),
+        copy_count: None,
+        follow_links: false,
+        replaces: None,
+        timeout_seconds: None,
+    };
     let file_id = sharer.send_request(request).await?.file_id;
     let mut reports = try_join_all(nodes.iter().map(|node| fetch_output(node, file_id, start_time))).await?;
     let should_wait = nodes.len() >= MIN_SAVING_MEMBER_COUNT;
@@ -115,6 +122,7 @@ async fn fetch_output(node: &DemoNode, file_id: FileId, start_time: Instant) -> 
     let output = node
         .client
         .send_request(FetchFile {
+            latest: false,
             file: file_id.to_string(),
             path,
             should_write_mhl: false,

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use reelswarm_node::api::messages::{
-    CreateJob, FetchFile, FetchedFile, GetStatus, ListJobs, ListTransfers, Seconds, TransferProgress, TransferSummary,
-    UpdateJob,
+    CreateJob, FetchFile, FetchedFile, GetStatus, ListJobs, ListTransfers, ListVersions, Seconds, TransferProgress,
+    TransferSummary, UpdateJob,
 };
 use reelswarm_node::api::{Client, PublicationTicket};
 use reelswarm_node::jobs::{Job, JobAction, JobId, JobState};
 use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{ErrorKind, NodeError};
+use tokio::sync::OnceCell;
 
 use super::{CommandResult, REPLY_GRACE_PERIOD};
 use crate::arguments::{FetchArguments, JobCommand};
@@ -21,22 +22,43 @@ use crate::session::Session;
 const LIVENESS_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> CommandResult {
-    let FetchArguments { selector, output: path, timeout, no_wait, priority, mhl } = arguments;
+    let FetchArguments { selector, latest, output: path, timeout, no_wait, priority, mhl } = arguments;
     if no_wait {
-        let request =
-            CreateJob { file: selector.file, path, priority, should_write_mhl: mhl, requires_confirmation: false };
-        return session.print_reply(request, render_job).await;
+        let request = CreateJob {
+            file: selector.file,
+            latest,
+            path,
+            priority,
+            should_write_mhl: mhl,
+            requires_confirmation: false,
+        };
+        let job = session.client.send_request(request).await?;
+        print_warnings(&job.warnings);
+        return session.format.print_result(&job, render_job);
     }
     // If the ticket cannot be created, as on a full disk, the command waits for the daemon's reply.
     let ticket = timeout.and_then(|_| session.client.create_ticket().ok());
     let (file, ticket_id) = (selector.file, ticket.as_ref().map(|ticket| ticket.ticket_id));
-    let request = FetchFile { file: file.clone(), path, should_write_mhl: mhl, timeout_seconds: timeout, ticket_id };
+    let request =
+        FetchFile { file: file.clone(), latest, path, should_write_mhl: mhl, timeout_seconds: timeout, ticket_id };
+    let latest_id = OnceCell::new();
+    let sample_progress = async || {
+        let file =
+            if latest { latest_id.get_or_try_init(|| find_latest_id(session, &file)).await.ok()? } else { &file };
+        session.sample_transfer(file).await
+    };
     let fetched_file = tokio::select! {
         biased;
-        reply = session.send_with_progress(request, async || session.sample_transfer(&file).await) => reply?,
+        reply = session.send_with_progress(request, sample_progress) => reply?,
         Some(error) = cancel_unanswered_fetch(&session.client, timeout, ticket.as_ref()) => return Err(error.into()),
     };
     print_fetched_file(session, &fetched_file)
+}
+
+/// Only for the progress display. The daemon selects the version to fetch, and reports any error.
+async fn find_latest_id(session: &Session, file: &str) -> Result<String, ()> {
+    let reply = session.client.send_request(ListVersions { file: file.to_owned() }).await.map_err(drop)?;
+    reply.versions.iter().find(|version| version.is_latest).map(|version| version.file_id.to_string()).ok_or(())
 }
 
 pub fn print_fetched_file(session: &Session, file: &FetchedFile) -> CommandResult {

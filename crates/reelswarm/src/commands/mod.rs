@@ -94,6 +94,7 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         }
         ClientCommand::Fetch(arguments) => fetching::fetch_file(session, arguments).await,
         ClientCommand::List(arguments) => queries::list_files(session, arguments).await,
+        ClientCommand::Versions(selector) => queries::list_versions(session, selector.file).await,
         ClientCommand::Jobs { command: None } => fetching::list_jobs(session).await,
         ClientCommand::Jobs { command: Some(command) } => fetching::update_job(session, command).await,
         ClientCommand::Transfers => fetching::list_transfers(session).await,

@@ -1,8 +1,8 @@
-//! `status`, `list` and `seeders`.
+//! `status`, `list`, `versions` and `seeders`.
 
 use reelswarm_node::api::fleet_messages::{FleetReport, GetFleet};
-use reelswarm_node::api::messages::{FileOrder, GetStatus, ListFiles, ListSeeders, Seconds};
-use reelswarm_node::control::{FileSummary, NodeStatus};
+use reelswarm_node::api::messages::{FileOrder, GetStatus, ListFiles, ListSeeders, ListVersions, Seconds};
+use reelswarm_node::control::{FileSummary, NodeStatus, VersionSummary};
 use reelswarm_node::get_unix_seconds;
 use reelswarm_node::text::abbreviate_id;
 use serde::Serialize;
@@ -90,6 +90,33 @@ pub fn render_files(files: &[FileSummary], empty_text: &str) -> String {
         ]
     });
     render_table(["ID", "NAME", "SIZE", "SHARER", "SHARED", "TAGS"], rows, empty_text)
+}
+
+pub async fn list_versions(session: &Session, file: String) -> CommandResult {
+    let reply = session.client.send_request(ListVersions { file }).await?;
+    session.format.print_result(&reply, |reply| {
+        let rows = reply.versions.iter().map(|version| {
+            [
+                version.version_number.to_string(),
+                abbreviate_id(version.file_id),
+                version.name.clone() + if version.is_directory { "/" } else { "" },
+                format_size(version.size_bytes),
+                format_timestamp(version.shared_at),
+                describe_version(version),
+            ]
+        });
+        render_table(["VERSION", "ID", "NAME", "SIZE", "SHARED", "STATE"], rows, "No versions.")
+    })
+}
+
+fn describe_version(version: &VersionSummary) -> String {
+    let state = match version {
+        VersionSummary { is_unconfirmed: true, .. } => "unconfirmed",
+        VersionSummary { is_latest: true, .. } => "latest",
+        VersionSummary { is_replaced: true, .. } => "replaced",
+        _ => "possibly latest",
+    };
+    state.to_owned() + if version.is_sealing { ", sealing" } else { "" }
 }
 
 pub async fn list_seeders(session: &Session, file: String, should_probe: bool) -> CommandResult {

@@ -18,9 +18,10 @@ use crate::output::{Failure, print_warnings};
 use crate::session::{Session, confirm_action};
 
 pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {
-    let ShareArguments { path, name, tags, copies, follow_links, wait } = arguments;
+    let ShareArguments { path, name, tags, copies, follow_links, replaces, wait } = arguments;
     let start_time = Instant::now();
-    let request = ShareFile { path, name, tags, copy_count: copies, follow_links, timeout_seconds: wait.timeout };
+    let request =
+        ShareFile { path, name, tags, copy_count: copies, follow_links, replaces, timeout_seconds: wait.timeout };
     let mut status = session.client.send_request(request).await?;
     print_warnings(&status.warnings);
     let short_id = abbreviate_id(status.file_id);

@@ -49,7 +49,7 @@ fn single_file_keeps_its_metadata_in_a_fetch_a_subscription_and_a_recovery() {
     let [ana, ben] = workspace.start_group(["ana", "ben"]);
     workspace.create_directory("incoming");
     ben.run_json(&["subscribe", "incoming"]);
-    write_tagged_file(&workspace, "cut.mov", 2400);
+    write_tagged_file(&workspace, "cut.mov", 2320);
     let file_id = ana.publish_file(&["cut.mov"]);
     ben.wait_for_json(&["jobs"], |reply| reply["jobs"][0]["state"] == "completed");
     assert!(fs::metadata(workspace.get_path("incoming/cut.mov")).unwrap().mtime() as u64 > OLD_MTIME_SECONDS);
@@ -58,10 +58,10 @@ fn single_file_keeps_its_metadata_in_a_fetch_a_subscription_and_a_recovery() {
     let reply = ben.fetch_file(&file_id, "fetched").expect_json();
     assert_eq!(reply["digest"], blake3::hash(&workspace.read_file("cut.mov")).to_string());
     assert_eq!(reply["warnings"], Value::Null);
-    assert_tagged_file(&workspace, "fetched", 2400);
+    assert_tagged_file(&workspace, "fetched", 2320);
     ana.run_json(&["retract", &file_id]);
     ana.run_json(&["recover", &file_id, "--output", "recovered"]);
-    assert_tagged_file(&workspace, "recovered", 2400);
+    assert_tagged_file(&workspace, "recovered", 2320);
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod clock_faults;
 mod command_line;
 mod directories;
 mod fetch_faults;
+mod file_versions;
 mod fleet;
 mod foreign_volumes;
 mod formats;

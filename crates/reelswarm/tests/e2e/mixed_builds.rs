@@ -120,6 +120,24 @@ fn decisions_about_removed_devices_give_both_builds_one_index() {
 
 #[test]
 #[ignore = "needs the binary of 3583b36"]
+fn version_links_pass_through_the_stable_build_and_appear_after_its_upgrade() {
+    let (workspace, stable) = (Workspace::new(), Some(STABLE_BINARY_VARIABLE));
+    let [mut ana, mut ben, cleo] = start_mixed_group(&workspace, [("ana", None), ("ben", stable), ("cleo", stable)]);
+    let first_id = share_source(&workspace, &ana, "v1.mov");
+    workspace.write_source("v2.mov", 3_000_000);
+    let status = ana.run_json(&["share", "v2.mov", "--replaces", "v1.mov"]);
+    assert_eq!(status["state"], "saved");
+    assert_fetches(&workspace, &cleo, status["file_id"].as_str().unwrap(), "v2.mov");
+    wait_for_equal_logs(&[&ana, &ben, &cleo], 2);
+    let expected = ana.run_json(&["versions", &first_id]);
+    assert_eq!(collect_field(&expected["versions"], "name"), ["v1.mov", "v2.mov"]);
+    ana.stop_daemon();
+    upgrade_node(&mut ben);
+    assert_eq!(ben.run_json(&["versions", &first_id]), expected);
+}
+
+#[test]
+#[ignore = "needs the binary of 3583b36"]
 fn rolling_upgrade_keeps_files_and_names_the_remaining_devices() {
     let workspace = Workspace::new();
     let members = ["ana", "ben", "cleo"].map(|name| (name, Some(STABLE_BINARY_VARIABLE)));

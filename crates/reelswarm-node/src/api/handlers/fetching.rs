@@ -7,14 +7,15 @@ use tokio::task::block_in_place;
 use super::RequestContext;
 use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, UpdateJob};
 use crate::api::{PublicationTicket, Services};
-use crate::control::{FileLookup, Freshness};
+use crate::control::{FileLookup, FileVersions, Freshness};
 use crate::error::{ErrorKind, NodeError};
 use crate::jobs::{Fetcher, Job, JobRequest, JobState, SwarmFetcher, get_expected_content, write_manifest};
 use crate::local_path::check_output_path;
 
 pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result<FetchedFile, NodeError> {
     let ticket = request.ticket_id.map(|ticket_id| PublicationTicket::new(&services.data_directory, ticket_id));
-    let (file_id, path) = (services.control.resolve_file(&request.file)?, request.path.clone());
+    let (file_id, path) =
+        (FileVersions(&services.control).resolve_fetched(&request.file, request.latest)?, request.path.clone());
     let result = write_output(services, file_id, request, ticket).await;
     if result.is_err() {
         services.transfers.stagings().wait_for_cleanup(file_id, &path).await;
@@ -33,7 +34,7 @@ async fn write_output(
         check_output_path(&request.path).await?;
     }
     let fetcher = SwarmFetcher { control: services.control.clone(), transfers: services.transfers.clone() };
-    let (path, accepts_unconfirmed) = (request.path.to_path_buf(), is_full_id(&request.file));
+    let (path, accepts_unconfirmed) = (request.path.to_path_buf(), is_selected_by_id(&request.file, request.latest));
     let preparation = services.transfers.prepare_publication(file_id, path, services.freshness, accepts_unconfirmed);
     let preparation = services.transfers.stagings().run_command(preparation);
     let output = services.run_transfer(file_id, services.deadline, preparation).await?;
@@ -42,9 +43,10 @@ async fn write_output(
         return Err(NodeError::new(ErrorKind::Timeout, message));
     }
     // A stopping daemon closes the connection at the next await point, and the client then reports a failure.
-    let outcome =
+    let mut outcome =
         block_in_place(|| Handle::current().block_on(fetcher.publish_output(file_id, &request.path, output)))?;
     let mhl_path = if request.should_write_mhl { Some(write_manifest(&request.path).await?) } else { None };
+    outcome.warnings.extend(FileVersions(&services.control).check_latest(file_id));
     Ok(FetchedFile {
         file_id,
         path: request.path,
@@ -56,16 +58,16 @@ async fn write_output(
 }
 
 pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result<Job, NodeError> {
-    let file_id = services.control.resolve_file(&request.file)?;
+    let file_id = FileVersions(&services.control).resolve_fetched(&request.file, request.latest)?;
     // A retraction or a missing key is reported to the caller instead of as a failed job.
     get_expected_content(&services.control, file_id)?;
-    let accepts_unconfirmed = is_full_id(&request.file) && !request.requires_confirmation;
+    let accepts_unconfirmed = is_selected_by_id(&request.file, request.latest) && !request.requires_confirmation;
     if !accepts_unconfirmed {
         services.control.require_confirmation(file_id)?;
     }
     let CreateJob { path, priority, should_write_mhl, .. } = request;
     let is_offline = services.freshness == Freshness::Local;
-    services
+    let mut job = services
         .jobs
         .create_job(JobRequest {
             priority,
@@ -74,11 +76,13 @@ pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result
             accepts_unconfirmed,
             ..JobRequest::new(file_id, path)
         })
-        .await
+        .await?;
+    job.warnings.extend(FileVersions(&services.control).check_latest(file_id));
+    Ok(job)
 }
 
-fn is_full_id(selector: &str) -> bool {
-    selector.parse::<FileId>().is_ok()
+fn is_selected_by_id(selector: &str, is_latest: bool) -> bool {
+    !is_latest && selector.parse::<FileId>().is_ok()
 }
 
 pub async fn list_jobs(services: &Services, _: ListJobs) -> Result<JobList, NodeError> {

@@ -5,11 +5,11 @@ use reelswarm_log::FileView;
 use super::fleet::list_fleet_warnings;
 use crate::api::Services;
 use crate::api::messages::{
-    FileOrder, FileProgress, GetProgress, GetStatus, ListFiles, ListSeeders, ListTransfers, SeederList, TransferList,
-    TransferSummary,
+    FileOrder, FileProgress, GetProgress, GetStatus, ListFiles, ListSeeders, ListTransfers, ListVersions, SeederList,
+    TransferList, TransferSummary, VersionList,
 };
 use crate::api::search::FileFilter;
-use crate::control::{FileLookup, FileSelection, NodeStatus};
+use crate::control::{FileLookup, FileSelection, FileVersions, NodeStatus};
 use crate::damaged_records::describe_damaged_records;
 use crate::error::NodeError;
 use crate::transfer::TransferProgress;
@@ -52,6 +52,10 @@ pub async fn list_seeders(services: &Services, request: ListSeeders) -> Result<S
     let seeders =
         if request.should_probe { control.probe_seeders(file_id).await } else { control.list_seeders(file_id) };
     Ok(SeederList { seeders: seeders? })
+}
+
+pub async fn list_versions(services: &Services, request: ListVersions) -> Result<VersionList, NodeError> {
+    Ok(VersionList { versions: FileVersions(&services.control).list_versions(&request.file)? })
 }
 
 pub async fn list_transfers(services: &Services, _: ListTransfers) -> Result<TransferList, NodeError> {

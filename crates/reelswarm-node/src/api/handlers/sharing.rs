@@ -8,23 +8,29 @@ use crate::api::Services;
 use crate::api::messages::{
     Change, DismissShare, FileReference, GetShareStatus, ListShares, ReshareFile, RetractFile, ShareFile, ShareList,
 };
-use crate::control::{ShareState, ShareStatus};
+use crate::control::{FileVersions, ShareState, ShareStatus};
 use crate::error::NodeError;
 use crate::transfer::ShareOptions;
 
-pub async fn share_file(services: &Services, request: ShareFile) -> Result<ShareStatus, NodeError> {
+pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result<ShareStatus, NodeError> {
     let copy_count = request.copy_count.unwrap_or(MIN_COPY_COUNT);
     let tags = request.tags.iter().map(|tag| tag.trim().to_owned()).collect();
     let link_policy = LinkPolicy::new(request.follow_links);
+    let versions = FileVersions(&services.control);
+    let replaced_id = match &request.replaces {
+        Some(selector) => Some(services.resolve_with(|| versions.resolve_replaced(selector)).await?),
+        None => None,
+    };
     let options = ShareOptions {
         path: request.path.to_path_buf(),
         name: request.name,
         tags,
         copy_count,
         link_policy,
-        replaced_id: None,
+        replaced_id,
     };
-    let (file_id, warnings) = services.transfers.start_share(options).await?;
+    let (file_id, mut warnings) = services.transfers.start_share(options).await?;
+    warnings.extend(replaced_id.and_then(|_| versions.check_latest(file_id)));
     Ok(ShareStatus { warnings, ..services.control.get_share_status(file_id)? })
 }
 

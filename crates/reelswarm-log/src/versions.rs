@@ -1,0 +1,128 @@
+//! Orders the versions of a file by their links, and selects the latest.
+//!
+//! Invariants: a stack is a function of the entry set. It has the files of one member only, so a link to another
+//! member's file changes nothing about that file (P2). An unconfirmed entry never selects the latest version (I13).
+
+use std::collections::HashSet;
+
+use reelswarm_crypto::FileId;
+
+use crate::files::get_file_id;
+use crate::version_link::{LINKED_ANCESTOR_COUNT, VersionLink};
+use crate::{EntryKind, FileRef, FileState, FileView, Log, VerifiedEntry, VersionError};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    pub file_id: FileId,
+    pub state: FileState,
+    /// An unconfirmed entry lists or hides the file.
+    pub is_unconfirmed: bool,
+    /// A later version that is not unconfirmed descends from this one.
+    pub is_replaced: bool,
+    link: VersionLink,
+    entry: VerifiedEntry,
+}
+
+impl Version {
+    /// Counts from 1. Versions that replace the same file have equal numbers.
+    pub fn number(&self) -> u32 {
+        self.link.number()
+    }
+
+    pub fn view_file(&self) -> FileView<'_> {
+        self.entry.view_file().expect("the entry of a version is an Offer or a Share")
+    }
+
+    fn is_visible(&self) -> bool {
+        self.state.is_listed() || self.state == FileState::Offered
+    }
+}
+
+/// The files of one member that descend from one first version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VersionStack {
+    /// By number and file ID. At least one is visible; the others include those that an unconfirmed entry hides.
+    versions: Vec<Version>,
+}
+
+impl VersionStack {
+    fn new(mut versions: Vec<Version>) -> Option<Self> {
+        versions.sort_unstable_by_key(|version| (version.number(), version.file_id));
+        let confirmed_versions = versions.iter().filter(|version| !version.is_unconfirmed);
+        let max_number = confirmed_versions.clone().map(Version::number).max().unwrap_or(0);
+        let ancestors: HashSet<_> = confirmed_versions.flat_map(|version| version.link.iter_ancestors()).collect();
+        for version in &mut versions {
+            // No link reaches further back, and the versions in between may all be retracted.
+            version.is_replaced = max_number.saturating_sub(version.number()) > LINKED_ANCESTOR_COUNT as u32
+                || ancestors.contains(&(version.number(), FileRef::new(version.file_id).to_short_ref()));
+        }
+        versions.iter().any(Version::is_visible).then_some(Self { versions })
+    }
+
+    /// Iterates over the listed and offered versions, oldest first.
+    pub fn iter_versions(&self) -> impl Iterator<Item = &Version> {
+        self.versions.iter().filter(|version| version.is_visible())
+    }
+
+    /// Returns the only version that is not replaced.
+    pub fn select_latest(&self) -> Result<&Version, VersionError> {
+        let heads = Vec::from_iter(self.versions.iter().filter(|version| !version.is_replaced));
+        match heads[..] {
+            _ if heads.iter().any(|version| version.is_unconfirmed) => Err(VersionError::Unconfirmed),
+            [latest] => Ok(latest),
+            _ => Err(VersionError::Forked(heads.iter().map(|version| version.file_id).collect())),
+        }
+    }
+}
+
+impl Log {
+    /// Returns the stack of a listed or offered file. The ID of a first version identifies its stack in any state.
+    pub fn get_version_stack(&self, file_id: FileId) -> Result<VersionStack, VersionError> {
+        self.build_version_stack(file_id, [])
+    }
+
+    /// Selects the latest version in the stack of `file_id`. Of `compacted_entries`, each `Share` that passes
+    /// [`Self::is_wrongly_compacted`] counts as a version that an unconfirmed entry hides.
+    pub fn select_latest_version<'a>(
+        &self,
+        file_id: FileId,
+        compacted_entries: impl IntoIterator<Item = &'a VerifiedEntry>,
+    ) -> Result<FileId, VersionError> {
+        Ok(self.build_version_stack(file_id, compacted_entries)?.select_latest()?.file_id)
+    }
+
+    fn build_version_stack<'a>(
+        &self,
+        file_id: FileId,
+        compacted_entries: impl IntoIterator<Item = &'a VerifiedEntry>,
+    ) -> Result<VersionStack, VersionError> {
+        let (first_ref, sharer) = (self.get_version_link(file_id).first_ref, self.get_member_id(file_id.device()));
+        let file_ids = self.files.resolve_reference(first_ref).chain(self.iter_linked_files(first_ref));
+        let retained_versions = file_ids.collect::<HashSet<_>>().into_iter().filter_map(|id| self.find_version(id));
+        let compacted_versions = (compacted_entries.into_iter())
+            .filter(|entry| entry.kind() == EntryKind::Share && self.is_wrongly_compacted(entry))
+            .map(|share| build_version(share, FileState::Retracted, true));
+        let versions = retained_versions.chain(compacted_versions).filter(|version| {
+            version.link.first_ref == first_ref && self.get_member_id(version.file_id.device()) == sharer
+        });
+        VersionStack::new(versions.collect())
+            .ok_or_else(|| VersionError::NotLive { file_id, state: self.get_file_state(file_id) })
+    }
+
+    /// Ignores the link of a retracted file, which only a log that has not compacted it could read.
+    pub(crate) fn get_version_link(&self, file_id: FileId) -> VersionLink {
+        self.find_version(file_id).map_or_else(|| VersionLink::new_first(file_id), |version| version.link)
+    }
+
+    fn find_version(&self, file_id: FileId) -> Option<Version> {
+        let (state, entry) = self.files.get_state(file_id, &self.membership);
+        let version = build_version(entry?, state, self.is_state_unconfirmed(state, entry?));
+        (version.is_visible() || version.is_unconfirmed).then_some(version)
+    }
+}
+
+fn build_version(entry: &VerifiedEntry, state: FileState, is_unconfirmed: bool) -> Version {
+    let file_id = get_file_id(entry);
+    let link = entry.read_version_link().unwrap_or_else(|| VersionLink::new_first(file_id));
+    Version { file_id, state, is_unconfirmed, is_replaced: false, link, entry: entry.clone() }
+}

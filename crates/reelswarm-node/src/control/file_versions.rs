@@ -1,0 +1,97 @@
+//! Resolves what a user typed to a stack of versions or to one of them, and describes the stack.
+
+use std::collections::HashSet;
+
+use reelswarm_crypto::{FileId, ShareKind};
+use reelswarm_log::{FileState, ResolveError, Version};
+
+use super::{Control, VersionSummary};
+use crate::error::{ErrorKind, NodeError};
+use crate::text::abbreviate_id;
+
+pub struct FileVersions<'a>(pub &'a Control);
+
+impl FileVersions<'_> {
+    /// Returns the stack that `selector` names, oldest first.
+    pub fn list_versions(&self, selector: &str) -> Result<Vec<VersionSummary>, NodeError> {
+        let file_id = self.match_versions(selector)?[0];
+        let stack = self.0.lock_replica().log().get_version_stack(file_id)?;
+        let latest_id = stack.select_latest().ok().map(|version| version.file_id);
+        Ok(stack.iter_versions().map(|version| summarize_version(version, latest_id)).collect())
+    }
+
+    /// Resolves the file of a fetch, or with `is_latest` the latest version in its stack.
+    pub fn resolve_fetched(&self, selector: &str, is_latest: bool) -> Result<FileId, NodeError> {
+        let file_ids = self.match_versions(selector)?;
+        match file_ids[..] {
+            [file_id, ..] if is_latest => Ok(self.0.lock_replica().select_latest_version(file_id)?),
+            [file_id] => Ok(file_id),
+            _ => {
+                let error = ResolveError::Ambiguous { query: selector.into(), file_ids };
+                let message = format!("{error}\nThey are versions of one file, and --latest fetches the latest.");
+                Err(NodeError::new(ErrorKind::UnknownFile, message))
+            }
+        }
+    }
+
+    /// Resolves the file that a share replaces. A name that several versions have stands for the latest version, if that
+    /// is one of them.
+    pub fn resolve_replaced(&self, selector: &str) -> Result<FileId, NodeError> {
+        let file_ids = self.match_versions(selector)?;
+        if let [file_id] = file_ids[..] {
+            return Ok(file_id);
+        }
+        let latest_id = self.0.lock_replica().select_latest_version(file_ids[0])?;
+        if !file_ids.contains(&latest_id) {
+            return Err(ResolveError::Ambiguous { query: selector.into(), file_ids }.into());
+        }
+        Ok(latest_id)
+    }
+
+    /// Returns a warning if `file_id` is not the latest version of its stack.
+    pub fn check_latest(&self, file_id: FileId) -> Option<String> {
+        let stack = self.0.lock_replica().log().get_version_stack(file_id).ok()?;
+        let version = stack.iter_versions().find(|version| version.file_id == file_id)?;
+        let problem = match stack.select_latest() {
+            Ok(latest) if latest.file_id == file_id => return None,
+            Ok(latest) => {
+                format!("a newer version exists: {:?} ({})", latest.view_file().name, abbreviate_id(latest.file_id))
+            }
+            Err(_) if version.is_replaced => "a newer version exists".to_owned(),
+            // Only its full ID selects such a file, so the user has accepted the unconfirmed entry.
+            Err(_) if version.is_unconfirmed => return None,
+            Err(error) => error.to_string(),
+        };
+        Some(format!("{problem}; `reelswarm versions {}` lists the versions", abbreviate_id(file_id)))
+    }
+
+    /// As [`Control::resolve_file`], but accepts several matches if all are in one stack. Returns at least one.
+    fn match_versions(&self, selector: &str) -> Result<Vec<FileId>, ResolveError> {
+        match self.0.match_file(selector) {
+            Err(ResolveError::Ambiguous { file_ids, .. }) if self.is_one_stack(&file_ids) => Ok(file_ids),
+            result => Ok(vec![result?]),
+        }
+    }
+
+    fn is_one_stack(&self, file_ids: &[FileId]) -> bool {
+        let Ok(stack) = self.0.lock_replica().log().get_version_stack(file_ids[0]) else { return false };
+        let version_ids: HashSet<_> = stack.iter_versions().map(|version| version.file_id).collect();
+        file_ids.iter().all(|file_id| version_ids.contains(file_id))
+    }
+}
+
+fn summarize_version(version: &Version, latest_id: Option<FileId>) -> VersionSummary {
+    let file = version.view_file();
+    VersionSummary {
+        file_id: file.file_id,
+        name: file.name.to_owned(),
+        version_number: version.number(),
+        size_bytes: file.size_bytes,
+        shared_at: file.shared_at_unix_seconds,
+        is_directory: file.kind == ShareKind::Directory,
+        is_latest: latest_id == Some(file.file_id),
+        is_replaced: version.is_replaced,
+        is_sealing: version.state == FileState::Offered,
+        is_unconfirmed: version.is_unconfirmed,
+    }
+}
