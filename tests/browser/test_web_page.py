@@ -103,6 +103,46 @@ def test_share_fetch_and_retract_by_keyboard(group: Group, page: Page, tmp_path:
     wait_until(lambda: bob.list_file_names() == [])
 
 
+def test_share_and_fetch_versions(group: Group, page: Page, tmp_path: Path) -> None:
+    alice, bob = group.start_node("alice"), group.start_node("bob")
+    first_content = group.share_file(alice, "reel_v1.mov", "--tag", "cuts")
+    group.share_file(alice, "<b>reel_v2.mov", "--replaces", "reel_v1.mov")
+    source_path = tmp_path / "reel_v3.mov"
+    source_path.write_bytes(os.urandom(300_000))
+    open_page(page, alice)
+    first_row = get_file_rows(page).filter(has_text="reel_v1.mov")
+    first_row.click()
+    stack = page.get_by_role("region", name="Versions")
+    click_button(stack, "Share new version…")
+    replace_text(page, str(source_path))
+    submit_dialog(page)
+    versions = stack.get_by_role("listitem")
+    expected_rows = ["Version 3Latestreel_v3.mov", "Version 2<b>reel_v2.mov", "Version 1reel_v1.mov"]
+    expect(versions).to_contain_text(expected_rows)
+    assert [file["name"] for file in alice.run_json("list", "--tag", "cuts")["files"]] == ["reel_v1.mov", "reel_v3.mov"]
+
+    open_page(page, bob)
+    first_row.click()
+    expect(versions).to_contain_text(expected_rows)
+    expect(page.get_by_label("File details")).to_contain_text("A newer version exists.")
+    expect(stack).not_to_contain_text("Share new version")
+    output_directory = tmp_path / "outputs"
+    output_directory.mkdir()
+    for version in (versions.first, versions.last):
+        expect(page.locator("#notifications")).not_to_contain_text("newer version")
+        click_button(version, "Fetch…")
+        replace_text(page, str(output_directory))
+        submit_dialog(page)
+    expect(page.locator("#notifications")).to_contain_text("A newer version exists")
+    wait_until(lambda: [job["state"] for job in bob.run_json("jobs")["jobs"]] == ["completed"] * 2)
+    assert (output_directory / "reel_v3.mov").read_bytes() == source_path.read_bytes()
+    assert (output_directory / "reel_v1.mov").read_bytes() == first_content
+
+    group.share_file(alice, "alternative.mov", "--replaces", "reel_v1.mov")
+    expect(stack).to_contain_text("Two versions replace the same file")
+    expect(stack.locator(".badge[data-state=latest]")).to_have_count(0)
+
+
 def test_delivery_appears_before_the_fetchers_are_counted(group: Group, page: Page) -> None:
     alice = group.start_node("alice")
     group.share_file(alice, "cut.mov")

@@ -18,9 +18,18 @@ export function createLinkOption(input) {
 }
 
 export function openShareDialog() {
+  openShareForm({ title: "Share with the group", tags: [] });
+}
+
+/** Shares the next version of `replacedFile`. It suggests `tags`, so that the same subscriptions receive it. */
+export function openVersionDialog(replacedFile, tags) {
+  openShareForm({ title: `New version of “${replacedFile.name}”`, tags, replaces: replacedFile.file_id });
+}
+
+function openShareForm({ title, tags, replaces }) {
   const picker = createPathPicker({ label: "File or directory", shouldListFiles: true });
   const nameInput = createInput({ placeholder: "Same as on disk" });
-  const tagsInput = createInput({ placeholder: "dailies, ep104" });
+  const tagsInput = createInput({ placeholder: "dailies, ep104", value: tags.join(", ") });
   const copyCountInput = createInput({ type: "number", min: 2, max: 16, value: 2, required: true });
   const followLinksInput = createInput({ type: "checkbox" });
   const fields = [
@@ -32,7 +41,13 @@ export function openShareDialog() {
   async function shareFile() {
     const path = picker.getExplicitPath();
     const name = nameInput.value.trim() || undefined;
-    const request = { path, name, tags: parseTags(tagsInput.value), copy_count: copyCountInput.valueAsNumber };
+    const request = {
+      path,
+      name,
+      replaces,
+      tags: parseTags(tagsInput.value),
+      copy_count: copyCountInput.valueAsNumber,
+    };
     const { file_id, warnings = [] } = await postJson("share", { ...request, follow_links: followLinksInput.checked });
     const displayName = name ?? formatBaseName(path);
     showNotification(`Sharing “${displayName}”. Keep the original until it is saved.`);
@@ -42,7 +57,7 @@ export function openShareDialog() {
   }
 
   const content = [picker.element, createElement("div.field-row", {}, fields), createLinkOption(followLinksInput)];
-  openDialog({ title: "Share with the group", content, submitLabel: "Share", onSubmit: shareFile });
+  openDialog({ title, content, submitLabel: "Share", onSubmit: shareFile });
 }
 
 export function openFetchDialog(file) {
@@ -56,8 +71,9 @@ export function openFetchDialog(file) {
     const path = joinPath(picker.input.value, nameInput.value);
     // The user chose a name in a list, so the ID is no request for an unconfirmed share.
     const request = { file: file.file_id, path, should_write_mhl: manifestInput.checked, requires_confirmation: true };
-    await postJson("jobs", request);
+    const { warnings = [] } = await postJson("jobs", request);
     showNotification(`Fetching to ${path}. Transfers shows the progress.`);
+    if (warnings.length > 0) showError(warnings.join(". "));
     followTransfer();
   }
 

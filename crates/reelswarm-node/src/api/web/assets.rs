@@ -28,6 +28,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "/scripts/status.js",
     "/scripts/throughput-plot.js",
     "/scripts/views/file-details.js",
+    "/scripts/views/file-versions.js",
     "/scripts/views/files.js",
     "/scripts/views/members.js",
     "/scripts/views/unconfirmed.js",

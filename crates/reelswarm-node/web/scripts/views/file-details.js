@@ -1,4 +1,4 @@
-// The panel of the selected file: commands, durability and delivery by site.
+// The panel of the selected file: commands, versions, durability and delivery by site.
 
 import { coalesceCalls, getJson } from "../api.js";
 import { createElement, patchChildren } from "../dom.js";
@@ -14,6 +14,7 @@ import {
   createProgressBar,
   createTags,
 } from "../widgets.js";
+import { renderReplacementNotice, renderVersions } from "./file-versions.js";
 
 /** `GET /v1/delivery` queries other devices, so only the sharer's page sends it, and not at every poll. */
 const MIN_DELIVERY_INTERVAL_MS = 2000;
@@ -24,10 +25,11 @@ const UNCONFIRMED_HINT =
 
 export const detailsElement = createElement("aside.details", { "aria-label": "File details" });
 
-/** `durability` and `delivery` are undefined while they load, and then a reply or an error. */
-let selection = { file: undefined, durability: undefined, delivery: undefined };
+/** `stack`, `durability` and `delivery` are undefined while they load, and then a reply or an error. */
+let selection = { file: undefined, stack: undefined, durability: undefined, delivery: undefined };
 let lastDeliveryTimeMs = -Infinity;
 
+const loadStack = coalesceCalls(() => loadSection("stack", "versions"));
 const loadDurability = coalesceCalls(() => loadSection("durability", "share"));
 /** Shows the devices that have the file while a sleeping device delays the count of the fetchers. */
 const loadLocalDelivery = coalesceCalls(async () => {
@@ -52,6 +54,7 @@ export function showDetails(file) {
 }
 
 export function refreshDetails() {
+  loadStack();
   loadDurability();
   loadLocalDelivery();
   loadDelivery();
@@ -69,14 +72,15 @@ async function loadSection(field, route) {
 }
 
 function renderDetails() {
-  const { file, durability, delivery } = selection;
+  const { file, stack, durability, delivery } = selection;
   if (!file) {
     patchChildren(detailsElement, createEmptyState("file", "No file selected", "Its copies and delivery appear here."));
     return;
   }
   patchChildren(
     detailsElement,
-    renderSummary(file),
+    renderSummary(file, stack?.versions),
+    renderSection("Versions", stack, ({ versions }) => renderVersions(file, versions, isOwnFile(file))),
     renderSection("Pinned copies", durability, renderDurability),
     isOwnFile(file) && renderSection("Delivery", delivery, ({ sites }) => sites.map(renderSiteDelivery)),
   );
@@ -92,7 +96,7 @@ function renderSection(title, reply, renderReply) {
   );
 }
 
-function renderSummary(file) {
+function renderSummary(file, versions) {
   const copyButton = createCopyButton("Copy", file.file_id, { variant: "quiet" });
   const properties = [
     ["Size", formatSize(file.size_bytes) + (file.is_directory ? ", directory" : "")],
@@ -117,6 +121,7 @@ function renderSummary(file) {
     "section",
     {},
     createElement("h2", {}, file.name),
+    renderReplacementNotice(file, versions),
     file.is_unconfirmed && [createBadge("unconfirmed"), createHint(UNCONFIRMED_HINT)],
     createElement("div.inline.file-commands", {}, buttons),
     createElement("dl.properties", {}, properties.map(renderProperty)),

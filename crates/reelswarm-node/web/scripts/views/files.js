@@ -126,6 +126,7 @@ function renderFile(file) {
       {},
       createIcon(file.is_directory ? "directory" : "file"),
       createElement("span.truncated", {}, file.name),
+      file.version_number && createBadge(`version ${file.version_number}`),
       file.is_conflicted && createBadge("conflicted"),
       file.is_unconfirmed && createBadge("unconfirmed"),
       createElement("span.file-tags", {}, createTags(file.tags)),
