@@ -2,6 +2,8 @@
 //!
 //! The function is part of the format: no entry or stored copy records the piece size, so its constants cannot change.
 
+use std::ops::Range;
+
 use crate::CryptoError;
 
 /// The length of the AES-GCM tag at the end of each sealed piece.
@@ -57,6 +59,16 @@ impl PieceLayout {
     /// At least 1: an empty file has one empty piece.
     pub fn piece_count(&self) -> u32 {
         self.piece_count
+    }
+
+    /// Returns the pieces that overlap the plaintext `offsets`, which end within the file.
+    pub fn find_pieces(&self, offsets: &Range<u64>) -> Range<u32> {
+        let piece_bytes = u64::from(self.piece_bytes);
+        if offsets.is_empty() {
+            0..0
+        } else {
+            (offsets.start / piece_bytes) as u32..offsets.end.div_ceil(piece_bytes) as u32
+        }
     }
 
     pub fn plaintext_offset(&self, piece_index: u32) -> u64 {

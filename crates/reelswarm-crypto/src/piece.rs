@@ -118,6 +118,12 @@ pub fn hash_piece(ciphertext: &[u8]) -> Digest {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SubtreeHash(ChainingValue);
 
+impl SubtreeHash {
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+}
+
 /// Panics unless `plaintext` has length `layout.plaintext_len(piece_index)`.
 pub fn hash_plaintext_piece(layout: PieceLayout, piece_index: u32, plaintext: &[u8]) -> SubtreeHash {
     assert_eq!(plaintext.len(), layout.plaintext_len(piece_index), "plaintext length of piece {piece_index}");

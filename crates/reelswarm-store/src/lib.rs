@@ -5,6 +5,7 @@ mod buffer;
 mod bulk_writer;
 mod continuation;
 mod database;
+mod digests;
 mod error;
 mod file_io;
 mod fingerprint;

@@ -12,6 +12,7 @@ use std::sync::OnceLock;
 use reelswarm_crypto::MAX_FILE_BYTES;
 use serde::{Deserialize, Serialize};
 
+use crate::digests::DigestTable;
 use crate::error::{Result, StoreError};
 
 /// With `MAX_LISTING_BYTES`, bounds a decoded listing to under 100 MB. It is 5.7 hours of frames at 24 per second.
@@ -57,6 +58,20 @@ impl Entry {
     /// Returns `.` for the root.
     pub fn relative_path(&self) -> &Path {
         Path::new(OsStr::from_bytes(if self.path.is_empty() { b"." } else { &self.path }))
+    }
+
+    /// Whether the entry is metadata of the share, and not one of the user's items.
+    pub(crate) fn is_table(&self) -> bool {
+        self.is_attribute_table() || self.is_digest_table()
+    }
+
+    /// Relative to the root of a staged tree. A table is staged beside the tree, so that it is not published.
+    pub(crate) fn staged_path(&self) -> &Path {
+        match (self.is_attribute_table(), self.is_digest_table()) {
+            (true, _) => Path::new("../attributes"),
+            (_, true) => Path::new("../digests"),
+            _ => self.relative_path(),
+        }
     }
 }
 
@@ -185,12 +200,19 @@ pub(crate) struct PackedListing {
     pub encoded: Vec<u8>,
     /// The content of the table of attributes, once it is complete. A published output does not contain it.
     pub attribute_table: OnceLock<Vec<u8>>,
+    /// The same for the table of digests.
+    pub digest_table: OnceLock<DigestTable>,
     listing: Listing,
 }
 
 impl PackedListing {
     pub fn decode(encoded: Vec<u8>) -> Result<Self> {
-        Ok(Self { listing: Listing::decode(&encoded)?, encoded, attribute_table: OnceLock::new() })
+        Ok(Self {
+            listing: Listing::decode(&encoded)?,
+            encoded,
+            attribute_table: OnceLock::new(),
+            digest_table: OnceLock::new(),
+        })
     }
 }
 

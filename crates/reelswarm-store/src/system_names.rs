@@ -56,9 +56,10 @@ const EXCLUDED_NAMES: &[&str] = &[
     ".@upload_cache",
     "@Recently-Snapshot",
     "@Recycle",
-    // Sync clients, the table of attributes that an earlier release has unpacked, and the unverified output of a fetch
+    // Sync clients, the tables that an earlier release has unpacked, and the unverified output of a fetch
     ".dropbox.cache",
     crate::attributes::TABLE_NAME,
+    crate::digests::DIGEST_TABLE_NAME,
     ".reelswarm-staging-*",
     ".stversions",
 ];

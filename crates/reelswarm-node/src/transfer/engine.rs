@@ -5,10 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout, Signature, TAG_BYTES};
-use reelswarm_proto::swarm::{
-    MAX_IDLE_TIME, PieceHeader, PieceRequest, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL,
-};
-use reelswarm_proto::transfer::{ExchangeChange, FileUse, StepFailure};
+use reelswarm_proto::swarm::{MAX_IDLE_TIME, PieceHeader, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL};
+use reelswarm_proto::transfer::{ExchangeChange, FileUse, ReaderId, StepFailure};
 use reelswarm_store::{PieceCopy, PooledBuffer};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -19,6 +17,7 @@ use super::error::StepError;
 use super::open_file::OpenFile;
 use super::piece_cache::compute_cache_capacity;
 use super::piece_io::{ClaimedPiece, ReceivedPiece, queue_piece};
+use super::reader::ReaderGuard;
 use super::relay::{RelayDriver, RelayEvent};
 use super::serving_slots::{ServedFile, ServingSlots};
 use super::session::{PieceVerdict, Session, SessionEvent, SessionGuard};
@@ -33,6 +32,8 @@ use crate::transport::{SwarmEvent, TransportStatistics};
 /// them. One wakeup and one packet of messages then serve many pieces. A window holds far more than that delay.
 const BATCHING_EVENT_COUNT: usize = 80;
 const BATCH_DELAY: Duration = Duration::from_millis(1);
+/// The memory of the pieces that are kept only for readers, in all files together.
+const MAX_READER_BYTES: usize = 64 << 20;
 
 /// The channel has no bound of its own: each event ends a piece, a load or a command, and those are bounded.
 pub type EngineSender = mpsc::UnboundedSender<EngineEvent>;
@@ -48,6 +49,13 @@ pub enum EngineEvent {
         target: Arc<Target>,
         file_use: FileUse,
         reply: oneshot::Sender<SessionGuard>,
+    },
+    OpenReader {
+        availability: FileAvailability,
+        sources: Vec<PieceCopy>,
+        layout: PieceLayout,
+        file_use: FileUse,
+        reply: oneshot::Sender<ReaderGuard>,
     },
     Availability(Vec<(FileAvailability, Phase)>),
     SetJobClasses(JobClasses),
@@ -174,6 +182,11 @@ impl Engine {
                 let _ = reply.send(count);
             }
         }
+        if let SwarmMessage::Prioritize(swarm_id, indexes) = &message
+            && let Some(file) = self.files.get(swarm_id)
+        {
+            file.session.seal_order.lock().prioritize_pieces(indexes.clone());
+        }
         self.swarm.handle_message(peer, message, self.now);
     }
 
@@ -199,9 +212,16 @@ impl Engine {
                 // Each finished command leaves its copy open for serving, so a burst of them would use up the descriptors.
                 self.close_excess_files();
                 let session =
-                    self.open_file(&availability, target.copy.layout(), sources, Some((file_use, target.clone())));
+                    self.open_file(&availability, target.copy.layout(), sources, Some(file_use), Some(target.clone()));
                 // If the command was cancelled, the guard is dropped here and releases the session.
                 let _ = reply.send(SessionGuard { session, target, file_use });
+            }
+            EngineEvent::OpenReader { availability, sources, layout, file_use, reply } => {
+                self.close_excess_files();
+                let session = self.open_file(&availability, layout, sources, Some(file_use), None);
+                let reader_id = ReaderId(rand::random());
+                self.handle_session_event(&session, SessionEvent::RangesRequested(reader_id, Vec::new()));
+                let _ = reply.send(ReaderGuard { session, reader_id, file_use });
             }
             EngineEvent::Availability(files) => {
                 self.is_query_running = false;
@@ -217,7 +237,7 @@ impl Engine {
                 self.loading_ids.remove(&availability.file_id);
                 match copies.first().map(PieceCopy::layout) {
                     _ if self.files.contains_key(&availability.file_id.into()) => {}
-                    Some(layout) => drop(self.open_file(&availability, layout, copies, None)),
+                    Some(layout) => drop(self.open_file(&availability, layout, copies, None, None)),
                     None => self.swarm.remove_file(availability.file_id, self.now),
                 }
                 self.close_excess_files();
@@ -257,6 +277,9 @@ impl Engine {
                     tracing::warn!(file_id = %session.file_id, %peer, index, "peer sent an invalid piece");
                     return self.swarm.handle_invalid_piece(swarm_id, peer, index, now);
                 }
+                if session.storage.is_buffered(index) {
+                    file.windows.record_buffered_piece(index);
+                }
                 file.downloaded_bytes += layout.plaintext_len(index) as u64;
                 file.unsynced_bytes += layout.ciphertext_len(index) as u64;
                 file.last_download_time = now;
@@ -280,21 +303,42 @@ impl Engine {
                 }
                 control.request_output_check();
                 session.storage.fail_lost_targets();
-                if session.storage.is_valid() {
+                if session.storage.is_valid() || file.windows.has_reader() {
                     self.refresh_exchange(swarm_id, None);
                 } else {
                     self.close_lost_file(session.file_id);
                 }
             }
             SessionEvent::Released(file_use, target) => {
-                self.changes.mark_changed();
                 session.storage.remove_target(&target);
-                let is_complete = session.storage.list_present_pieces().len() == layout.piece_count() as usize;
-                match file.uses.release_use(file_use, is_complete) {
-                    Some(ExchangeChange::Close) => self.close_served_file(swarm_id),
-                    change => self.refresh_exchange(swarm_id, change),
+                self.release_use(swarm_id, file_use);
+            }
+            SessionEvent::RangesRequested(reader_id, ranges) => {
+                file.windows.set_ranges(reader_id, ranges, now);
+                self.resize_windows();
+                self.update_requests(swarm_id);
+            }
+            SessionEvent::ReaderAdvanced(reader_id, index) => {
+                if file.windows.advance_reader(reader_id, index, now) {
+                    self.update_requests(swarm_id);
                 }
             }
+            SessionEvent::ReaderClosed(reader_id, file_use) => {
+                file.windows.remove_reader(reader_id);
+                self.resize_windows();
+                self.release_use(swarm_id, file_use);
+            }
+        }
+    }
+
+    fn release_use(&mut self, swarm_id: SwarmId, file_use: FileUse) {
+        self.changes.mark_changed();
+        let OpenFile { session, uses, .. } = self.files.get_mut(&swarm_id).expect("callers pass an open file");
+        let is_complete =
+            session.storage.list_present_pieces().len() == session.storage.layout().piece_count() as usize;
+        match uses.release_use(file_use, is_complete) {
+            Some(ExchangeChange::Close) => self.close_served_file(swarm_id),
+            change => self.refresh_exchange(swarm_id, change),
         }
     }
 
@@ -303,7 +347,8 @@ impl Engine {
         availability: &FileAvailability,
         layout: PieceLayout,
         sources: Vec<PieceCopy>,
-        transfer: Option<(FileUse, Arc<Target>)>,
+        file_use: Option<FileUse>,
+        target: Option<Arc<Target>>,
     ) -> Arc<Session> {
         let file_id = availability.file_id;
         let (swarm_id, now) = (file_id.into(), self.now);
@@ -316,7 +361,7 @@ impl Engine {
         let mut change = (!self.files.contains_key(&swarm_id)).then_some(ExchangeChange::Restart);
         let create_file = || OpenFile::new(Session::new(file_id, layout, self.transfers.engine.clone()), now);
         let file = self.files.entry(swarm_id).or_insert_with(create_file);
-        let (session, (file_use, target)) = (file.session.clone(), transfer.unzip());
+        let session = file.session.clone();
         session.storage.add_copies(sources, target);
         let is_complete = session.result.borrow().is_some();
         change = file_use.and_then(|file_use| file.uses.add_use(file_use, is_complete)).or(change);
@@ -339,8 +384,8 @@ impl Engine {
             session.cache.lock().set_capacity(0);
             self.resize_caches();
         }
-        self.update_result(&session);
         self.update_traffic_class(swarm_id);
+        self.update_requests(swarm_id);
         self.request_listing(swarm_id);
     }
 
@@ -350,9 +395,26 @@ impl Engine {
         let (storage, previous_count) = (&file.session.storage, file.urgent_piece_count);
         file.urgent_piece_count = previous_count.max(storage.count_missing_listing_pieces());
         if file.urgent_piece_count > previous_count && file.uses.get_phase() == Phase::Fetching {
-            let listing = PieceRequest { indexes: 0..file.urgent_piece_count, deadline: Some(Duration::MAX) };
-            let content = PieceRequest { indexes: 0..storage.layout().piece_count(), deadline: None };
-            self.swarm.set_requested_pieces(swarm_id, &[listing, content], self.now);
+            self.update_requests(swarm_id);
+        }
+    }
+
+    fn update_requests(&mut self, swarm_id: SwarmId) {
+        let file = self.files.get_mut(&swarm_id).expect("callers pass an open file");
+        file.update_requests(&mut self.swarm, self.now);
+        self.update_result(&self.files[&swarm_id].session);
+    }
+
+    /// Divides `MAX_READER_BYTES` among the files that have readers.
+    fn resize_windows(&mut self) {
+        let file_count = self.files.values().filter(|file| file.windows.has_reader()).count();
+        let resize_window = |file: &mut OpenFile| {
+            let capacity_bytes = if file.windows.has_reader() { MAX_READER_BYTES / file_count } else { 0 };
+            let capacity = capacity_bytes / file.session.storage.layout().piece_bytes();
+            file.windows.set_capacity(capacity).then_some(file.session.swarm_id)
+        };
+        for swarm_id in Vec::from_iter(self.files.values_mut().filter_map(resize_window)) {
+            self.update_requests(swarm_id);
         }
     }
 
@@ -375,12 +437,14 @@ impl Engine {
         let is_complete = self.swarm.count_stored_pieces(session.swarm_id) == session.storage.layout().piece_count();
         let result = is_complete.then_some(Ok(()));
         session.result.send_if_modified(|current| std::mem::replace(current, result.clone()) != result);
+        session.change.notify_waiters();
     }
 
     /// `error` reaches any fetch that still waits for the file.
     fn close_file(&mut self, swarm_id: SwarmId, error: StepError) {
         let Some(mut file) = self.files.remove(&swarm_id) else { return };
         file.session.result.send_replace(Some(Err(error)));
+        file.session.change.notify_waiters();
         self.swarm.remove_file(file.session.file_id, self.now);
         self.directory.remove_file(file.session.file_id);
         self.transfers.progress.lock().remove(&file.session.file_id);

@@ -16,9 +16,11 @@ mod output;
 mod piece_cache;
 mod piece_io;
 mod publication;
+mod reader;
 mod recovery;
 mod relay;
 mod seal;
+mod seal_order;
 mod seal_pacer;
 mod serving_slots;
 mod session;
@@ -41,6 +43,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::engine::{Engine, EngineEvent, EngineSender};
 pub use self::import::CopyImport;
 pub use self::output::PreparedOutput;
+pub use self::reader::RangeReader;
 pub use self::relay::RelayStatus;
 pub use self::staging::StagingTable;
 use crate::blocking::run_blocking;
@@ -86,6 +89,8 @@ pub struct FetchOutcome {
 pub struct TransferProgress {
     pub file_id: FileId,
     pub phase: Phase,
+    /// Whether the pieces are downloaded for a player, and are not stored.
+    pub is_playback: bool,
     pub size_bytes: u64,
     pub completed_bytes: u64,
     /// The part of `completed_bytes` that is in the sealed copy.

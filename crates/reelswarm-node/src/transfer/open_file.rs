@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use reelswarm_proto::swarm::{Bottleneck, Swarm, TrafficClass};
-use reelswarm_proto::transfer::FileUses;
+use reelswarm_proto::swarm::{Bottleneck, PieceRequest, Swarm, TrafficClass};
+use reelswarm_proto::transfer::{FileUses, ReadWindows};
 use tokio::task::spawn_blocking;
 
 use super::directory::LogDirectory;
@@ -24,6 +24,7 @@ pub struct OpenFile {
     pub session: Arc<Session>,
     pub open_time: Duration,
     pub uses: FileUses,
+    pub windows: ReadWindows,
     /// The first pieces of a directory, which the swarm fetches before all others.
     pub urgent_piece_count: u32,
     pub downloaded_bytes: u64,
@@ -43,6 +44,7 @@ impl OpenFile {
             session,
             open_time: now,
             uses: FileUses::default(),
+            windows: ReadWindows::default(),
             urgent_piece_count: 0,
             downloaded_bytes: 0,
             uploaded_bytes: 0,
@@ -60,6 +62,23 @@ impl OpenFile {
 
     pub fn get_job_classes<'a>(&self, job_classes: &'a JobClasses) -> &'a [TrafficClass] {
         job_classes.get(&self.session.file_id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Tells the sealer and the swarm which pieces the readers and fetches need, and frees those that the readers have passed.
+    pub fn update_requests(&mut self, swarm: &mut Swarm<LogDirectory>, now: Duration) {
+        let Session { swarm_id, storage, seal_order, .. } = &*self.session;
+        let mut requests = self.windows.move_windows();
+        if self.get_phase() == Phase::Sealing {
+            return requests.into_iter().for_each(|request| seal_order.lock().prioritize_pieces(request.indexes));
+        }
+        if storage.has_target() {
+            requests.push(PieceRequest { indexes: 0..self.urgent_piece_count, deadline: Some(Duration::MAX) });
+            requests.push(PieceRequest { indexes: 0..storage.layout().piece_count(), deadline: None });
+        } else {
+            // A fetch adds no piece to the memory, and copies those that are there.
+            swarm.drop_pieces(*swarm_id, &storage.evict_pieces(self.windows.take_excess_pieces(&requests)), now);
+        }
+        swarm.set_requested_pieces(*swarm_id, &requests, now);
     }
 
     pub fn has_recent_upload(&self, now: Duration) -> bool {
@@ -101,7 +120,8 @@ impl OpenFile {
         let (layout, phase) = (self.session.storage.layout(), self.get_phase());
         let (stored_count, peer_count) =
             (swarm.count_stored_pieces(self.session.swarm_id), swarm.count_peers(self.session.swarm_id));
-        let is_waiting = phase == Phase::Fetching && stored_count < layout.piece_count();
+        let is_partial = !self.session.storage.has_target();
+        let is_waiting = phase == Phase::Fetching && swarm.count_missing_pieces(self.session.swarm_id) > 0;
         let waiting_reason = match peer_count {
             0 => Some("no seeder is reachable; the fetch continues when one comes online"),
             _ if now > self.last_download_time + STALL_REPORT_DELAY => {
@@ -114,12 +134,17 @@ impl OpenFile {
             bottleneck => bottleneck,
         });
         let count_bytes = |piece_count: u64| (piece_count * layout.piece_bytes() as u64).min(layout.size_bytes());
+        let (size_bytes, completed_bytes) = match self.windows.get_progress().filter(|_| is_partial) {
+            Some((read_count, total_count)) => (count_bytes(total_count), count_bytes(read_count)),
+            None => (layout.size_bytes(), count_bytes(stored_count.into())),
+        };
         TransferProgress {
             bottleneck,
             file_id: self.session.file_id,
             phase,
-            size_bytes: layout.size_bytes(),
-            completed_bytes: count_bytes(stored_count.into()),
+            is_playback: is_partial && self.uses.get_traffic_class(&[]) == Some(TrafficClass::Playback),
+            size_bytes,
+            completed_bytes,
             sealed_bytes: count_bytes(self.session.storage.count_sealed_pieces() as u64),
             downloaded_bytes: self.downloaded_bytes,
             uploaded_bytes: self.uploaded_bytes,

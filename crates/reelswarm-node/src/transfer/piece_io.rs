@@ -113,8 +113,8 @@ fn store_verified_piece(
     ciphertext: PooledBuffer,
     signed_hash: SignedHash,
 ) -> Result<PieceVerdict, StepError> {
-    session.storage.write_piece(index, &ciphertext, signed_hash)?;
     let piece = VerifiedPiece { signature: signed_hash.signature, ciphertext: Arc::new(ciphertext) };
+    session.storage.write_piece(index, &piece.ciphertext, signed_hash)?;
     session.cache.lock().insert_piece(index, piece);
     Ok(PieceVerdict::Stored)
 }
@@ -132,7 +132,9 @@ impl ClaimedPiece {
             return None;
         }
         let piece = get_piece()?;
-        self.session.seal_pacer.record_upload(self.header.index);
+        if self.session.seal_order.lock().has_reached(self.header.index) {
+            self.session.seal_pacer.record_upload(self.header.index);
+        }
         Some(piece.attach_header(&self.header))
     }
 }

@@ -1,16 +1,14 @@
 //! Seals a source into the piece store, and serves each piece as soon as it is signed.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use reelswarm_crypto::{
     FileId, FileKey, PieceLayout, PieceSealer, SignedHash, SigningKey, SubtreeHash, combine_subtrees, hash_piece,
-    hash_plaintext_piece,
 };
 use reelswarm_proto::transfer::{FileUse, TransferKind};
-use reelswarm_store::{PieceCopy, PooledBuffer, Source, StoredCopy};
+use reelswarm_store::{PieceCopy, PooledBuffer, Source, StoreError, StoredCopy};
 
 use super::piece_cache::VerifiedPiece;
 use super::session::{Session, SessionEvent};
@@ -27,7 +25,8 @@ impl Transfers {
         let name = name.or_else(|| Some(path.file_name()?.to_string_lossy().into_owned())).ok_or_else(|| {
             NodeError::new(ErrorKind::Usage, format!("{} has no file name; pass --name", path.display()))
         })?;
-        let source = run_blocking(move || Source::open_with_policy(&path, link_policy)).await?;
+        let source =
+            run_blocking(move || Source::open_with_policy(&path, link_policy).map(Source::with_digest_table)).await?;
         let warnings = source.warnings().to_vec();
         warnings.iter().for_each(|reason| tracing::warn!(?name, ?reason, "a share lacks metadata"));
         let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
@@ -72,14 +71,14 @@ impl Transfers {
         let target = Target::new(PieceCopy::Sealed(copy.clone()));
         let guard = self.acquire_session(file_id, Vec::new(), target, FileUse::Seal).await?;
         on_start();
-        let record = source.encode_file_record();
+        let digest_pieces = source.find_digest_pieces(layout);
+        guard.session.seal_order.lock().start_sealing(layout.piece_count(), &digest_pieces);
         let sealer = Arc::new(Sealer {
             session: guard.session.clone(),
             copy: copy.clone(),
             source,
             cipher: PieceSealer::new(file_key),
             signing_key: self.context.signing_key.clone(),
-            next_index: AtomicU32::new(0),
             subtree_hashes: Mutex::new(vec![SubtreeHash::default(); layout.piece_count() as usize]),
         });
         let workers = (0..*WORKER_COUNT).map(|_| {
@@ -87,14 +86,16 @@ impl Transfers {
             run_blocking(move || sealer.seal_pieces())
         });
         let result = self.run_until_withdrawn(file_id, try_join_all(workers)).await;
-        sealer.next_index.store(layout.piece_count(), Ordering::Relaxed);
+        guard.session.seal_order.lock().stop_sealing();
         result?;
-        let (manifest_root, digest) = run_blocking(move || {
+        let (manifest_root, digest, record) = run_blocking(move || {
+            sealer.source.finish_digest_table();
+            digest_pieces.into_iter().try_for_each(|index| sealer.seal_piece(index))?;
             sealer.source.verify_content(layout, &sealer.subtree_hashes.lock())?;
             sealer.source.verify_unchanged()?;
             let manifest_root = copy.compute_manifest_root();
-            copy.commit(manifest_root)
-                .map(|()| (manifest_root, combine_subtrees(layout, &sealer.subtree_hashes.lock())))
+            let digest = combine_subtrees(layout, &sealer.subtree_hashes.lock());
+            copy.commit(manifest_root).map(|()| (manifest_root, digest, sealer.source.encode_file_record()))
         })
         .await?;
         control.finish_share(file_id, manifest_root, file_key.seal_digest(digest), record).await
@@ -107,33 +108,32 @@ struct Sealer {
     source: Source,
     cipher: PieceSealer,
     signing_key: Arc<SigningKey>,
-    /// Each index is taken once, so no nonce seals two plaintexts (invariant I8).
-    next_index: AtomicU32,
     subtree_hashes: Mutex<Vec<SubtreeHash>>,
 }
 
 impl Sealer {
-    fn seal_pieces(&self) -> Result<(), NodeError> {
-        let layout = self.session.storage.layout();
-        loop {
-            let index = self.next_index.fetch_add(1, Ordering::Relaxed);
-            if index >= layout.piece_count() {
-                return Ok(());
+    fn seal_pieces(&self) -> Result<(), StoreError> {
+        for index in std::iter::from_fn(|| self.session.seal_order.lock().take_index()) {
+            if self.session.seal_order.lock().has_reached(index) {
+                self.session.seal_pacer.wait_for_upload(index);
             }
-            self.session.seal_pacer.wait_for_upload(index);
-            self.source.advise_sequential_read(layout.plaintext_offset(index));
-            let mut buffer = PooledBuffer::new(layout.ciphertext_len(index));
-            let plaintext = &mut buffer[..layout.plaintext_len(index)];
-            self.source.read_at(layout.plaintext_offset(index), plaintext)?;
-            let subtree_hash = hash_plaintext_piece(layout, index, plaintext);
-            self.subtree_hashes.lock()[index as usize] = subtree_hash;
-            self.cipher.seal_piece(index, &mut buffer);
-            let signed_hash =
-                SignedHash::sign(&self.signing_key, self.session.file_id, layout, index, hash_piece(&buffer));
-            self.copy.write_piece(index, &buffer, signed_hash)?;
-            let piece = VerifiedPiece { signature: signed_hash.signature, ciphertext: Arc::new(buffer) };
-            self.session.cache.lock().insert_piece(index, piece);
-            self.session.report_event(SessionEvent::Sealed(index));
+            self.seal_piece(index)?;
         }
+        Ok(())
+    }
+
+    fn seal_piece(&self, index: u32) -> Result<(), StoreError> {
+        let layout = self.session.storage.layout();
+        self.source.advise_sequential_read(layout.plaintext_offset(index));
+        let mut buffer = PooledBuffer::new(layout.ciphertext_len(index));
+        let subtree_hash = self.source.read_piece(layout, index, &mut buffer[..layout.plaintext_len(index)])?;
+        self.subtree_hashes.lock()[index as usize] = subtree_hash;
+        self.cipher.seal_piece(index, &mut buffer);
+        let signed_hash = SignedHash::sign(&self.signing_key, self.session.file_id, layout, index, hash_piece(&buffer));
+        self.copy.write_piece(index, &buffer, signed_hash)?;
+        let piece = VerifiedPiece { signature: signed_hash.signature, ciphertext: Arc::new(buffer) };
+        self.session.cache.lock().insert_piece(index, piece);
+        self.session.report_event(SessionEvent::Sealed(index));
+        Ok(())
     }
 }

@@ -1,19 +1,21 @@
-//! One file while it is being sealed, fetched or served.
+//! One file while it is being sealed, fetched, read or served.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout, SignedHash};
 use reelswarm_proto::swarm::SwarmId;
-use reelswarm_proto::transfer::FileUse;
+use reelswarm_proto::transfer::{FileUse, ReaderId};
 use reelswarm_store::{PieceCopy, PooledBuffer, StoreError};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use super::Transfers;
 use super::engine::{EngineEvent, EngineSender};
 use super::error::StepError;
 use super::piece_cache::PieceCache;
 use super::piece_io::StoreQueue;
+use super::seal_order::SealOrder;
 use super::seal_pacer::SealPacer;
 use super::storage::{PieceStorage, Target};
 use crate::control::FileAvailability;
@@ -29,6 +31,9 @@ pub struct Session {
     pub cache: Mutex<PieceCache>,
     pub store_queue: Mutex<StoreQueue>,
     pub seal_pacer: SealPacer,
+    pub seal_order: Mutex<SealOrder>,
+    /// Wakes the readers after a change of the pieces or of `result`.
+    pub change: Notify,
     engine: EngineSender,
 }
 
@@ -50,6 +55,11 @@ pub enum SessionEvent {
     Filled,
     Checkpointed,
     Released(FileUse, Arc<Target>),
+    /// The reader will read these pieces, in ascending order.
+    RangesRequested(ReaderId, Vec<Range<u32>>),
+    /// The reader needs this piece now, and none before it.
+    ReaderAdvanced(ReaderId, u32),
+    ReaderClosed(ReaderId, FileUse),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -60,9 +70,20 @@ pub enum PieceVerdict {
 
 impl Session {
     pub fn new(file_id: FileId, layout: PieceLayout, engine: EngineSender) -> Arc<Self> {
-        let (result, cache, store_queue) = Default::default();
+        let (result, cache, store_queue, seal_order, change) = Default::default();
         let (storage, seal_pacer) = (PieceStorage::new(file_id, layout), SealPacer::new(layout));
-        Arc::new(Self { file_id, swarm_id: file_id.into(), storage, result, cache, store_queue, seal_pacer, engine })
+        Arc::new(Self {
+            file_id,
+            swarm_id: file_id.into(),
+            storage,
+            result,
+            cache,
+            store_queue,
+            seal_pacer,
+            seal_order,
+            change,
+            engine,
+        })
     }
 
     pub fn report_event(self: &Arc<Self>, event: SessionEvent) {

@@ -1,8 +1,9 @@
 //! Every copy that one open file has on this device: a sealed one, a published output, and the staged outputs.
 //!
 //! The swarm has the union of their pieces. An arriving piece is written to the target of each running fetch, and a
-//! fetch takes the other pieces that its target lacks from the other copies.
+//! fetch takes the other pieces that its target lacks from the other copies. Without a fetch, it stays in memory for the readers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -41,12 +42,15 @@ pub struct PieceStorage {
     file_id: FileId,
     layout: PieceLayout,
     copies: RwLock<Copies>,
+    /// The engine bounds them with [`Self::evict_pieces`].
+    buffered_pieces: RwLock<BTreeMap<u32, (Arc<PooledBuffer>, SignedHash)>>,
     has_sealed_damage: AtomicBool,
 }
 
 impl PieceStorage {
     pub fn new(file_id: FileId, layout: PieceLayout) -> Self {
-        Self { file_id, layout, copies: RwLock::default(), has_sealed_damage: AtomicBool::new(false) }
+        let (copies, buffered_pieces, has_sealed_damage) = Default::default();
+        Self { file_id, layout, copies, buffered_pieces, has_sealed_damage }
     }
 
     pub fn layout(&self) -> PieceLayout {
@@ -76,6 +80,11 @@ impl PieceStorage {
         }
     }
 
+    /// Returns whether there was one.
+    pub fn remove_invalid_copies(&self) -> bool {
+        self.copies.write().sources.extract_if(.., |copy| !copy.is_valid()).count() > 0
+    }
+
     /// Whether any copy can still be read.
     pub fn is_valid(&self) -> bool {
         self.copies.read().sources.iter().any(PieceCopy::is_valid)
@@ -89,8 +98,26 @@ impl PieceStorage {
     }
 
     pub fn list_present_pieces(&self) -> Vec<u32> {
-        let sources = self.copies.read().sources.clone();
-        (0..self.layout.piece_count()).filter(|&index| sources.iter().any(|copy| copy.has_piece(index))).collect()
+        (0..self.layout.piece_count()).filter(|&index| self.has_piece(index)).collect()
+    }
+
+    pub fn has_piece(&self, index: u32) -> bool {
+        self.is_buffered(index) || self.copies.read().sources.iter().any(|copy| copy.has_piece(index))
+    }
+
+    pub fn is_buffered(&self, index: u32) -> bool {
+        self.buffered_pieces.read().contains_key(&index)
+    }
+
+    pub fn has_target(&self) -> bool {
+        !self.copies.read().targets.is_empty()
+    }
+
+    /// Removes pieces from the memory, and returns those that no copy has.
+    pub fn evict_pieces(&self, mut indexes: Vec<u32>) -> Vec<u32> {
+        indexes.iter().for_each(|index| _ = self.buffered_pieces.write().remove(index));
+        indexes.retain(|index| !self.has_piece(*index));
+        indexes
     }
 
     /// Returns the number of pieces in the sealed copy.
@@ -110,6 +137,9 @@ impl PieceStorage {
 
     /// Returns the piece from the first copy that has it intact, and whether a copy has lost it in this call.
     pub fn read_piece(&self, index: u32) -> (Result<(PooledBuffer, SignedHash), StoreError>, bool) {
+        if let Some((ciphertext, signed_hash)) = self.buffered_pieces.read().get(&index) {
+            return (Ok((ciphertext[..].into(), *signed_hash)), false);
+        }
         let (sources, mut last_error) = (self.copies.read().sources.clone(), None);
         for copy in sources.iter().filter(|copy| copy.has_piece(index)) {
             match copy.read_piece(index) {
@@ -127,10 +157,18 @@ impl PieceStorage {
     }
 
     /// Fails if there are targets, and none of them takes the verified piece.
-    pub fn write_piece(&self, index: u32, ciphertext: &[u8], signed_hash: SignedHash) -> Result<(), StepError> {
+    pub fn write_piece(
+        &self,
+        index: u32,
+        ciphertext: &Arc<PooledBuffer>,
+        signed_hash: SignedHash,
+    ) -> Result<(), StepError> {
         let write_piece =
             |target: Arc<Target>| target.record_result(target.copy.write_piece(index, ciphertext, signed_hash));
-        self.list_targets().into_iter().map(write_piece).reduce(Result::or).unwrap_or(Ok(()))
+        self.list_targets().into_iter().map(write_piece).reduce(Result::or).unwrap_or_else(|| {
+            self.buffered_pieces.write().insert(index, (ciphertext.clone(), signed_hash));
+            Ok(())
+        })
     }
 
     pub fn has_costly_sync(&self) -> bool {

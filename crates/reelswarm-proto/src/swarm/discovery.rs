@@ -10,6 +10,7 @@ use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
 
 use super::Context;
+use super::direct_import::{DirectImport, MAX_IMPORT_DELAY};
 use super::exchange::Exchange;
 use super::message::{Assignment, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage};
 use super::meter::RateMeter;
@@ -71,6 +72,7 @@ pub struct Discovery {
     last_stall_time: Duration,
     /// How long the fetcher imports everything after the next stall.
     stall_duration: Duration,
+    direct_import: DirectImport,
     /// Holders that have not been dialed in this round, the most preferred last.
     undialed_holders: Vec<DeviceId>,
     holder_dial_count: usize,
@@ -85,6 +87,7 @@ impl Discovery {
             context.downlink.rate().get_peak_rate(context.now) * SCARCE_FILE_ASSIGNMENT_TIMEOUT.as_secs_f64();
         let assignment_timeout = match is_scarce {
             _ if (exchange.layout.size_bytes() as f64) < waiting_bytes => Duration::ZERO,
+            true if exchange.demand.class == TrafficClass::Playback => MAX_IMPORT_DELAY,
             true => SCARCE_FILE_ASSIGNMENT_TIMEOUT,
             false => ASSIGNMENT_TIMEOUT,
         };
@@ -101,6 +104,7 @@ impl Discovery {
             stall_rank: context.rng.random(),
             last_stall_time: context.now,
             stall_duration: 2 * STALL_TIMEOUT,
+            direct_import: DirectImport::default(),
             undialed_holders: Vec::new(),
             holder_dial_count: 0,
             next_holder_dial_time: context.now,
@@ -144,6 +148,7 @@ impl Discovery {
             exchange.is_mesh_stalled = false;
             self.stall_duration = self.stall_duration.saturating_mul(2);
         }
+        let is_direct = self.direct_import.update_state(exchange, self.fetcher_count, self.stall_rank, now);
         exchange.import_stripes = match self.assigned_stripes {
             None if now < self.assignment_deadline => Stripes::NONE,
             Some(stripes)
@@ -151,8 +156,7 @@ impl Discovery {
                     .peers
                     .iter()
                     .any(|peer| peer.is_mesh() && !peer.is_relay && !peer.interest.has_slow_uplink)
-                    && !is_partial(exchange)
-                    && !exchange.picker.has_overdue_piece(now)
+                    && !is_direct
                     && !exchange.is_mesh_stalled =>
             {
                 stripes
@@ -236,7 +240,9 @@ impl Discovery {
         let sample = if is_bottleneck { (own_rate / leading_rate).min(1.2) } else { 1.0 };
         self.relative_rate += RELATIVE_RATE_GAIN * (sample - self.relative_rate);
         match self.relative_rate {
-            _ if exchange.has_slow_uplink || is_partial(exchange) => 0,
+            _ if exchange.has_slow_uplink => 0,
+            // With a weight, its site asks for the importers of the other sites, which relieve the sharer.
+            _ if exchange.is_partial() => self.is_scarce.into(),
             _ if exchange.layout.piece_count() == 1 => 0,
             _ if exchange.demand.class == TrafficClass::Repair && self.fetcher_count == 1 => 0,
             ratio if ratio < MIN_RELATIVE_RATE => (f64::from(MAX_IMPORT_WEIGHT) * ratio.powi(4)).max(5.0) as u8,
@@ -294,11 +300,6 @@ impl Discovery {
             self.next_holder_dial_time = context.now + HOLDER_RETRY_INTERVAL;
         }
     }
-}
-
-/// Returns whether the driver has requested only some of the pieces that it lacks.
-fn is_partial(exchange: &Exchange) -> bool {
-    exchange.stored_pieces.len() + exchange.picker.missing_count() < exchange.layout.piece_count()
 }
 
 fn create_rendezvous(exchange: &Exchange, context: &Context<'_>) -> Rendezvous {

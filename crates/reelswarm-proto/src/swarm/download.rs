@@ -1,5 +1,7 @@
 //! The receiving half of an exchange: how each offer is answered, and when a claim is made again elsewhere.
 
+use std::time::Duration;
+
 use reelswarm_crypto::DeviceId;
 
 use super::Context;
@@ -99,8 +101,10 @@ impl Exchange {
     fn answer_offer(&mut self, peer_index: usize, is_busy: bool, context: &mut Context<'_>) -> Answer {
         let suggested_index = self.peers[peer_index].received_offers.pop_front().flatten();
         let (sender, now) = (&self.peers[peer_index], context.now);
-        // A piece that has entered the site is not imported again.
-        let is_closer = |peer: &&Peer| !sender.is_same_site && !self.is_mesh_stalled && peer.is_reliable_neighbour(now);
+        // A piece that has entered the site is not imported again. A reader also spares a source in its own site.
+        let spares_sender = sender.is_source && self.is_selective();
+        let is_import = !sender.is_same_site || spares_sender;
+        let is_closer = |peer: &&Peer| is_import && !self.is_mesh_stalled && peer.is_reliable_neighbour(now);
         // Rarity counts only among the peers that could get the piece from this device next.
         let is_competitor = |peer: &&Peer| {
             peer.is_mesh() == sender.is_mesh()
@@ -111,6 +115,9 @@ impl Exchange {
             sender_pieces: &sender.pieces,
             stripes: sender.sent_interest.stripes,
             suggested_index,
+            prefers_suggestion: spares_sender && self.peers.iter().any(|peer| is_closer(&peer)),
+            // Readers that all claimed their read-ahead in order would have nothing to give each other.
+            max_deadline: if self.is_partial() && sender.is_mesh() { now } else { Duration::MAX },
             excluded_sets: self.peers.iter().filter(is_closer).map(|peer| &peer.pieces).collect(),
             rarity_sets: self.peers.iter().filter(is_competitor).map(|peer| &peer.pieces).collect(),
         };
@@ -141,6 +148,9 @@ impl Exchange {
         remove_piece(&mut peer.late_claims, index);
         if remove_piece(&mut peer.claims, index).is_some() {
             self.release_claim(index);
+        } else if !peer.is_relay && self.picker.is_claimable(index) {
+            // An import may have been declined because this neighbour had the piece.
+            self.request_piece_offers(index);
         }
     }
 
@@ -163,9 +173,13 @@ impl Exchange {
     /// Makes the piece claimable again, and asks the peers that have it for new offers.
     pub fn release_claim(&mut self, index: u32) {
         if self.picker.release_claim(index) {
-            let can_send =
-                |peer: &&mut Peer| peer.pieces.contains(index) && peer.sent_interest.stripes.contains_piece(index);
-            self.peers.iter_mut().filter(can_send).for_each(Peer::request_offers);
+            self.request_piece_offers(index);
         }
+    }
+
+    fn request_piece_offers(&mut self, index: u32) {
+        let can_send =
+            |peer: &&mut Peer| peer.pieces.contains(index) && peer.sent_interest.stripes.contains_piece(index);
+        self.peers.iter_mut().filter(can_send).for_each(Peer::request_offers);
     }
 }

@@ -41,6 +41,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(45);
 const UNNEEDED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A peer that sent a bad piece or broke the protocol is not contacted for this long.
 const BAN_DURATION: Duration = Duration::from_secs(30);
+/// A reader tells the sharer of this many ranges, those with the earliest deadlines.
+const MAX_PRIORITY_RANGE_COUNT: usize = 4;
 
 /// The peer sent something that no correct device sends.
 pub struct ProtocolViolation;
@@ -54,6 +56,7 @@ pub struct Exchange {
     pub stored_pieces: PieceSet,
     /// `stored_pieces` in the order in which they were stored.
     pub stored_order: Vec<u32>,
+    pub has_dropped_pieces: bool,
     pub last_progress_time: Duration,
     pub peers: Vec<Peer>,
     pub picker: PiecePicker,
@@ -88,7 +91,7 @@ impl Exchange {
             is_source,
             stored_pieces: PieceSet::new(layout.piece_count()),
             stored_order: Vec::new(),
-
+            has_dropped_pieces: false,
             last_progress_time: now,
             peers: Vec::new(),
             picker: PiecePicker::new(layout.piece_count()),
@@ -108,8 +111,29 @@ impl Exchange {
         }
     }
 
+    /// A reader keeps its peers between two requests.
     pub fn is_fetching(&self) -> bool {
-        !self.is_source && self.picker.missing_count() > 0
+        !self.is_source && (self.picker.missing_count() > 0 || (self.picker.has_reader() && !self.is_complete()))
+    }
+
+    /// Returns whether the driver has requested only some of the pieces that it lacks.
+    pub fn is_partial(&self) -> bool {
+        !self.is_source && self.stored_pieces.len() + self.picker.missing_count() < self.layout.piece_count()
+    }
+
+    /// Returns whether this device needs particular pieces, which its site may not be importing.
+    pub fn is_selective(&self) -> bool {
+        self.is_partial() || self.picker.has_reader()
+    }
+
+    /// Tells the sharer, if it is a peer, which pieces the readers wait for.
+    pub fn send_priorities(&self, context: &mut Context<'_>) {
+        let sharer = self.file_id.device();
+        if self.picker.has_reader() && self.find_peer(sharer).is_some_and(|index| self.peers[index].is_open) {
+            for indexes in self.picker.iterate_urgent_ranges().take(MAX_PRIORITY_RANGE_COUNT) {
+                context.send(sharer, SwarmMessage::Prioritize(self.swarm_id, indexes));
+            }
+        }
     }
 
     pub fn is_relay(&self) -> bool {
@@ -194,6 +218,9 @@ impl Exchange {
             self.send_open(peer_index, true, context);
         }
         self.handle_update(peer_id, update, context);
+        if peer_id == self.file_id.device() {
+            self.send_priorities(context);
+        }
     }
 
     pub fn handle_update(&mut self, peer_id: DeviceId, update: Update, context: &mut Context<'_>) {
@@ -285,8 +312,8 @@ impl Exchange {
             (MAX_BUFFERED_BYTES / self.layout.piece_bytes() / download_count.max(1)).max(MIN_BUFFERED_COUNT);
         self.ban_end_times.retain(|_, end_time| now < *end_time);
         self.update_yielding(context);
-        // A download that yields to the log or to another file is not stalled.
-        if self.is_yielding || context.downlink.is_paused(self.swarm_id, now) {
+        // A download that yields to the log or to another file is not stalled, nor is a paused reader.
+        if self.is_yielding || self.picker.missing_count() == 0 || context.downlink.is_paused(self.swarm_id, now) {
             self.last_progress_time = now;
         }
         self.detect_slow_uplink(context);
@@ -336,7 +363,9 @@ impl Exchange {
         };
         self.router.handle_tick(&self.peers, window_size, lag_count, context);
         while let Some(index) = self.router.pop_released_piece(context.now) {
-            self.peers.iter_mut().filter(|peer| !peer.is_mesh()).for_each(|peer| peer.add_useful_piece(index));
+            if self.stored_pieces.contains(index) {
+                self.peers.iter_mut().filter(|peer| !peer.is_mesh()).for_each(|peer| peer.add_useful_piece(index));
+            }
         }
         for peer_index in 0..self.peers.len() {
             let peer = &mut self.peers[peer_index];
@@ -433,10 +462,15 @@ impl Exchange {
     }
 
     fn take_update(&mut self, peer_index: usize, now: Duration) -> Update {
+        let is_partial = self.is_partial();
         let peer = &mut self.peers[peer_index];
         peer.sent_relay_cost = self.router.compute_relay_cost(peer);
         Update {
-            new_pieces: peer.take_announcement(&self.stored_order, &self.stored_pieces),
+            // A source of `3583b36` ignores `Withdraw`, and would not offer a dropped piece again.
+            new_pieces: match is_partial && peer.is_source {
+                true => PieceRuns::default(),
+                false => peer.take_announcement(&self.stored_order, &self.stored_pieces),
+            },
             relay_cost: peer.sent_relay_cost,
             send_time: now.into(),
             queueing_ms: peer.piece_delay.take().map(|delay| delay.as_millis() as u16),

@@ -1,5 +1,7 @@
 //! The messages of the swarm protocol. `docs/protocol.md` specifies them.
 
+use std::ops::Range;
+
 use reelswarm_crypto::{DeviceId, FileId};
 use serde::{Deserialize, Serialize};
 
@@ -69,8 +71,10 @@ pub enum SwarmMessage {
         stripe: u8,
         neighbour_count: u8,
     },
-    /// A relay has dropped this piece. It also refuses a claim of it.
+    /// A relay or a reader has dropped this piece. It also refuses a claim of it.
     Withdraw(SwarmId, u32),
+    /// From a reader to the sharer, which seals and suggests these pieces before others.
+    Prioritize(SwarmId, Range<u32>),
 }
 
 impl SwarmMessage {
@@ -84,6 +88,7 @@ impl SwarmMessage {
             Self::Announce { .. } | Self::Importers { .. } | Self::RequestRelays(_) | Self::Relaying { .. } => {
                 COORDINATION_COST
             }
+            Self::Prioritize(..) => COORDINATION_COST,
             Self::Withdraw(..) => 1,
             Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) => 0,
         }

@@ -8,6 +8,7 @@
 mod bottleneck;
 mod coordinator;
 mod delay;
+mod direct_import;
 mod discovery;
 mod download;
 mod exchange;
@@ -20,6 +21,7 @@ mod peer;
 mod peer_link;
 mod piece_picker;
 mod piece_set;
+mod priority_ranges;
 mod relay_roster;
 mod rendezvous;
 mod stripe_relay;
@@ -47,6 +49,7 @@ use self::peer::Peer;
 use self::peer_link::PeerLinks;
 pub use self::piece_picker::PieceRequest;
 use self::piece_set::Stripes;
+pub use self::priority_ranges::PriorityRanges;
 use self::rendezvous::Rendezvous;
 pub use self::traffic_class::{Demand, TrafficClass};
 use self::volunteering::Volunteer;
@@ -218,6 +221,11 @@ impl<D: SwarmDirectory> Swarm<D> {
         self.files.get(&swarm_id).map_or(0, |file| file.exchange.stored_pieces.len())
     }
 
+    /// Returns how many requested pieces are not stored.
+    pub fn count_missing_pieces(&self, swarm_id: SwarmId) -> u32 {
+        self.files.get(&swarm_id).map_or(0, |file| file.exchange.picker.missing_count())
+    }
+
     /// Returns how many fetchers of the file have this device as their coordinator.
     pub fn count_fetchers(&self, swarm_id: SwarmId) -> u32 {
         self.coordinators.get(&swarm_id).map_or(0, Coordinator::fetcher_count)
@@ -299,9 +307,17 @@ impl<D: SwarmDirectory> Swarm<D> {
         exchange.picker.set_requests(requests, &exchange.stored_pieces);
         if exchange.is_fetching() {
             exchange.peers.iter_mut().for_each(Peer::request_offers);
+            exchange.send_priorities(context);
             discovery.get_or_insert_with(|| Discovery::new(exchange, context)).advance(exchange, context);
         }
         exchange.advance(context);
+    }
+
+    /// Stops serving stored pieces that are not requested. A later request fetches them again.
+    pub fn drop_pieces(&mut self, swarm_id: SwarmId, indexes: &[u32], now: Duration) {
+        self.update_exchange(swarm_id, now, |exchange, context| {
+            indexes.iter().for_each(|index| exchange.drop_piece(*index, context));
+        });
     }
 
     /// Returns the class of this device's download of the file, or `None` if it is not downloading it.
@@ -396,6 +412,9 @@ impl<D: SwarmDirectory> Swarm<D> {
             }
             SwarmMessage::Withdraw(swarm_id, index) => {
                 self.update_exchange(swarm_id, now, |exchange, _| exchange.handle_withdrawal(peer, index));
+            }
+            SwarmMessage::Prioritize(swarm_id, indexes) => {
+                self.update_exchange(swarm_id, now, |exchange, _| exchange.router.prioritize_pieces(indexes));
             }
             SwarmMessage::Leave(swarm_id) => {
                 self.coordinators.entry(swarm_id).and_modify(|coordinator| coordinator.remove_device(peer));

@@ -156,6 +156,11 @@ impl Peer {
         }
     }
 
+    /// Returns whether the peer has been told of any piece.
+    pub fn has_announcement(&self) -> bool {
+        self.announced_count > 0
+    }
+
     /// Returns the pieces of `stored_pieces` that the peer has not been told, and marks them as told.
     pub fn take_announcement(&mut self, stored_order: &[u32], stored_pieces: &PieceSet) -> PieceRuns {
         let start = std::mem::replace(&mut self.announced_count, stored_order.len());

@@ -19,6 +19,7 @@ const MAX_HOLDER_COUNT: usize = 8;
 pub struct PieceRequest {
     pub indexes: Range<u32>,
     /// Pieces with a deadline are claimed before all others: the earliest deadline first, in ascending order.
+    /// A deadline before `Duration::MAX` marks a reader, which will request further pieces.
     pub deadline: Option<Duration>,
 }
 
@@ -27,6 +28,10 @@ pub struct Candidates<'a> {
     pub sender_pieces: &'a PieceSet,
     pub stripes: Stripes,
     pub suggested_index: Option<u32>,
+    /// Whether the suggested piece precedes those with a deadline, which neighbours are likely to deliver.
+    pub prefers_suggestion: bool,
+    /// A later deadline is ignored.
+    pub max_deadline: Duration,
     /// Pieces in any of these sets are available from a closer peer.
     pub excluded_sets: Vec<&'a PieceSet>,
     /// A piece is rare if few of these sets have it.
@@ -43,6 +48,7 @@ pub struct PiecePicker {
     storing_pieces: PieceSet,
     /// The earliest deadline first. Each range starts at a missing piece.
     urgent_ranges: Vec<(Duration, Range<u32>)>,
+    has_reader: bool,
 }
 
 impl PiecePicker {
@@ -50,13 +56,21 @@ impl PiecePicker {
     pub fn new(piece_count: u32) -> Self {
         let [mut missing_pieces, covered_pieces, storing_pieces] = [piece_count; 3].map(PieceSet::new);
         (0..piece_count).for_each(|index| _ = missing_pieces.insert(index));
-        Self { piece_count, missing_pieces, covered_pieces, storing_pieces, urgent_ranges: Vec::new() }
+        Self {
+            piece_count,
+            missing_pieces,
+            covered_pieces,
+            storing_pieces,
+            urgent_ranges: Vec::new(),
+            has_reader: false,
+        }
     }
 
     /// Replaces the requested pieces. Indexes beyond the file are ignored.
     pub fn set_requests(&mut self, requests: &[PieceRequest], stored_pieces: &PieceSet) {
         let previous_pieces = std::mem::replace(&mut self.missing_pieces, PieceSet::new(self.piece_count));
         self.urgent_ranges.clear();
+        self.has_reader = requests.iter().any(|request| request.deadline.is_some_and(|time| time < Duration::MAX));
         for request in requests {
             let indexes = request.indexes.start..request.indexes.end.min(self.piece_count);
             self.urgent_ranges.extend(request.deadline.map(|deadline| (deadline, indexes.clone())));
@@ -83,8 +97,22 @@ impl PiecePicker {
         self.storing_pieces.len() as usize
     }
 
-    pub fn has_overdue_piece(&self, now: Duration) -> bool {
-        self.urgent_ranges.first().is_some_and(|(deadline, _)| now >= *deadline)
+    pub fn has_reader(&self) -> bool {
+        self.has_reader
+    }
+
+    pub fn is_claimable(&self, index: u32) -> bool {
+        index < self.piece_count && !self.covered_pieces.contains(index)
+    }
+
+    /// Returns the missing piece that is needed first.
+    pub fn find_next_piece(&self) -> Option<u32> {
+        let urgent_index = self.iterate_urgent_ranges().next().map(|indexes| indexes.start);
+        urgent_index.or_else(|| self.missing_pieces.find_first(Stripes::ALL))
+    }
+
+    pub fn iterate_urgent_ranges(&self) -> impl Iterator<Item = Range<u32>> {
+        self.urgent_ranges.iter().map(|(_, indexes)| indexes.clone())
     }
 
     pub fn record_claim(&mut self, index: u32) {
@@ -118,7 +146,15 @@ impl PiecePicker {
 
     /// Prefers a piece with a deadline, then the suggested piece, then the rarest.
     pub fn select_piece(&self, candidates: &Candidates<'_>, rng: &mut StdRng) -> Option<u32> {
-        let Candidates { sender_pieces, stripes, suggested_index, excluded_sets, rarity_sets } = candidates;
+        let Candidates {
+            sender_pieces,
+            stripes,
+            suggested_index,
+            prefers_suggestion,
+            max_deadline,
+            excluded_sets,
+            rarity_sets,
+        } = candidates;
         let get_word = |word_index: usize| match sender_pieces.words()[word_index]
             & !self.covered_pieces.words()[word_index]
             & stripes.word_mask()
@@ -129,12 +165,14 @@ impl PiecePicker {
         let is_candidate =
             |index: &u32| *index < self.piece_count && get_word(*index as usize / 64) >> (index % 64) & 1 == 1;
         let word_indexes = sender_pieces.bound_difference(&self.covered_pieces);
-        let urgent_index = self.urgent_ranges.iter().find_map(|(_, indexes)| {
-            let start = word_indexes.start.max(indexes.start as usize / 64);
-            let words = (start..word_indexes.end.min(indexes.end.div_ceil(64) as usize)).map(get_word);
-            iterate_indexes(words).map(|offset| start as u32 * 64 + offset).find(|index| indexes.contains(index))
-        });
-        urgent_index.or(suggested_index.filter(is_candidate)).or_else(|| {
+        let urgent_index =
+            self.urgent_ranges.iter().take_while(|(deadline, _)| deadline <= max_deadline).find_map(|(_, indexes)| {
+                let start = word_indexes.start.max(indexes.start as usize / 64);
+                let words = (start..word_indexes.end.min(indexes.end.div_ceil(64) as usize)).map(get_word);
+                iterate_indexes(words).map(|offset| start as u32 * 64 + offset).find(|index| indexes.contains(index))
+            });
+        let suggested_index = suggested_index.filter(is_candidate);
+        suggested_index.filter(|_| *prefers_suggestion).or(urgent_index).or(suggested_index).or_else(|| {
             let mut words =
                 word_indexes.map(|word_index| (word_index, get_word(word_index))).filter(|(_, word)| *word != 0);
             if rarity_sets.is_empty() {

@@ -130,10 +130,10 @@ pub fn iterate_indexes(words: impl Iterator<Item = u64>) -> impl Iterator<Item =
 pub struct PieceRuns(Vec<u32>);
 
 impl PieceRuns {
-    /// `indexes` must be distinct.
     pub fn encode(indexes: impl Iterator<Item = u32>) -> Self {
         let mut indexes = Vec::from_iter(indexes);
         indexes.sort_unstable();
+        indexes.dedup();
         let (mut numbers, mut end) = (Vec::new(), 0);
         for run in indexes.chunk_by(|first, second| first + 1 == *second) {
             let length = run.len() as u32;

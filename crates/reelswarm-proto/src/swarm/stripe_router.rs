@@ -7,6 +7,7 @@
 //! delay, which routes around a slow path or a dead relay.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -15,6 +16,7 @@ use reelswarm_crypto::PieceLayout;
 use super::Context;
 use super::peer::Peer;
 use super::piece_set::{PieceSet, Stripes};
+use super::priority_ranges::PriorityRanges;
 
 /// A second-hand piece is offered to other sites after this delay.
 /// By then they have announced it if they have it.
@@ -44,6 +46,7 @@ pub struct StripeRouter {
     last_export_time: Duration,
     /// On a source, the pieces that no peer has or has been offered.
     unsent_pieces: PieceSet,
+    priorities: PriorityRanges,
     /// The first copies that no peer in another site has or has been offered.
     unexported_pieces: PieceSet,
     /// Pieces that their sender suggested, and that this device therefore has to relay.
@@ -63,6 +66,7 @@ impl StripeRouter {
             reservation_end_time: Duration::ZERO,
             last_export_time: Duration::ZERO,
             unsent_pieces,
+            priorities: PriorityRanges::default(),
             unexported_pieces,
             first_copies,
             withheld_pieces: VecDeque::new(),
@@ -81,6 +85,11 @@ impl StripeRouter {
         {
             self.reservation_end_time = now + reservation;
         }
+    }
+
+    /// Changes only the order of the first copies, so a reader costs a crowd no duplicate.
+    pub fn prioritize_pieces(&mut self, indexes: Range<u32>) {
+        self.priorities.insert_range(indexes);
     }
 
     pub fn record_first_copy(&mut self, index: u32) {
@@ -141,16 +150,22 @@ impl StripeRouter {
         now < self.reservation_end_time
     }
 
-    /// Picks the first piece that has never been sent, and one of `peer_indexes` that imports its stripe.
+    /// Picks a piece that has never been sent, by priority and then in order, and one of `peer_indexes` that imports its stripe.
     pub fn suggest_unsent_piece(
         &mut self,
         peers: &[Peer],
         peer_indexes: &[usize],
         context: &mut Context<'_>,
     ) -> Option<(usize, u32)> {
-        let stripes = merge_interests(peers, peer_indexes);
+        let stripes = Some(merge_interests(peers, peer_indexes)).filter(|stripes| *stripes != Stripes::NONE)?;
         loop {
-            let index = self.unsent_pieces.find_first(stripes)?;
+            let is_useful =
+                |index| peer_indexes.iter().any(|peer_index| peers[*peer_index].useful_pieces.contains(index));
+            let priority_index = self.priorities.find_piece(
+                |index| self.unsent_pieces.contains(index),
+                |index| stripes.contains_piece(index) && is_useful(index),
+            );
+            let index = priority_index.or_else(|| self.unsent_pieces.find_first(stripes))?;
             self.unsent_pieces.remove(index);
             if let Some(peer_index) = select_importer(index, peers, peer_indexes, context) {
                 self.record_peer_piece(index, peers[peer_index].is_same_site);

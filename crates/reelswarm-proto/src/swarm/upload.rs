@@ -53,7 +53,7 @@ impl Exchange {
         self.router.restore_suggestion(offer.suggested_index, &peer.pieces);
         match answer {
             Answer::Claim(index) if !self.stored_pieces.contains(index) => {
-                if !self.is_relay() {
+                if !self.is_relay() && !self.has_dropped_pieces {
                     return Err(ProtocolViolation);
                 }
                 context.send(self.peers[peer_index].id, SwarmMessage::Withdraw(self.swarm_id, index));
@@ -83,6 +83,19 @@ impl Exchange {
         self.stored_pieces.remove(index);
         for peer in &mut self.peers {
             if peer.useful_pieces.remove(index) {
+                context.send(peer.id, SwarmMessage::Withdraw(self.swarm_id, index));
+            }
+        }
+    }
+
+    /// Forgets a piece that a reader had in memory. Unlike a relay, it tells every peer, since a later request of either
+    /// side may need the piece.
+    pub fn drop_piece(&mut self, index: u32, context: &mut Context<'_>) {
+        self.has_dropped_pieces = true;
+        self.stored_pieces.remove(index);
+        for peer in &mut self.peers {
+            peer.useful_pieces.remove(index);
+            if peer.has_announcement() {
                 context.send(peer.id, SwarmMessage::Withdraw(self.swarm_id, index));
             }
         }

@@ -3,6 +3,7 @@
 
 mod availability;
 mod file_uses;
+mod read_windows;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ pub use self::availability::{
     FileProgress, MISSING_SHARE_TIMEOUT, Unavailability, check_availability, find_file_progress,
 };
 pub use self::file_uses::{ExchangeChange, FileUse, FileUses, Phase};
+pub use self::read_windows::{ReadWindows, ReaderId};
 use crate::replica::{Event, Replica, SpacePurpose};
 
 /// A copy that loses pieces this many times during one transfer is on a failing disk.

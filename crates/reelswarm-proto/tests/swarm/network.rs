@@ -89,9 +89,9 @@ pub struct Network {
     pub sent_packets: Vec<Packet>,
     /// The packets for a frozen or unknown node, which `sent_packets` omits.
     pub lost_packets: Vec<Packet>,
-    now: Duration,
+    pub now: Duration,
     file_id: FileId,
-    layout: PieceLayout,
+    pub layout: PieceLayout,
     seeder_count: usize,
     /// Keyed by time and sequence number.
     events: BTreeMap<(Duration, u64), Event>,
@@ -154,6 +154,11 @@ impl Network {
 
     pub fn request_pieces(&mut self, fetcher: usize, requests: &[PieceRequest]) {
         self.nodes[fetcher].swarm.set_requested_pieces(self.file_id.into(), requests, self.now);
+        self.drain_actions(fetcher);
+    }
+
+    pub fn drop_pieces(&mut self, fetcher: usize, indexes: &[u32]) {
+        self.nodes[fetcher].swarm.drop_pieces(self.file_id.into(), indexes, self.now);
         self.drain_actions(fetcher);
     }
 

@@ -4,7 +4,6 @@
 
 use std::fs::File;
 use std::io;
-use std::path::Path;
 
 use super::extended::{Attribute, AttributeSnapshot, apply_attribute, describe_attribute};
 use crate::listing::{Entry, EntryKind, Listing};
@@ -21,11 +20,6 @@ impl Entry {
     pub(crate) fn is_attribute_table(&self) -> bool {
         matches!(self.kind, EntryKind::File { size_bytes, .. } if size_bytes <= MAX_TABLE_BYTES as u64)
             && self.path == TABLE_NAME.as_bytes()
-    }
-
-    /// Relative to the root of a staged tree. The table is staged beside the tree, so that it is not published.
-    pub(crate) fn staged_path(&self) -> &Path {
-        if self.is_attribute_table() { Path::new("../attributes") } else { self.relative_path() }
     }
 }
 
@@ -75,8 +69,7 @@ pub(crate) fn apply_table(
         remainder = Some(rows);
         let entry = listing.find_entry(path).map(|index| &listing.entries()[index]);
         // A device of an earlier release can share a table again after some of its items were deleted.
-        let Some(entry) =
-            entry.filter(|entry| !matches!(entry.kind, EntryKind::Symlink { .. }) && !entry.is_attribute_table())
+        let Some(entry) = entry.filter(|entry| !matches!(entry.kind, EntryKind::Symlink { .. }) && !entry.is_table())
         else {
             continue;
         };

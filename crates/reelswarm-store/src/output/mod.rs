@@ -206,7 +206,7 @@ impl StagedOutput {
         let mut warnings = Warnings::default();
         match &self.content {
             Content::Tree(tree) => {
-                tree.restore_attributes(&mut warnings)?;
+                tree.load_tables(&mut warnings)?;
                 tree.restore_modification_times(&mut warnings)?;
             }
             Content::File(file) => {

@@ -19,6 +19,7 @@ use rustix::fs::{AtFlags, Mode, OFlags};
 use super::WriteOutcome;
 use super::lazy_file::LazyFile;
 use crate::attributes::{apply_table, build_timestamps, report_losses};
+use crate::digests::DigestTable;
 use crate::error::{IoContext, Result, StoreError};
 use crate::listing::{self, Entry, EntryKind, PackedListing};
 use crate::name_rules::{check_link_creation, explain_refusal};
@@ -128,16 +129,21 @@ impl StagedTree {
         self.root.close();
     }
 
+    /// Keeps the tables in memory, and applies the attributes.
     /// Must follow the last write, and precede [`Self::restore_modification_times`]: a resource fork changes the mtime.
-    pub fn restore_attributes(&self, warnings: &mut Warnings) -> Result<()> {
+    pub fn load_tables(&self, warnings: &mut Warnings) -> Result<()> {
         let Some(listing) = self.get_listing() else { return Ok(()) };
-        let Some(entry) = listing.entries().iter().find(|entry| entry.is_attribute_table()) else { return Ok(()) };
-        let (open_entry, mut table) =
-            (|entry: &Entry| self.open_entry(entry, OFlags::RDONLY, Mode::empty()), Vec::new());
-        open_entry(entry)
-            .and_then(|mut file| file.read_to_end(&mut table))
-            .add_context("read", entry.relative_path())?;
-        apply_table(listing.attribute_table.get_or_init(|| table), listing, open_entry, warnings);
+        let open_entry = |entry: &Entry| self.open_entry(entry, OFlags::RDONLY, Mode::empty());
+        for entry in listing.entries().iter().filter(|entry| entry.is_table()) {
+            let mut table = Vec::new();
+            open_entry(entry)
+                .and_then(|mut file| file.read_to_end(&mut table))
+                .add_context("read", entry.relative_path())?;
+            match entry.is_attribute_table() {
+                true => apply_table(listing.attribute_table.get_or_init(|| table), listing, open_entry, warnings),
+                false => _ = listing.digest_table.set(DigestTable::from_content(&table)),
+            }
+        }
         Ok(())
     }
 
@@ -155,7 +161,7 @@ impl StagedTree {
                 })
                 .add_context("set the modification time of", entry.relative_path())?;
             let is_executable = matches!(entry.kind, EntryKind::File { is_executable: true, .. });
-            if !entry.is_attribute_table() {
+            if !entry.is_table() {
                 report_losses(&status, entry.modified_seconds, is_executable, entry.relative_path(), warnings);
             }
             is_dirty.store(true, Ordering::Release);

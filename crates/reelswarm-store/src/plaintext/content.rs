@@ -26,6 +26,10 @@ pub(super) fn read_content(
     buffer[..part_bytes].copy_from_slice(&listing_part[..part_bytes]);
     listing.split_range(offset, buffer.len()).try_for_each(|segment| {
         let (entry, buffer) = (&listing.entries()[segment.entry_index], &mut buffer[segment.buffer_range]);
+        if let Some(table) = listing.digest_table.get().filter(|_| entry.is_digest_table()) {
+            table.read_at(segment.file_offset, buffer);
+            return Ok(());
+        }
         match listing.attribute_table.get().filter(|_| entry.is_attribute_table()) {
             Some(table) => table.get(segment.file_offset as usize..).unwrap_or_default().read_exact(buffer),
             None => open_for_reading(&path.join(entry.staged_path()))?.read_exact_at(buffer, segment.file_offset),
@@ -38,7 +42,7 @@ pub(super) fn inspect_content(path: &Path, listing: Option<&PackedListing>) -> i
     let file_paths: Box<dyn Iterator<Item = PathBuf>> = match listing {
         Some(listing) => {
             let files = listing.entries().iter().filter(|entry| matches!(entry.kind, EntryKind::File { .. }));
-            Box::new(files.filter(|entry| !entry.is_attribute_table()).map(|entry| path.join(entry.relative_path())))
+            Box::new(files.filter(|entry| !entry.is_table()).map(|entry| path.join(entry.relative_path())))
         }
         None => Box::new([path.to_owned()].into_iter()),
     };

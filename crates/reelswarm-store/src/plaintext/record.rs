@@ -15,7 +15,7 @@ use serde_bytes::ByteBuf;
 
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::frame::{MAX_PAYLOAD_BYTES, encode_frame, read_frame};
-use crate::listing::{PackedListing, decode_header};
+use crate::listing::{Entry, PackedListing, decode_header};
 use crate::output::StagingDirectory;
 
 const MAGIC: &[u8; 8] = b"RSWMOUTP";
@@ -91,7 +91,10 @@ impl RecordEncoder {
 
     pub fn push_listing(&mut self, listing: &PackedListing) {
         let table = listing.attribute_table.get().map_or(&[][..], Vec::as_slice);
-        for part in listing.encoded.chunks(MAX_LISTING_PART_BYTES).chain(table.chunks(MAX_LISTING_PART_BYTES)) {
+        let digests = listing.digest_table.get().and_then(|table| postcard::to_stdvec(table).ok()).unwrap_or_default();
+        for part in
+            [&listing.encoded, table, &digests].into_iter().flat_map(|bytes| bytes.chunks(MAX_LISTING_PART_BYTES))
+        {
             self.push_frame(&Frame::ListingPart(part.to_vec().into()));
         }
     }
@@ -141,10 +144,14 @@ impl RecordReader {
             self.offset = end;
         }
         let Some(Ok((listing_bytes, _))) = encoded.first_chunk().map(decode_header) else { return Ok(None) };
-        let table = encoded.split_off(listing_bytes.min(encoded.len()));
+        let tables = encoded.split_off(listing_bytes.min(encoded.len()));
         let listing = PackedListing::decode(encoded).ok();
         if let Some(listing) = listing.as_ref().filter(|_| self.header.publication.is_some()) {
-            listing.attribute_table.get_or_init(|| table);
+            let index = listing.entries().iter().position(Entry::is_attribute_table);
+            let offsets = index.map_or(0..0, |index| listing.get_content_range(index));
+            let (attributes, digests) = tables.split_at(tables.len().min((offsets.end - offsets.start) as usize));
+            listing.attribute_table.get_or_init(|| attributes.to_vec());
+            listing.digest_table.get_or_init(|| postcard::from_bytes(digests).unwrap_or_default());
         }
         Ok(listing.filter(|listing| listing.stream_bytes() == self.header.size_bytes).map(Arc::new))
     }

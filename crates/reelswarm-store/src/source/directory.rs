@@ -5,14 +5,17 @@ use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
+use reelswarm_crypto::{PieceLayout, SubtreeHash};
 use reelswarm_sys::CacheAdvice;
 
 use super::version::{ItemVersion, wait_for_timestamp_tick};
 use super::writers::{SourceFile, WriterDetector};
 use crate::attributes::{AttributeSnapshot, TABLE_NAME, TableEncoder};
+use crate::digests::{DigestTable, SegmentHashes, hash_segment};
 use crate::error::{IoContext, Result, StoreError};
 use crate::file_io::open_for_reading;
-use crate::listing::{Entry, EntryKind, Listing, encode_listing};
+use crate::listing::{Entry, EntryKind, PackedListing, encode_listing};
 use crate::scan::{LinkPolicy, is_inaccessible, scan_source};
 use crate::system_names::is_system_path;
 use crate::warnings::Warnings;
@@ -22,11 +25,11 @@ const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 
 pub(super) struct PackedDirectory {
     root: PathBuf,
-    encoded_listing: Vec<u8>,
-    listing: Listing,
+    listing: PackedListing,
     /// One element for each entry of `listing`.
     items: Vec<Item>,
     writers: WriterDetector,
+    segment_hashes: Mutex<SegmentHashes>,
 }
 
 enum Item {
@@ -34,6 +37,8 @@ enum Item {
     OnDisk { version: ItemVersion, link_target: Option<Box<Path>> },
     /// The table of attributes, or metadata that the system may rewrite or delete at any time.
     InMemory(Box<[u8]>),
+    /// Reads as zeros until it is finished.
+    DigestTable,
 }
 
 impl PackedDirectory {
@@ -72,14 +77,41 @@ impl PackedDirectory {
         }
         let encoded_listing = encode_listing(&entries);
         drop(entries);
-        let listing = Listing::decode(&encoded_listing).map_err(|error| match error {
+        let listing = PackedListing::decode(encoded_listing).map_err(|error| match error {
             StoreError::InvalidListing { reason } => StoreError::UnsupportedSource { path: root.into(), reason },
             error => error,
         })?;
         let link_targets = items.iter().filter_map(|item| Some(item.link_target()?.to_owned()));
         let writers = WriterDetector::new(link_targets.chain([root.to_owned()]).collect());
         wait_for_timestamp_tick(items.iter().filter_map(Item::version));
-        Ok(Self { root: root.to_owned(), encoded_listing, listing, items, writers })
+        Ok(Self { root: root.to_owned(), listing, items, writers, segment_hashes: Mutex::default() })
+    }
+
+    pub fn listing(&self) -> &PackedListing {
+        &self.listing
+    }
+
+    pub fn add_digest_table(&mut self) {
+        if let Some((listing, index)) = self.listing.insert_digest_table() {
+            self.listing = listing;
+            self.items.insert(index, Item::DigestTable);
+        }
+    }
+
+    pub fn hash_segments(&self, layout: PieceLayout, index: u32, plaintext: &[u8], subtree_hash: SubtreeHash) {
+        for segment in self.listing.split_range(layout.plaintext_offset(index), plaintext.len()) {
+            if !matches!(self.items[segment.entry_index], Item::DigestTable) {
+                let hash = hash_segment(layout, &plaintext[segment.buffer_range], || subtree_hash);
+                self.segment_hashes.lock().insert_hash(segment.entry_index, index, hash);
+            }
+        }
+    }
+
+    pub fn finish_digest_table(&self) {
+        let Some((_, start_offset)) = self.listing.locate_digests() else { return };
+        let hashes = std::mem::take(&mut *self.segment_hashes.lock());
+        let digests = (0..self.items.len()).flat_map(|index| hashes.compute_digest(index)).collect();
+        self.listing.digest_table.get_or_init(|| DigestTable { start_offset, digests });
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -91,7 +123,7 @@ impl PackedDirectory {
     }
 
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        if let Some(remainder) = self.encoded_listing.get(offset as usize..) {
+        if let Some(remainder) = self.listing.encoded.get(offset as usize..) {
             let length = remainder.len().min(buffer.len());
             buffer[..length].copy_from_slice(&remainder[..length]);
         }
@@ -100,6 +132,14 @@ impl PackedDirectory {
             match &self.items[segment.entry_index] {
                 Item::InMemory(content) => {
                     buffer.copy_from_slice(&content[segment.file_offset as usize..][..buffer.len()]);
+                    Ok(())
+                }
+                Item::DigestTable => {
+                    self.listing
+                        .digest_table
+                        .get()
+                        .unwrap_or(&DigestTable::default())
+                        .read_at(segment.file_offset, buffer);
                     Ok(())
                 }
                 Item::OnDisk { version, .. } => SourceFile::open(

@@ -7,6 +7,7 @@ mod version;
 mod writers;
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::{PieceLayout, ShareKind, SubtreeHash, hash_plaintext_piece};
@@ -16,6 +17,7 @@ use self::directory::PackedDirectory;
 use self::version::{ItemVersion, wait_for_timestamp_tick};
 use self::writers::{SourceFile, WriterDetector};
 use crate::attributes::{AttributeSnapshot, FileRecord};
+use crate::digests::hash_directory;
 use crate::error::{IoContext, Result, StoreError, check_range};
 use crate::listing::EntryKind;
 use crate::scan::{LinkPolicy, read_entry_kind};
@@ -70,6 +72,38 @@ impl Source {
         Ok(Self { path, content, size_bytes, should_evict, warnings: warnings.into_messages() })
     }
 
+    /// Gives a directory the table of its files' digests, unless it is at a limit of the format.
+    pub fn with_digest_table(mut self) -> Self {
+        if let Content::Directory(directory) = &mut self.content {
+            directory.add_digest_table();
+            self.size_bytes = directory.size_bytes();
+        }
+        self
+    }
+
+    /// Returns the pieces that have their content only after [`Self::finish_digest_table`].
+    pub fn find_digest_pieces(&self, layout: PieceLayout) -> Range<u32> {
+        let Content::Directory(directory) = &self.content else { return 0..0 };
+        directory.listing().locate_digests().map_or(0..0, |(offsets, _)| layout.find_pieces(&offsets))
+    }
+
+    /// Call it once [`Self::read_piece`] has read every piece outside [`Self::find_digest_pieces`].
+    pub fn finish_digest_table(&self) {
+        if let Content::Directory(directory) = &self.content {
+            directory.finish_digest_table();
+        }
+    }
+
+    /// Fills `plaintext` with piece `index`, and returns its hash.
+    pub fn read_piece(&self, layout: PieceLayout, index: u32, plaintext: &mut [u8]) -> Result<SubtreeHash> {
+        self.read_at(layout.plaintext_offset(index), plaintext)?;
+        let subtree_hash = hash_plaintext_piece(layout, index, plaintext);
+        if let Content::Directory(directory) = &self.content {
+            directory.hash_segments(layout, index, plaintext, subtree_hash);
+        }
+        Ok(subtree_hash)
+    }
+
     pub fn kind(&self) -> ShareKind {
         match self.content {
             Content::File { .. } => ShareKind::File,
@@ -81,9 +115,15 @@ impl Source {
         self.size_bytes
     }
 
-    /// Returns nothing for a directory, whose packed stream contains its metadata.
+    /// The record of a directory is the hash of its listing and digests. Its packed stream contains its metadata.
     pub fn encode_file_record(&self) -> Vec<u8> {
-        if let Content::File { record, .. } = &self.content { record.encode() } else { Vec::new() }
+        match &self.content {
+            Content::File { record, .. } => record.encode(),
+            Content::Directory(directory) => {
+                let table = directory.listing().digest_table.get();
+                table.map_or(Vec::new(), |table| hash_directory(directory.listing(), &table.digests).to_vec())
+            }
+        }
     }
 
     /// Describes the attributes that the share cannot keep.

@@ -236,7 +236,7 @@ fn stable_build_indexes_fetches_and_serves_shares_with_attributes() {
             ana.stop_daemon();
         }
     }
-    assert_eq!(workspace.list_directory("ben-card"), [".reelswarm-attributes", "a.mov"]);
+    assert_eq!(workspace.list_directory("ben-card"), [".reelswarm-attributes", ".reelswarm-digests", "a.mov"]);
     ["cleo-a.mov", "cleo-card/a.mov"].into_iter().for_each(|path| assert_tagged_file(&workspace, path, 2400));
     // This share has no file record.
     assert_fetches(&workspace, &cleo, &ben.publish_file(&["ben-a.mov"]), "ben-a.mov");

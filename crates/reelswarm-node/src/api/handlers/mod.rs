@@ -38,6 +38,7 @@ impl Services {
             sealed_bytes: 0,
             file_id,
             phase: Phase::Fetching,
+            is_playback: false,
             size_bytes: 0,
             completed_bytes: 0,
             downloaded_bytes: 0,

@@ -1,0 +1,146 @@
+//! Reads ranges of a file's plaintext while it arrives. It reserves no space and writes nothing.
+//!
+//! Invariant: every byte comes from a piece that the sharer has signed, and that has authenticated under the file key.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use reelswarm_crypto::{FileId, FileKey, PieceCipher, PieceLayout};
+use reelswarm_proto::swarm::TrafficClass;
+use reelswarm_proto::transfer::{FileUse, ReaderId, StepFailure};
+use reelswarm_store::PooledBuffer;
+use tokio::sync::oneshot;
+
+use super::engine::EngineEvent;
+use super::error::{StepError, run_step};
+use super::session::{Session, SessionEvent};
+use super::{Transfers, run_blocking};
+use crate::control::{FileAvailability, FileInfo, FileLookup};
+use crate::error::NodeError;
+
+/// A piece that a local copy loses this many times in a row is on a failing disk.
+const MAX_READ_ATTEMPT_COUNT: usize = 4;
+
+/// Keeps a session in use until it is dropped.
+pub struct ReaderGuard {
+    pub session: Arc<Session>,
+    pub reader_id: ReaderId,
+    pub file_use: FileUse,
+}
+
+impl Drop for ReaderGuard {
+    fn drop(&mut self) {
+        self.session.report_event(SessionEvent::ReaderClosed(self.reader_id, self.file_use));
+    }
+}
+
+/// Its user ends it when the file is withdrawn.
+pub struct RangeReader {
+    guard: ReaderGuard,
+    cipher: Arc<PieceCipher>,
+    /// The index and the plaintext of the piece that was read last.
+    current_piece: Option<(u32, Bytes)>,
+}
+
+impl Transfers {
+    /// Waits for the offer or the share of `file_id`, and for its key.
+    pub async fn wait_until_readable(&self, file_id: FileId) -> Result<(FileInfo, FileKey), NodeError> {
+        let control = &self.context.control;
+        let find_file = || {
+            let (FileLookup::Offered(info) | FileLookup::Shared(info)) = control.get_file(file_id) else { return None };
+            Some(control.unwrap_file_key(file_id).transpose()?.map(|file_key| (info, file_key)))
+        };
+        self.run_until_withdrawn(file_id, control.wait_until(find_file)).await
+    }
+
+    pub async fn open_reader(&self, file_id: FileId, class: TrafficClass) -> Result<RangeReader, NodeError> {
+        let (info, file_key) = self.wait_until_readable(file_id).await?;
+        let layout = PieceLayout::new(info.size_bytes).map_err(NodeError::other)?;
+        let control = self.context.control.clone();
+        let sources = run_blocking(move || Ok::<_, NodeError>(control.open_copies(file_id))).await?;
+        let availability = FileAvailability::new(&self.context.control.lock_replica(), file_id);
+        let ((reply, guard), file_use) = (oneshot::channel(), FileUse::Fetch(class));
+        let _ = self.engine.send(EngineEvent::OpenReader { availability, sources, layout, file_use, reply });
+        let guard = guard.await.map_err(NodeError::other)?;
+        Ok(RangeReader { guard, cipher: Arc::new(PieceCipher::new(&file_key)), current_piece: None })
+    }
+}
+
+impl RangeReader {
+    pub fn layout(&self) -> PieceLayout {
+        self.guard.session.storage.layout()
+    }
+
+    /// Starts to download `ranges`, which ascend and end within the file. They replace the earlier ones.
+    pub fn request_ranges(&self, ranges: impl IntoIterator<Item = Range<u64>>) {
+        let mut runs = Vec::<Range<u32>>::new();
+        for indexes in ranges.into_iter().map(|offsets| self.layout().find_pieces(&offsets)) {
+            match runs.last_mut() {
+                Some(run) if indexes.start <= run.end => run.end = run.end.max(indexes.end),
+                _ => runs.push(indexes),
+            }
+        }
+        self.guard.session.report_event(SessionEvent::RangesRequested(self.guard.reader_id, runs));
+    }
+
+    /// Returns the start of `offsets`, up to the end of a piece. Successive calls ascend within the requested ranges.
+    pub async fn read_chunk(&mut self, offsets: Range<u64>) -> Result<Bytes, NodeError> {
+        let index = self.layout().find_pieces(&offsets).start;
+        let plaintext = match self.current_piece.take() {
+            Some((current_index, plaintext)) if current_index == index => plaintext,
+            _ => self.read_piece(index).await?,
+        };
+        self.current_piece = Some((index, plaintext.clone()));
+        let [start, end] =
+            [offsets.start, offsets.end].map(|offset| (offset - self.layout().plaintext_offset(index)) as usize);
+        Ok(plaintext.slice(start..end.min(plaintext.len())))
+    }
+
+    /// Requests `offsets` and returns all of their bytes.
+    pub async fn read_range(&mut self, offsets: Range<u64>) -> Result<Vec<u8>, NodeError> {
+        self.request_ranges([offsets.clone()]);
+        let mut bytes = Vec::new();
+        while offsets.start + (bytes.len() as u64) < offsets.end {
+            bytes.extend_from_slice(&self.read_chunk(offsets.start + bytes.len() as u64..offsets.end).await?);
+        }
+        Ok(bytes)
+    }
+
+    async fn read_piece(&self, index: u32) -> Result<Bytes, NodeError> {
+        self.guard.session.report_event(SessionEvent::ReaderAdvanced(self.guard.reader_id, index));
+        let mut attempt_count = 1;
+        loop {
+            self.wait_for_piece(index).await?;
+            let (session, cipher) = (self.guard.session.clone(), self.cipher.clone());
+            let open_piece = move || {
+                let mut plaintext = PooledBuffer::new(session.storage.layout().plaintext_len(index));
+                cipher.open_piece(index, &session.read_piece(index)?.0, &mut plaintext)?;
+                Ok(Bytes::from_owner(plaintext))
+            };
+            match run_step(open_piece).await {
+                // The session has reported the damage, and downloads the piece.
+                Err(StepError { failure: StepFailure::LostPieces, .. }) if attempt_count < MAX_READ_ATTEMPT_COUNT => {
+                    attempt_count += 1
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    async fn wait_for_piece(&self, index: u32) -> Result<(), StepError> {
+        let session = &self.guard.session;
+        loop {
+            let change = session.change.notified();
+            session.result.borrow().clone().transpose()?;
+            if session.storage.has_piece(index) {
+                return Ok(());
+            }
+            // The swarm may count the piece of a copy that has been evicted since.
+            if session.storage.remove_invalid_copies() {
+                session.report_event(SessionEvent::Damaged);
+            }
+            change.await;
+        }
+    }
+}
