@@ -8,6 +8,7 @@ mod forgery;
 mod injection;
 mod oracle;
 mod transfer;
+mod versions;
 mod workload;
 mod world;
 
@@ -64,7 +65,14 @@ mod tests {
     fn short_run_violates_no_invariant() {
         let report = run_first_seeds(12);
         assert_eq!(report.violations, BTreeMap::new());
-        for name in ["check.Saved", "check.Receipt", "check.PinReleased", "fault.Crash", "fault.Partition"] {
+        for name in [
+            "check.Saved",
+            "check.Receipt",
+            "check.PinReleased",
+            "completed.ShareVersion",
+            "fault.Crash",
+            "fault.Partition",
+        ] {
             assert!(report.event_counts.contains_key(name), "the run has no event {name}");
         }
     }

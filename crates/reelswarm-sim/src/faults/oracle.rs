@@ -11,6 +11,7 @@ use reelswarm_proto::durability::DurabilityMessage;
 use reelswarm_proto::replica::{ControlMessage, Replica, ShareState, WriteBatch};
 use reelswarm_proto::sync::SyncState;
 
+use super::versions::VersionPaths;
 use super::workload::Continuation;
 use super::world::{FOUNDER_INDEX, World};
 use super::{CheckResult, require};
@@ -133,6 +134,7 @@ fn has_rejection(log: &Log, file_id: FileId) -> bool {
 #[derive(Default)]
 pub(super) struct Oracle {
     pub files: BTreeMap<FileId, FileRecord>,
+    pub version_paths: VersionPaths,
     /// Every entry that has ever been on a disk.
     pub history: BTreeMap<EntryId, VerifiedEntry>,
     /// The entries that have reached the disk of another device than their author.
@@ -188,6 +190,7 @@ impl Oracle {
             let is_justified = !log.is_removed(device_id) || self.may_be_removed(device_id);
             require!(is_justified, "P2: device {device_id} is removed, but not by an admin");
         }
+        self.version_paths.check_log(log)?;
         self.files.iter_mut().try_for_each(|(&file_id, file)| file.check_listing(file_id, log, process_id))
     }
 }

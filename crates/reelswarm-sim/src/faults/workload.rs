@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use reelswarm_crypto::{DeviceId, Digest, FileId, MIN_PIECE_BYTES, ShareKind};
-use reelswarm_log::{FileDescription, FileState, Invitation, Manifest, RemovalTarget, Role};
+use reelswarm_log::{FileDescription, FileState, Invitation, Manifest, RemovalTarget, Role, VersionError};
 use reelswarm_proto::replica::{Command, CommandOutput, ReplicaError};
 use reelswarm_proto::sync::SyncState;
 use reelswarm_proto::transfer::TransferKind;
@@ -24,7 +24,9 @@ const MAX_PIECE_COUNT: u64 = 6;
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Operation {
     Share,
+    ShareVersion,
     Fetch,
+    FetchLatest,
     DeleteOutput,
     Seed,
     Unseed,
@@ -40,9 +42,11 @@ pub(super) enum Operation {
     ReviewRemovals,
 }
 
-pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 14] = [
+pub(super) const OPERATION_WEIGHTS: [(Operation, u32); 16] = [
     (Operation::Share, 6),
+    (Operation::ShareVersion, 5),
     (Operation::Fetch, 4),
+    (Operation::FetchLatest, 2),
     (Operation::DeleteOutput, 2),
     (Operation::Seed, 4),
     (Operation::Unseed, 8),
@@ -64,6 +68,7 @@ pub(super) enum Continuation {
     None,
     BeginShare {
         description: FileDescription,
+        replaced_id: Option<FileId>,
         key_recipients: BTreeSet<DeviceId>,
     },
     ReserveSpace(JobKey),
@@ -81,13 +86,17 @@ impl World {
             return Ok(());
         }
         let member_id = machine.device.member_id;
-        let needs_own_file = matches!(operation, Operation::Retract | Operation::Reshare) && self.rng.random_bool(0.4);
+        let needs_own_file = match operation {
+            Operation::Retract | Operation::Reshare => self.rng.random_bool(0.4),
+            Operation::ShareVersion => self.rng.random_bool(0.9),
+            _ => false,
+        };
         let files = self.oracle.files.iter().filter(|(_, file)| !needs_own_file || file.sharer == member_id);
         let file_id = files.map(|(file_id, _)| *file_id).choose(&mut self.rng);
         self.trace_event(machine_index, format_args!("runs {operation:?}, file {file_id:?}"));
         self.count_event(format!("command.{operation:?}"));
         match (operation, file_id) {
-            (Operation::Share, _) => self.begin_share(machine_index),
+            (Operation::Share, _) => self.begin_share(machine_index, None),
             (Operation::CollectGarbage, _) => self.submit_simple_command(machine_index, Command::CollectGarbage),
             (Operation::Drain, _) => {
                 let is_draining = self.rng.random_bool(0.4);
@@ -98,6 +107,8 @@ impl World {
             (Operation::Remove, _) => self.remove_random_target(machine_index),
             (Operation::ReviewRemovals, _) => self.review_removals(machine_index),
             (_, None) => {}
+            (Operation::ShareVersion, Some(_)) => self.begin_share(machine_index, file_id),
+            (Operation::FetchLatest, Some(file_id)) => self.fetch_latest(machine_index, file_id),
             (Operation::Fetch, Some(file_id)) => self.start_job(machine_index, (file_id, TransferKind::Output)),
             (Operation::DeleteOutput, Some(file_id)) => self.delete_output(machine_index, file_id),
             (Operation::Seed, Some(file_id)) => self.submit_simple_command(machine_index, Command::Seed(file_id)),
@@ -122,7 +133,16 @@ impl World {
         self.drain_actions(machine_index)
     }
 
-    fn begin_share(&mut self, machine_index: usize) {
+    fn fetch_latest(&mut self, machine_index: usize, file_id: FileId) {
+        match self.machines[machine_index].get_replica().select_latest_version(file_id) {
+            Ok(latest_id) => self.start_job(machine_index, (latest_id, TransferKind::Output)),
+            Err(VersionError::Forked(_)) => self.count_event("refused.ForkedVersions"),
+            Err(VersionError::Unconfirmed) => self.count_event("refused.UnconfirmedVersion"),
+            Err(VersionError::NotLive { .. }) => {}
+        }
+    }
+
+    fn begin_share(&mut self, machine_index: usize, replaced_id: Option<FileId>) {
         if self.oracle.files.len() >= MAX_FILE_COUNT {
             return;
         }
@@ -136,8 +156,8 @@ impl World {
             shared_at_unix_seconds: self.rng.random::<u32>().into(),
         };
         let continuation =
-            Continuation::BeginShare { description: description.clone(), key_recipients: BTreeSet::new() };
-        self.submit_command(machine_index, Command::BeginShare { description, replaced_id: None }, continuation);
+            Continuation::BeginShare { description: description.clone(), replaced_id, key_recipients: BTreeSet::new() };
+        self.submit_command(machine_index, Command::BeginShare { description, replaced_id }, continuation);
     }
 
     pub fn admit_member(&mut self, inviter_index: usize) {
@@ -210,13 +230,19 @@ impl World {
         let get_stored_state = |file_id| machine.disk.load_log(self.group_id).get_file_state(file_id);
         match (continuation, result) {
             (
-                Continuation::BeginShare { description, key_recipients },
+                Continuation::BeginShare { description, replaced_id, key_recipients },
                 Ok(CommandOutput::ShareBegun { file_id, file_key }),
             ) => {
                 let root = Digest::from_bytes(self.rng.random());
                 let manifest = Manifest { root, sealed_digest: file_key.seal_digest(root) };
                 let file = FileRecord::new(machine.device.member_id, description, manifest, key_recipients);
                 require!(self.oracle.files.insert(file_id, file).is_none(), "I8: file ID {file_id} is used twice");
+                if let Some(replaced_id) = replaced_id {
+                    let is_sharer = self.oracle.files[&replaced_id].sharer == machine.device.member_id;
+                    require!(is_sharer, "P2: machine {machine_index} replaces {replaced_id} of another member");
+                    self.count_event("completed.ShareVersion");
+                }
+                self.oracle.version_paths.add_file(file_id, replaced_id);
                 self.start_job(machine_index, (file_id, TransferKind::Seal));
             }
             (Continuation::ReserveSpace(key), result) => self.handle_reservation(machine_index, key, result.ok()),

@@ -220,7 +220,7 @@ fn stable_build_indexes_fetches_and_serves_shares_with_attributes() {
     let (workspace, stable) = (Workspace::new(), Some(STABLE_BINARY_VARIABLE));
     let [mut ana, ben, cleo] = start_mixed_group(&workspace, [("ana", None), ("ben", stable), ("cleo", None)]);
     workspace.create_directory("card");
-    write_tagged_file(&workspace, "card/a.mov", 2400);
+    write_tagged_file(&workspace, "card/a.mov", 2320);
     let [file_id, directory_id] = ["card/a.mov", "card"].map(|path| ana.save_file(path));
     wait_for_equal_logs(&[&ana, &ben, &cleo], 2);
     for fetcher in [&ben, &cleo] {
@@ -237,7 +237,7 @@ fn stable_build_indexes_fetches_and_serves_shares_with_attributes() {
         }
     }
     assert_eq!(workspace.list_directory("ben-card"), [".reelswarm-attributes", ".reelswarm-digests", "a.mov"]);
-    ["cleo-a.mov", "cleo-card/a.mov"].into_iter().for_each(|path| assert_tagged_file(&workspace, path, 2400));
+    ["cleo-a.mov", "cleo-card/a.mov"].into_iter().for_each(|path| assert_tagged_file(&workspace, path, 2320));
     // This share has no file record.
     assert_fetches(&workspace, &cleo, &ben.publish_file(&["ben-a.mov"]), "ben-a.mov");
 

@@ -1,0 +1,57 @@
+//! Compares the version stacks of a replica with the links that the users asked for.
+
+use std::collections::BTreeMap;
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::{FileState, Log};
+
+use super::{CheckResult, require};
+
+/// For each file, its versions from the first to itself. Unlike a log, it keeps retracted versions.
+#[derive(Default)]
+pub(super) struct VersionPaths(BTreeMap<FileId, Vec<FileId>>);
+
+impl VersionPaths {
+    pub fn add_file(&mut self, file_id: FileId, replaced_id: Option<FileId>) {
+        let ancestor_ids = replaced_id.map_or(&[][..], |replaced_id| &self.0[&replaced_id]);
+        self.0.insert(file_id, [ancestor_ids, &[file_id]].concat());
+    }
+
+    pub fn check_log(&self, log: &Log) -> CheckResult {
+        let mut first_versions = self.0.iter().filter(|(_, path)| path.len() == 1);
+        first_versions.try_for_each(|(&first_id, _)| self.check_stack(log, first_id))
+    }
+
+    fn check_stack(&self, log: &Log, first_id: FileId) -> CheckResult {
+        let is_visible = |file_id| matches!(log.get_file_state(file_id), FileState::Live | FileState::Offered);
+        let paths = self.0.iter().filter(|(_, path)| path[0] == first_id).map(|(&file_id, path)| (file_id, path));
+        let visible_paths = paths.clone().filter(|(file_id, _)| is_visible(*file_id));
+        let mut expected = Vec::from_iter(visible_paths.clone().map(|(file_id, path)| (path.len() as u32, file_id)));
+        expected.sort_unstable();
+
+        let stack = log.get_version_stack(first_id);
+        let versions = stack.iter().flat_map(|stack| stack.iter_versions());
+        // A crash can store an offer without completing its command.
+        let (actual, unreported): (Vec<_>, Vec<_>) =
+            versions.map(|version| (version.number(), version.file_id)).partition(|(_, id)| self.0.contains_key(id));
+        require!(actual == expected, "P1: the versions of {first_id} are {actual:?}, expected {expected:?}");
+        for &(_, file_id) in &actual {
+            require!(log.get_version_stack(file_id) == stack, "P1: {file_id} and {first_id} have different stacks");
+        }
+
+        let confirmed_paths = visible_paths.filter(|(file_id, _)| !log.is_file_unconfirmed(*file_id));
+        let replaced_ids = Vec::from_iter(confirmed_paths.flat_map(|(_, path)| &path[..path.len() - 1]));
+        let candidate_ids =
+            paths.map(|(file_id, _)| file_id).filter(|&id| is_visible(id) || log.is_file_unconfirmed(id));
+        let expected_id = match Vec::from_iter(candidate_ids.filter(|file_id| !replaced_ids.contains(&file_id)))[..] {
+            [file_id] if !log.is_file_unconfirmed(file_id) => Some(file_id),
+            _ => None,
+        };
+        let latest_id = log.select_latest_version(first_id, []).ok();
+        require!(
+            latest_id == expected_id || !unreported.is_empty(),
+            "P1: the latest version of {first_id} is {latest_id:?}, expected {expected_id:?}"
+        );
+        Ok(())
+    }
+}
