@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use reelswarm_crypto::{FileId, PieceLayout, SignedHash};
 use reelswarm_store::{PieceCopy, PooledBuffer, StoreError};
 use tokio::sync::SetOnce;
@@ -31,7 +31,7 @@ impl Target {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Copies {
     /// Includes the copies of `targets`. Sealed copies come first, because they are read without encryption.
     sources: Vec<PieceCopy>,
@@ -41,9 +41,10 @@ struct Copies {
 pub struct PieceStorage {
     file_id: FileId,
     layout: PieceLayout,
-    copies: RwLock<Copies>,
+    /// With an `RwLock`, a nested read would deadlock only when the engine writes in between, which no test would show.
+    copies: Mutex<Copies>,
     /// The engine bounds them with [`Self::evict_pieces`].
-    buffered_pieces: RwLock<BTreeMap<u32, (Arc<PooledBuffer>, SignedHash)>>,
+    buffered_pieces: Mutex<BTreeMap<u32, (Arc<PooledBuffer>, SignedHash)>>,
     has_sealed_damage: AtomicBool,
 }
 
@@ -59,7 +60,7 @@ impl PieceStorage {
 
     /// Also drops the copies that have become invalid.
     pub fn add_copies(&self, sources: Vec<PieceCopy>, target: Option<Arc<Target>>) {
-        let mut copies = self.copies.write();
+        let mut copies = self.copies.lock();
         copies.sources.retain(PieceCopy::is_valid);
         for copy in sources.into_iter().chain(target.iter().map(|target| target.copy.clone())) {
             if copy.layout() == self.layout && !copies.sources.contains(&copy) {
@@ -72,7 +73,7 @@ impl PieceStorage {
 
     /// A sealed copy or a published output stays as a source.
     pub fn remove_target(&self, target: &Arc<Target>) {
-        let mut copies = self.copies.write();
+        let mut copies = self.copies.lock();
         copies.targets.retain(|other| !Arc::ptr_eq(other, target));
         let is_staged = matches!(&target.copy, PieceCopy::Plaintext(copy) if !copy.is_published());
         if is_staged && copies.targets.iter().all(|other| other.copy != target.copy) {
@@ -82,12 +83,12 @@ impl PieceStorage {
 
     /// Returns whether there was one.
     pub fn remove_invalid_copies(&self) -> bool {
-        self.copies.write().sources.extract_if(.., |copy| !copy.is_valid()).count() > 0
+        self.copies.lock().sources.extract_if(.., |copy| !copy.is_valid()).count() > 0
     }
 
     /// Whether any copy can still be read.
     pub fn is_valid(&self) -> bool {
-        self.copies.read().sources.iter().any(PieceCopy::is_valid)
+        self.copies.lock().sources.iter().any(PieceCopy::is_valid)
     }
 
     /// Ends the fetches whose copies were deleted, so that they open new ones.
@@ -102,27 +103,27 @@ impl PieceStorage {
     }
 
     pub fn has_piece(&self, index: u32) -> bool {
-        self.is_buffered(index) || self.copies.read().sources.iter().any(|copy| copy.has_piece(index))
+        self.is_buffered(index) || self.copies.lock().sources.iter().any(|copy| copy.has_piece(index))
     }
 
     pub fn is_buffered(&self, index: u32) -> bool {
-        self.buffered_pieces.read().contains_key(&index)
+        self.buffered_pieces.lock().contains_key(&index)
     }
 
     pub fn has_target(&self) -> bool {
-        !self.copies.read().targets.is_empty()
+        !self.copies.lock().targets.is_empty()
     }
 
     /// Removes pieces from the memory, and returns those that no copy has.
     pub fn evict_pieces(&self, mut indexes: Vec<u32>) -> Vec<u32> {
-        indexes.iter().for_each(|index| _ = self.buffered_pieces.write().remove(index));
+        indexes.iter().for_each(|index| _ = self.buffered_pieces.lock().remove(index));
         indexes.retain(|index| !self.has_piece(*index));
         indexes
     }
 
     /// Returns the number of pieces in the sealed copy.
     pub fn count_sealed_pieces(&self) -> usize {
-        let Some(PieceCopy::Sealed(copy)) = self.copies.read().sources.first().cloned() else { return 0 };
+        let Some(PieceCopy::Sealed(copy)) = self.copies.lock().sources.first().cloned() else { return 0 };
         copy.count_pieces()
     }
 
@@ -132,15 +133,15 @@ impl PieceStorage {
             PieceCopy::Plaintext(copy) => copy.count_missing_listing_pieces(),
             PieceCopy::Sealed(_) => 0,
         };
-        self.copies.read().targets.iter().map(count_pieces).max().unwrap_or(0)
+        self.copies.lock().targets.iter().map(count_pieces).max().unwrap_or(0)
     }
 
     /// Returns the piece from the first copy that has it intact, and whether a copy has lost it in this call.
     pub fn read_piece(&self, index: u32) -> (Result<(PooledBuffer, SignedHash), StoreError>, bool) {
-        if let Some((ciphertext, signed_hash)) = self.buffered_pieces.read().get(&index) {
+        if let Some((ciphertext, signed_hash)) = self.buffered_pieces.lock().get(&index) {
             return (Ok((ciphertext[..].into(), *signed_hash)), false);
         }
-        let (sources, mut last_error) = (self.copies.read().sources.clone(), None);
+        let (sources, mut last_error) = (self.copies.lock().sources.clone(), None);
         for copy in sources.iter().filter(|copy| copy.has_piece(index)) {
             match copy.read_piece(index) {
                 Ok(piece) => return (Ok(piece), last_error.is_some()),
@@ -166,18 +167,18 @@ impl PieceStorage {
         let write_piece =
             |target: Arc<Target>| target.record_result(target.copy.write_piece(index, ciphertext, signed_hash));
         self.list_targets().into_iter().map(write_piece).reduce(Result::or).unwrap_or_else(|| {
-            self.buffered_pieces.write().insert(index, (ciphertext.clone(), signed_hash));
+            self.buffered_pieces.lock().insert(index, (ciphertext.clone(), signed_hash));
             Ok(())
         })
     }
 
     pub fn has_costly_sync(&self) -> bool {
-        self.copies.read().targets.iter().any(|target| target.copy.has_costly_sync())
+        self.copies.lock().targets.iter().any(|target| target.copy.has_costly_sync())
     }
 
     /// Makes the written pieces durable. A failure ends the fetch of that copy.
     pub fn checkpoint(&self) -> Result<(), StepError> {
-        let (sources, targets) = (self.copies.read().sources.clone(), self.list_targets());
+        let Copies { sources, targets } = self.copies.lock().clone();
         let checkpoint_copy = |copy: PieceCopy| {
             copy.checkpoint().map_err(StepError::from).inspect_err(|error| {
                 let targets = targets.iter().filter(|target| target.copy == copy);
@@ -188,6 +189,6 @@ impl PieceStorage {
     }
 
     fn list_targets(&self) -> Vec<Arc<Target>> {
-        self.copies.read().targets.clone()
+        self.copies.lock().targets.clone()
     }
 }
