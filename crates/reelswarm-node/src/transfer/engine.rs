@@ -4,19 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use reelswarm_crypto::{DeviceId, FileId, PieceLayout, Signature, TAG_BYTES};
-use reelswarm_proto::swarm::{MAX_IDLE_TIME, PieceHeader, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL};
+use reelswarm_crypto::{DeviceId, FileId, PieceLayout, TAG_BYTES};
+use reelswarm_proto::swarm::{
+    DeltaMode, MAX_IDLE_TIME, PieceHeader, Swarm, SwarmAction, SwarmId, SwarmMessage, TICK_INTERVAL,
+};
 use reelswarm_proto::transfer::{ExchangeChange, FileUse, ReaderId, StepFailure};
 use reelswarm_store::{PieceCopy, PooledBuffer};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, MissedTickBehavior};
 
+use super::claimed_piece::ClaimedPiece;
+use super::delta::{advance_negotiation, send_notice};
 use super::directory::LogDirectory;
 use super::error::StepError;
 use super::open_file::OpenFile;
 use super::piece_cache::compute_cache_capacity;
-use super::piece_io::{ClaimedPiece, ReceivedPiece, queue_piece};
+use super::piece_io::{ReceivedPiece, queue_piece};
 use super::reader::ReaderGuard;
 use super::relay::{RelayDriver, RelayEvent};
 use super::serving_slots::{ServedFile, ServingSlots};
@@ -28,9 +32,9 @@ use crate::control::FileAvailability;
 use crate::error::NodeError;
 use crate::transport::{SwarmEvent, TransportStatistics};
 
-/// Above this many events in a tick, which is about half a gigabit a second, events are handled in batches with `BATCH_DELAY` between
+/// Above this many events in a tick, which is about 2 Gbit/s, events are handled in batches with `BATCH_DELAY` between
 /// them. One wakeup and one packet of messages then serve many pieces. A window holds far more than that delay.
-const BATCHING_EVENT_COUNT: usize = 80;
+const BATCHING_EVENT_COUNT: usize = 300;
 const BATCH_DELAY: Duration = Duration::from_millis(1);
 /// The memory of the pieces that are kept only for readers, in all files together.
 const MAX_READER_BYTES: usize = 64 << 20;
@@ -165,8 +169,7 @@ impl Engine {
             }
             SwarmEvent::Piece { peer, header, payload } => (
                 peer,
-                postcard::from_bytes(&header)
-                    .map(|(header, signature)| self.handle_piece(peer, &header, signature, payload)),
+                ReceivedPiece::decode(peer, &header, payload).map(|(header, piece)| self.handle_piece(&header, piece)),
             ),
         };
         if let Err(error) = result {
@@ -187,17 +190,36 @@ impl Engine {
         {
             file.session.seal_order.lock().prioritize_pieces(indexes.clone());
         }
+        if let SwarmMessage::Delta(swarm_id, notice) = &message
+            && let Some(file) = self.files.get_mut(swarm_id)
+        {
+            file.negotiation.handle_notice(peer, *notice.clone());
+            advance_negotiation(file, &self.transfers, &mut self.swarm, self.now);
+        }
+        self.send_notice_with_open(peer, &message);
         self.swarm.handle_message(peer, message, self.now);
     }
 
-    fn handle_piece(&mut self, peer: DeviceId, header: &PieceHeader, signature: Signature, ciphertext: PooledBuffer) {
+    /// A peer drops a notice until it has opened the file, so the notice also answers the peer's `Open`.
+    fn send_notice_with_open(&self, peer: DeviceId, message: &SwarmMessage) {
+        if let &SwarmMessage::Open { file_id, .. } = message
+            && let Some(file) = self.files.get(&file_id.into())
+        {
+            send_notice(file, &self.transfers, [peer]);
+        }
+    }
+
+    fn handle_piece(&mut self, header: &PieceHeader, piece: ReceivedPiece) {
+        let (peer, payload_bytes) = (piece.peer, piece.ciphertext.len());
         self.transfers.context.transport.charge_peer(peer, header.compute_cost());
         let session = self.files.get(&header.swarm_id).map(|file| &file.session);
         let layout = session.map(|session| session.storage.layout()).or(self.relay.get_layout(header.swarm_id));
-        if layout.is_some_and(|layout| ciphertext.len() <= layout.piece_bytes() + TAG_BYTES)
+        if session.is_some_and(|session| session.recipes.get().is_some()) {
+            self.swarm.record_received_payload(header.swarm_id, payload_bytes);
+        }
+        if layout.is_some_and(|layout| payload_bytes <= layout.piece_bytes() + TAG_BYTES)
             && self.swarm.handle_piece(peer, header, self.now)
         {
-            let piece = ReceivedPiece { peer, index: header.index, signature, ciphertext };
             match session {
                 Some(session) => queue_piece(session, piece),
                 None => self.relay.start_verification(piece),
@@ -272,6 +294,18 @@ impl Engine {
                 self.swarm.handle_stored_pieces(swarm_id, [index], now);
                 self.update_result(session);
             }
+            SessionEvent::RecipesLoaded(recipes) => {
+                file.negotiation.handle_load(recipes.map(|recipes| session.recipes.get_or_init(|| recipes).clone()));
+                send_notice(file, &self.transfers, self.swarm.list_peers(swarm_id));
+                advance_negotiation(file, &self.transfers, &mut self.swarm, now);
+            }
+            SessionEvent::Received { index, result: Ok(PieceVerdict::NotRebuilt), .. } => {
+                if file.negotiation.record_failed_piece(index) {
+                    send_notice(file, &self.transfers, self.swarm.list_peers(swarm_id));
+                    advance_negotiation(file, &self.transfers, &mut self.swarm, now);
+                }
+                self.swarm.handle_unusable_piece(swarm_id, index, now);
+            }
             SessionEvent::Received { peer, index, result: Ok(verdict) } => {
                 if verdict == PieceVerdict::Invalid {
                     tracing::warn!(file_id = %session.file_id, %peer, index, "peer sent an invalid piece");
@@ -290,7 +324,10 @@ impl Engine {
             SessionEvent::Received { result: Err(error), .. } => self.close_file(swarm_id, error),
             SessionEvent::Checkpointed => file.checkpoint_time = Some(now),
             SessionEvent::Filled => file.unsynced_bytes += 1,
-            SessionEvent::Sent { peer, index } => {
+            SessionEvent::Sent { peer, index, payload_bytes } => {
+                if session.recipes.get().is_some() {
+                    self.swarm.record_sent_payload(swarm_id, payload_bytes);
+                }
                 file.uploaded_bytes += layout.plaintext_len(index) as u64;
                 file.last_upload_time = now;
                 self.swarm.handle_piece_sent(swarm_id, peer, index, now);
@@ -365,6 +402,7 @@ impl Engine {
         session.storage.add_copies(sources, target);
         let is_complete = session.result.borrow().is_some();
         change = file_use.and_then(|file_use| file.uses.add_use(file_use, is_complete)).or(change);
+        advance_negotiation(file, &self.transfers, &mut self.swarm, now);
         self.refresh_exchange(swarm_id, change);
         session
     }
@@ -430,6 +468,9 @@ impl Engine {
             let capacity =
                 needs_cache(&file).then(|| compute_cache_capacity(file.session.storage.layout(), cache_count));
             file.session.cache.lock().set_capacity(capacity.unwrap_or(0));
+            if let Some(recipes) = file.session.recipes.get() {
+                recipes.resize_cache(capacity.map(|_| cache_count));
+            }
         }
     }
 
@@ -446,6 +487,7 @@ impl Engine {
         file.session.result.send_replace(Some(Err(error)));
         file.session.change.notify_waiters();
         self.swarm.remove_file(file.session.file_id, self.now);
+        self.swarm.set_delta_mode(swarm_id, DeltaMode::None, self.now);
         self.directory.remove_file(file.session.file_id);
         self.transfers.progress.lock().remove(&file.session.file_id);
         if file.unsynced_bytes > 0 {
@@ -563,6 +605,7 @@ impl Engine {
         let context = &self.transfers.context;
         match action {
             SwarmAction::Send { peer, message } => {
+                self.send_notice_with_open(peer, &message);
                 context.transport.send_swarm(peer, postcard::to_stdvec(&message).expect("a message is serializable"));
             }
             SwarmAction::LoadRelayedFile(file_id) => self.relay.start_lookup(file_id, RelayEvent::Loaded),
@@ -572,9 +615,10 @@ impl Engine {
                 self.relay.send_piece(peer, header);
             }
             SwarmAction::SendPiece { peer, header, .. } => {
-                let Some(session) = self.files.get(&header.swarm_id).map(|file| file.session.clone()) else { return };
-                let piece_bytes = session.storage.layout().piece_bytes();
-                context.transport.send_piece(peer, piece_bytes, Arc::new(ClaimedPiece { session, peer, header }));
+                let Some(OpenFile { session, negotiation, .. }) = self.files.get(&header.swarm_id) else { return };
+                let piece =
+                    ClaimedPiece::new(session.clone(), peer, negotiation.select_form(peer, header.index), header);
+                context.transport.send_piece(peer, session.storage.layout().piece_bytes(), Arc::new(piece));
             }
             // `load_requested_files` opens it when it has a slot.
             SwarmAction::LoadFile(_) => {}

@@ -53,7 +53,7 @@ impl CopyImport {
         pieces: Vec<(Signature, PooledBuffer)>,
     ) -> Result<(), NodeError> {
         let pieces: Vec<_> = (pieces.into_iter().zip(self.next_index..))
-            .map(|((signature, ciphertext), index)| ReceivedPiece { peer, index, signature, ciphertext })
+            .map(|((signature, ciphertext), index)| ReceivedPiece::new(peer, index, signature, ciphertext))
             .collect();
         self.next_index += pieces.len() as u32;
         let session = self.guard.session.clone();

@@ -4,6 +4,8 @@
 //! run on blocking threads, one piece at a time, so that they overlap with the transfer and no pass
 //! over the file follows its last piece.
 
+mod claimed_piece;
+mod delta;
 mod directory;
 mod engine;
 mod error;
@@ -97,6 +99,8 @@ pub struct TransferProgress {
     #[serde(skip)]
     pub sealed_bytes: u64,
     pub downloaded_bytes: u64,
+    /// The part of `downloaded_bytes` that was copied from an earlier version on this device.
+    pub reused_bytes: u64,
     pub uploaded_bytes: u64,
     pub peer_count: usize,
     pub waiting_reason: Option<String>,

@@ -7,6 +7,7 @@ use reelswarm_proto::swarm::{Bottleneck, PieceRequest, Swarm, TrafficClass};
 use reelswarm_proto::transfer::{FileUses, ReadWindows};
 use tokio::task::spawn_blocking;
 
+use super::delta::Negotiation;
 use super::directory::LogDirectory;
 use super::session::{Session, SessionEvent};
 use super::{JobClasses, Phase, TransferProgress};
@@ -24,6 +25,7 @@ pub struct OpenFile {
     pub session: Arc<Session>,
     pub open_time: Duration,
     pub uses: FileUses,
+    pub negotiation: Negotiation,
     pub windows: ReadWindows,
     /// The first pieces of a directory, which the swarm fetches before all others.
     pub urgent_piece_count: u32,
@@ -41,6 +43,7 @@ pub struct OpenFile {
 impl OpenFile {
     pub fn new(session: Arc<Session>, now: Duration) -> Self {
         Self {
+            negotiation: Negotiation::new(session.file_id, session.storage.layout()),
             session,
             open_time: now,
             uses: FileUses::default(),
@@ -147,6 +150,7 @@ impl OpenFile {
             completed_bytes,
             sealed_bytes: count_bytes(self.session.storage.count_sealed_pieces() as u64),
             downloaded_bytes: self.downloaded_bytes,
+            reused_bytes: self.session.recipes.get().map_or(0, |recipes| recipes.get_reused_bytes()),
             uploaded_bytes: self.uploaded_bytes,
             peer_count,
             waiting_reason: waiting_reason.filter(|_| is_waiting).map(String::from),

@@ -1,18 +1,19 @@
-//! The blocking work for one piece that arrives or leaves (invariant I7).
+//! The blocking work for one piece that arrives (invariant I7).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use reelswarm_crypto::{DeviceId, FileId, PieceLayout, Signature, SignedHash, hash_piece};
+use reelswarm_crypto::{DeviceId, Digest, FileId, PieceLayout, Signature, SignedHash, hash_piece};
+use reelswarm_delta::{Recipe, RecipeError};
 use reelswarm_proto::swarm::PieceHeader;
 use reelswarm_store::PooledBuffer;
 
 use super::WORKER_COUNT;
+use super::delta::RecipeAttachment;
 use super::error::StepError;
 use super::piece_cache::VerifiedPiece;
 use super::session::{PieceVerdict, Session, SessionEvent};
-use crate::transport::{LoadedPiece, OutgoingPiece};
 
 /// Pieces that wait are verified together, up to this size, which stays in the processor's cache.
 const MAX_BATCH_BYTES: usize = 2 << 20;
@@ -24,7 +25,39 @@ pub struct ReceivedPiece {
     pub peer: DeviceId,
     pub index: u32,
     pub signature: Signature,
+    /// Only the gaps, if `attachment` says so, until [`Self::expand`].
     pub ciphertext: PooledBuffer,
+    attachment: Option<RecipeAttachment>,
+    /// Set once `attachment` is verified.
+    recipe: Option<Recipe>,
+}
+
+impl ReceivedPiece {
+    pub fn new(peer: DeviceId, index: u32, signature: Signature, ciphertext: PooledBuffer) -> Self {
+        Self { peer, index, signature, ciphertext, attachment: None, recipe: None }
+    }
+
+    pub fn decode(peer: DeviceId, header: &[u8], ciphertext: PooledBuffer) -> postcard::Result<(PieceHeader, Self)> {
+        let ((header, signature), rest): ((PieceHeader, _), _) = postcard::take_from_bytes(header)?;
+        let (index, attachment) = (header.index, postcard::from_bytes(rest).ok());
+        Ok((header, Self { attachment, ..Self::new(peer, index, signature, ciphertext) }))
+    }
+
+    /// Fails only for gaps. A whole piece is usable without its recipe.
+    fn expand(&mut self, session: &Session) -> Result<(), RecipeError> {
+        let (Some(recipes), Some(attachment)) = (session.recipes.get(), &self.attachment) else { return Ok(()) };
+        let result = recipes.expand_piece(self.index, attachment, &mut self.ciphertext);
+        self.recipe = if attachment.has_gaps_only { Some(result?) } else { result.ok() };
+        Ok(())
+    }
+
+    fn compute_hash(&self) -> Digest {
+        match (&self.recipe, &self.attachment) {
+            // The rebuilt piece has been compared with this hash.
+            (Some(recipe), Some(attachment)) if attachment.has_gaps_only => recipe.piece_hash(),
+            _ => hash_piece(&self.ciphertext),
+        }
+    }
 }
 
 /// Received pieces that wait for a worker. The download window bounds their number.
@@ -85,7 +118,7 @@ pub fn verify_pieces(
     pieces: Vec<ReceivedPiece>,
 ) -> impl Iterator<Item = (ReceivedPiece, Option<SignedHash>)> {
     let hashes: Vec<(u32, SignedHash)> = (pieces.iter())
-        .map(|piece| (piece.index, SignedHash { hash: hash_piece(&piece.ciphertext), signature: piece.signature }))
+        .map(|piece| (piece.index, SignedHash { hash: piece.compute_hash(), signature: piece.signature }))
         .collect();
     let is_batch_valid =
         hashes.len() > 1 && SignedHash::verify_batch(file_id, layout, &hashes, &mut rand::rng()).is_ok();
@@ -97,14 +130,25 @@ pub fn verify_pieces(
 }
 
 /// Verifies each piece, and writes it to every target.
-pub fn store_pieces(session: &Session, pieces: Vec<ReceivedPiece>) -> impl Iterator<Item = SessionEvent> {
+pub fn store_pieces(session: &Session, mut pieces: Vec<ReceivedPiece>) -> impl Iterator<Item = SessionEvent> {
+    let log_error = |error: &_| tracing::info!(file_id = %session.file_id, %error, "cannot rebuild a piece, so it is fetched whole");
+    let failures = pieces.extract_if(.., |piece| piece.expand(session).inspect_err(log_error).is_err());
+    let failures = Vec::from_iter(failures.map(|ReceivedPiece { peer, index, .. }| SessionEvent::Received {
+        peer,
+        index,
+        result: Ok(PieceVerdict::NotRebuilt),
+    }));
     let pieces = verify_pieces(session.file_id, session.storage.layout(), pieces);
-    pieces.map(move |(ReceivedPiece { peer, index, ciphertext, .. }, signed_hash)| {
+    failures.into_iter().chain(pieces.map(move |(piece, signed_hash)| {
+        let ReceivedPiece { peer, index, signature, ciphertext, attachment, recipe } = piece;
         let result = signed_hash.map_or(Ok(PieceVerdict::Invalid), |signed_hash| {
+            if let (Some(recipes), Some(recipe), Some(attachment)) = (session.recipes.get(), recipe, attachment) {
+                recipes.insert_recipe(index, signature, &recipe, attachment.sealed_recipe, &ciphertext);
+            }
             store_verified_piece(session, index, ciphertext, signed_hash)
         });
         SessionEvent::Received { peer, index, result }
-    })
+    }))
 }
 
 fn store_verified_piece(
@@ -117,49 +161,6 @@ fn store_verified_piece(
     session.storage.write_piece(index, &piece.ciphertext, signed_hash)?;
     session.cache.lock().insert_piece(index, piece);
     Ok(PieceVerdict::Stored)
-}
-
-pub struct ClaimedPiece {
-    pub session: Arc<Session>,
-    pub peer: DeviceId,
-    pub header: PieceHeader,
-}
-
-impl ClaimedPiece {
-    fn prepare_upload(&self, get_piece: impl FnOnce() -> Option<VerifiedPiece>) -> Option<LoadedPiece> {
-        // A retraction closes the session, and must also stop the pieces that are already queued.
-        if matches!(*self.session.result.borrow(), Some(Err(_))) {
-            return None;
-        }
-        let piece = get_piece()?;
-        if self.session.seal_order.lock().has_reached(self.header.index) {
-            self.session.seal_pacer.record_upload(self.header.index);
-        }
-        Some(piece.attach_header(&self.header))
-    }
-}
-
-impl OutgoingPiece for ClaimedPiece {
-    fn get_cached(&self) -> Option<LoadedPiece> {
-        self.prepare_upload(|| self.session.cache.lock().get_piece(self.header.index))
-    }
-
-    fn load(&self) -> Option<LoadedPiece> {
-        self.prepare_upload(|| {
-            let index = self.header.index;
-            let result = self.session.read_piece(index).inspect_err(|error| {
-                tracing::warn!(file_id = %self.session.file_id, index, %error, "cannot serve a piece");
-            });
-            let (ciphertext, SignedHash { signature, .. }) = result.ok()?;
-            Some(VerifiedPiece { signature, ciphertext: Arc::new(ciphertext) })
-        })
-    }
-}
-
-impl Drop for ClaimedPiece {
-    fn drop(&mut self) {
-        self.session.report_event(SessionEvent::Sent { peer: self.peer, index: self.header.index });
-    }
 }
 
 #[cfg(test)]
@@ -193,6 +194,8 @@ mod tests {
             index: 0,
             signature: SignedHash::sign(key, file_id, layout, 0, hash_piece(ciphertext)).signature,
             ciphertext: ciphertext.into(),
+            attachment: None,
+            recipe: None,
         };
         let ciphertext = vec![7; layout.ciphertext_len(0)];
         let store_batch = |pieces| -> Vec<PieceVerdict> {

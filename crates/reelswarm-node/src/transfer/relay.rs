@@ -122,7 +122,7 @@ impl RelayDriver {
         let Some(RelayedFile { file_id, layout, start_time, .. }) = self.file else { return };
         let engine = self.transfers.engine.clone();
         spawn_blocking(move || {
-            for (ReceivedPiece { peer, index, signature, ciphertext }, hash) in
+            for (ReceivedPiece { peer, index, signature, ciphertext, .. }, hash) in
                 verify_pieces(file_id, layout, vec![piece])
             {
                 let piece = hash.map(|_| VerifiedPiece { signature, ciphertext: Arc::new(ciphertext) });

@@ -10,6 +10,7 @@ use reelswarm_crypto::{
 use reelswarm_proto::transfer::{FileUse, TransferKind};
 use reelswarm_store::{PieceCopy, PooledBuffer, Source, StoreError, StoredCopy};
 
+use super::delta::RecipeWriter;
 use super::piece_cache::VerifiedPiece;
 use super::session::{Session, SessionEvent};
 use super::storage::Target;
@@ -71,12 +72,16 @@ impl Transfers {
         let target = Target::new(PieceCopy::Sealed(copy.clone()));
         let guard = self.acquire_session(file_id, Vec::new(), target, FileUse::Seal).await?;
         on_start();
+        let (context, session, key) = (self.context.clone(), guard.session.clone(), file_key.clone());
+        let start_writer = move || Ok::<_, NodeError>((RecipeWriter::start(&context, &session, &key, &source), source));
+        let (recipe_writer, source) = run_blocking(start_writer).await?;
         let digest_pieces = source.find_digest_pieces(layout);
         guard.session.seal_order.lock().start_sealing(layout.piece_count(), &digest_pieces);
         let sealer = Arc::new(Sealer {
             session: guard.session.clone(),
             copy: copy.clone(),
             source,
+            recipe_writer,
             cipher: PieceSealer::new(file_key),
             signing_key: self.context.signing_key.clone(),
             subtree_hashes: Mutex::new(vec![SubtreeHash::default(); layout.piece_count() as usize]),
@@ -90,7 +95,7 @@ impl Transfers {
         result?;
         let (manifest_root, digest, record) = run_blocking(move || {
             sealer.source.finish_digest_table();
-            digest_pieces.into_iter().try_for_each(|index| sealer.seal_piece(index))?;
+            digest_pieces.into_iter().try_for_each(|index| sealer.seal_piece(index, None))?;
             sealer.source.verify_content(layout, &sealer.subtree_hashes.lock())?;
             sealer.source.verify_unchanged()?;
             let manifest_root = copy.compute_manifest_root();
@@ -106,6 +111,7 @@ struct Sealer {
     session: Arc<Session>,
     copy: Arc<StoredCopy>,
     source: Source,
+    recipe_writer: Option<RecipeWriter>,
     cipher: PieceSealer,
     signing_key: Arc<SigningKey>,
     subtree_hashes: Mutex<Vec<SubtreeHash>>,
@@ -117,12 +123,12 @@ impl Sealer {
             if self.session.seal_order.lock().has_reached(index) {
                 self.session.seal_pacer.wait_for_upload(index);
             }
-            self.seal_piece(index)?;
+            self.seal_piece(index, self.recipe_writer.as_ref())?;
         }
         Ok(())
     }
 
-    fn seal_piece(&self, index: u32) -> Result<(), StoreError> {
+    fn seal_piece(&self, index: u32, recipe_writer: Option<&RecipeWriter>) -> Result<(), StoreError> {
         let layout = self.session.storage.layout();
         self.source.advise_sequential_read(layout.plaintext_offset(index));
         let mut buffer = PooledBuffer::new(layout.ciphertext_len(index));
@@ -131,6 +137,9 @@ impl Sealer {
         self.cipher.seal_piece(index, &mut buffer);
         let signed_hash = SignedHash::sign(&self.signing_key, self.session.file_id, layout, index, hash_piece(&buffer));
         self.copy.write_piece(index, &buffer, signed_hash)?;
+        if let Some(writer) = recipe_writer {
+            writer.write_recipe(&self.source, index, &buffer, signed_hash);
+        }
         let piece = VerifiedPiece { signature: signed_hash.signature, ciphertext: Arc::new(buffer) };
         self.session.cache.lock().insert_piece(index, piece);
         self.session.report_event(SessionEvent::Sealed(index));

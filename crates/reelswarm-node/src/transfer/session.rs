@@ -1,7 +1,7 @@
 //! One file while it is being sealed, fetched, read or served.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout, SignedHash};
@@ -11,6 +11,7 @@ use reelswarm_store::{PieceCopy, PooledBuffer, StoreError};
 use tokio::sync::{Notify, oneshot, watch};
 
 use super::Transfers;
+use super::delta::SharedRecipes;
 use super::engine::{EngineEvent, EngineSender};
 use super::error::StepError;
 use super::piece_cache::PieceCache;
@@ -31,6 +32,8 @@ pub struct Session {
     pub cache: Mutex<PieceCache>,
     pub store_queue: Mutex<StoreQueue>,
     pub seal_pacer: SealPacer,
+    /// Set if the file has a base, and this device has both keys.
+    pub recipes: OnceLock<Arc<SharedRecipes>>,
     pub seal_order: Mutex<SealOrder>,
     /// Wakes the readers after a change of the pieces or of `result`.
     pub change: Notify,
@@ -40,6 +43,7 @@ pub struct Session {
 /// What a blocking thread or a command reports about a session.
 pub enum SessionEvent {
     Sealed(u32),
+    RecipesLoaded(Option<Arc<SharedRecipes>>),
     Received {
         peer: DeviceId,
         index: u32,
@@ -48,6 +52,7 @@ pub enum SessionEvent {
     Sent {
         peer: DeviceId,
         index: u32,
+        payload_bytes: usize,
     },
     /// A copy has lost pieces that it had.
     Damaged,
@@ -66,6 +71,8 @@ pub enum SessionEvent {
 pub enum PieceVerdict {
     Stored,
     Invalid,
+    /// Its gaps did not yield the piece. The peer, the recipe or the local base may be the cause.
+    NotRebuilt,
 }
 
 impl Session {
@@ -73,6 +80,7 @@ impl Session {
         let (result, cache, store_queue, seal_order, change) = Default::default();
         let (storage, seal_pacer) = (PieceStorage::new(file_id, layout), SealPacer::new(layout));
         Arc::new(Self {
+            recipes: OnceLock::new(),
             file_id,
             swarm_id: file_id.into(),
             storage,

@@ -10,6 +10,7 @@ use rand::seq::SliceRandom;
 use reelswarm_crypto::DeviceId;
 
 use super::Context;
+use super::delta::DeltaMode;
 use super::direct_import::{DirectImport, MAX_IMPORT_DELAY};
 use super::exchange::Exchange;
 use super::message::{Assignment, MAX_IMPORT_WEIGHT, SwarmId, SwarmMessage};
@@ -30,6 +31,8 @@ pub const IMPORTER_ANNOUNCE_INTERVAL: Duration = Duration::from_secs(1);
 const SITE_ANNOUNCES_PER_SECOND: u32 = 8;
 /// A fetcher keeps up with its site above this fraction of the leading peer's rate.
 const MIN_RELATIVE_RATE: f64 = 0.75;
+/// Of a fetcher that should import only if no other can.
+const MIN_IMPORT_WEIGHT: u8 = 5;
 /// Added to both rates, in pieces per second, so that a fetcher is not judged by a few pieces.
 const RATE_TOLERANCE: f64 = 10.0;
 /// The weight of one tick in `relative_rate`.
@@ -221,6 +224,7 @@ impl Discovery {
         self.assigned_stripes.is_some_and(|stripes| stripes != Stripes::NONE)
             && self.fetcher_count as usize >= MIN_FETCHER_COUNT
             && exchange.stored_pieces.len() > 0
+            && exchange.delta_mode != DeltaMode::Rebuilding
             && missing_bytes > MIN_RELAYED_SECONDS * context.downlink.rate().get_peak_rate(context.now)
     }
 
@@ -245,7 +249,10 @@ impl Discovery {
             _ if exchange.is_partial() => self.is_scarce.into(),
             _ if exchange.layout.piece_count() == 1 => 0,
             _ if exchange.demand.class == TrafficClass::Repair && self.fetcher_count == 1 => 0,
-            ratio if ratio < MIN_RELATIVE_RATE => (f64::from(MAX_IMPORT_WEIGHT) * ratio.powi(4)).max(5.0) as u8,
+            _ if exchange.delta_mode == DeltaMode::LackingBase => MIN_IMPORT_WEIGHT,
+            ratio if ratio < MIN_RELATIVE_RATE => {
+                ((f64::from(MAX_IMPORT_WEIGHT) * ratio.powi(4)) as u8).max(MIN_IMPORT_WEIGHT)
+            }
             _ => MAX_IMPORT_WEIGHT,
         }
     }

@@ -63,7 +63,10 @@ impl Exchange {
     /// Imports come first, since the whole site waits for them.
     pub fn answer_offers(&mut self, context: &mut Context<'_>) {
         let mut claim_counts = self.count_by_route(|peer| peer.claims.len().saturating_sub(peer.is_source.into()));
-        if !self.is_yielding && self.peers.iter().any(|peer| !peer.received_offers.is_empty()) {
+        if !self.is_yielding
+            && !self.delta_mode.is_loading(context.now)
+            && self.peers.iter().any(|peer| !peer.received_offers.is_empty())
+        {
             let is_paused = context.downlink.is_paused(self.swarm_id, context.now);
             let [import_size, mesh_size] = [Route::Import, Route::Mesh]
                 .map(|route| context.downlink.compute_window_size(self.swarm_id, route, context.now));

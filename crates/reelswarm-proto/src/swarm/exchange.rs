@@ -11,6 +11,7 @@ use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 use super::Context;
 use super::bottleneck::{BottleneckMeter, find_bottleneck};
 use super::delay::MAX_DELAY;
+use super::delta::DeltaMode;
 use super::message::{Interest, SwarmId, SwarmMessage, Update};
 use super::meter::{MovingAverage, RateMeter};
 use super::peer::Peer;
@@ -25,6 +26,8 @@ pub const MAX_OFFER_COUNT: usize = 1024;
 /// Limits the claimed and unwritten pieces of all downloads. It fills 5 Gbit/s at a round-trip time of 100 ms.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 const MIN_BUFFERED_COUNT: usize = 2;
+/// Pieces that are expected as gaps may all arrive whole, and then take this many times `MAX_BUFFERED_BYTES`.
+const MAX_BUFFER_OVERCOMMIT: usize = 3;
 /// An unanswered suggestion goes to another peer after this time. On a congested link, less causes duplicates.
 const SUGGESTION_TIMEOUT: Duration = Duration::from_secs(8);
 /// An uplink is slow below this fraction of the download rate.
@@ -73,11 +76,12 @@ pub struct Exchange {
     pub has_slow_uplink: bool,
     /// Whether it neither offers nor claims pieces, because the log has a backlog.
     pub is_yielding: bool,
+    pub delta_mode: DeltaMode,
     /// This file's share of `MAX_BUFFERED_BYTES`, in pieces.
     pub max_buffered_count: usize,
     /// The fraction of recent ticks at which the uplink was saturated at a low rate.
     slow_fraction: MovingAverage,
-    /// The bytes that the fetchers of its mesh announce.
+    /// The pieces that the fetchers of its mesh announce.
     neighbour_rate: RateMeter,
     ban_end_times: BTreeMap<DeviceId, Duration>,
 }
@@ -103,6 +107,7 @@ impl Exchange {
             is_mesh_stalled: false,
             has_slow_uplink: false,
             is_yielding: false,
+            delta_mode: DeltaMode::None,
             max_buffered_count: MIN_BUFFERED_COUNT,
             slow_fraction: MovingAverage::default(),
             neighbour_rate: RateMeter::default(),
@@ -282,7 +287,7 @@ impl Exchange {
         // A first announcement, or one after a silence, says nothing about the present rate.
         if peer.is_mesh() && peer.is_fetching() {
             let seconds = (now - peer.last_message_time).as_secs_f64().max(1.0);
-            self.neighbour_rate.add_amount(new_pieces.count_pieces() as f64 * peer.piece_bytes / seconds, now);
+            self.neighbour_rate.add_amount(new_pieces.count_pieces() as f64 / seconds, now);
         }
         peer.last_message_time = now;
         for index in new_pieces.decode(self.layout.piece_count()) {
@@ -308,8 +313,9 @@ impl Exchange {
     /// `download_count` is the number of files that this device is fetching.
     pub fn handle_tick(&mut self, download_count: usize, context: &mut Context<'_>) {
         let now = context.now;
-        self.max_buffered_count =
-            (MAX_BUFFERED_BYTES / self.layout.piece_bytes() / download_count.max(1)).max(MIN_BUFFERED_COUNT);
+        let payload_bytes = (context.downlink.get_payload_bytes(self.swarm_id) as usize)
+            .max(self.layout.piece_bytes() / MAX_BUFFER_OVERCOMMIT);
+        self.max_buffered_count = (MAX_BUFFERED_BYTES / payload_bytes / download_count.max(1)).max(MIN_BUFFERED_COUNT);
         self.ban_end_times.retain(|_, end_time| now < *end_time);
         self.update_yielding(context);
         // A download that yields to the log or to another file is not stalled, nor is a paused reader.
@@ -341,7 +347,8 @@ impl Exchange {
         let (now, uplink) = (context.now, &context.uplink);
         // The queue of a slow uplink delays this device's claims, so its own download may be slow too.
         let neighbour_count = self.peers.iter().filter(|peer| peer.is_mesh() && peer.is_fetching()).count();
-        let neighbour_rate = self.neighbour_rate.get_rate(now) / neighbour_count.max(1) as f64;
+        let neighbour_rate = self.neighbour_rate.get_rate(now) * context.downlink.get_payload_bytes(self.swarm_id)
+            / neighbour_count.max(1) as f64;
         let crowd_rate = neighbour_rate.max(context.downlink.rate().get_peak_rate(now));
         let is_slow = uplink.rate().get_rate(now) < SLOW_UPLINK_RATIO * crowd_rate
             && uplink.is_overloaded(self.swarm_id, self.compute_upload_window_size(Route::Mesh, context), now);
@@ -446,6 +453,7 @@ impl Exchange {
         for peer in &mut self.peers {
             let stripes = match (is_fetching, peer.is_mesh()) {
                 (false, _) => Stripes::NONE,
+                _ if peer.is_relay && self.delta_mode == DeltaMode::Rebuilding => Stripes::NONE,
                 (true, true) => self.mesh_stripes,
                 (true, false) => self.import_stripes,
             };

@@ -43,6 +43,10 @@ const SITE_DELAY_FRACTION: f64 = 0.3;
 /// A saturated link's queue has this many pieces, and more delay than the jitter of a busy host.
 const SATURATED_QUEUE_PIECES: f64 = 0.7;
 const MAX_JITTER_SECONDS: f64 = 0.008;
+/// The weight of one piece in `payload_fraction`.
+const PAYLOAD_GAIN: f64 = 1.0 / 32.0;
+/// Bounds the queue that arises when a run of unchanged pieces ends.
+const MIN_PAYLOAD_FRACTION: f64 = 1.0 / 8.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Direction {
@@ -54,6 +58,8 @@ pub enum Direction {
 struct Flow {
     demand: Demand,
     layout: PieceLayout,
+    /// The mean size of recent pieces on the wire over their full size. It is below 1 only in a delta transfer.
+    payload_fraction: f64,
     /// The bytes in flight, by route.
     loads: [f64; 2],
     activity_end_time: Duration,
@@ -67,7 +73,7 @@ struct Flow {
 
 impl Flow {
     fn piece_bytes(&self) -> f64 {
-        self.layout.piece_bytes() as f64
+        self.layout.piece_bytes() as f64 * self.payload_fraction.clamp(MIN_PAYLOAD_FRACTION, 1.0)
     }
 }
 
@@ -107,7 +113,17 @@ impl LinkScheduler {
         let (demand, loads, activity_end_time, is_relayed, rate, delay) = Default::default();
         self.flows.insert(
             swarm_id,
-            Flow { demand, layout, loads, activity_end_time, class_size: 1.0, is_relayed, rate, delay },
+            Flow {
+                demand,
+                layout,
+                payload_fraction: 1.0,
+                loads,
+                activity_end_time,
+                class_size: 1.0,
+                is_relayed,
+                rate,
+                delay,
+            },
         );
     }
 
@@ -197,6 +213,19 @@ impl LinkScheduler {
         self.get_flow(swarm_id).rate.add_amount(piece_bytes, now);
         self.rate.add_amount(piece_bytes, now);
         self.windows[route as usize].record_piece(piece_bytes, now);
+    }
+
+    /// Has no effect if the file was removed.
+    pub fn record_payload(&mut self, swarm_id: SwarmId, payload_bytes: usize) {
+        if let Some(flow) = self.flows.get_mut(&swarm_id) {
+            flow.payload_fraction +=
+                PAYLOAD_GAIN * (payload_bytes as f64 / flow.layout.piece_bytes() as f64 - flow.payload_fraction);
+        }
+    }
+
+    /// Returns the expected size of the file's next piece on the wire.
+    pub fn get_payload_bytes(&self, swarm_id: SwarmId) -> f64 {
+        self.flows[&swarm_id].piece_bytes()
     }
 
     /// Records how long a piece waited in queues on its way.

@@ -6,6 +6,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use serde::{Deserialize, Serialize};
 
 use super::delay::Timestamp;
+use super::delta::DeltaNotice;
 use super::piece_set::{PieceRuns, STRIPE_COUNT, Stripes};
 use super::traffic_class::Demand;
 
@@ -75,6 +76,8 @@ pub enum SwarmMessage {
     Withdraw(SwarmId, u32),
     /// From a reader to the sharer, which seals and suggests these pieces before others.
     Prioritize(SwarmId, Range<u32>),
+    /// Between the drivers.
+    Delta(SwarmId, Box<DeltaNotice>),
 }
 
 impl SwarmMessage {
@@ -88,7 +91,7 @@ impl SwarmMessage {
             Self::Announce { .. } | Self::Importers { .. } | Self::RequestRelays(_) | Self::Relaying { .. } => {
                 COORDINATION_COST
             }
-            Self::Prioritize(..) => COORDINATION_COST,
+            Self::Prioritize(..) | Self::Delta(..) => COORDINATION_COST,
             Self::Withdraw(..) => 1,
             Self::Close(_) | Self::Leave(_) | Self::CountFetchers(_) | Self::FetcherCount(..) => 0,
         }

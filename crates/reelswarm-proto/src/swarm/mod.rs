@@ -8,6 +8,7 @@
 mod bottleneck;
 mod coordinator;
 mod delay;
+mod delta;
 mod direct_import;
 mod discovery;
 mod download;
@@ -39,6 +40,7 @@ use reelswarm_crypto::{DeviceId, FileId, PieceLayout};
 
 pub use self::bottleneck::Bottleneck;
 use self::coordinator::Coordinator;
+pub use self::delta::{DeltaMode, DeltaNotice};
 use self::discovery::Discovery;
 use self::exchange::Exchange;
 use self::link_scheduler::{Direction, LinkScheduler};
@@ -171,6 +173,7 @@ pub struct Swarm<D> {
     coordinators: BTreeMap<SwarmId, Coordinator>,
     open_requests: OpenRequests,
     volunteer: Volunteer,
+    delta_modes: BTreeMap<SwarmId, DeltaMode>,
 }
 
 impl<D: SwarmDirectory> Swarm<D> {
@@ -190,6 +193,7 @@ impl<D: SwarmDirectory> Swarm<D> {
             coordinators: BTreeMap::new(),
             open_requests: OpenRequests::default(),
             volunteer: Volunteer::default(),
+            delta_modes: BTreeMap::new(),
         }
     }
 
@@ -279,6 +283,7 @@ impl<D: SwarmDirectory> Swarm<D> {
         if let Role::Fetcher(class) = role {
             exchange.demand.class = class;
         }
+        exchange.delta_mode = self.delta_modes.get(&exchange.swarm_id).copied().unwrap_or_default();
         context.uplink.add_file(exchange.swarm_id, layout);
         context.downlink.add_file(exchange.swarm_id, layout);
         exchange.update_demands(context);
@@ -398,7 +403,7 @@ impl<D: SwarmDirectory> Swarm<D> {
                 let message = SwarmMessage::FetcherCount(swarm_id, self.count_fetchers(swarm_id));
                 self.environment.create_context(now).send(peer, message);
             }
-            SwarmMessage::FetcherCount(..) => {}
+            SwarmMessage::FetcherCount(..) | SwarmMessage::Delta(..) => {}
             SwarmMessage::RequestRelays(file_id) => {
                 self.coordinators
                     .entry(file_id.into())

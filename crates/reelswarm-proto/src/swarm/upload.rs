@@ -168,14 +168,15 @@ impl Exchange {
         if !self.has_slow_uplink || !self.is_fetching() {
             return size;
         }
-        let pieces_per_second = context.uplink.rate().get_rate(context.now) / self.layout.piece_bytes() as f64;
+        let pieces_per_second =
+            context.uplink.rate().get_rate(context.now) / context.uplink.get_payload_bytes(self.swarm_id);
         size.min(SLOW_WINDOW_PIECES.max(SLOW_WINDOW_SECONDS * pieces_per_second) as usize)
     }
 
     /// Returns the free slots by route.
     fn count_free_slots(&self, context: &Context<'_>) -> [usize; 2] {
         let now = context.now;
-        if self.is_yielding || context.uplink.is_paused(self.swarm_id, now) {
+        if self.is_yielding || self.delta_mode.is_loading(now) || context.uplink.is_paused(self.swarm_id, now) {
             return [0; 2];
         }
         let [export_count, mesh_count] = self.count_by_route(|peer| peer.count_timely_slots(now));

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use reelswarm_crypto::{Digest, FileId, PieceLayout, SignedHash, hash_piece};
+use reelswarm_crypto::{Digest, FileId, PieceLayout, RangeDecryptor, SignedHash, hash_piece};
 
 use super::format::{self, PieceMetadata, Record};
 use super::state::CopyState;
@@ -143,6 +143,24 @@ impl StoredCopy {
             return Err(corrupt_piece);
         };
         Ok((ciphertext, metadata.signed_hash))
+    }
+
+    /// Fills `buffer` with plaintext from `offset` of the file, which may be damaged.
+    pub fn read_unverified(
+        &self,
+        decryptor: &RangeDecryptor,
+        mut offset: u64,
+        mut buffer: &mut [u8],
+    ) -> std::io::Result<()> {
+        self.file.read_exact_at(buffer, format::get_piece_offset(self.layout, 0) + offset)?;
+        let piece_bytes = self.layout.piece_bytes() as u64;
+        while !buffer.is_empty() {
+            let (piece_index, start) = ((offset / piece_bytes) as u32, offset % piece_bytes);
+            let (part, rest) = buffer.split_at_mut(buffer.len().min((piece_bytes - start) as usize));
+            decryptor.decrypt_range(piece_index, start as usize, part);
+            (offset, buffer) = (offset + part.len() as u64, rest);
+        }
+        Ok(())
     }
 
     /// Rereads the pieces that were discarded after a commit, and makes those present that are intact, as they are

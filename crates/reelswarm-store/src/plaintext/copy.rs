@@ -239,6 +239,12 @@ impl PlaintextCopy {
         Ok((piece.into_ciphertext(), signed_hash))
     }
 
+    /// Fills `buffer` from `offset` of the output, which its user may have changed.
+    pub fn read_unverified(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+        let backing = self.backing.read();
+        read_content(&backing.header.get_content_path(), backing.content.get_listing().map(Arc::as_ref), offset, buffer)
+    }
+
     fn discard_piece(&self, backing: &Backing, index: u32, is_lasting: bool) {
         if let Content::Staged(_) = backing.content {
             let mut pieces = self.pieces.lock();

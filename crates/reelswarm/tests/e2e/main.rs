@@ -8,6 +8,7 @@ mod attributes;
 #[cfg(target_os = "linux")]
 mod clock_faults;
 mod command_line;
+mod deltas;
 mod directories;
 mod fetch_faults;
 mod file_versions;

@@ -42,6 +42,7 @@ impl Services {
             size_bytes: 0,
             completed_bytes: 0,
             downloaded_bytes: 0,
+            reused_bytes: 0,
             uploaded_bytes: 0,
             peer_count: 0,
             bottleneck: None,

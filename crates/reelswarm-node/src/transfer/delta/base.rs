@@ -1,0 +1,101 @@
+//! Reads an earlier share as a base, and selects the base of a new share.
+
+use std::cmp::Reverse;
+use std::io;
+use std::time::{Duration, Instant};
+
+use reelswarm_crypto::{FileId, FileKey, RangeDecryptor};
+use reelswarm_delta::{BaseSelector, Content, MIN_DELTA_FILE_BYTES};
+use reelswarm_log::FileState;
+use reelswarm_store::{PieceCopy, Source};
+
+use crate::control::Control;
+
+/// This many shares are candidates for being recent, and this many more for a similar name.
+const CANDIDATE_COUNT: usize = 4;
+/// The samples of a larger candidate are too sparse to find the source, and a smaller one saves little.
+const MAX_SIZE_RATIO: u64 = 8;
+/// The selection ends after 1% of the source's time on a gigabit link, and on a slow disk with fewer candidates.
+const SELECTION_BYTES_PER_SECOND: f64 = 12.5e9;
+const MIN_SELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The plaintext of a local copy. It is not verified.
+pub struct BaseContent {
+    copy: PieceCopy,
+    decryptor: RangeDecryptor,
+}
+
+impl BaseContent {
+    /// Blocks. Returns `None` unless this device has the whole file.
+    pub fn open(control: &Control, file_id: FileId, file_key: &FileKey) -> Option<Self> {
+        let is_whole = |copy: &PieceCopy| !matches!(copy, PieceCopy::Sealed(copy) if !copy.is_complete());
+        Some(Self {
+            copy: control.open_whole_copy(file_id).filter(is_whole)?,
+            decryptor: RangeDecryptor::new(file_key),
+        })
+    }
+}
+
+impl Content for BaseContent {
+    fn size_bytes(&self) -> u64 {
+        self.copy.layout().size_bytes()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        match &self.copy {
+            PieceCopy::Plaintext(copy) => copy.read_unverified(offset, buffer),
+            PieceCopy::Sealed(copy) => copy.read_unverified(&self.decryptor, offset, buffer),
+        }
+    }
+}
+
+pub struct SourceContent<'a>(pub &'a Source);
+
+impl Content for SourceContent<'_> {
+    fn size_bytes(&self) -> u64 {
+        self.0.size_bytes()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, buffer).map_err(io::Error::other)
+    }
+}
+
+/// Blocks. Returns the local share that has the most in common with `source`, which is being shared as `file_id`.
+pub fn select_base(control: &Control, file_id: FileId, source: &Source) -> Option<(FileId, FileKey, BaseContent)> {
+    let timeout = Duration::from_secs_f64(source.size_bytes() as f64 / SELECTION_BYTES_PER_SECOND);
+    let deadline = Instant::now() + timeout.max(MIN_SELECTION_TIMEOUT);
+    let (is_late, mut selector, mut base) = (|| Instant::now() > deadline, None, None);
+    for candidate_id in list_candidates(control, file_id)?.into_iter().take_while(|_| !is_late()) {
+        let Ok(Some(key)) = control.unwrap_file_key(candidate_id) else { continue };
+        let Some(content) = BaseContent::open(control, candidate_id, &key) else { continue };
+        let selector = selector.get_or_insert_with(|| BaseSelector::new(&SourceContent(source), &is_late));
+        if selector.evaluate_candidate(&content, &is_late) {
+            base = Some((candidate_id, key, content));
+        }
+    }
+    base
+}
+
+/// The most recent one comes first.
+fn list_candidates(control: &Control, file_id: FileId) -> Option<Vec<FileId>> {
+    let replica = control.lock_replica();
+    let share = replica.log().get_file(file_id).filter(|file| file.description.size_bytes >= MIN_DELTA_FILE_BYTES)?;
+    let (name, size_bytes) = (share.description.name, share.description.size_bytes);
+    let sizes = size_bytes / MAX_SIZE_RATIO..=size_bytes * MAX_SIZE_RATIO;
+    let copies = replica.list_local_copies().into_iter();
+    let copies = copies.filter(|copy| (copy.is_complete || copy.has_output) && sizes.contains(&copy.size_bytes));
+    let mut files = Vec::from_iter(copies.filter_map(|copy| replica.log().get_file(copy.file_id)));
+    drop(replica);
+    files.retain(|file| file.state == FileState::Live);
+    let get_age = |file: &reelswarm_log::File| {
+        Reverse((file.description.shared_at_unix_seconds, file.file_id.share_number().counter))
+    };
+    files.sort_by_key(get_age);
+    files.get_mut(CANDIDATE_COUNT..).unwrap_or_default().sort_by_cached_key(|file| {
+        Reverse(file.description.name.bytes().zip(name.bytes()).take_while(|(left, right)| left == right).count())
+    });
+    files.truncate(2 * CANDIDATE_COUNT);
+    files.sort_by_key(get_age);
+    Some(files.into_iter().map(|file| file.file_id).collect())
+}
