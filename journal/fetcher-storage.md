@@ -1,5 +1,7 @@
 # What a fetcher stores
 
+This choice was later reversed; see [write-once.md](write-once.md).
+
 ## Problem
 
 A fetcher writes every byte twice: ciphertext to its store and plaintext to the output. A 60 GB cut takes 120 GB until

@@ -230,3 +230,10 @@ and had `SpareCopyMissing` in seeds 0 and 1008. Untried: a repair that pins a ca
 One of those years (seed 2, day 240, with the second attempt) had `SurplusPin` for 52 files, **which is not fixed**. A new storage device attracted 4.9 TB of moves.
 In the one history that was read, a holder refused the release because it had not yet seen the new pin, and the release was not repeated for 34 hours.
 By reading, a second attempt queues behind every move that has not been tried, and the two share 2 slots.
+
+## The sixteen runs at `b1c3ca0`
+
+Surplus pins now have a queue of their own, and no run had `SurplusPin` or `VolumeFull`. Rereads were 3.7 to 11.0 (median 5.8), so the short run of the test suite, which gives 3.6, no longer applies that limit.
+
+`SpareCopyMissing` remains. In seed 2007 the file got its spare pin after 15 hours, on a device that was removed minutes later. The check did not sample that pin, and the holders
+made no new attempt in the next 15 hours. In seed 36, which was not traced, the holders were never idle and spent half of two days on other transfers. Every one of those files kept two copies.
