@@ -361,3 +361,29 @@ The manual allowed that deletion, and `copy_counts` excused it, but it contradic
 
 The fault test's grace periods are shorter than an hour, so `copy_counts` no longer excuses a filled volume, and no fault run reaches an early deletion.
 The histories of seeds 1 and 7 have no further violation under that stricter check.
+
+## Long runs on b1c3ca0
+
+These runs cover seeding from plaintext outputs. `random`, `theft`, `relays`, `outputs` and `turnover` 6 passed. No check or limit changed, and no run was repeated.
+
+**A deadlock, four times in `turnover` 1, 7 and 9.** A daemon finished no further fetch or share and became isolated, but still answered `status` and `list`.
+`PieceStorage::checkpoint` took the read lock of `copies` twice in one statement, because the first guard was a temporary. When the engine requested the write
+lock in between, the second read waited for it. The engine shares its thread with every primary connection. `a1e9149` takes the lock once and makes it a mutex.
+
+| Seed | Daemon; last transfer | Violations | End |
+|---|---|---|---|
+| 1 | 3; 976 s | 5 `convergence`, 2 `availability`, 30 `reply_formats` | A power loss restarted it at 1,443 s. The final verification passed |
+| 7 | 3; 936 s | 5 `convergence`, 1 `pending_shares`, 2 `availability`, 30 `reply_formats` | A power loss restarted it at 1,664 s |
+| 7 | 9; 1,756 s | 11 `convergence`, 13 `stale_lists`, `run_validity` | The run was interrupted at 2,854 s |
+| 9 | 5; 607 s | 5 `convergence`, `run_validity` | The tool timed out when that daemon had to admit a device |
+
+Only the third has a stack: `lock_shared_slow` in `checkpoint`, and `lock_exclusive_slow` in `remove_target`. The other three are inferred from the same symptoms.
+The first guess was the warning `cannot serve a piece`, which daemon 5 had logged 2 s earlier. That run has 49 of them, and the tool deletes many outputs right after their fetch.
+
+Two kinds of violation are secondary:
+
+- **`reply_formats`.** After a share of a space round had timed out, the tool sent `fetch`, `seed` and `unseed` without a file ID. This happens only after `availability` has failed.
+- **`stale_lists`.** `reject` voided seven shares at 2,751 s, and the interruption preceded their `restore`. That they can be restored was therefore not verified.
+
+The histories were also checked while they were being written, which found the deadlock 15 minutes before the runs' end. Such a check falsely reports `seeders` in
+`turnover`, because the tool reads rescues from the logs only at the end.
