@@ -112,7 +112,10 @@ impl Durability {
 
     /// Makes a failed share pending again, because a complete copy has appeared.
     fn resume_share(&mut self, file_id: FileId) {
-        self.copies.create_pin(file_id, None);
+        // The failure made the remaining pieces cache, which may have been deleted since.
+        if self.copies.has_sealed_copy(file_id) {
+            self.copies.create_pin(file_id, None);
+        }
         self.shares.remove(&file_id);
         self.mark_record(RecordKey::Share(file_id));
     }
