@@ -89,11 +89,12 @@ class MachineTrial(ABC):
         for name, completion_s in self.completions_s.items():
             if math.isfinite(completion_s) or (self.swarm.publishes_atomically and (self.directory / name).exists()):
                 self._digests[name] = load_source(self.directory / name).compute_digest()
+        received_bytes = sum(self._received_bytes.values()) - self._samples[0]["received_bytes"].total()
         return usage | {
             "completions_s": self.completions_s,
             "saved_s": self.saved_s,
             "relayed_bytes": self.relayed_bytes,
-            "received_copies": sum(self._received_bytes.values()) / self.shares[CUT_NAME].size_bytes,
+            "received_copies": received_bytes / self.shares[CUT_NAME].size_bytes,
             "digests": self._digests,
             "incomplete_count": incomplete_count,
             "crashed_count": len(self.swarm.list_crashed_hosts()),

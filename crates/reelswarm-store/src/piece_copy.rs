@@ -84,6 +84,11 @@ impl PieceCopy {
         dispatch!(self, copy => copy.write_piece(piece_index, ciphertext, signed_hash))
     }
 
+    /// Drops `range` of a large file's content from the page cache.
+    pub fn evict_range(&self, range: std::ops::Range<u64>) {
+        dispatch!(self, copy => copy.evict_range(range))
+    }
+
     /// Whether a checkpoint first writes zeros in place of the missing pieces.
     pub fn has_costly_sync(&self) -> bool {
         dispatch!(self, copy => copy.has_costly_sync())

@@ -163,6 +163,18 @@ impl StoredCopy {
         Ok(())
     }
 
+    /// Drops `range` of the file's content from the page cache.
+    pub(crate) fn evict_range(&self, range: std::ops::Range<u64>) {
+        let start = format::get_piece_offset(self.layout, 0);
+        if reelswarm_sys::should_evict(&self.path, self.layout.size_bytes()) {
+            reelswarm_sys::advise_cache(
+                &self.file,
+                start + range.start..start + range.end,
+                reelswarm_sys::CacheAdvice::Evict,
+            );
+        }
+    }
+
     /// Rereads the pieces that were discarded after a commit, and makes those present that are intact, as they are
     /// after a transient read error. Returns their count.
     pub fn restore_pieces(&self) -> usize {

@@ -245,6 +245,16 @@ impl PlaintextCopy {
         read_content(&backing.header.get_content_path(), backing.content.get_listing().map(Arc::as_ref), offset, buffer)
     }
 
+    /// Drops `range` of a single file from the page cache.
+    pub(crate) fn evict_range(&self, range: std::ops::Range<u64>) {
+        let path = self.backing.read().header.get_content_path();
+        if reelswarm_sys::should_evict(&path, self.layout.size_bytes())
+            && let Ok(file) = crate::file_io::open_for_reading(&path)
+        {
+            reelswarm_sys::advise_cache(&file, range, reelswarm_sys::CacheAdvice::Evict);
+        }
+    }
+
     fn discard_piece(&self, backing: &Backing, index: u32, is_lasting: bool) {
         if let Content::Staged(_) = backing.content {
             let mut pieces = self.pieces.lock();

@@ -1,9 +1,11 @@
 //! Reads an earlier share as a base, and selects the base of a new share.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::io;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use reelswarm_crypto::{FileId, FileKey, RangeDecryptor};
 use reelswarm_delta::{BaseSelector, Content, MIN_DELTA_FILE_BYTES};
 use reelswarm_log::FileState;
@@ -18,11 +20,18 @@ const MAX_SIZE_RATIO: u64 = 8;
 /// The selection ends after 1% of the source's time on a gigabit link, and on a slow disk with fewer candidates.
 const SELECTION_BYTES_PER_SECOND: f64 = 12.5e9;
 const MIN_SELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Only this many blocks of a base stay in the page cache, where the others would displace the user's files.
+const CACHED_BLOCK_COUNT: usize = 24;
+const BLOCK_BYTES: u64 = 16 << 20;
+/// A shorter read is a sample, or lies next to a longer one.
+const MIN_TRACKED_READ_BYTES: usize = 64 << 10;
 
 /// The plaintext of a local copy. It is not verified.
 pub struct BaseContent {
     copy: PieceCopy,
     decryptor: RangeDecryptor,
+    /// The least recently read one first.
+    cached_blocks: Mutex<VecDeque<u64>>,
 }
 
 impl BaseContent {
@@ -32,7 +41,17 @@ impl BaseContent {
         Some(Self {
             copy: control.open_whole_copy(file_id).filter(is_whole)?,
             decryptor: RangeDecryptor::new(file_key),
+            cached_blocks: Mutex::default(),
         })
+    }
+
+    fn record_read(&self, block_index: u64) {
+        let mut blocks = self.cached_blocks.lock();
+        blocks.retain(|&other_index| other_index != block_index);
+        blocks.push_back(block_index);
+        let evicted_index = (blocks.len() > CACHED_BLOCK_COUNT).then(|| blocks.pop_front()).flatten();
+        drop(blocks);
+        evicted_index.inspect(|index| self.copy.evict_range(index * BLOCK_BYTES..(index + 1) * BLOCK_BYTES));
     }
 }
 
@@ -42,6 +61,9 @@ impl Content for BaseContent {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if buffer.len() >= MIN_TRACKED_READ_BYTES {
+            self.record_read(offset / BLOCK_BYTES);
+        }
         match &self.copy {
             PieceCopy::Plaintext(copy) => copy.read_unverified(offset, buffer),
             PieceCopy::Sealed(copy) => copy.read_unverified(&self.decryptor, offset, buffer),
