@@ -27,7 +27,8 @@ impl Entry {
 impl Listing {
     /// Returns the stream offsets of the digests, and the length of the padding on each side.
     pub(crate) fn locate_digests(&self) -> Option<(Range<u64>, u64)> {
-        let index = self.find_entry(DIGEST_TABLE_NAME.as_bytes())?;
+        let index =
+            self.find_entry(DIGEST_TABLE_NAME.as_bytes()).filter(|index| self.entries()[*index].is_digest_table())?;
         let Range { start, end } = self.get_content_range(index);
         let padding_bytes = (end - start).checked_sub((self.entries().len() * size_of::<Hash>()) as u64)? / 2;
         Some((start + padding_bytes..end - padding_bytes, padding_bytes))

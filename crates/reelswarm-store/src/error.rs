@@ -21,6 +21,8 @@ pub enum StoreError {
     StagingLost { path: PathBuf },
     #[error("the content has digest {actual}, but its sharer signed {expected}; ask for it to be shared again")]
     DigestMismatch { expected: Digest, actual: Digest },
+    #[error("{path:?} differs from the digest that its sharer signed; ask for it to be shared again")]
+    ItemDigestMismatch { path: PathBuf },
     #[error("output {path:?} is incomplete: {written_bytes} of {size_bytes} bytes were written")]
     IncompleteOutput { path: PathBuf, written_bytes: u64, size_bytes: u64 },
     #[error("an earlier fsync of {path:?} failed, so its content is unreliable; check the disk and retry")]

@@ -18,6 +18,7 @@ mod pieces;
 mod plaintext;
 mod recipes;
 mod scan;
+mod selection;
 mod source;
 mod system_names;
 #[cfg(any(test, feature = "test-support"))]
@@ -39,5 +40,6 @@ pub use pieces::{CopySummary, OutputAllocation, PieceStore, StoredCopy, VolumeUs
 pub use plaintext::{OutputCondition, OutputRequest, OutputStore, OutputSummary, PlaintextCopy, Staging, StreamReader};
 pub use recipes::RecipeTable;
 pub use scan::{LinkPolicy, scan_tree, scan_whole_tree};
+pub use selection::{ExpectedDigests, Selection, SelectionWriter, ShareListing};
 pub use source::Source;
 pub use system_names::is_system_path;

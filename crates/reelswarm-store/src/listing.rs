@@ -126,6 +126,18 @@ impl Listing {
         self.entries.binary_search_by(|entry| entry.path.as_slice().cmp(path)).ok()
     }
 
+    /// The root is its own parent.
+    pub fn find_parent(&self, path: &[u8]) -> Option<usize> {
+        self.find_entry(&path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)])
+    }
+
+    pub fn check_stream_size(&self, expected_bytes: u64) -> Result<()> {
+        if self.stream_bytes() != expected_bytes {
+            return Err(build_error(format!("it describes {} bytes, expected {expected_bytes}", self.stream_bytes())));
+        }
+        Ok(())
+    }
+
     /// The length of the packed stream, including the listing.
     pub fn stream_bytes(&self) -> u64 {
         self.offsets[self.entries.len()]
@@ -187,8 +199,7 @@ impl Listing {
                 "has a component that is empty, `.`, `..`, over {MAX_NAME_BYTES} bytes or contains NUL"
             ));
         }
-        let parent_path = &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)];
-        match self.find_entry(parent_path) {
+        match self.find_parent(path) {
             Some(parent_index) if self.entries[parent_index].kind == EntryKind::Directory => Ok(()),
             _ => Err("has a parent that is not a listed directory".into()),
         }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValueParser};
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use reelswarm_node::api::messages::{LocalPath, Seconds};
-use reelswarm_node::config;
+use reelswarm_node::{NamePattern, config};
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::commands::{AutomationCommand, ServiceManager};
@@ -103,6 +103,16 @@ pub enum ClientCommand {
     },
     /// Download, verify and decrypt a file
     Fetch(FetchArguments),
+    /// Open a file in a player while it arrives, without writing it to disk
+    Play(PlayArguments),
+    /// List the items of a shared directory
+    Contents {
+        #[command(flatten)]
+        selector: FileSelector,
+        /// Fail after this time if no seeder answers
+        #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+        timeout: Option<Seconds>,
+    },
     /// List or search the live files
     List(ListArguments),
     /// List the versions of a file, oldest first
@@ -319,6 +329,9 @@ pub struct FetchArguments {
     /// Fetch the latest version of FILE
     #[arg(long)]
     pub latest: bool,
+    /// Only the items of a directory whose relative path matches, such as "*.wav"; may be repeated
+    #[arg(long, value_name = "PATTERN", value_parser = |text: &str| NamePattern::try_from(text.to_owned()))]
+    pub include: Vec<NamePattern>,
     /// The path to create; it must not exist
     #[arg(long, short, value_name = "PATH", value_parser = build_path_parser())]
     pub output: LocalPath,
@@ -334,6 +347,27 @@ pub struct FetchArguments {
     /// Also write an ASC MHL manifest, and check the files against an existing one
     #[arg(long)]
     pub mhl: bool,
+}
+
+#[derive(Args)]
+pub struct PlayArguments {
+    #[command(flatten)]
+    pub selector: FileSelector,
+    /// Play the latest version of FILE
+    #[arg(long)]
+    pub latest: bool,
+    /// The file to play in a shared directory, as `contents` lists it
+    #[arg(long)]
+    pub path: Option<String>,
+    /// The program that gets the address [default: mpv, VLC, ffplay or the browser]
+    #[arg(long, value_name = "PROGRAM", env = "REELSWARM_PLAYER")]
+    pub player: Option<String>,
+    /// Only print the address
+    #[arg(long)]
+    pub no_open: bool,
+    /// Fail after this time if the file's entry or listing does not arrive
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub timeout: Option<Seconds>,
 }
 
 #[derive(Args)]

@@ -14,6 +14,7 @@ use crate::control::{EffectSummary, FileSummary, Invitee, MemberSummary, SeederS
 use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
 pub use crate::local_path::LocalPath;
+use crate::name_pattern::NamePattern;
 use crate::text::split_tags;
 pub use crate::transfer::{Phase, RelayStatus, TransferProgress};
 
@@ -177,6 +178,9 @@ pub struct FetchFile {
     /// Selects the latest version of `file`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub latest: bool,
+    /// If there are any, only the matching items of a directory are fetched.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub include: Vec<NamePattern>,
     pub path: LocalPath,
     /// Adds an ASC MHL generation after the output is published.
     #[serde(default)]
@@ -197,6 +201,9 @@ pub struct CreateJob {
     /// Selects the latest version of `file`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub latest: bool,
+    /// If there are any, only the matching items of a directory are fetched.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub include: Vec<NamePattern>,
     pub path: LocalPath,
     #[serde(default)]
     pub priority: i32,

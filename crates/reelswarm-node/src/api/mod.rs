@@ -8,8 +8,10 @@ mod context;
 mod file_stream;
 pub mod fleet_messages;
 mod handlers;
+pub mod item_messages;
 pub mod messages;
 mod metrics;
+mod playback;
 mod routes;
 mod search;
 mod socket;
@@ -53,6 +55,7 @@ pub(crate) struct Services {
     fleet: Fleet,
     jobs: JobQueue,
     web_page: web::WebPage,
+    playback: playback::PlaybackServer,
     effect_review: EffectReview,
 }
 
@@ -76,6 +79,7 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
     let services = Arc::new(Services {
         data_directory: data_directory.clone(),
         fleet: Fleet::new(control.clone(), transport.clone()),
+        playback: playback::PlaybackServer::new(control.clone(), transfers.clone()),
         config,
         transport,
         automation,

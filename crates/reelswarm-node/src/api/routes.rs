@@ -14,8 +14,9 @@ use super::Services;
 use super::context::RequestContext;
 use super::fleet_messages::{FleetReport, GetFleet};
 use super::handlers::{
-    automation, diagnosis, fetching, fleet, membership, queries, reports, sharing, storage, web_page,
+    automation, diagnosis, fetching, fleet, membership, queries, reading, reports, sharing, storage, web_page,
 };
+use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
 use super::messages::*;
 use super::version::{BUILD_VERSION, VERSION_PATH, get_version};
 use crate::automation::{RuleStatus, Subscription, Watch};
@@ -105,6 +106,8 @@ define_routes! {
     POST "/v1/retract"       RetractFile      => Change<FileReference>,     sharing::retract_file, BestEffort;
     POST "/v1/reshare"       ReshareFile      => Change<FileReference>,     sharing::reshare_file, BestEffort;
     POST "/v1/fetch"         FetchFile        => FetchedFile,               fetching::fetch_file;
+    GET  "/v1/contents"      ListContents     => Contents,                  reading::list_contents;
+    POST "/v1/play"          PlayFile         => PlaybackAddress,           reading::play_file;
     GET  "/v1/jobs"          ListJobs         => JobList,                   fetching::list_jobs, Local;
     POST "/v1/jobs"          CreateJob        => Job,                       fetching::create_job;
     POST "/v1/jobs/update"   UpdateJob        => Job,                       fetching::update_job, Local;

@@ -1,9 +1,12 @@
-//! Serves HTTP on the ports of the web page and the metrics, which unauthenticated clients can reach.
+//! Serves HTTP on the ports of the web page, playback and the metrics, which unauthenticated clients can reach.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::http::header::{HOST, ORIGIN};
+use axum::http::{HeaderMap, HeaderValue};
 use axum::serve::Listener;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -57,4 +60,16 @@ fn spawn_connection(stream: TcpStream, router: Router) -> Connection {
     });
     let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
     Connection { task: AbortOnDropHandle::new(tokio::spawn(async { drop(connection.await) })), idle_since }
+}
+
+/// `Host` detects DNS rebinding. `Origin` detects another site's requests; a same-origin `GET` omits it.
+pub(super) fn check_origin(headers: &HeaderMap, address: SocketAddr) -> Result<(), String> {
+    if !headers.get_all(HOST).iter().map(HeaderValue::as_bytes).eq([address.to_string().as_bytes()]) {
+        return Err(format!("the Host header must be {address}; open the address that reelswarm has printed"));
+    }
+    let expected = format!("http://{address}");
+    if headers.get_all(ORIGIN).iter().any(|origin| origin.as_bytes() != expected.as_bytes()) {
+        return Err(format!("the Origin header must be absent or {expected}"));
+    }
+    Ok(())
 }

@@ -28,6 +28,7 @@ pub enum AuditAction {
     Reshare,
     Retract,
     Fetch,
+    Play,
     Recover,
     Invite,
     Admit,

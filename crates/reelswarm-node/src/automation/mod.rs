@@ -16,7 +16,7 @@ use std::sync::Arc;
 use reelswarm_log::MemberId;
 use serde::{Deserialize, Serialize};
 
-pub use self::rules::{Label, NamePattern, Subscription, Watch};
+pub use self::rules::{Label, Subscription, Watch};
 pub(crate) use self::table::{RuleTable, check_distinct_rules};
 use crate::control::Control;
 use crate::data_directory::DataDirectory;

@@ -3,11 +3,11 @@
 use std::fmt;
 use std::time::Duration;
 
-use reelswarm_log::{MAX_FILE_NAME_BYTES, MAX_LABEL_BYTES, MAX_TAGS};
+use reelswarm_log::{MAX_LABEL_BYTES, MAX_TAGS};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use unicode_normalization::UnicodeNormalization;
 
 use crate::local_path::LocalPath;
+use crate::name_pattern::NamePattern;
 use crate::quantity::deserialize_interval;
 use crate::text::{fold_text, split_tags};
 
@@ -100,50 +100,5 @@ impl TryFrom<String> for Label {
 impl fmt::Display for Label {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.0)
-    }
-}
-
-/// A glob pattern for a whole name, which ignores case and Unicode normalization.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct NamePattern {
-    text: String,
-    folded_pattern: glob::Pattern,
-}
-
-impl NamePattern {
-    pub(super) fn is_match(&self, name: &str) -> bool {
-        self.folded_pattern.matches(&fold_name(name))
-    }
-}
-
-/// Composes accents again, so that `?` matches one accented letter.
-fn fold_name(name: &str) -> String {
-    fold_text(name).nfc().collect()
-}
-
-impl TryFrom<String> for NamePattern {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        if !(1..=MAX_FILE_NAME_BYTES).contains(&text.trim().len()) {
-            return Err(format!("pattern {text:?} must have 1 to {MAX_FILE_NAME_BYTES} bytes"));
-        }
-        match glob::Pattern::new(&fold_name(text.trim())) {
-            Ok(folded_pattern) => Ok(Self { text: text.trim().to_owned(), folded_pattern }),
-            Err(error) => Err(format!("pattern {text:?} is invalid: {}; write one such as \"*.mov\"", error.msg)),
-        }
-    }
-}
-
-impl From<NamePattern> for String {
-    fn from(pattern: NamePattern) -> Self {
-        pattern.text
-    }
-}
-
-impl fmt::Display for NamePattern {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.text)
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use reelswarm_crypto::{DeviceId, Digest, FileId};
+use reelswarm_crypto::{DeviceId, Digest, FileId, PieceLayout};
 use reelswarm_media::{compute_media_fingerprint, write_mhl_manifest};
 use reelswarm_store::{Source, StreamReader, set_modified_time, sync_parent_directory};
 use tokio_util::sync::CancellationToken;
@@ -38,6 +38,9 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
 
     /// Returns the size and digest that a fetch would produce, once the share's entry is known.
     fn wait_for_expected_content(&self, file_id: FileId) -> impl Future<Output = FetchResult> + Send;
+
+    /// Succeeds if the existing output of `job` has exactly the content of the items that it includes.
+    fn compare_selection(&self, job: &Job) -> impl Future<Output = FetchResult> + Send;
 
     /// Returns `false` only if no fetch of the file can have reached its publication.
     fn may_have_fetched(&self, file_id: FileId) -> impl Future<Output = bool> + Send;
@@ -72,8 +75,10 @@ impl Fetcher for SwarmFetcher {
     async fn prepare_output(&self, job: &Job) -> Result<PreparedOutput, NodeError> {
         let freshness = if job.is_offline { Freshness::Local } else { Freshness::Reconciled };
         let path = job.path.to_path_buf();
-        let mut output =
-            self.transfers.prepare_publication(job.file_id, path, freshness, job.accepts_unconfirmed).await?;
+        let mut output = self
+            .transfers
+            .prepare_publication(job.file_id, path, &job.include, freshness, job.accepts_unconfirmed)
+            .await?;
         // A later change of the mtime would end the seeding of the output.
         output.metadata.modified_time = get_modified_time(job);
         Ok(output)
@@ -89,6 +94,11 @@ impl Fetcher for SwarmFetcher {
     async fn wait_for_expected_content(&self, file_id: FileId) -> FetchResult {
         let content = self.control.wait_until(|| get_expected_content(&self.control, file_id).transpose());
         self.transfers.run_until_withdrawn(file_id, content).await
+    }
+
+    async fn compare_selection(&self, job: &Job) -> FetchResult {
+        let comparison = self.transfers.compare_selection(job.file_id, &job.path, &job.include);
+        self.transfers.run_until_withdrawn(job.file_id, Box::pin(comparison)).await
     }
 
     async fn may_have_fetched(&self, file_id: FileId) -> bool {
@@ -251,12 +261,15 @@ async fn fetch_output(
     match result {
         Err(error) if is_retry && error.kind == ErrorKind::OutputExists => {
             let verification = async {
+                if !job.include.is_empty() {
+                    return fetcher.compare_selection(job).await;
+                }
                 let expected = fetcher.wait_for_expected_content(file_id).await?;
                 let cancellation = cancellation.clone();
                 let verify = move || {
                     let stream = fetcher
                         .open_recorded_stream(file_id, &path)
-                        .or_else(|| open_source_stream(&path, &expected))?;
+                        .or_else(|| open_source_stream(&path, &expected, &cancellation))?;
                     verify_output(&path, stream, &expected, &cancellation).map(|()| expected)
                 };
                 tokio::task::spawn_blocking(verify).await.map_err(NodeError::other)?.ok_or(error)
@@ -287,8 +300,16 @@ async fn prepare_on_volume<F: Fetcher>(fetcher: &F, job: &Job) -> Result<F::Outp
     check_job_volume().await.map(|_| output)
 }
 
-fn open_source_stream(path: &Path, expected: &FetchOutcome) -> Option<StreamReader> {
-    let source = Source::open(path).ok().filter(|source| source.size_bytes() == expected.size_bytes)?;
+fn open_source_stream(path: &Path, expected: &FetchOutcome, cancellation: &CancellationToken) -> Option<StreamReader> {
+    let mut source = Source::open(path).ok()?;
+    if source.size_bytes() != expected.size_bytes {
+        source = Some(source.with_digest_table()).filter(|source| source.size_bytes() == expected.size_bytes)?;
+        let layout = PieceLayout::new(expected.size_bytes).ok()?;
+        for index in (0..layout.piece_count()).take_while(|_| !cancellation.is_cancelled()) {
+            source.read_piece(layout, index, &mut vec![0; layout.plaintext_len(index)]).ok()?;
+        }
+        source.finish_digest_table();
+    }
     Some(Box::new(move |offset, buffer| source.read_at(offset, buffer).map_err(std::io::Error::other)))
 }
 

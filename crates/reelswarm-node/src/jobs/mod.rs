@@ -23,6 +23,7 @@ use self::storage::JobStorage;
 use crate::data_directory::DataDirectory;
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::{LocalPath, check_output_path};
+use crate::name_pattern::NamePattern;
 use crate::volume::check_volume;
 
 /// Callers wait while this many commands are outstanding.
@@ -70,6 +71,9 @@ pub struct Job {
     pub job_id: JobId,
     pub file_id: FileId,
     pub path: LocalPath,
+    /// If there are any, the output has only the matching items of a directory.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub include: Vec<NamePattern>,
     pub state: JobState,
     /// Higher values run first.
     pub priority: i32,
@@ -135,6 +139,7 @@ impl Job {
 pub(crate) struct JobRequest {
     pub file_id: FileId,
     pub path: LocalPath,
+    pub include: Vec<NamePattern>,
     pub priority: i32,
     pub should_write_mhl: bool,
     pub is_offline: bool,
@@ -151,6 +156,7 @@ impl JobRequest {
         Self {
             file_id,
             path,
+            include: Vec::new(),
             priority: 0,
             should_write_mhl: false,
             is_offline: false,
@@ -166,6 +172,7 @@ impl JobRequest {
         let Self {
             file_id,
             path,
+            include,
             priority,
             should_write_mhl,
             is_offline,
@@ -179,6 +186,7 @@ impl JobRequest {
             job_id,
             file_id,
             path,
+            include,
             state: JobState::Queued,
             priority,
             size_bytes: None,

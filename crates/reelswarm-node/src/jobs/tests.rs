@@ -65,6 +65,10 @@ impl Fetcher for MockFetcher {
         })
     }
 
+    async fn compare_selection(&self, _: &Job) -> FetchResult {
+        unreachable!("no job of these tests has patterns")
+    }
+
     async fn may_have_fetched(&self, _: FileId) -> bool {
         true
     }

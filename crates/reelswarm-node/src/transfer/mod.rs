@@ -24,6 +24,7 @@ mod relay;
 mod seal;
 mod seal_order;
 mod seal_pacer;
+mod selection;
 mod serving_slots;
 mod session;
 mod staging;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
 use reelswarm_log::VerifiedEntry;
-use reelswarm_store::{FileMetadata, OutputAllocation, OutputRequest, PlaintextCopy};
+use reelswarm_store::{FileMetadata, OutputAllocation, OutputRequest, PlaintextCopy, SelectionWriter};
 
 use super::session::SessionGuard;
 use super::staging::StagingClaim;
@@ -22,6 +22,17 @@ pub(super) struct LeasedOutput {
     _lease: CopyLease,
     _allocation: Option<Arc<OutputAllocation>>,
     claim: StagingClaim,
+}
+
+impl LeasedOutput {
+    pub async fn discard_staging(mut self) -> Result<(), NodeError> {
+        run_blocking(move || {
+            self.claim.remove_staging(self.control.outputs());
+            drop(self);
+            Ok::<_, NodeError>(())
+        })
+        .await
+    }
 }
 
 impl Transfers {
@@ -54,9 +65,11 @@ impl Transfers {
 
 /// A fully written output that is not visible yet.
 pub struct PreparedOutput {
-    /// Keeps serving the output until it is published. `None` for a recovery, whose output is never served.
+    /// Keeps serving the output until it is published. `None` for a recovery or a selection, whose output is never served.
     guard: Option<SessionGuard>,
     output: LeasedOutput,
+    /// Present if the output has only some items of its directory.
+    selection: Option<Arc<SelectionWriter>>,
     expected_digest: Digest,
     pub metadata: FileMetadata,
 }
@@ -70,7 +83,17 @@ impl PreparedOutput {
     ) -> Result<Self, NodeError> {
         let expected_digest = output.file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
         let record = share.and_then(|share| share.open_file_record(&output.file_key));
-        Ok(Self { guard, output, expected_digest, metadata: FileMetadata { record, modified_time: None } })
+        Ok(Self {
+            guard,
+            output,
+            selection: None,
+            expected_digest,
+            metadata: FileMetadata { record, modified_time: None },
+        })
+    }
+
+    pub(super) fn from_selection(output: LeasedOutput, writer: Arc<SelectionWriter>, expected_digest: Digest) -> Self {
+        Self { guard: None, output, selection: Some(writer), expected_digest, metadata: FileMetadata::default() }
     }
 
     /// Checks the digest and makes the output visible. Dropping the future does not stop the publication, so a caller
@@ -78,7 +101,10 @@ impl PreparedOutput {
     pub async fn publish(mut self) -> Result<FetchOutcome, NodeError> {
         run_blocking(move || {
             let LeasedOutput { copy, control, file_id, claim, .. } = &mut self.output;
-            let warnings = copy.publish(self.expected_digest, &self.metadata)?;
+            let warnings = match &self.selection {
+                Some(writer) => writer.publish()?,
+                None => copy.publish(self.expected_digest, &self.metadata)?,
+            };
             if self.guard.is_some() {
                 control.seed_output(*file_id, copy);
             }

@@ -9,40 +9,51 @@ use reelswarm_crypto::FileId;
 use super::{PreparedOutput, Transfers};
 use crate::control::Freshness;
 use crate::error::NodeError;
+use crate::name_pattern::NamePattern;
 
 impl Transfers {
     /// Prepares the output, and returns it once an index with `freshness` shows that the file is still available.
     /// The device may have been stopped or suspended since the fetch was requested, and missed a retraction.
     ///
-    /// Unless `accepts_unconfirmed` is set, it also fails as soon as a removal makes the share unconfirmed.
+    /// With `patterns`, the output has only the matching items of a directory.
     pub async fn prepare_publication(
         &self,
         file_id: FileId,
         output_path: PathBuf,
+        patterns: &[NamePattern],
         freshness: Freshness,
         accepts_unconfirmed: bool,
     ) -> Result<PreparedOutput, NodeError> {
-        let (control, preparation) =
-            (&self.context.control, self.prepare_fresh_output(file_id, output_path, freshness));
+        let preparation = async {
+            let output = match patterns {
+                [] => self.prepare_output(file_id, output_path).await?,
+                _ => {
+                    self.run_until_withdrawn(file_id, self.prepare_selection(file_id, output_path, patterns).boxed())
+                        .await?
+                }
+            };
+            self.run_until_withdrawn(file_id, self.context.control.wait_until_fresh(freshness).map(Ok)).await?;
+            // The retraction and the end of the catch-up can both arrive between the two polls of the call above.
+            self.run_until_withdrawn(file_id, ready(Ok(output))).await
+        };
+        self.run_while_confirmed(file_id, accepts_unconfirmed, preparation).await
+    }
+
+    /// Unless `accepts_unconfirmed` is set, cancels `job` as soon as a removal makes the share unconfirmed.
+    pub async fn run_while_confirmed<T>(
+        &self,
+        file_id: FileId,
+        accepts_unconfirmed: bool,
+        job: impl Future<Output = Result<T, NodeError>>,
+    ) -> Result<T, NodeError> {
+        let control = &self.context.control;
         if accepts_unconfirmed {
-            return preparation.await;
+            return job.await;
         }
         tokio::select! {
             biased;
             error = control.wait_until(|| control.require_confirmation(file_id).err()) => Err(error),
-            result = preparation => control.require_confirmation(file_id).and(result),
+            result = job => control.require_confirmation(file_id).and(result),
         }
-    }
-
-    async fn prepare_fresh_output(
-        &self,
-        file_id: FileId,
-        output_path: PathBuf,
-        freshness: Freshness,
-    ) -> Result<PreparedOutput, NodeError> {
-        let output = self.prepare_output(file_id, output_path).await?;
-        self.run_until_withdrawn(file_id, self.context.control.wait_until_fresh(freshness).map(Ok)).await?;
-        // The retraction and the end of the catch-up can both arrive between the two polls of the call above.
-        self.run_until_withdrawn(file_id, ready(Ok(output))).await
     }
 }

@@ -32,6 +32,7 @@ export function openDialog({ title, content, submitLabel, onSubmit, isDestructiv
   const dialog = createElement("dialog", { "aria-label": title, onclose: () => dialog.remove() }, form);
   document.body.append(dialog);
   dialog.showModal();
+  return dialog;
 }
 
 export function openConfirmation({ explanation, fields = [], ...options }) {

@@ -60,7 +60,8 @@ function openShareForm({ title, tags, replaces }) {
   openDialog({ title, content, submitLabel: "Share", onSubmit: shareFile });
 }
 
-export function openFetchDialog(file) {
+/** With the patterns in `include`, only the matching items of a directory are fetched. */
+export function openFetchDialog(file, include = []) {
   const picker = createPathPicker({ label: "Output directory" });
   // Another member chose the name. It must not leave the directory or create a hidden file such as a shell profile.
   const value = replaceControlCharacters(file.name).replace(/^\.|[\\/]/g, "_");
@@ -71,7 +72,7 @@ export function openFetchDialog(file) {
     const path = joinPath(picker.input.value, nameInput.value);
     // The user chose a name in a list, so the ID is no request for an unconfirmed share.
     const request = { file: file.file_id, path, should_write_mhl: manifestInput.checked, requires_confirmation: true };
-    const { warnings = [] } = await postJson("jobs", request);
+    const { warnings = [] } = await postJson("jobs", { ...request, include });
     showNotification(`Fetching to ${path}. Transfers shows the progress.`);
     if (warnings.length > 0) showError(warnings.join(". "));
     followTransfer();

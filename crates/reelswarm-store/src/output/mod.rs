@@ -27,6 +27,7 @@ use self::lazy_file::LazyFile;
 use self::ranges::RangeSet;
 pub(crate) use self::staging::{STAGING_PREFIX, StagingDirectory};
 use self::tree::StagedTree;
+pub(crate) use self::tree::measure_item;
 use crate::attributes::FileMetadata;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
@@ -126,6 +127,10 @@ impl StagedOutput {
         &self.path
     }
 
+    pub(crate) fn content_path(&self) -> PathBuf {
+        self.staging.content_path()
+    }
+
     /// Returns `None` for a file, and for a directory until its whole listing has been written.
     pub(crate) fn get_listing(&self) -> Option<&Arc<PackedListing>> {
         let Content::Tree(tree) = &self.content else { return None };
@@ -160,10 +165,13 @@ impl StagedOutput {
                 }
             }
         }
-        let range = offset..offset + bytes.len() as u64;
+        self.record_write(offset..offset + bytes.len() as u64);
+        Ok(WriteOutcome::Written)
+    }
+
+    pub(crate) fn record_write(&self, range: Range<u64>) {
         self.cache_window.iter().for_each(|window| window.lock().record_write(range.clone()));
         self.written_ranges.lock().insert(range);
-        Ok(WriteOutcome::Written)
     }
 
     /// Writes dirty pages to disk, and leaves no descriptor open. Runs concurrently with writes.

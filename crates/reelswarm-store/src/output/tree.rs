@@ -53,17 +53,7 @@ impl StagedTree {
 
     /// Returns `None` unless the tree at `path` has every entry of `listing`, and no file is longer than it should be.
     pub fn open(path: &Path, listing: Arc<PackedListing>) -> Option<Self> {
-        let is_intact = |entry: &Entry| {
-            let path = path.join(entry.staged_path());
-            fs::symlink_metadata(&path).is_ok_and(|metadata| match &entry.kind {
-                EntryKind::Directory => metadata.is_dir(),
-                EntryKind::File { size_bytes, .. } => metadata.is_file() && metadata.len() <= *size_bytes,
-                EntryKind::Symlink { target } => {
-                    fs::read_link(&path).is_ok_and(|actual| actual.as_os_str().as_bytes() == target)
-                }
-            })
-        };
-        listing.entries().iter().all(is_intact).then(|| {
+        listing.entries().iter().all(|entry| measure_item(path, entry).is_some()).then(|| {
             let (tree, entries) = (Self::new(path, listing.stream_bytes()), listing.entries());
             let dirty_flags = entries.iter().map(|_| AtomicBool::new(true)).collect();
             let creation_flags = entries.iter().map(|_| Mutex::new(true)).collect();
@@ -206,10 +196,7 @@ impl StagedTree {
     }
 
     fn create_directories(&self, listing: Arc<PackedListing>) -> Result<CreatedEntries> {
-        if listing.stream_bytes() != self.size_bytes {
-            let reason = format!("it describes {} bytes, expected {}", listing.stream_bytes(), self.size_bytes);
-            return Err(listing::build_error(reason));
-        }
+        listing.check_stream_size(self.size_bytes)?;
         let (entries, is_directory) = (listing.entries(), |entry: &Entry| entry.kind == EntryKind::Directory);
         for entry in entries[1..].iter().filter(|entry| is_directory(entry)) {
             self.create_entry(entry, entries)?;
@@ -264,5 +251,18 @@ impl StagedTree {
     fn open_entry(&self, entry: &Entry, flags: OFlags, mode: Mode) -> io::Result<File> {
         let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         Ok(rustix::fs::openat(self.root.get_file()?, entry.staged_path(), flags, mode)?.into())
+    }
+}
+
+/// Returns the length of the content that `entry` has below `root`, unless it is missing, of another kind or too long.
+pub(crate) fn measure_item(root: &Path, entry: &Entry) -> Option<u64> {
+    let path = root.join(entry.staged_path());
+    let metadata = fs::symlink_metadata(&path).ok()?;
+    match &entry.kind {
+        EntryKind::Directory => metadata.is_dir().then_some(0),
+        EntryKind::File { size_bytes, .. } => {
+            Some(metadata.len()).filter(|length| metadata.is_file() && length <= size_bytes)
+        }
+        EntryKind::Symlink { target } => (fs::read_link(&path).ok()?.as_os_str().as_bytes() == target).then_some(0),
     }
 }

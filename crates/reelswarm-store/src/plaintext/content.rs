@@ -14,7 +14,7 @@ use crate::file_io::open_for_reading;
 use crate::listing::{EntryKind, PackedListing};
 
 /// Fills `buffer` from `offset` of the file at `path`, or of the packed stream of the directory with `listing`.
-pub(super) fn read_content(
+pub(crate) fn read_content(
     path: &Path,
     listing: Option<&PackedListing>,
     offset: u64,

@@ -132,6 +132,14 @@ impl PlaintextCopy {
         Some(output.clone())
     }
 
+    /// Runs `access` unless the copy is closed. [`Self::close`] waits for it.
+    pub(crate) fn access_staging<T>(&self, access: impl FnOnce(&StagedOutput) -> Result<T>) -> Result<T> {
+        match &self.backing.read().content {
+            Content::Staged(output) if self.is_valid() => access(output),
+            _ => Err(StoreError::CopyLost { file_id: self.file_id }),
+        }
+    }
+
     /// Returns how many pieces at the start of a staged directory are known to be needed before any can be written.
     pub fn count_missing_listing_pieces(&self) -> u32 {
         self.missing_listing_count.load(Ordering::Acquire)

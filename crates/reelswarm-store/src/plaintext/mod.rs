@@ -22,7 +22,8 @@ use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareKind, SignedHash};
 use reelswarm_sys::{find_mount_point, is_mounted};
 
-use self::content::{inspect_content, read_content};
+use self::content::inspect_content;
+pub(crate) use self::content::read_content;
 pub use self::copy::PlaintextCopy;
 use self::copy::{Backing, Content};
 use self::record::{Header, RecordEncoder, RecordReader};

@@ -1,10 +1,11 @@
 //! `subscribe`, `subscriptions`, `unsubscribe`, `watch`, `watches` and `unwatch`.
 
 use clap::Subcommand;
+use reelswarm_node::NamePattern;
 use reelswarm_node::api::messages::{
     ListSubscriptions, ListWatches, LocalPath, RemoveSubscription, RemoveWatch, RuleList, Seconds,
 };
-use reelswarm_node::automation::{Label, NamePattern, Subscription, Watch};
+use reelswarm_node::automation::{Label, Subscription, Watch};
 
 use super::CommandResult;
 use crate::arguments::{build_path_parser, parse_seconds};

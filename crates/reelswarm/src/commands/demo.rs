@@ -122,6 +122,7 @@ async fn fetch_output(node: &DemoNode, file_id: FileId, start_time: Instant) -> 
     let output = node
         .client
         .send_request(FetchFile {
+            include: Vec::new(),
             latest: false,
             file: file_id.to_string(),
             path,

@@ -22,11 +22,12 @@ use crate::session::Session;
 const LIVENESS_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> CommandResult {
-    let FetchArguments { selector, latest, output: path, timeout, no_wait, priority, mhl } = arguments;
+    let FetchArguments { selector, latest, include, output: path, timeout, no_wait, priority, mhl } = arguments;
     if no_wait {
         let request = CreateJob {
             file: selector.file,
             latest,
+            include,
             path,
             priority,
             should_write_mhl: mhl,
@@ -39,8 +40,15 @@ pub async fn fetch_file(session: &Session, arguments: FetchArguments) -> Command
     // If the ticket cannot be created, as on a full disk, the command waits for the daemon's reply.
     let ticket = timeout.and_then(|_| session.client.create_ticket().ok());
     let (file, ticket_id) = (selector.file, ticket.as_ref().map(|ticket| ticket.ticket_id));
-    let request =
-        FetchFile { file: file.clone(), latest, path, should_write_mhl: mhl, timeout_seconds: timeout, ticket_id };
+    let request = FetchFile {
+        file: file.clone(),
+        latest,
+        include,
+        path,
+        should_write_mhl: mhl,
+        timeout_seconds: timeout,
+        ticket_id,
+    };
     let latest_id = OnceCell::new();
     let sample_progress = async || {
         let file =
@@ -147,7 +155,7 @@ pub async fn list_transfers(session: &Session) -> CommandResult {
             [
                 abbreviate_id(transfer.file_id),
                 name.clone().unwrap_or_default(),
-                format_variant(transfer.phase),
+                if transfer.is_playback { "playing".to_owned() } else { format_variant(transfer.phase) },
                 transfer.peer_count.to_string(),
                 format_size(transfer.uploaded_bytes),
                 describe_progress(transfer),

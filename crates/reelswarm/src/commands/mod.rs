@@ -6,8 +6,10 @@ mod demo;
 mod demo_group;
 mod fetching;
 mod installation;
+mod launcher;
 mod membership;
 mod queries;
+mod reading;
 mod removal;
 mod reports;
 mod setup;
@@ -69,7 +71,8 @@ async fn run_with_timeout(session: &Session, command: ClientCommand) -> CommandR
     let timeout = match &command {
         ClientCommand::Share(arguments) => arguments.wait.timeout,
         ClientCommand::Drain(arguments) => arguments.wait.timeout,
-        ClientCommand::Seed { timeout, .. } => *timeout,
+        ClientCommand::Play(arguments) => arguments.timeout,
+        ClientCommand::Seed { timeout, .. } | ClientCommand::Contents { timeout, .. } => *timeout,
         _ => None,
     };
     let result = dispatch_command(session, command);
@@ -93,6 +96,8 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
             sharing::dismiss_share(session, selector.file).await
         }
         ClientCommand::Fetch(arguments) => fetching::fetch_file(session, arguments).await,
+        ClientCommand::Play(arguments) => reading::play_file(session, arguments).await,
+        ClientCommand::Contents { selector, timeout } => reading::list_contents(session, selector.file, timeout).await,
         ClientCommand::List(arguments) => queries::list_files(session, arguments).await,
         ClientCommand::Versions(selector) => queries::list_versions(session, selector.file).await,
         ClientCommand::Jobs { command: None } => fetching::list_jobs(session).await,

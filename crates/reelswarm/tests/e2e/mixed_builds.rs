@@ -7,6 +7,7 @@ use serde_json::json;
 use crate::attributes::{assert_tagged_file, write_tagged_file};
 use crate::fleet::wait_for_check;
 use crate::harness::{Node, Workspace, collect_field, wait_for_equal_indexes, wait_until};
+use crate::playback::{NO_STORAGE_CONFIG, Reply, get_address};
 
 const STABLE_BINARY_VARIABLE: &str = "REELSWARM_3583B36_BINARY";
 const FIRST_BINARY_VARIABLE: &str = "REELSWARM_06ACCBC_BINARY";
@@ -244,4 +245,23 @@ fn stable_build_indexes_fetches_and_serves_shares_with_attributes() {
     ana.start_daemon();
     [&file_id, &directory_id].into_iter().for_each(|file_id| _ = ana.run_json(&["retract", file_id]));
     wait_for_equal_logs(&[&ana, &ben, &cleo], 1);
+}
+
+#[test]
+#[ignore = "needs the binary of 3583b36"]
+fn item_of_a_stable_builds_directory_is_fetched_and_played_twice() {
+    let workspace = Workspace::new();
+    let [mut ana, ben] = start_mixed_group(&workspace, [("ana", None), ("ben", Some(STABLE_BINARY_VARIABLE))]);
+    ana.set_config(NO_STORAGE_CONFIG);
+    workspace.create_directory("card");
+    workspace.write_source("card/a.mov", 100_000_000);
+    workspace.write_source("card/b.mov", 1000);
+    let file_id = ben.start_share(&["card"]);
+    ana.run_json(&["fetch", &file_id, "--include", "b.mov", "-o", "clip"]);
+    assert_eq!(workspace.list_directory("clip"), ["b.mov"]);
+    workspace.assert_equal_files("clip/b.mov", "card/b.mov");
+    let url = get_address(&ana, &[&file_id, "--path", "a.mov"]);
+    for _ in 0..2 {
+        assert!(Reply::request(&url, "").read_body() == workspace.read_file("card/a.mov"));
+    }
 }

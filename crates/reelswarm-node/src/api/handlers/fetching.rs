@@ -4,7 +4,7 @@ use reelswarm_crypto::FileId;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
-use super::RequestContext;
+use super::{RESUME_ADVICE, RequestContext};
 use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, UpdateJob};
 use crate::api::{PublicationTicket, Services};
 use crate::control::{FileLookup, FileVersions, Freshness};
@@ -29,15 +29,26 @@ async fn write_output(
     request: FetchFile,
     ticket: Option<PublicationTicket>,
 ) -> Result<FetchedFile, NodeError> {
-    if matches!(services.control.get_file(file_id), FileLookup::Unknown) {
-        // The transfer checks the path only after the entry arrives, which may take indefinitely long.
+    if !request.include.is_empty() || matches!(services.control.get_file(file_id), FileLookup::Unknown) {
+        // The transfer checks the path only after the entry or the listing arrives, which may take indefinitely long.
         check_output_path(&request.path).await?;
     }
     let fetcher = SwarmFetcher { control: services.control.clone(), transfers: services.transfers.clone() };
     let (path, accepts_unconfirmed) = (request.path.to_path_buf(), is_selected_by_id(&request.file, request.latest));
-    let preparation = services.transfers.prepare_publication(file_id, path, services.freshness, accepts_unconfirmed);
+    let preparation = services.transfers.prepare_publication(
+        file_id,
+        path,
+        &request.include,
+        services.freshness,
+        accepts_unconfirmed,
+    );
     let preparation = services.transfers.stagings().run_command(preparation);
-    let output = services.run_transfer(file_id, services.deadline, preparation).await?;
+    let advice = if request.include.is_empty() {
+        RESUME_ADVICE
+    } else {
+        "nothing was written; --no-wait queues a job that waits"
+    };
+    let output = services.run_transfer(file_id, services.deadline, advice, preparation).await?;
     if let Some(Err(error)) = ticket.as_ref().map(PublicationTicket::claim) {
         let message = format!("cannot claim the request's ticket: {error}; nothing was written");
         return Err(NodeError::new(ErrorKind::Timeout, message));
@@ -65,11 +76,12 @@ pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result
     if !accepts_unconfirmed {
         services.control.require_confirmation(file_id)?;
     }
-    let CreateJob { path, priority, should_write_mhl, .. } = request;
+    let CreateJob { path, include, priority, should_write_mhl, .. } = request;
     let is_offline = services.freshness == Freshness::Local;
     let mut job = services
         .jobs
         .create_job(JobRequest {
+            include,
             priority,
             should_write_mhl,
             is_offline,
@@ -81,7 +93,7 @@ pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result
     Ok(job)
 }
 
-fn is_selected_by_id(selector: &str, is_latest: bool) -> bool {
+pub fn is_selected_by_id(selector: &str, is_latest: bool) -> bool {
     !is_latest && selector.parse::<FileId>().is_ok()
 }
 

@@ -6,6 +6,7 @@ pub(super) mod fetching;
 pub(super) mod fleet;
 pub(super) mod membership;
 pub(super) mod queries;
+pub(super) mod reading;
 pub(super) mod reports;
 pub(super) mod sharing;
 pub(super) mod storage;
@@ -22,6 +23,8 @@ use super::messages::Change;
 use crate::control::FileLookup;
 use crate::error::{ErrorKind, NodeError};
 use crate::transfer::{Phase, TransferProgress};
+
+const RESUME_ADVICE: &str = "verified pieces are kept, so run the command again to resume";
 
 impl Services {
     /// Call it once the change is on disk.
@@ -55,6 +58,7 @@ impl Services {
         &self,
         file_id: FileId,
         deadline: Deadline,
+        timeout_advice: &str,
         transfer: impl Future<Output = Result<T, NodeError>>,
     ) -> Result<T, NodeError> {
         // The progress exists only while `transfer` is alive.
@@ -68,7 +72,7 @@ impl Services {
             let amount = if progress.size_bytes > 0 { format!(" at {completed} of {size}") } else { String::new() };
             amount + &progress.waiting_reason.map(|reason| format!(": {reason}")).unwrap_or_default()
         });
-        let message = format!("timed out{detail}; verified pieces are kept, so run the command again to resume");
+        let message = format!("timed out{detail}; {timeout_advice}");
         Err(NodeError::new(ErrorKind::Timeout, message))
     }
 }

@@ -17,7 +17,14 @@ pub async fn seed_file(services: &RequestContext, request: SeedFile) -> Result<F
         let message = format!("file {file_id} is not in the index; `reelswarm list` shows the live files");
         return Err(NodeError::new(ErrorKind::UnknownFile, message));
     }
-    services.run_transfer(file_id, services.deadline, services.transfers.fetch_live_ciphertext(file_id)).await?;
+    services
+        .run_transfer(
+            file_id,
+            services.deadline,
+            super::RESUME_ADVICE,
+            services.transfers.fetch_live_ciphertext(file_id),
+        )
+        .await?;
     services.control.seed_file(file_id).await.map(|()| FileReference { file_id })
 }
 

@@ -5,17 +5,19 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, HOST, ORIGIN, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
 use crate::api::messages::ErrorReply;
+use crate::api::tcp_server::check_origin;
 use crate::error::{ErrorKind, NodeError};
 
-/// Trusted Types without a policy make the browser reject every assignment of a string as markup.
+/// Trusted Types without a policy make the browser reject every assignment of a string as markup. Playback has its own
+/// port, which opens after the page has loaded.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
-    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    connect-src 'self'; media-src http://127.0.0.1:*; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
 
 const SECURITY_HEADERS: [(&str, &str); 6] = [
@@ -30,8 +32,7 @@ const SECURITY_HEADERS: [(&str, &str); 6] = [
 
 /// The expected values of a request's headers.
 pub(super) struct Guard {
-    host: String,
-    origin: String,
+    address: SocketAddr,
     /// `blake3::Hash` compares in constant time.
     authorization_hash: blake3::Hash,
 }
@@ -39,24 +40,13 @@ pub(super) struct Guard {
 impl Guard {
     pub(super) fn new(address: SocketAddr, token: &str) -> Self {
         let authorization_hash = blake3::hash(format!("Bearer {token}").as_bytes());
-        Self { host: address.to_string(), origin: format!("http://{address}"), authorization_hash }
-    }
-
-    /// `Host` detects DNS rebinding. `Origin` detects another site's requests; a same-origin `GET` omits it.
-    fn check_origin(&self, headers: &HeaderMap) -> Result<(), String> {
-        if !headers.get_all(HOST).iter().map(HeaderValue::as_bytes).eq([self.host.as_bytes()]) {
-            return Err(format!("the Host header must be {}; open the address that `reelswarm ui` prints", self.host));
-        }
-        if headers.get_all(ORIGIN).iter().any(|origin| origin.as_bytes() != self.origin.as_bytes()) {
-            return Err(format!("the Origin header must be absent or {}", self.origin));
-        }
-        Ok(())
+        Self { address, authorization_hash }
     }
 }
 
 /// Rejects requests of other origins, and adds [`SECURITY_HEADERS`] to every response.
 pub(super) async fn enforce_same_origin(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
-    let mut response = match guard.check_origin(request.headers()) {
+    let mut response = match check_origin(request.headers(), guard.address) {
         Ok(()) => next.run(request).await,
         Err(message) => (StatusCode::FORBIDDEN, build_rejection(message)).into_response(),
     };

@@ -1,9 +1,11 @@
 // The panel of the selected file: commands, versions, durability and delivery by site.
 
 import { coalesceCalls, getJson } from "../api.js";
+import { openContentsDialog } from "../contents.js";
 import { createElement, patchChildren } from "../dom.js";
 import { openFetchDialog, openReshareDialog, openRetractDialog } from "../file-actions.js";
 import { capitalizeText, formatCount, formatDuration, formatId, formatSize, formatTime } from "../format.js";
+import { openPlayerDialog } from "../player.js";
 import { state } from "../state.js";
 import {
   createBadge,
@@ -106,12 +108,12 @@ function renderSummary(file, versions) {
     ["File ID", [createElement("code", {}, formatId(file.file_id)), copyButton]],
   ];
   const renderProperty = ([label, value]) => [createElement("dt", {}, label), createElement("dd.inline", {}, value)];
+  const disabled = file.is_conflicted || file.is_unconfirmed;
   const buttons = [
-    createButton("Fetch…", () => openFetchDialog(file), {
-      variant: "primary",
-      icon: "download",
-      disabled: file.is_conflicted || file.is_unconfirmed,
-    }),
+    createButton("Fetch…", () => openFetchDialog(file), { variant: "primary", icon: "download", disabled }),
+    file.is_directory
+      ? createButton("Contents…", () => openContentsDialog(file), { disabled })
+      : createButton("Play", () => openPlayerDialog(file), { disabled }),
     isOwnFile(file) && [
       createButton("Reshare", () => openReshareDialog(file)),
       createButton("Retract", () => openRetractDialog(file), { variant: "danger" }),

@@ -113,7 +113,12 @@ function renderTransfer(transfer) {
   const { file_id, name, phase, uploaded_bytes, uploadRate, peer_count } = transfer;
   const upload = `${formatSize(uploaded_bytes)} sent · ${formatRate(uploadRate)} · ${formatCount(peer_count, "peer")}`;
   const details = phase === "serving" ? createHint(upload) : renderProgress(transfer);
-  return createCardRow({ key: file_id, title: name ?? formatId(file_id), labels: createBadge(phase), details });
+  return createCardRow({
+    key: file_id,
+    title: name ?? formatId(file_id),
+    labels: createBadge(transfer.is_playback ? "playing" : phase),
+    details,
+  });
 }
 
 function renderProgress({ completed_bytes, size_bytes, downloadRate, peer_count, waiting_reason }) {

@@ -222,6 +222,10 @@ impl CopyTable {
         let record = CopyRecord { size_bytes, is_output_only: true, ..CopyRecord::default() };
         let copy = self.copies.entry(file_id).or_insert_with(|| CopyState::new(record));
         copy.record.last_use_uptime = uptime;
+        // An earlier output may have had only some items of the directory.
+        if copy.record.is_output_only {
+            copy.record.size_bytes = copy.record.size_bytes.max(size_bytes);
+        }
         copy
     }
 

@@ -1,0 +1,191 @@
+//! Reads the listing of a shared directory, and fetches some of its items.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use reelswarm_crypto::{Digest, FileId, ShareKind};
+use reelswarm_proto::swarm::TrafficClass;
+use reelswarm_proto::transfer::StepFailure;
+use reelswarm_store::{
+    EntryKind, ExpectedDigests, Selection, SelectionWriter, ShareListing, StoreError, sync_parent_directory,
+};
+
+use super::error::StepError;
+use super::{FetchOutcome, PreparedOutput, RangeReader, Transfers, run_blocking};
+use crate::control::{FileInfo, FileLookup};
+use crate::data_directory::describe_io_error;
+use crate::error::{ErrorKind, NodeError};
+use crate::name_pattern::NamePattern;
+
+impl Transfers {
+    /// Also returns the reader, which keeps the file's peers.
+    pub async fn read_listing(
+        &self,
+        file_id: FileId,
+        class: TrafficClass,
+    ) -> Result<(ShareListing, RangeReader), NodeError> {
+        let (info, _) = self.wait_until_readable(file_id).await?;
+        if info.kind != ShareKind::Directory {
+            return Err(NodeError::new(
+                ErrorKind::Usage,
+                format!("{:?} is a single file, so it has no items", info.name),
+            ));
+        }
+        self.run_until_withdrawn(file_id, async {
+            let mut reader = self.open_reader(file_id, class).await?;
+            let layout = reader.layout();
+            let header = reader.read_range(0..ShareListing::HEADER_BYTES.min(layout.size_bytes())).await?;
+            let encoded = reader.read_range(0..ShareListing::decode_length(&header)?.min(layout.size_bytes())).await?;
+            Ok((run_blocking(move || ShareListing::decode(encoded, layout)).await?, reader))
+        })
+        .await
+    }
+
+    /// As [`Self::prepare_output`], for the items that match `patterns`. The caller ends it when the file is withdrawn.
+    pub(super) async fn prepare_selection(
+        &self,
+        file_id: FileId,
+        path: PathBuf,
+        patterns: &[NamePattern],
+    ) -> Result<PreparedOutput, NodeError> {
+        let (selection, mut reader) = self.select_items(file_id, patterns).await?;
+        let (digest, record) = self.wait_for_share(file_id).await?;
+        let expected = match selection.locate_digests().zip(record) {
+            Some((offsets, record)) => selection.verify_digests(reader.read_range(offsets).await?, &record)?,
+            None => ExpectedDigests::Stream(digest),
+        };
+        let mut may_restart = true;
+        loop {
+            let (info, file_key) = self.wait_until_readable(file_id).await?;
+            let info = FileInfo { size_bytes: selection.size_bytes(), kind: ShareKind::Directory, ..info };
+            let output = self.stage_output(file_id, &info, file_key, path.clone()).await?;
+            let (selection, copy, expected) = (selection.clone(), output.copy.clone(), expected.clone());
+            let attempt = async {
+                let writer = Arc::new(access_staging(move || SelectionWriter::open(selection, copy, expected)).await?);
+                write_selection(&writer, &mut reader).await.map(|()| writer)
+            };
+            match attempt.await {
+                Ok(writer) => return Ok(PreparedOutput::from_selection(output, writer, digest)),
+                Err(StepError { failure: StepFailure::LostPieces, .. }) if std::mem::take(&mut may_restart) => {
+                    output.discard_staging().await?
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Succeeds if `path` has the items that match `patterns`, which it downloads again for the comparison.
+    pub async fn compare_selection(
+        &self,
+        file_id: FileId,
+        path: &Path,
+        patterns: &[NamePattern],
+    ) -> Result<FetchOutcome, NodeError> {
+        let (selection, mut reader) = self.select_items(file_id, patterns).await?;
+        let (digest, _) = self.wait_for_share(file_id).await?;
+        let require =
+            |is_equal: bool, path: &Path| is_equal.then_some(()).ok_or(StoreError::OutputExists { path: path.into() });
+        let (items, directory) = (selection.clone(), path.to_owned());
+        run_blocking(move || {
+            require(items.has_items_at(&directory), &directory)?;
+            sync_parent_directory(&directory).map_err(describe_io_error("sync", &directory))
+        })
+        .await?;
+        let (items, path) = (selection.clone(), path.to_owned());
+        let compare_chunk = move |offset, bytes: Bytes| require(items.has_content_at(&path, offset, &bytes), &path);
+        consume_ranges(&mut reader, selection.list_content_ranges(), compare_chunk).await?;
+        Ok(FetchOutcome { size_bytes: selection.size_bytes(), digest, warnings: Vec::new() })
+    }
+
+    /// Fails unless every pattern matches an item.
+    async fn select_items(
+        &self,
+        file_id: FileId,
+        patterns: &[NamePattern],
+    ) -> Result<(Arc<Selection>, RangeReader), NodeError> {
+        let (listing, reader) = self.read_listing(file_id, TrafficClass::default()).await?;
+        let mut patterns = Vec::from_iter(patterns.iter().map(|pattern| (pattern.clone(), false)));
+        run_blocking(move || {
+            let selection = listing.select_items(|entry| {
+                let path = String::from_utf8_lossy(&entry.path);
+                let is_match = |pattern: &NamePattern| {
+                    pattern.is_match(&path)
+                        || (entry.kind == EntryKind::Directory && pattern.is_match(&format!("{path}/")))
+                };
+                patterns.iter_mut().filter(|(pattern, _)| is_match(pattern)).fold(false, |_, (_, has_match)| {
+                    *has_match = true;
+                    true
+                })
+            })?;
+            let Some((pattern, _)) = patterns.iter().find(|(_, has_match)| !has_match) else {
+                return Ok((Arc::new(selection), reader));
+            };
+            let message = format!("no item matches {:?}; `reelswarm contents` lists them", pattern.to_string());
+            Err(NodeError::new(ErrorKind::UnknownFile, message))
+        })
+        .await
+    }
+
+    /// Waits until sealing has ended. Returns the digest of the whole share, and its record if it has one.
+    async fn wait_for_share(&self, file_id: FileId) -> Result<(Digest, Option<Vec<u8>>), NodeError> {
+        let control = &self.context.control;
+        let find_share = || {
+            let FileLookup::Shared(info) = control.get_file(file_id) else { return None };
+            info.manifest.zip(control.get_share_entry(file_id))
+        };
+        let ((_, sealed_digest), share) = control.wait_until(find_share).await;
+        let (_, file_key) = self.wait_until_readable(file_id).await?;
+        Ok((
+            file_key.open_digest(&sealed_digest).map_err(NodeError::other)?,
+            share.open_file_record(&file_key).and_then(Result::ok),
+        ))
+    }
+}
+
+async fn write_selection(writer: &Arc<SelectionWriter>, reader: &mut RangeReader) -> Result<(), StepError> {
+    let (layout, handle) = (reader.layout(), writer.clone());
+    let [staged_ranges, missing_ranges] = access_staging(move || handle.list_ranges()).await?;
+    for offsets in staged_ranges {
+        for piece_start in layout.find_pieces(&offsets).map(|index| layout.plaintext_offset(index)) {
+            let chunk = offsets.start.max(piece_start)..offsets.end.min(piece_start + layout.piece_bytes() as u64);
+            let handle = writer.clone();
+            access_staging(move || handle.reread_chunk(chunk)).await?;
+        }
+    }
+    let handle = writer.clone();
+    consume_ranges(reader, missing_ranges, move |offset, bytes| handle.write_chunk(offset, &bytes)).await?;
+    let handle = writer.clone();
+    access_staging(move || handle.verify_digests()).await
+}
+
+/// Runs `job` on a blocking thread. Power loss or a user may have changed what an earlier attempt has staged.
+async fn access_staging<T: Send + 'static>(
+    job: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
+) -> Result<T, StepError> {
+    tokio::task::spawn_blocking(job).await.map_err(NodeError::other)?.map_err(|error| match error {
+        StoreError::StagingLost { .. } | StoreError::ItemDigestMismatch { .. } => {
+            StepError { failure: StepFailure::LostPieces, error: error.into() }
+        }
+        error => error.into(),
+    })
+}
+
+/// Passes each chunk of `ranges`, with its offset, to `consume_chunk` on a blocking thread.
+async fn consume_ranges(
+    reader: &mut RangeReader,
+    ranges: Vec<Range<u64>>,
+    consume_chunk: impl Fn(u64, Bytes) -> Result<(), StoreError> + Clone + Send + 'static,
+) -> Result<(), NodeError> {
+    reader.request_ranges(ranges.iter().cloned());
+    for mut offsets in ranges {
+        while !offsets.is_empty() {
+            let (offset, bytes, consume_chunk) =
+                (offsets.start, reader.read_chunk(offsets.clone()).await?, consume_chunk.clone());
+            offsets.start += bytes.len() as u64;
+            run_blocking(move || consume_chunk(offset, bytes)).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,78 @@
+// The items of a shared directory: play one, or fetch some.
+
+import { getJson } from "./api.js";
+import { openDialog } from "./dialog.js";
+import { createElement } from "./dom.js";
+import { openFetchDialog } from "./file-actions.js";
+import { capitalizeText, formatSize } from "./format.js";
+import { createIcon } from "./icons.js";
+import { openPlayerDialog } from "./player.js";
+import { createButton, createCardRows, createField, createHint, createInput } from "./widgets.js";
+
+/** A waiting request takes one of the browser's six connections. */
+const LISTING_TIMEOUT_SECONDS = 20;
+
+export function openContentsDialog(file) {
+  let entries = [];
+  const selectedPaths = new Set();
+  const filterInput = createInput({ type: "search", autofocus: true });
+  const list = createElement("div.item-list", { role: "list", "aria-label": "Items" }, createHint("Loading…"));
+
+  function renderEntries() {
+    const query = foldText(filterInput.value);
+    const matches = entries.filter((entry) => foldText(entry.path).includes(query));
+    const rows = matches.length > 0 ? createCardRows(matches, renderEntry) : createHint("No items.");
+    list.replaceChildren(createElement("div", {}, rows));
+  }
+
+  function renderEntry({ path, kind, size_bytes }) {
+    const onchange = ({ target }) => (target.checked ? selectedPaths.add(path) : selectedPaths.delete(path));
+    const label = createElement(
+      "label.inline.fill",
+      {},
+      createInput({ type: "checkbox", checked: selectedPaths.has(path), onchange }),
+      createIcon(kind === "directory" ? "directory" : "file"),
+      createElement("span.truncated", {}, path),
+    );
+    const details = kind === "file" && [
+      createElement("span.muted", {}, formatSize(size_bytes)),
+      createButton("Play", () => openPlayerDialog(file, path), { variant: "quiet" }),
+    ];
+    return createElement("div.inline", { role: "listitem" }, label, details);
+  }
+
+  function isIncluded(path) {
+    return selectedPaths.has(path) || (path.includes("/") && isIncluded(path.slice(0, path.lastIndexOf("/"))));
+  }
+
+  function fetchSelection() {
+    if (selectedPaths.size === 0) throw new Error("select at least one item");
+    const size_bytes = entries.reduce((sum, entry) => sum + (isIncluded(entry.path) ? entry.size_bytes : 0), 0);
+    openFetchDialog({ ...file, size_bytes }, [...selectedPaths].map(escapePattern));
+  }
+
+  const content = [createField("Filter", filterInput), list];
+  openDialog({
+    title: `Contents of “${file.name}”`,
+    content,
+    submitLabel: "Fetch selected…",
+    onSubmit: fetchSelection,
+  });
+  getJson("contents", { file: file.file_id, timeout_seconds: LISTING_TIMEOUT_SECONDS }).then(
+    (reply) => {
+      ({ entries } = reply);
+      filterInput.addEventListener("input", renderEntries);
+      renderEntries();
+    },
+    (error) => list.replaceChildren(createElement("p.form-error", {}, capitalizeText(error.message))),
+  );
+}
+
+function foldText(text) {
+  return text.normalize().toLowerCase();
+}
+
+/** The daemon trims a pattern, so white space at its ends needs brackets too. */
+function escapePattern(path) {
+  return path.replace(/[*?[\]]|^\s|\s$/g, "[$&]");
+}
