@@ -31,11 +31,10 @@ use crate::transfer::{RangeReader, Transfers};
 /// Each address watches the log. A further one ends the address that was used least recently.
 const MAX_ADDRESS_COUNT: usize = 64;
 
-const SECURITY_HEADERS: [(&str, &str); 5] = [
+const SECURITY_HEADERS: [(&str, &str); 4] = [
     // A browser would otherwise write the plaintext to its cache.
     ("cache-control", "no-store"),
     ("content-security-policy", "default-src 'none'; media-src 'self'"),
-    ("cross-origin-resource-policy", "same-site"),
     ("referrer-policy", "no-referrer"),
     ("x-content-type-options", "nosniff"),
 ];
