@@ -21,6 +21,8 @@ pub enum RecipeError {
     Malformed,
     #[error("the gaps have {actual} bytes, expected {expected}")]
     GapLength { expected: usize, actual: usize },
+    #[error("this device has not opened the base")]
+    MissingBase,
     #[error("cannot read the base: {0}")]
     UnreadableBase(#[from] std::io::Error),
     #[error("the rebuilt piece does not have the signed hash")]

@@ -162,6 +162,7 @@ impl Engine {
         let (peer, result) = match event {
             SwarmEvent::Disconnected(peer) => {
                 self.count_requests.retain(|(_, device, _)| *device != peer);
+                self.files.values_mut().for_each(|file| file.negotiation.remove_peer(peer));
                 return self.swarm.handle_disconnect(peer, self.now);
             }
             SwarmEvent::Message(peer, bytes) => {
@@ -189,6 +190,9 @@ impl Engine {
             && let Some(file) = self.files.get(swarm_id)
         {
             file.session.seal_order.lock().prioritize_pieces(indexes.clone());
+        }
+        if let &SwarmMessage::Close(swarm_id) = &message {
+            self.files.entry(swarm_id).and_modify(|file| file.negotiation.remove_peer(peer));
         }
         if let SwarmMessage::Delta(swarm_id, notice) = &message
             && let Some(file) = self.files.get_mut(swarm_id)

@@ -45,8 +45,9 @@ impl ReceivedPiece {
 
     /// Fails only for gaps. A whole piece is usable without its recipe.
     fn expand(&mut self, session: &Session) -> Result<(), RecipeError> {
-        let (Some(recipes), Some(attachment)) = (session.recipes.get(), &self.attachment) else { return Ok(()) };
-        let result = recipes.expand_piece(self.index, attachment, &mut self.ciphertext);
+        let Some(attachment) = &self.attachment else { return Ok(()) };
+        let recipes = session.recipes.get().ok_or(RecipeError::MissingBase);
+        let result = recipes.and_then(|recipes| recipes.expand_piece(self.index, attachment, &mut self.ciphertext));
         self.recipe = if attachment.has_gaps_only { Some(result?) } else { result.ok() };
         Ok(())
     }
@@ -131,13 +132,18 @@ pub fn verify_pieces(
 
 /// Verifies each piece, and writes it to every target.
 pub fn store_pieces(session: &Session, mut pieces: Vec<ReceivedPiece>) -> impl Iterator<Item = SessionEvent> {
-    let log_error = |error: &_| tracing::info!(file_id = %session.file_id, %error, "cannot rebuild a piece, so it is fetched whole");
-    let failures = pieces.extract_if(.., |piece| piece.expand(session).inspect_err(log_error).is_err());
-    let failures = Vec::from_iter(failures.map(|ReceivedPiece { peer, index, .. }| SessionEvent::Received {
-        peer,
-        index,
-        result: Ok(PieceVerdict::NotRebuilt),
-    }));
+    let mut failures = Vec::new();
+    pieces.retain_mut(|piece| {
+        let (peer, index) = (piece.peer, piece.index);
+        let Err(error) = piece.expand(session) else { return true };
+        tracing::info!(file_id = %session.file_id, index, %error, "cannot rebuild a piece, so it is fetched again");
+        let verdict = match error {
+            RecipeError::NotAuthentic | RecipeError::GapLength { .. } => PieceVerdict::Invalid,
+            _ => PieceVerdict::NotRebuilt,
+        };
+        failures.push(SessionEvent::Received { peer, index, result: Ok(verdict) });
+        false
+    });
     let pieces = verify_pieces(session.file_id, session.storage.layout(), pieces);
     failures.into_iter().chain(pieces.map(move |(piece, signed_hash)| {
         let ReceivedPiece { peer, index, signature, ciphertext, attachment, recipe } = piece;

@@ -379,6 +379,23 @@ fn pending_share_fails_when_its_only_source_is_lost_and_resumes_if_that_returns(
 }
 
 #[test]
+fn failed_share_resumes_when_a_complete_copy_appears_on_another_device() {
+    let mut cluster = Cluster::new("abc", 19);
+    cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = FILE_BYTES / 10);
+    let file_id = cluster.share_file(0);
+    cluster.advance_clock(Duration::from_secs(3));
+    let lost_copies = std::mem::take(&mut cluster.nodes[0].disk.copies);
+    cluster.send_event(0, Event::CopyDamaged(file_id));
+    cluster.advance_clock(TIMEOUT + Duration::from_secs(5));
+    cluster.run_command(0, Command::CollectGarbage).unwrap();
+    assert_eq!(cluster.get_share_status(0, file_id).state, ShareState::Failed);
+    cluster.reconfigure_nodes([1], |node| node.disk.copies = lost_copies.clone());
+    cluster.advance_clock(Duration::from_secs(5));
+    cluster.run_command(1, Command::Seed(file_id)).unwrap();
+    cluster.wait_until_saved(0, file_id);
+}
+
+#[test]
 fn damage_that_is_reported_during_sealing_withdraws_the_copy() {
     let mut cluster = Cluster::new("abc", 20);
     cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = 0);

@@ -37,24 +37,37 @@ pub(crate) fn read_content(
     })
 }
 
-/// Ignores added files, the ctime and extended attributes: players and file managers change those.
-pub(super) fn inspect_content(path: &Path, listing: Option<&PackedListing>) -> io::Result<Publication> {
-    let file_paths: Box<dyn Iterator<Item = PathBuf>> = match listing {
-        Some(listing) => {
-            let files = listing.entries().iter().filter(|entry| matches!(entry.kind, EntryKind::File { .. }));
-            Box::new(files.filter(|entry| !entry.is_table()).map(|entry| path.join(entry.relative_path())))
-        }
-        None => Box::new([path.to_owned()].into_iter()),
+/// The size and the mtime of a file. Players and file managers change its ctime and extended attributes.
+pub(super) type FileStamp = [i64; 3];
+
+/// Returns `None` for an entry that is not a file of the output. A single file has `entry_index` 0.
+pub(super) fn read_stamp(
+    path: &Path,
+    listing: Option<&PackedListing>,
+    entry_index: usize,
+) -> io::Result<Option<FileStamp>> {
+    let metadata = match listing.map(|listing| &listing.entries()[entry_index]) {
+        Some(entry) if entry.is_table() || !matches!(entry.kind, EntryKind::File { .. }) => return Ok(None),
+        Some(entry) => fs::symlink_metadata(path.join(entry.relative_path()))?,
+        None => fs::symlink_metadata(path)?,
     };
+    Ok(Some([metadata.len() as i64, metadata.mtime(), metadata.mtime_nsec()]))
+}
+
+/// Also returns the stamp of each entry. Ignores added files.
+pub(super) fn inspect_content(
+    path: &Path,
+    listing: Option<&PackedListing>,
+) -> io::Result<(Publication, Vec<Option<FileStamp>>)> {
     fs::symlink_metadata(path)?;
+    let entry_indexes = 0..listing.map_or(1, |listing| listing.entries().len());
+    let stamps: Vec<_> = entry_indexes.map(|index| read_stamp(path, listing, index)).collect::<io::Result<_>>()?;
     let (mut hasher, mut file_count) = (blake3::Hasher::new(), 0);
-    for file_path in file_paths {
-        let metadata = fs::symlink_metadata(file_path)?;
-        let fields = [metadata.len() as i64, metadata.mtime(), metadata.mtime_nsec()];
-        hasher.update(fields.map(i64::to_le_bytes).as_flattened());
+    for stamp in stamps.iter().flatten() {
+        hasher.update(stamp.map(i64::to_le_bytes).as_flattened());
         file_count += 1;
     }
-    Ok(Publication { fingerprint: Digest::from_bytes(hasher.finalize().into()), file_count })
+    Ok((Publication { fingerprint: Digest::from_bytes(hasher.finalize().into()), file_count }, stamps))
 }
 
 /// Whether `error` says that the output has changed or is unreadable, and not that this process or a server is overloaded.

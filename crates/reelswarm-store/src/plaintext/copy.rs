@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 use std::fs;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Condvar, Mutex, RwLock};
 use reelswarm_crypto::{
@@ -13,7 +13,7 @@ use reelswarm_crypto::{
 };
 use reelswarm_sys::is_mounted;
 
-use super::content::{inspect_content, is_lasting_error, read_content};
+use super::content::{FileStamp, inspect_content, is_lasting_error, read_content, read_stamp};
 use super::deferred::DeferredPieces;
 use super::record::{Header, RecordEncoder, RecordReader};
 use crate::attributes::FileMetadata;
@@ -40,6 +40,8 @@ pub struct PlaintextCopy {
     deferred_pieces: Mutex<DeferredPieces>,
     /// The length of the record of a staged output, and whether it has the listing.
     record_end: Mutex<(u64, bool)>,
+    /// By entry index, or `None` if the output had changed before they were first needed.
+    published_stamps: OnceLock<Option<Vec<Option<FileStamp>>>>,
 }
 
 pub(super) struct Backing {
@@ -101,6 +103,7 @@ impl PlaintextCopy {
                 ..PieceTable::default()
             }),
             write_finished: Condvar::new(),
+            published_stamps: OnceLock::new(),
             deferred_pieces: Mutex::new(DeferredPieces::new(deferred_path, layout)),
         }
     }
@@ -247,10 +250,23 @@ impl PlaintextCopy {
         Ok((piece.into_ciphertext(), signed_hash))
     }
 
-    /// Fills `buffer` from `offset` of the output, which its user may have changed.
+    /// Fills `buffer` from `offset` of the published output without hashing it. Fails if a file that it reads has a new size
+    /// or mtime, because a sharer could otherwise test guesses about the user's own edits.
     pub fn read_unverified(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
         let backing = self.backing.read();
-        read_content(&backing.header.get_content_path(), backing.content.get_listing().map(Arc::as_ref), offset, buffer)
+        let (path, listing) = (backing.header.get_content_path(), backing.content.get_listing().map(Arc::as_ref));
+        let stamps = self.published_stamps.get_or_init(|| {
+            let (actual, stamps) = inspect_content(&path, listing).ok()?;
+            (actual.fingerprint == backing.header.publication?.fingerprint).then_some(stamps)
+        });
+        read_content(&path, listing, offset, buffer)?;
+        let is_unchanged =
+            |index| stamps.as_ref().is_some_and(|stamps| read_stamp(&path, listing, index).ok() == Some(stamps[index]));
+        let is_unchanged = match listing {
+            Some(listing) => listing.split_range(offset, buffer.len()).all(|segment| is_unchanged(segment.entry_index)),
+            None => is_unchanged(0),
+        };
+        is_unchanged.then_some(()).ok_or_else(|| std::io::Error::other("the output has changed"))
     }
 
     /// Drops `range` of a single file from the page cache.
@@ -342,7 +358,7 @@ impl PlaintextCopy {
         let listing = output.get_listing().cloned();
         // Once the output is visible, its user may change it.
         let publication = inspect_content(&backing.header.get_content_path(), listing.as_deref());
-        let publication = publication.map_err(|_| staging_lost())?;
+        let (publication, _) = publication.map_err(|_| staging_lost())?;
         output.publish()?;
         (backing.header.publication, backing.content) = (Some(publication), Content::Published(listing));
         self.pieces.lock().subtree_hashes = Vec::new();

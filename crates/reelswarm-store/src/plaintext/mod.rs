@@ -221,7 +221,7 @@ impl OutputStore {
     pub fn open_recorded_stream(&self, file_id: FileId, path: &Path) -> Option<StreamReader> {
         let mut record = RecordReader::open(&self.get_output_record_path(file_id).ok()?, file_id).ok()??;
         let (listing, header) = (record.read_listing().ok()??, record.header);
-        let is_unchanged = inspect_content(path, Some(&listing)).ok()?.fingerprint == header.publication?.fingerprint;
+        let is_unchanged = inspect_content(path, Some(&listing)).ok()?.0.fingerprint == header.publication?.fingerprint;
         (is_unchanged && header.output_path() == path).then(|| -> StreamReader {
             Box::new(move |offset, buffer| read_content(header.output_path(), Some(&listing), offset, buffer))
         })
@@ -236,7 +236,7 @@ impl OutputStore {
         if actual.as_ref().is_err_and(|error| !content::is_lasting_error(error)) {
             return OutputCondition::Unmounted;
         }
-        match actual.ok().zip(record.header.publication) {
+        match actual.ok().map(|(publication, _)| publication).zip(record.header.publication) {
             Some((actual, expected)) if actual.fingerprint == expected.fingerprint => OutputCondition::Unchanged,
             _ if is_mounted(record.header.mount_point()) => OutputCondition::Lost,
             _ => OutputCondition::Unmounted,

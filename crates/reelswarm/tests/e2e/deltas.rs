@@ -77,6 +77,15 @@ fn edited_part_of_the_base_is_fetched_whole() {
 }
 
 #[test]
+fn base_that_its_user_has_saved_again_is_not_read() {
+    let workspace = Workspace::new();
+    let [sharer, fetcher, _other] = start_group(&workspace);
+    let file_id = sharer.publish_file(&["final.mov"]);
+    fs::write(workspace.get_path("base"), workspace.read_file("monday.mov")).unwrap();
+    assert!(fetch_next_version(&workspace, &fetcher, &file_id) > BASE_BYTES);
+}
+
+#[test]
 fn later_joiner_gets_no_recipe_and_retracting_the_base_harms_nobody() {
     let workspace = Workspace::new();
     let [sharer, fetcher, _other] = start_group(&workspace);

@@ -31,8 +31,9 @@ pub fn advance_negotiation(file: &mut OpenFile, transfers: &Transfers, swarm: &m
 
 /// The notice precedes every message that the swarm has not emitted yet, and so the claims that it applies to.
 pub fn send_notice(file: &OpenFile, transfers: &Transfers, peers: impl IntoIterator<Item = DeviceId>) {
-    let Some(notice) = file.negotiation.build_notice(transfers.context.control.device_id()) else { return };
-    let message = SwarmMessage::Delta(file.session.swarm_id, Box::new(notice));
-    let bytes = postcard::to_stdvec(&message).expect("a message is serializable");
-    peers.into_iter().for_each(|peer| transfers.context.transport.send_swarm(peer, bytes.clone()));
+    for peer in peers {
+        let Some(notice) = file.negotiation.build_notice(transfers.context.control.device_id(), peer) else { return };
+        let message = SwarmMessage::Delta(file.session.swarm_id, Box::new(notice));
+        transfers.context.transport.send_swarm(peer, postcard::to_stdvec(&message).expect("a message is serializable"));
+    }
 }

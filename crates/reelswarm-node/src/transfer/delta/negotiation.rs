@@ -76,6 +76,11 @@ impl Negotiation {
         }
     }
 
+    /// The peer may come back without its base or its recipes, and then sends no notice.
+    pub fn remove_peer(&mut self, peer: DeviceId) {
+        self.peer_notices.remove(&peer);
+    }
+
     /// Returns whether the notice has changed.
     pub fn record_failed_piece(&mut self, index: u32) -> bool {
         let is_rebuilding = self.is_rebuilding();
@@ -83,11 +88,11 @@ impl Negotiation {
         is_rebuilding
     }
 
-    pub fn build_notice(&self, own_id: DeviceId) -> Option<DeltaNotice> {
+    pub fn build_notice(&self, own_id: DeviceId, peer: DeviceId) -> Option<DeltaNotice> {
         let recipes = self.recipes.as_ref()?;
         let ((base_id, base_signature), key_proof) = (recipes.get_base(), recipes.codec().key.compute_proof(own_id));
-        let (is_rebuilding, failed_indexes) = (self.is_rebuilding(), self.failed_indexes.clone());
-        Some(DeltaNotice { base_id, base_signature, key_proof, is_rebuilding, failed_indexes })
+        let failed_indexes = self.get_proven_notice(peer).map(|_| self.failed_indexes.clone()).unwrap_or_default();
+        Some(DeltaNotice { base_id, base_signature, key_proof, is_rebuilding: self.is_rebuilding(), failed_indexes })
     }
 
     pub fn get_mode(&self) -> DeltaMode {
@@ -100,13 +105,16 @@ impl Negotiation {
     }
 
     pub fn select_form(&self, peer: DeviceId, index: u32) -> WireForm {
-        match (&self.recipes, self.peer_notices.get(&peer)) {
-            (Some(recipes), Some(notice)) if recipes.codec().key.verify_proof(peer, notice.key_proof) => {
-                let can_rebuild = notice.is_rebuilding && !notice.failed_indexes.contains(&index);
-                if can_rebuild { WireForm::Gaps } else { WireForm::WithRecipe }
-            }
-            _ => WireForm::Plain,
+        match self.get_proven_notice(peer) {
+            Some(notice) if notice.is_rebuilding && !notice.failed_indexes.contains(&index) => WireForm::Gaps,
+            Some(_) => WireForm::WithRecipe,
+            None => WireForm::Plain,
         }
+    }
+
+    fn get_proven_notice(&self, peer: DeviceId) -> Option<&DeltaNotice> {
+        let key = &self.recipes.as_ref()?.codec().key;
+        self.peer_notices.get(&peer).filter(|notice| key.verify_proof(peer, notice.key_proof))
     }
 
     fn is_rebuilding(&self) -> bool {
@@ -162,10 +170,15 @@ mod tests {
         let codec = RecipeCodec { file_id, layout, key: derive_key() };
         negotiation.handle_load(Some(Arc::new(SharedRecipes::new(codec, table.unwrap(), None))));
         assert_eq!([0, 1].map(|index| negotiation.select_form(peer, index)), [WireForm::Gaps, WireForm::WithRecipe]);
+        negotiation.failed_indexes.push(7);
+        assert_eq!(negotiation.build_notice(own_id, peer).unwrap().failed_indexes, [7]);
+        negotiation.remove_peer(peer);
+        assert_eq!(negotiation.select_form(peer, 0), WireForm::Plain);
         let [file_key_only, base_key_only] = [&file_key, &base_key].map(|key| RecipeKey::new(key, key));
         for (key, device_id) in [(file_key_only, peer), (base_key_only, peer), (derive_key(), own_id)] {
             negotiation.handle_notice(peer, build_notice(&sharer_key, key, device_id));
             assert_eq!([0, 1].map(|index| negotiation.select_form(peer, index)), [WireForm::Plain; 2]);
+            assert!(negotiation.build_notice(own_id, peer).unwrap().failed_indexes.is_empty());
         }
     }
 }

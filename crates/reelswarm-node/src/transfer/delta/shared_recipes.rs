@@ -67,7 +67,7 @@ impl SharedRecipes {
     ) -> Result<Recipe, RecipeError> {
         let recipe = self.codec.verify_recipe(index, &attachment.sealed_recipe)?;
         if attachment.has_gaps_only {
-            let builder = self.builder.as_ref().ok_or(std::io::Error::from(std::io::ErrorKind::NotFound))?;
+            let builder = self.builder.as_ref().ok_or(RecipeError::MissingBase)?;
             let (layout, gap_bytes) = (self.codec.layout, payload.len());
             let buffer = PooledBuffer::new(layout.ciphertext_len(index));
             *payload = builder.rebuild_piece(index, &recipe, payload, buffer)?.into_ciphertext();
