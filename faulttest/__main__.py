@@ -21,6 +21,7 @@ from faulttest.history import HISTORY_FILE_NAME, HistoryWriter
 from faulttest.outputs_scenario import driver as outputs
 from faulttest.theft import TheftDriver
 from faulttest.turnover import driver as turnover
+from faulttest.versions.driver import VersionDriver
 from faulttest.volume import enter_private_mount_namespace
 
 
@@ -42,6 +43,8 @@ SCENARIOS = {
     "relays": Scenario(relays.RelayDriver, settings.select_profile_without_quota, 24, relays.SITE_COUNT),
     # Three devices hold the sealed copies, and each of the others runs one case of a staging round.
     "outputs": Scenario(outputs.OutputDriver, outputs.select_profile, 19),
+    # Four devices share, and two are storage devices.
+    "versions": Scenario(VersionDriver, settings.select_profile_without_quota, 12),
 }
 
 

@@ -25,6 +25,8 @@ class SharedFile:
     file_id: str = ""
     # The description of the source without the mtime of its root, which every intact output has.
     content: str = ""
+    # Computed together with the size of a directory. Empty for a single file.
+    directory_digest: str = ""
     # `pending`, `saved` or `failed` as last reported, or `untracked` once the driver has stopped waiting for it.
     state: str = "pending"
     is_retraction_requested: bool = False

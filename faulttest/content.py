@@ -1,5 +1,6 @@
 """Creates and reads the files and directory trees that clients share and fetch."""
 
+import math
 import os
 import random
 import shutil
@@ -46,8 +47,7 @@ def describe_plaintext(path: Path, has_root_mtime: bool = True) -> str:
 
 def edit_content(path: Path, rng: random.Random, should_restore_mtime: bool) -> None:
     """Flips one bit of a file, or of the largest file of a directory, in place. An empty file gets one byte."""
-    files = [child for child in [path, *sorted(path.rglob("*"))] if child.is_file() and not child.is_symlink()]
-    path = max(files, key=lambda child: child.stat().st_size)
+    path = max(list_regular_files(path), key=lambda child: child.stat().st_size)
     status = path.stat()
     offset = rng.randrange(max(status.st_size, 1))
     with open(path, "r+b", buffering=0) as file:
@@ -57,27 +57,49 @@ def edit_content(path: Path, rng: random.Random, should_restore_mtime: bool) -> 
 
 
 def read_plaintext(path: Path, has_root_mtime: bool = True) -> bytes:
-    """Returns the bytes of a file, or the packed stream of a directory as docs/formats/pieces.md specifies it.
+    """Returns the bytes of a file, or the packed stream of docs/formats/pieces.md without its table of digests.
 
     Without `has_root_mtime`, the mtime of `path` itself, which a subscription replaces, is packed as 0.
     """
     if not stat.S_ISDIR(path.stat().st_mode):
         return path.read_bytes()
-    paths = {b"": path} | {os.fsencode(child.relative_to(path)): child for child in path.rglob("*")}
-    listing, contents = b"", []
-    for name, child in sorted(paths.items()):
+    return pack_entries(read_entries(path, has_root_mtime))
+
+
+def read_entries(root: Path, has_root_mtime: bool = True) -> dict[bytes, tuple[bytes, bytes]]:
+    """Returns the encoded entry and the content of each item, by its relative path."""
+    paths = {b"": root} | {os.fsencode(child.relative_to(root)): child for child in root.rglob("*")}
+    entries = {}
+    for name, child in paths.items():
         status = child.lstat()
-        seconds, nanoseconds = divmod(status.st_mtime_ns if name or has_root_mtime else 0, 10**9)
-        # The zigzag encoding of a signed integer doubles a positive value.
-        listing += _encode_bytes(name) + _encode_varint(2 * seconds) + _encode_varint(nanoseconds)
+        mtime_ns = status.st_mtime_ns if name or has_root_mtime else 0
         if stat.S_ISDIR(status.st_mode):
-            listing += b"\0"
+            entries[name] = _encode_entry(name, mtime_ns, b"\0"), b""
         elif stat.S_ISLNK(status.st_mode):
-            listing += b"\2" + _encode_bytes(os.fsencode(os.readlink(child)))
+            entries[name] = _encode_entry(name, mtime_ns, b"\2" + _encode_bytes(os.fsencode(os.readlink(child)))), b""
         else:
-            listing += b"\1" + _encode_varint(status.st_size) + bytes([bool(status.st_mode & stat.S_IXUSR)])
-            contents.append(child.read_bytes())
-    return b"".join([b"RSWMPACK", struct.pack("<III", 1, 20 + len(listing), len(paths)), listing, *contents])
+            is_executable = bool(status.st_mode & stat.S_IXUSR)
+            entries[name] = encode_file_entry(name, mtime_ns, status.st_size, is_executable), child.read_bytes()
+    return entries
+
+
+def encode_file_entry(name: bytes, mtime_ns: int, size_bytes: int, is_executable: bool) -> bytes:
+    return _encode_entry(name, mtime_ns, b"\1" + _encode_varint(size_bytes) + bytes([is_executable]))
+
+
+def pack_entries(entries: dict[bytes, tuple[bytes, bytes]]) -> bytes:
+    listing, contents = zip(*(entries[name] for name in sorted(entries)), strict=True)
+    header = struct.pack("<III", 1, 20 + sum(map(len, listing)), len(entries))
+    return b"".join([b"RSWMPACK", header, *listing, *contents])
+
+
+def compute_piece_bytes(size_bytes: int) -> int:
+    """Valid for shares of up to 4 GiB."""
+    return 1 << (max(16 << 10, min(4 * math.isqrt(size_bytes), size_bytes // 2048)) - 1).bit_length()
+
+
+def list_regular_files(path: Path) -> list[Path]:
+    return [child for child in [path, *sorted(path.rglob("*"))] if child.is_file() and not child.is_symlink()]
 
 
 def compute_digest(plaintext: bytes) -> str:
@@ -100,6 +122,12 @@ def delete_path(path: Path) -> None:
         shutil.rmtree(path, ignore_errors=True)
     else:
         path.unlink(missing_ok=True)
+
+
+def _encode_entry(name: bytes, mtime_ns: int, kind: bytes) -> bytes:
+    seconds, nanoseconds = divmod(mtime_ns, 10**9)
+    # The zigzag encoding of a signed integer doubles a positive value.
+    return _encode_bytes(name) + _encode_varint(2 * seconds) + _encode_varint(nanoseconds) + kind
 
 
 def _encode_varint(value: int) -> bytes:

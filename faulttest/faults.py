@@ -90,6 +90,11 @@ def corrupt_store(group: Group, node: Node, fault: Fault) -> None:
     group.history.record_event("damage", node.index, files=stores.corrupt_files(node, random.Random(fault.seed)))
 
 
+def damage_recipes(group: Group, node: Node, fault: Fault) -> None:
+    files = stores.damage_recipes(node, random.Random(fault.seed))
+    group.history.record_event("recipe_damage", node.index, files=files)
+
+
 def delete_store(group: Group, node: Node, fault: Fault) -> None:
     stores.delete_files(node)
 
@@ -182,6 +187,7 @@ INJECTORS: dict[str, Callable[[Group, Node, Fault], None]] = {
     "full_disk": fill_disk,
     "full_disk_power_loss": fill_disk,
     "corrupt_store": corrupt_store,
+    "damage_recipes": damage_recipes,
     "delete_store": delete_store,
     "old_disk": restore_old_disk,
     "empty_disk": erase_disk,

@@ -71,9 +71,14 @@ class Call:
         """`fetch --no-wait` is called `queue`, because its success says nothing about the output.
 
         A `fetch` of a name or an ID prefix is called `fetch_by_selector`, because its operand is no file ID.
+        With `--latest` it is called `fetch_latest`, and with `--include` `fetch_items`.
         """
         if self.context.get("has_selector"):
             return "fetch_by_selector"
+        if "--latest" in self.arguments:
+            return "fetch_latest"
+        if "--include" in self.arguments:
+            return "fetch_items"
         return "queue" if self.arguments[0] == "fetch" and "--no-wait" in self.arguments else self.arguments[0]
 
     @property

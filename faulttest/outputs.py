@@ -3,10 +3,11 @@
 import errno
 import os
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 from faulttest.content import delete_path, describe_plaintext, measure_size_bytes
 from faulttest.group import Group
@@ -57,10 +58,12 @@ class OutputObserver:
         existing: ExistingOutput | None = None,
         kill_after_s: float = CLIENT_TIMEOUT_S,
         path: Path | None = None,
+        options: Sequence[str] = (),
+        **context: Any,
     ) -> list[Call]:
         """Fetches all of `file_ids` concurrently to one new path. The caller owns the output if it chooses `path`."""
-        commands = [["fetch", file_id, "--timeout", str(timeout_s)] for file_id in file_ids]
-        return self._observe_commands(node, commands, phase, existing, kill_after_s, path)
+        commands = [["fetch", file_id, "--timeout", str(timeout_s), *options] for file_id in file_ids]
+        return self._observe_commands(node, commands, phase, existing, kill_after_s, path, **context)
 
     def recover_file(self, node: Node, file_id: str, phase: Phase = Phase.LOAD) -> None:
         self._observe_commands(node, [["recover", file_id]], phase, None, CLIENT_TIMEOUT_S, None)
@@ -73,6 +76,7 @@ class OutputObserver:
         existing: ExistingOutput | None,
         kill_after_s: float,
         chosen_path: Path | None,
+        **context: Any,
     ) -> list[Call]:
         history = self._group.history
         path = chosen_path or self._get_output_directory(node) / f"output-{self._group.allocate_number()}"
@@ -81,7 +85,9 @@ class OutputObserver:
             existing_content = self._create_existing_output(node, path, existing)
         with ThreadPoolExecutor(len(commands)) as pool:
             fetches = [
-                pool.submit(node.run_command, *command, "--output", path, phase=phase, kill_after_s=kill_after_s)
+                pool.submit(
+                    node.run_command, *command, "--output", path, phase=phase, kill_after_s=kill_after_s, **context
+                )
                 for command in commands
             ]
             if existing and existing.delay_s:

@@ -1,13 +1,12 @@
 """Reads and damages a data directory behind its daemon. Only this module knows the formats on disk."""
 
-import math
 import os
 import random
 import shutil
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from faulttest.content import delete_path, describe_plaintext
+from faulttest.content import compute_piece_bytes, delete_path, describe_plaintext
 from faulttest.history import hash_bytes
 from faulttest.node import Node
 from faulttest.volume import sync_path
@@ -93,6 +92,30 @@ def corrupt_files(node: Node, rng: random.Random) -> dict[str, str]:
     return damage
 
 
+def damage_recipes(node: Node, rng: random.Random) -> dict[str, str]:
+    """Damages every file of recipes. Returns the kind of damage by file ID."""
+    damage, previous_content = {}, b""
+    with node.volume.lock:
+        for path in sorted((node.data_directory / STORE_DIRECTORY_NAME).glob("recipes/*")):
+            with suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
+                content = file.read()
+                offset = rng.randint(0, len(content))
+                damage[path.name] = rng.choice(["data", "header", "substitution", "truncation", "deletion"])
+                match damage[path.name]:
+                    case "data":
+                        os.pwrite(file.fileno(), LOG_DAMAGE, offset)
+                    case "header":
+                        os.pwrite(file.fileno(), LOG_DAMAGE, rng.randrange(HEADER_BYTES))
+                    case "substitution":
+                        os.pwrite(file.fileno(), previous_content, 0)
+                    case "truncation":
+                        file.truncate(offset)
+                    case "deletion":
+                        path.unlink()
+                previous_content = content
+    return damage
+
+
 def delete_files(node: Node) -> None:
     """Deletes the store directory. The running daemon may add a file meanwhile, which then keeps the directory."""
     with node.volume.lock:
@@ -127,8 +150,8 @@ def _decode_varint(data: bytes, offset: int) -> tuple[int, int]:
 
 
 def _compute_offsets(size_bytes: int) -> tuple[int, int]:
-    """Returns the offsets of the piece data and of the log. The first is the piece size, here for up to 4 GiB."""
-    data_offset = 1 << (max(16 << 10, min(4 * math.isqrt(size_bytes), size_bytes // 2048)) - 1).bit_length()
+    """Returns the offsets of the piece data and of the log. The first is the piece size."""
+    data_offset = compute_piece_bytes(size_bytes)
     return data_offset, ((data_offset + size_bytes) // LOG_ALIGNMENT_BYTES + 1) * LOG_ALIGNMENT_BYTES
 
 

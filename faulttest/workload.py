@@ -11,6 +11,7 @@ from bench.concurrency import map_concurrently
 from faulttest.audit import audit_copies, list_holders
 from faulttest.catalog import SharedFile
 from faulttest.content import compute_digest, delete_path, describe_plaintext, read_plaintext, write_file, write_tree
+from faulttest.digest_table import describe_shared_directory
 from faulttest.group import Group
 from faulttest.history import Call, Phase, get_member_name
 from faulttest.node import Node
@@ -46,7 +47,7 @@ def describe_source(file: SharedFile, path: Path) -> dict[str, Any]:
     """Also sets `file.content`."""
     file.content = describe_plaintext(path, has_root_mtime=False)
     hashes = {"content": describe_plaintext(path), "subscribed_content": file.content}
-    hashes["digest"] = compute_digest(read_plaintext(path))
+    hashes["digest"] = file.directory_digest or compute_digest(read_plaintext(path))
     return hashes | {name: getattr(file, name) for name in ("name", "size_bytes", "copy_count", "is_directory", "tag")}
 
 
@@ -97,14 +98,17 @@ class Workload:
         self, node: Node, size_bytes: int, rng: random.Random, name: str = "", is_directory: bool = False
     ) -> SharedFile:
         path = node.directory / (name or f"clip-{self._group.allocate_number()}.{'card' if is_directory else 'mov'}")
+        digest = ""
         if is_directory:
             write_tree(path, size_bytes, rng)
-            size_bytes = len(read_plaintext(path))
+            size_bytes, digest = describe_shared_directory(path)
         else:
             write_file(path, rng.randbytes(size_bytes))
         is_permanent = rng.random() < PERMANENT_SHARE_PROBABILITY
         copy_count = 3 if rng.random() < 0.1 else 2
-        return SharedFile(path.name, size_bytes, node.device, path, is_permanent, copy_count, is_directory)
+        return SharedFile(
+            path.name, size_bytes, node.device, path, is_permanent, copy_count, is_directory, directory_digest=digest
+        )
 
     def share_source(self, node: Node, file: SharedFile, *options: object, phase: Phase = Phase.LOAD) -> Call:
         options = (*options, "--copies", file.copy_count, *(["--tag", file.tag] if file.tag else []))

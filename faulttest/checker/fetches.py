@@ -12,16 +12,15 @@ INDETERMINATE_EXIT_CODES = (None, ExitCode.DAEMON_NOT_RUNNING)
 # A partition can keep a crowd from starting, so a short run may interrupt none.
 MAX_UNINTERRUPTED_CROWD_COUNT = 3
 # A daemon keeps running during these faults, and so still knows the stagings whose records it has lost.
-FAULTS_WITHOUT_RESTART = {"pause", "offline", "full_disk", "corrupt_store", "cloned_disk"}
+FAULTS_WITHOUT_RESTART = {"pause", "offline", "full_disk", "corrupt_store", "damage_recipes", "cloned_disk"}
 
 
 def check_fetched_bytes(model: Model) -> Iterator[Violation]:
     for output, calls in _list_outputs(model):
         for call in calls:
             if call.is_success:
-                share = model.shares[call.operand]
                 actual = (output.details["final"], call.reply["size_bytes"], call.reply["digest"])
-                expected = (share.content, share.size_bytes, share.digest)
+                (expected,) = _list_expected_results(model, call)
                 if actual != expected:
                     yield Violation(call, f"{call.operand} has (content, size, digest) {actual}, expected {expected}")
 
@@ -116,11 +115,20 @@ def may_leave_staging(model: Model, inspection: Event, path: str) -> bool:
 
 def _list_outputs(model: Model) -> list[tuple[Event, list[Call]]]:
     calls_by_path = defaultdict(list)
-    for call in model.calls["fetch"] + model.calls["recover"]:
-        calls_by_path[call.get_option("--output")].append(call)
+    for command in ("fetch", "fetch_latest", "fetch_items", "recover"):
+        for call in model.calls[command]:
+            calls_by_path[call.get_option("--output")].append(call)
     return [(output, calls_by_path[output.details["path"]]) for output in model.events["output"]]
 
 
 def _list_publishable_contents(model: Model, calls: list[Call]) -> set[str]:
     publishers = [call for call in calls if call.is_success or call.exit_code in INDETERMINATE_EXIT_CODES]
-    return {model.shares[call.operand].content for call in publishers}
+    return {content for call in publishers for content, _, _ in _list_expected_results(model, call)}
+
+
+def _list_expected_results(model: Model, call: Call) -> Iterator[tuple[str, int, str]]:
+    """Yields the content, size and digest of each output that `call` may write."""
+    for file_id in model.list_fetched_ids(call):
+        share = model.shares[file_id]
+        content, size_bytes = call.context.get("selection", (share.content, share.size_bytes))
+        yield content, size_bytes, share.digest

@@ -122,6 +122,25 @@ class Model:
         self.decryptions = self.calls["fetch"] + self.calls["recover"]
         self.decryptions += [fetch.convert_to_call() for fetch in self.background_fetches]
         self.decryptions += self._convert_deliveries()
+        self.decryptions += [
+            replace(call, arguments=["fetch", file_id])
+            for call in self.calls["fetch_latest"]
+            for file_id in self.list_fetched_ids(call)
+        ]
+
+    def list_version_ids(self, file_id: str) -> list[str]:
+        """Returns the stack of `file_id`, oldest first. In the `versions` scenario, each stack has its own tag."""
+        shares = self.select_shares(self.shares[file_id].tag)
+        return sorted(shares, key=lambda version_id: shares[version_id].call.start)
+
+    def list_fetched_ids(self, call: Call) -> list[str]:
+        """Returns the files that a `fetch` or `recover` may have selected."""
+        if call.command != "fetch_latest":
+            return [call.operand]
+        if call.is_success:
+            return [call.reply["file_id"]]
+        file_ids = self.list_version_ids(call.operand)
+        return [file_id for file_id in file_ids if self.shares[file_id].call.start < call.end]
 
     def select_shares(self, selector: str) -> dict[str, Share]:
         """Returns the shares with the name, the tag or the ID prefix `selector`."""

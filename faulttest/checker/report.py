@@ -20,6 +20,7 @@ from faulttest.checker import (
     removals,
     storage,
     unconfirmed,
+    versions,
 )
 from faulttest.checker.model import Model, Violation
 from faulttest.history import ABSENT, HISTORY_FILE_NAME, read_history
@@ -66,6 +67,13 @@ CHECKS = [
     plaintext.check_last_pins,
     plaintext.check_stagings,
     plaintext.check_resumptions,
+    versions.check_version_lists,
+    versions.check_latest_versions,
+    versions.check_deltas,
+    versions.check_played_bytes,
+    versions.check_playback_addresses,
+    versions.check_stored_plaintext,
+    versions.check_version_coverage,
     jobs.check_job_outputs,
     jobs.check_output_times,
     jobs.check_subscriptions,
@@ -126,6 +134,9 @@ def summarize_run(model: Model) -> dict[str, Any]:
             for command in (
                 "share",
                 "fetch",
+                "fetch_latest",
+                "fetch_items",
+                "play",
                 "queue",
                 "recover",
                 "drain",
@@ -150,6 +161,7 @@ def summarize_run(model: Model) -> dict[str, Any]:
         "removals": removals.count_removal_events(model),
         "thefts": unconfirmed.count_theft_events(model),
         "outputs": plaintext.count_output_events(model),
+        "versions": versions.count_version_events(model),
         "relayed_crowds": _summarize_relayed_crowds(model),
         "absences": freshness.count_absence_events(model),
         "small_volumes": storage.count_space_events(model),

@@ -18,7 +18,9 @@ class ScheduleTests(unittest.TestCase):
 
     def test_every_fault_occurs(self) -> None:
         rounds = list_rounds(1, 36)
-        self.assertEqual({fault.name for plan in rounds for fault in plan.node_faults}, set(INJECTORS))
+        self.assertEqual(
+            {fault.name for plan in rounds for fault in plan.node_faults}, INJECTORS.keys() - {"damage_recipes"}
+        )
         self.assertEqual({plan.partition.name for plan in rounds}, set(PARTITIONS))
         self.assertGreater(max(plan.partition.duration_s for plan in rounds), 180)
 

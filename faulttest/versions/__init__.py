@@ -1,0 +1,1 @@
+"""The `versions` scenario: deltas, playback and partial fetches."""
