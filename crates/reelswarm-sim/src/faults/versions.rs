@@ -29,7 +29,10 @@ impl VersionPaths {
         let mut expected = Vec::from_iter(visible_paths.clone().map(|(file_id, path)| (path.len() as u32, file_id)));
         expected.sort_unstable();
 
-        let stack = log.get_version_stack(first_id);
+        // A sibling's version can arrive before the admission of the first version's device, whose ID then has no sharer.
+        let is_sharer_unknown = log.get_member_id(first_id.device()).is_none();
+        let query_id = expected.first().filter(|_| is_sharer_unknown).map_or(first_id, |&(_, file_id)| file_id);
+        let stack = log.get_version_stack(query_id);
         let versions = stack.iter().flat_map(|stack| stack.iter_versions());
         // A crash can store an offer without completing its command.
         let (actual, unreported): (Vec<_>, Vec<_>) =
@@ -47,7 +50,7 @@ impl VersionPaths {
             [file_id] if !log.is_file_unconfirmed(file_id) => Some(file_id),
             _ => None,
         };
-        let latest_id = log.select_latest_version(first_id, []).ok();
+        let latest_id = log.select_latest_version(query_id, []).ok();
         require!(
             latest_id == expected_id || !unreported.is_empty(),
             "P1: the latest version of {first_id} is {latest_id:?}, expected {expected_id:?}"
