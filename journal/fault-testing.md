@@ -387,3 +387,28 @@ Two kinds of violation are secondary:
 
 The histories were also checked while they were being written, which found the deadlock 15 minutes before the runs' end. Such a check falsely reports `seeders` in
 `turnover`, because the tool reads rescues from the logs only at the end.
+
+## Versions, playback and partial fetches
+
+No scenario shared two similar files, so none had transferred a delta. The `versions` scenario does.
+
+| Problem | Decision |
+|---|---|
+| A scheduled fault can miss a short delta | A client polls `transfers`, and starts a fault or alters the base once `reused_bytes` is above 0 |
+| The daemon's own counters are no independent evidence of a saving | `deltas` reads the counters of the links |
+| A small file may be sealed before a player starts | The sharer runs 1 ms in 50. A read counts only if the sharer reports sealing afterwards |
+| A directory's size and digest now include a table of BLAKE3 chaining values, which `b3sum` cannot print | The tool computes them in a child process, in under 4 s for 72 MB. Taking the table from a daemon would have weakened `fetched_bytes` in every scenario |
+
+On `14fcebb`, a trial of one round passed, and both runs of 600 s failed.
+
+**Seed 1, `deltas`.** All 11 devices received `v11-clip-17.card` whole, although they and the sharer had just fetched `v9-clip-17.card`, which it replaces.
+The first guess was that the throttled sharer had exceeded the 2 s for selecting a base. A single daemon found the base of all 23 such edits, with and without throttling.
+The history shows another cause: the candidates are the four newest local shares and the four with the longest common prefix, and the base was in neither group.
+`--replaces` does not make a file a candidate. The check is unchanged.
+
+**Seed 2, `availability` and `reply_formats`.** The tool passed the raw name `\xff.bin` to `play --path`, which exits 2. It now passes the name that `contents` lists,
+and still plays and compares that file.
+
+**Honest seeders were banned.** A seeder kept a fetcher's `Delta` notice after that fetcher's restart, and sent gaps that it could not expand. A review of the code found this,
+and with two daemons the second half of a 20 MB fetch took 33 s. No check sees it, since it costs only time. The logs of seed 1 have 21 invalid pieces, each within 6 s of its receiver's restart.
+`6a812a9` forgets the notice. It also stops reading a base with a new size or mtime, through which a sharer could test guesses about a user's edits. These runs do not cover that commit.

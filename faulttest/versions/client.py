@@ -118,7 +118,9 @@ class VersionClient:
     def start_playback(self, stack: Stack, file: SharedFile, rng: random.Random, phase: Phase) -> Playback | None:
         root = stack.get_reference_path(file)
         path = rng.choice([child for child in list_regular_files(root) if child.stat().st_size])
-        options = ["--timeout", _get_timeout_s(phase), *(["--path", path.relative_to(root)] if path != root else [])]
+        # `--path` takes a path as `contents` lists it, with U+FFFD for invalid UTF-8.
+        listed_path = os.fsencode(path.relative_to(root)).decode(errors="replace")
+        options = ["--timeout", _get_timeout_s(phase), *(["--path", listed_path] if path != root else [])]
         call = self.node.run_command("play", file.file_id, "--no-open", *options, phase=phase)
         return Playback(file.file_id, call.reply["url"], path) if call.is_success else None
 
