@@ -1,4 +1,4 @@
-"""Fixtures. `REELSWARM_WEB_DIRECTORY` replaces the embedded assets with files on disk, which avoids a rebuild."""
+"""Fixtures. `REELSWARM_WEB_DIRECTORY` replaces the embedded scripts and styles with files on disk, for quick edits."""
 
 import os
 import re
@@ -12,7 +12,7 @@ from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 
 from .group import TIMEOUT_SECONDS, Group
 
-ASSET_URL_PATTERN = re.compile(r"^http://[^/]+/(?!v1/)")
+ASSET_URL_PATTERN = re.compile(r"^http://[^/]+/(scripts|styles)/")
 
 
 @pytest.fixture(scope="session")
@@ -57,6 +57,6 @@ def page(browser: Browser) -> Iterator[Page]:
 
 def serve_asset(route: Route) -> None:
     """Keeps the daemon's headers, so that its security policy still applies."""
-    relative_path = urlsplit(route.request.url).path.lstrip("/") or "index.html"
+    relative_path = urlsplit(route.request.url).path.lstrip("/")
     content = (Path(os.environ["REELSWARM_WEB_DIRECTORY"]) / relative_path).read_bytes()
     route.fulfill(headers=route.fetch().headers | {"content-length": str(len(content))}, body=content)

@@ -23,6 +23,8 @@ def wait_until(predicate: Callable[[], object]) -> None:
 class Node:
     def __init__(self, data_directory: Path, site: str, enrollment: list[str], config: str) -> None:
         self.command = [os.environ["REELSWARM_BINARY"], "--json", "--data-dir", str(data_directory)]
+        self.home_directory = data_directory.with_name(f"{data_directory.name}-home")
+        self.home_directory.mkdir()
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]
         self.run_json(*enrollment, "--site", site, "--listen", f"127.0.0.1:{port}")
@@ -31,7 +33,7 @@ class Node:
         self.start_daemon()
 
     def start_daemon(self) -> None:
-        self.process = subprocess.Popen([*self.command, "daemon"])
+        self.process = subprocess.Popen([*self.command, "daemon"], env=os.environ | {"HOME": str(self.home_directory)})
 
     def run_json(self, *arguments: str) -> Any:
         return json.loads(subprocess.check_output([*self.command, *arguments], timeout=TIMEOUT_SECONDS))

@@ -1,6 +1,7 @@
 """Each test performs one workflow in the page, and checks its effect on the daemons or the disk."""
 
 import os
+import re
 from pathlib import Path
 
 from playwright.sync_api import Locator, Page, Route, expect
@@ -60,13 +61,14 @@ def test_share_fetch_and_retract_by_keyboard(group: Group, page: Page, tmp_path:
     source_path.write_bytes(os.urandom(300_000))
     open_page(page, alice)
     press_keys(page, "s")
+    expect(page.get_by_label("File or directory")).not_to_be_empty()
+    press_keys(page, "Enter")
+    expect(page.get_by_role("alert")).to_contain_text("Select an entry")
     replace_text(page, f"{tmp_path}/exp")
     entries = page.get_by_role("dialog").get_by_role("option")
     expect(entries).to_have_text(["exports"])
     press_keys(page, "ArrowDown", "Enter")
     expect(entries).to_have_text(["cut.mov300 kB"])
-    press_keys(page, "Shift+Tab", "Shift+Tab", "Enter")
-    expect(page.get_by_role("alert")).to_contain_text("Select an entry")
     press_keys(page, "ArrowDown", "Enter")
     submit_dialog(page)
 
@@ -175,8 +177,15 @@ def test_search_filters_and_selection(group: Group, page: Page) -> None:
     expect(page.get_by_text("No matching files")).to_be_visible()
     press_keys(page, "Escape")
     expect(rows).to_have_count(3)
-    page.get_by_label("Filter by tag").fill("dailies")
+    page.get_by_label("Filter by tag").fill("AIL")
     expect(rows).to_have_count(1)
+    page.get_by_label("Filter by tag").clear()
+    file_id = next(file["file_id"] for file in alice.run_json("list")["files"] if file["name"] == "mix.wav")
+    for query, expected_name in [(file_id[:12], "mix.wav"), ("cafe", "scene.mov"), (file_id, "mix.wav")]:
+        page.get_by_label("Search files").fill(query)
+        expect(rows).to_have_text([re.compile(expected_name)])
+    page.get_by_label("Search files").fill("0" * len(file_id))
+    expect(rows).to_have_count(0)
 
 
 def test_names_stay_text_and_outputs_stay_in_the_directory(group: Group, page: Page, tmp_path: Path) -> None:
@@ -185,7 +194,7 @@ def test_names_stay_text_and_outputs_stay_in_the_directory(group: Group, page: P
     output_directory = tmp_path / "output"
     output_directory.mkdir()
     open_page(page, alice)
-    expect(get_file_rows(page)).to_contain_text(["../<img src=x onerror=alert(1)>\\u{202e}vom.exe<b>final"])
+    expect(get_file_rows(page)).to_contain_text(["../<img src=x onerror=alert(1)>\\u{202e}vom.exePending<b>final"])
     get_file_rows(page).dblclick()
     replace_text(page, str(output_directory))
     expect(page.locator("img[src=x], b")).to_have_count(0)
@@ -272,11 +281,14 @@ def test_unconfirmed_share_is_marked_and_fetchable_only_after_its_confirmation(g
     open_page(page, alice)
     row = get_file_rows(page).filter(has_text="cut.mov")
     expect(row).to_contain_text("Unconfirmed")
-    expect(page.locator("#banners")).to_contain_text("removed devices")
+    expect(page.locator("#banners")).to_contain_text("review them in Members")
+    expect(page.get_by_role("link", name="Members")).to_have_text("Members1")
     row.click()
     fetch_button = page.get_by_role("complementary").get_by_role("button", name="Fetch…")
     expect(fetch_button).to_be_disabled()
     press_keys(page, "4")
+    card = page.get_by_role("region", name="Changes by removed devices")
+    expect(card).to_contain_text("Shared cut.mov. If you confirm, it can be fetched. If you reject, it disappears")
     click_button(page, "Confirm…")
     expect(page.get_by_role("dialog")).to_contain_text("Shared cut.mov")
     click_button(page.get_by_role("dialog"), "Confirm")
@@ -294,11 +306,17 @@ def test_removal_of_a_stolen_device_undoes_its_recent_shares(group: Group, page:
     open_page(page, alice)
     press_keys(page, "4")
     click_button(page.get_by_role("group", name="bob"), "Remove…")
+    expect(page.get_by_role("dialog")).to_contain_text("keeps 1 file of this member: “fake.mov”")
     page.get_by_label("Stolen or gone for good").check()
     page.get_by_label("After a theft").select_option(label="Of the last hour")
     click_button(page, "Remove")
     expect(page.get_by_role("dialog")).to_contain_text("Undone: Shared fake.mov")
     assert [file["name"] for file in alice.run_json("voided")["files"]] == ["fake.mov"]
+    click_button(page, "Close")
+    click_button(page.get_by_role("region", name="Voided shares").get_by_role("group", name="fake.mov"), "Restore…")
+    click_button(page, "Restore")
+    expect(page.get_by_role("region", name="Voided shares")).to_have_count(0)
+    assert alice.list_file_names() == ["fake.mov"]
 
 
 def test_watched_export_arrives_through_a_subscription(group: Group, page: Page, tmp_path: Path) -> None:

@@ -7,13 +7,15 @@ use reelswarm_crypto::DeviceId;
 
 use super::messages::ListFiles;
 use crate::control::FileAttributes;
-use crate::text::{TagFilter, fold_text};
+use crate::text::{TagFilter, fold_text, split_tags};
 
 /// All text is stored folded.
 pub(super) struct FileFilter {
     words: Vec<String>,
     sharer_devices: Option<HashSet<DeviceId>>,
     tag: Option<TagFilter>,
+    /// Each `TEXT` of the tags in the form `*TEXT*`, which match any tag that contains it.
+    tag_substrings: Vec<String>,
     size_bytes: RangeInclusive<u64>,
     shared_at: RangeInclusive<u64>,
     is_held: Option<bool>,
@@ -22,10 +24,12 @@ pub(super) struct FileFilter {
 impl FileFilter {
     /// `sharer_devices` are the devices of `request.sharer`.
     pub(super) fn new(request: &ListFiles, sharer_devices: Option<HashSet<DeviceId>>) -> Self {
+        let tags = request.tag.iter().flat_map(|list| split_tags(list));
         Self {
-            words: request.search.iter().flat_map(|search| search.split_whitespace()).map(fold_text).collect(),
+            words: request.search.iter().flat_map(|search| search.split_whitespace()).map(fold_accents).collect(),
             sharer_devices,
             tag: request.tag.as_deref().map(TagFilter::new),
+            tag_substrings: tags.filter_map(|tag| tag.strip_prefix('*')?.strip_suffix('*')).map(fold_accents).collect(),
             size_bytes: request.min_size_bytes.unwrap_or(0)..=request.max_size_bytes.unwrap_or(u64::MAX),
             shared_at: request.min_shared_at.unwrap_or(0)..=request.max_shared_at.unwrap_or(u64::MAX),
             is_held: request.is_held,
@@ -37,17 +41,30 @@ impl FileFilter {
             && self.shared_at.contains(&file.shared_at)
             && self.is_held.is_none_or(|is_held| is_held == (file.is_held)())
             && self.sharer_devices.as_ref().is_none_or(|device_ids| device_ids.contains(&file.sharing_device))
-            && self.tag.as_ref().is_none_or(|filter| filter.is_match(file.tags))
+            && self.tag.as_ref().is_none_or(|filter| filter.is_match(file.tags) || self.has_tag_substring(file.tags))
             && self.is_name_match(file.name)
+    }
+
+    fn has_tag_substring(&self, tags: &[&str]) -> bool {
+        self.tag_substrings.iter().any(|substring| tags.iter().any(|tag| fold_accents(tag).contains(substring)))
     }
 
     fn is_name_match(&self, name: &str) -> bool {
         if self.words.is_empty() {
             return true;
         }
-        let folded_name = fold_text(name);
+        let folded_name = fold_accents(name);
         self.words.iter().all(|word| folded_name.contains(word))
     }
+}
+
+/// As [`fold_text`], and drops the accents of Latin, Greek and Cyrillic letters. Other scripts' marks can be vowels.
+fn fold_accents(text: &str) -> String {
+    let mut folded_text = fold_text(text);
+    if !folded_text.is_ascii() {
+        folded_text.retain(|character| !matches!(character, '\u{300}'..='\u{36f}'));
+    }
+    folded_text
 }
 
 #[cfg(test)]
@@ -72,10 +89,17 @@ mod tests {
     }
 
     #[test]
+    fn search_ignores_accents_but_not_vowel_signs() {
+        assert!(is_match("search=camera", "Caméra") && is_match("search=caméra", "Camera"));
+        assert!(!is_match("search=कम", "काम"));
+    }
+
+    #[test]
     fn every_filter_must_match() {
         let cases = [
             ("search=mov+reel", "search=mov+wav"),
             ("tag=dailies", "tag=final"),
+            ("tag=*AIL*", "tag=ail"),
             ("min_size_bytes=10", "min_size_bytes=11"),
             ("max_size_bytes=10", "max_size_bytes=9"),
             ("min_shared_at=50", "min_shared_at=51"),

@@ -1,5 +1,7 @@
 // The client of the daemon's local API, which docs/api.md specifies.
 
+import { rewordMessage } from "./daemon-messages.js";
+
 const TOKEN_STORAGE_KEY = "token";
 
 /** The `state` in the latest reply of `GET /v1/status`. */
@@ -11,7 +13,7 @@ export function setDeviceState(state) {
 
 export class ApiError extends Error {
   constructor({ kind, message }) {
-    super(message);
+    super(rewordMessage(message));
     this.kind = kind;
   }
 }
@@ -43,13 +45,19 @@ async function sendRequest(route, options, isOffline) {
     "Content-Type": "application/json",
     "Reelswarm-Offline": isOffline,
   };
-  const response = await fetch(`/v1/${route}`, { ...options, headers }).catch(() => {
-    const message = "the daemon does not answer; start it, then run `reelswarm ui` to open this page again";
-    throw new ApiError({ kind: "daemon_not_running", message });
-  });
-  const reply = await response.json();
+  const response = await fetch(`/v1/${route}`, { ...options, headers }).catch(throwConnectionError);
+  const reply = await response.json().catch(throwConnectionError);
   if (!response.ok) throw new ApiError(reply.error);
   return reply;
+}
+
+function throwConnectionError() {
+  const message = "the daemon does not answer; start it, then run `reelswarm ui` to open this page again";
+  throw new ApiError({ kind: "daemon_not_running", message });
+}
+
+export function ignoreUnknownFile(error) {
+  if (error.kind !== "unknown_file") throw error;
 }
 
 /** Wraps `load` so that one call runs at a time, and the calls made meanwhile become one further call. */
@@ -62,7 +70,8 @@ export function coalesceCalls(load) {
     isRunning = true;
     while (isRequested) {
       isRequested = false;
-      await load().catch(reportError);
+      // A banner reports a stopped daemon.
+      await load().catch((error) => error.kind === "daemon_not_running" || reportError(error));
     }
     isRunning = false;
   };

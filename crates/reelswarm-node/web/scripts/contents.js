@@ -4,10 +4,10 @@ import { getJson } from "./api.js";
 import { openDialog } from "./dialog.js";
 import { createElement } from "./dom.js";
 import { openFetchDialog } from "./file-actions.js";
-import { capitalizeText, formatSize } from "./format.js";
+import { capitalizeText, foldText, formatSize } from "./format.js";
 import { createIcon } from "./icons.js";
 import { openPlayerDialog } from "./player.js";
-import { createButton, createCardRows, createField, createHint, createInput } from "./widgets.js";
+import { createButton, createCardRows, createField, createHint, createInput, createName } from "./widgets.js";
 
 /** A waiting request takes one of the browser's six connections. */
 const LISTING_TIMEOUT_SECONDS = 20;
@@ -32,7 +32,7 @@ export function openContentsDialog(file) {
       {},
       createInput({ type: "checkbox", checked: selectedPaths.has(path), onchange }),
       createIcon(kind === "directory" ? "directory" : "file"),
-      createElement("span.truncated", {}, path),
+      createName(path),
     );
     const details = kind === "file" && [
       createElement("span.muted", {}, formatSize(size_bytes)),
@@ -66,10 +66,6 @@ export function openContentsDialog(file) {
     },
     (error) => list.replaceChildren(createElement("p.form-error", {}, capitalizeText(error.message))),
   );
-}
-
-function foldText(text) {
-  return text.normalize().toLowerCase();
 }
 
 /** The daemon trims a pattern, so white space at its ends needs brackets too. */

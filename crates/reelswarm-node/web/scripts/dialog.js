@@ -1,11 +1,14 @@
 // Modal forms. The browser confines the focus to the dialog, closes it on Escape and then restores the focus.
 
-import { createElement, patchChildren } from "./dom.js";
+import { createElement, patchChildren, recoverFocus } from "./dom.js";
 import { capitalizeText } from "./format.js";
 import { createButton, createHint } from "./widgets.js";
 
-/** The dialog closes when `onSubmit` resolves, and shows the error if it rejects. */
-export function openDialog({ title, content, submitLabel, onSubmit, isDestructive = false }) {
+/**
+ * The dialog closes when `onSubmit` resolves, and shows the error if it rejects. With `isCancellable`, `onSubmit` undoes
+ * its command if the dialog closes meanwhile. Any other submitted dialog no longer offers "Cancel".
+ */
+export function openDialog({ title, content, submitLabel, onSubmit, isDestructive = false, isCancellable = false }) {
   const errorMessage = createElement("p.form-error", { role: "alert" });
   const variant = isDestructive ? "danger" : "primary";
   const submitButton = onSubmit && createButton(submitLabel, undefined, { type: "submit", variant });
@@ -16,6 +19,7 @@ export function openDialog({ title, content, submitLabel, onSubmit, isDestructiv
     // The `disabled` attribute would remove the focus from the button.
     if (!onSubmit || submitButton.ariaDisabled) return;
     submitButton.ariaDisabled = "true";
+    if (!isCancellable) closeButton.textContent = "Continue in background";
     try {
       await onSubmit(dialog);
       dialog.close();
@@ -23,13 +27,19 @@ export function openDialog({ title, content, submitLabel, onSubmit, isDestructiv
       if (!dialog.open) throw error;
       patchChildren(errorMessage, createElement("span", {}, capitalizeText(error.message)));
       submitButton.ariaDisabled = null;
+      closeButton.textContent = "Cancel";
     }
+  }
+
+  function removeDialog() {
+    dialog.remove();
+    recoverFocus();
   }
 
   const footer = createElement("footer", {}, closeButton, submitButton);
   const heading = createElement("h2", {}, title);
   const form = createElement("form", { onsubmit: submitForm }, heading, content, errorMessage, footer);
-  const dialog = createElement("dialog", { "aria-label": title, onclose: () => dialog.remove() }, form);
+  const dialog = createElement("dialog", { "aria-label": title, onclose: removeDialog }, form);
   document.body.append(dialog);
   dialog.showModal();
   return dialog;

@@ -40,10 +40,18 @@ export function patchChildren(parent, ...children) {
     return node ? patchNode(node, template) : template;
   };
   const nodes = children.flat(Infinity).filter(Boolean).map(reuseNode);
+  const hadFocus = parent.contains(document.activeElement);
   for (const node of [...unusedNodes.values()].flat()) node.remove();
   nodes.forEach((node, index) => {
     if (parent.childNodes[index] !== node) parent.insertBefore(node, parent.childNodes[index] ?? null);
   });
+  if (hadFocus) recoverFocus();
+}
+
+/** Moves the focus to the heading of the open view if the focused element has been removed. */
+export function recoverFocus() {
+  if (document.activeElement !== document.body) return;
+  document.querySelector("main > :not([hidden]) h1").focus({ preventScroll: true });
 }
 
 function patchNode(node, template) {

@@ -1,12 +1,13 @@
 // The commands on files, with their dialogs.
 
 import { postJson } from "./api.js";
+import { formatMessage } from "./daemon-messages.js";
 import { openConfirmation, openDialog } from "./dialog.js";
 import { createElement, replaceControlCharacters } from "./dom.js";
 import { formatBaseName, formatSize } from "./format.js";
 import { showChange, showError, showNotification } from "./notifications.js";
-import { createPathPicker, joinPath } from "./path-picker.js";
-import { followTransfer, invalidateIndex, trackShare, untrackShare } from "./state.js";
+import { createFileNameInput, createPathPicker, joinPath } from "./path-picker.js";
+import { followTransfer, invalidateIndex, state, trackShare, untrackShare, waitForCatchUp } from "./state.js";
 import { createField, createHint, createInput } from "./widgets.js";
 
 export function parseTags(text) {
@@ -18,7 +19,8 @@ export function createLinkOption(input) {
 }
 
 export function openShareDialog() {
-  openShareForm({ title: "Share with the group", tags: [] });
+  if (state.status?.is_removed) showError("This device was removed from the group, so it cannot share.");
+  else openShareForm({ title: "Share with the group", tags: [] });
 }
 
 /** Shares the next version of `replacedFile`. It suggests `tags`, so that the same subscriptions receive it. */
@@ -27,7 +29,7 @@ export function openVersionDialog(replacedFile, tags) {
 }
 
 function openShareForm({ title, tags, replaces }) {
-  const picker = createPathPicker({ label: "File or directory", shouldListFiles: true });
+  const picker = createPathPicker({ label: "File or directory", shouldListFiles: true, requiresChoice: true });
   const nameInput = createInput({ placeholder: "Same as on disk" });
   const tagsInput = createInput({ placeholder: "dailies, ep104", value: tags.join(", ") });
   const copyCountInput = createInput({ type: "number", min: 2, max: 16, value: 2, required: true });
@@ -38,8 +40,10 @@ function openShareForm({ title, tags, replaces }) {
     createField("Copies", copyCountInput),
   ];
 
-  async function shareFile() {
-    const path = picker.getExplicitPath();
+  async function shareFile(path, dialog) {
+    // The daemon would wait too, but a request that it has received cannot be withdrawn.
+    await waitForCatchUp();
+    if (!dialog.open) return;
     const name = nameInput.value.trim() || undefined;
     const request = {
       path,
@@ -50,14 +54,16 @@ function openShareForm({ title, tags, replaces }) {
     };
     const { file_id, warnings = [] } = await postJson("share", { ...request, follow_links: followLinksInput.checked });
     const displayName = name ?? formatBaseName(path);
-    showNotification(`Sharing “${displayName}”. Keep the original until it is saved.`);
-    if (warnings.length > 0) showError(warnings.join(". "));
+    if (!dialog.open) return retractFile({ file_id, name: displayName });
+    showNotification(`Sharing “${displayName}”. Keep the original until it is saved. You can stop it in Transfers.`);
+    if (warnings.length > 0) showError(warnings.map(formatMessage).join(". "));
     trackShare(file_id, displayName);
     followTransfer();
   }
 
   const content = [picker.element, createElement("div.field-row", {}, fields), createLinkOption(followLinksInput)];
-  openDialog({ title, content, submitLabel: "Share", onSubmit: shareFile });
+  const onSubmit = (dialog) => picker.submitPath((path) => shareFile(path, dialog));
+  openDialog({ title, content, submitLabel: "Share", onSubmit, isCancellable: true });
 }
 
 /** With the patterns in `include`, only the matching items of a directory are fetched. */
@@ -65,16 +71,16 @@ export function openFetchDialog(file, include = []) {
   const picker = createPathPicker({ label: "Output directory" });
   // Another member chose the name. It must not leave the directory or create a hidden file such as a shell profile.
   const value = replaceControlCharacters(file.name).replace(/^\.|[\\/]/g, "_");
-  const nameInput = createInput({ value, required: true, pattern: "[^\\/]+", title: "A name without a slash" });
+  const nameInput = createFileNameInput(value);
   const manifestInput = createInput({ type: "checkbox" });
 
-  async function createJob() {
-    const path = joinPath(picker.input.value, nameInput.value);
+  async function createJob(directory) {
+    const path = joinPath(directory, nameInput.value);
     // The user chose a name in a list, so the ID is no request for an unconfirmed share.
     const request = { file: file.file_id, path, should_write_mhl: manifestInput.checked, requires_confirmation: true };
     const { warnings = [] } = await postJson("jobs", { ...request, include });
     showNotification(`Fetching to ${path}. Transfers shows the progress.`);
-    if (warnings.length > 0) showError(warnings.join(". "));
+    if (warnings.length > 0) showError(warnings.map(formatMessage).join(". "));
     followTransfer();
   }
 
@@ -83,7 +89,12 @@ export function openFetchDialog(file, include = []) {
   );
   const manifestField = createElement("label.inline", {}, manifestInput, "Also write an ASC MHL manifest");
   const content = [hint, picker.element, createField("Save as", nameInput), manifestField];
-  openDialog({ title: `Fetch “${file.name}”`, content, submitLabel: "Fetch", onSubmit: createJob });
+  openDialog({
+    title: `Fetch “${file.name}”`,
+    content,
+    submitLabel: "Fetch",
+    onSubmit: () => picker.submitPath(createJob),
+  });
 }
 
 export function openRetractDialog(file) {
@@ -92,13 +103,14 @@ export function openRetractDialog(file) {
     explanation:
       "It is removed from every member's list, permanently. Files that were already fetched are not deleted.",
     submitLabel: "Retract",
-    onSubmit: async () => {
-      const reply = await postJson("retract", { file: file.file_id });
-      showChange(reply, `Retracted “${file.name}”.`);
-      untrackShare(file.file_id);
-      invalidateIndex();
-    },
+    onSubmit: () => retractFile(file),
   });
+}
+
+async function retractFile({ file_id, name }) {
+  showChange(await postJson("retract", { file: file_id }), `Retracted “${name}”.`);
+  untrackShare(file_id);
+  invalidateIndex();
 }
 
 export function openReshareDialog(file) {

@@ -43,6 +43,14 @@ export function formatId(id) {
   return id.slice(0, 12);
 }
 
+/** Maps strings that differ only in case, accents or Unicode normalization to one string. */
+export function foldText(text) {
+  return text
+    .normalize("NFKD")
+    .replace(/[\u0300-\u036f]/g, "")
+    .toLowerCase();
+}
+
 export function capitalizeText(text) {
   return text.charAt(0).toUpperCase() + text.slice(1);
 }

@@ -1,6 +1,7 @@
 // Starts the page and switches between its views.
 //
 // A view has a `name`, an `icon`, an `element`, and a `refreshView` function that runs after each poll while it is shown.
+// Its optional `getCount` function returns the number beside its link.
 
 import { storeToken } from "./api.js";
 import { createElement, patchChildren } from "./dom.js";
@@ -8,13 +9,15 @@ import { openShareDialog } from "./file-actions.js";
 import { capitalizeText } from "./format.js";
 import { createIcon } from "./icons.js";
 import { showError } from "./notifications.js";
+import { reportOutcomes } from "./outcomes.js";
 import { installShortcuts } from "./shortcuts.js";
 import { startPolling, state } from "./state.js";
 import { renderStatus } from "./status.js";
 import { filesView, focusSearch } from "./views/files.js";
 import { membersView } from "./views/members.js";
 import { subscriptionsView } from "./views/subscriptions.js";
-import { countActiveTransfers, transfersView } from "./views/transfers.js";
+import { transfersView } from "./views/transfers.js";
+import { refreshEffects } from "./views/unconfirmed.js";
 
 const VIEWS = [filesView, transfersView, subscriptionsView, membersView];
 
@@ -23,7 +26,7 @@ function getCurrentView() {
 }
 
 function createNavigationLink(view) {
-  const count = view === transfersView && countActiveTransfers();
+  const count = view.getCount?.();
   return createElement(
     "a",
     { href: `#${view.name}`, "aria-current": view === getCurrentView() && "page" },
@@ -41,7 +44,17 @@ function renderPage() {
   document.title = `${capitalizeText(currentView.name)} · reelswarm`;
   patchChildren(document.getElementById("navigation"), VIEWS.map(createNavigationLink));
   if (state.status || state.error) renderStatus(state);
-  if (state.status && !state.error) currentView.refreshView();
+  if (!state.status || state.error) return;
+  currentView.refreshView();
+  reportOutcomes();
+  refreshEffects();
+}
+
+/** The first click of a double click can move another row's button, or a dialog's, under the pointer. */
+function ignoreRepeatedClick(event) {
+  if (event.detail < 2 || !event.target.closest("button:not([data-repeatable])")) return;
+  event.preventDefault();
+  event.stopPropagation();
 }
 
 function showView(view) {
@@ -61,6 +74,7 @@ function handleLocation() {
 
 addEventListener("error", (event) => showError(event.error?.message ?? event.message));
 addEventListener("unhandledrejection", (event) => showError(event.reason.message));
+addEventListener("click", ignoreRepeatedClick, { capture: true });
 addEventListener("hashchange", handleLocation);
 document.getElementById("main").append(...VIEWS.map((view) => view.element));
 installShortcuts([

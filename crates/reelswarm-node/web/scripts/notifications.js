@@ -1,15 +1,17 @@
 // Transient messages. An error stays until it is dismissed.
 
-import { createElement } from "./dom.js";
+import { createElement, recoverFocus } from "./dom.js";
 import { capitalizeText } from "./format.js";
 
 const NOTIFICATION_DURATION_MS = 6000;
-const MAX_NOTIFICATION_COUNT = 3;
+const MAX_TRANSIENT_COUNT = 3;
 
 const container = document.getElementById("notifications");
 
 export function showNotification(message) {
   const element = appendNotification(createElement("div.notification", {}, message));
+  const transientElements = container.querySelectorAll(":scope > :not(.failure)");
+  if (transientElements.length > MAX_TRANSIENT_COUNT) transientElements[0].remove();
   setTimeout(() => element.remove(), NOTIFICATION_DURATION_MS);
 }
 
@@ -20,14 +22,17 @@ export function showChange(reply, message) {
 }
 
 export function showError(message) {
-  const button = createElement("button.quiet", { onclick: () => button.parentElement.remove() }, "Dismiss");
+  const dismissError = () => {
+    button.parentElement.remove();
+    recoverFocus();
+  };
+  const button = createElement("button.quiet", { onclick: dismissError }, "Dismiss");
   appendNotification(createElement("div.notification.failure", {}, capitalizeText(message), button));
 }
 
 function appendNotification(element) {
   [...container.children].find((other) => other.textContent === element.textContent)?.remove();
-  if (container.childElementCount === MAX_NOTIFICATION_COUNT) {
-    (container.querySelector(":scope > :not(.failure)") ?? container.firstChild).remove();
-  }
-  return container.appendChild(element);
+  container.append(element);
+  container.scrollTop = container.scrollHeight;
+  return element;
 }

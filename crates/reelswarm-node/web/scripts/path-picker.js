@@ -1,11 +1,12 @@
 // A path input with a directory browser. A browser's own file dialog does not reveal paths.
 
-import { coalesceCalls, getJson } from "./api.js";
+import { coalesceCalls, getJson, postJson } from "./api.js";
+import { openDialog } from "./dialog.js";
 import { createElement, patchChildren } from "./dom.js";
-import { capitalizeText, formatCount, formatPath, formatSize } from "./format.js";
+import { capitalizeText, foldText, formatCount, formatPath, formatSize } from "./format.js";
 import { createIcon } from "./icons.js";
 import { VirtualList } from "./virtual-list.js";
-import { createButton, createField, createHint, createInput } from "./widgets.js";
+import { createButton, createField, createHint, createInput, createName } from "./widgets.js";
 
 export function joinPath(directory, name) {
   return `${directory.replace(/\/+$/, "")}/${name}`;
@@ -16,11 +17,19 @@ function getDirectory(path) {
   return path.slice(0, path.lastIndexOf("/") + 1);
 }
 
-/** Pickers with the same `label` start in the directory that was listed last. */
-export function createPathPicker({ label, shouldListFiles = false }) {
+async function expandHome(path) {
+  return /^~(\/|$)/.test(path) ? joinPath(formatPath((await getJson("directory")).path), path.slice(2)) : path;
+}
+
+/**
+ * Pickers with the same `label` start in the directory that was used last. With `requiresChoice`, that directory is not
+ * a default, so that one Enter cannot share the home directory.
+ */
+export function createPathPicker({ label, shouldListFiles = false, requiresChoice = false }) {
   const storageKey = `directory:${label}`;
   /** The empty string selects the home directory. */
   let directory = sessionStorage.getItem(storageKey) ?? "";
+  let hasChoice = false;
   let namePrefix = "";
   let allEntries = [];
   let entries = [];
@@ -29,8 +38,8 @@ export function createPathPicker({ label, shouldListFiles = false }) {
     value: directory,
     required: true,
     autofocus: true,
-    pattern: "/.*",
-    title: "An absolute path",
+    pattern: "~|~?/.*",
+    title: "A path that starts with / or ~/",
     oninput: followInput,
     onkeydown: (event) => {
       if (event.key !== "ArrowDown") return;
@@ -43,7 +52,10 @@ export function createPathPicker({ label, shouldListFiles = false }) {
     label: "Directory entries",
     rowHeight: 32,
     renderCells: (index) => renderEntry(entries[index]),
-    onSelect: (index) => (input.value = directory + entries[index].name),
+    onSelect: (index) => {
+      input.value = directory + entries[index].name;
+      hasChoice = true;
+    },
     onActivate: (index) => {
       if (entries[index].is_directory) openDirectory(`${directory}${entries[index].name}/`);
       else input.focus();
@@ -52,7 +64,7 @@ export function createPathPicker({ label, shouldListFiles = false }) {
   const footer = createElement("div");
 
   function renderEntries() {
-    entries = allEntries.filter((entry) => entry.name.toLowerCase().startsWith(namePrefix));
+    entries = allEntries.filter((entry) => foldText(entry.name).startsWith(namePrefix));
     list.selectedIndex = -1;
     list.element.scrollTop = 0;
     list.renderRows(entries.length);
@@ -60,12 +72,11 @@ export function createPathPicker({ label, shouldListFiles = false }) {
 
   const loadDirectory = coalesceCalls(async () => {
     const path = directory;
-    const listing = await getJson("directory", { path }).catch((error) => ({ error, entries: [] }));
+    const listing = await loadListing(path).catch((error) => ({ error, entries: [] }));
     if (path !== directory) return;
     if (!listing.error) {
       directory ||= joinPath(formatPath(listing.path), "");
       input.value ||= directory;
-      sessionStorage.setItem(storageKey, directory);
     }
     allEntries = listing.entries.filter((entry) => shouldListFiles || entry.is_directory);
     patchChildren(footer, createHint(describeListing(listing)));
@@ -74,8 +85,9 @@ export function createPathPicker({ label, shouldListFiles = false }) {
 
   function followInput() {
     const typedDirectory = getDirectory(input.value);
-    namePrefix = input.value.slice(typedDirectory.length).toLowerCase();
-    if (typedDirectory.startsWith("/") && typedDirectory !== directory) {
+    namePrefix = foldText(input.value.slice(typedDirectory.length));
+    hasChoice = true;
+    if (/^~?\//.test(typedDirectory) && typedDirectory !== directory) {
       directory = typedDirectory;
       allEntries = [];
       loadDirectory();
@@ -88,25 +100,48 @@ export function createPathPicker({ label, shouldListFiles = false }) {
     followInput();
   }
 
-  /** Rejects a directory that is merely open, so that one Enter cannot select the home directory. */
-  function getExplicitPath() {
-    if (input.value.endsWith("/")) throw new Error("select an entry, or remove the final slash to use this directory");
-    return input.value;
+  /** Returns the result of `sendPath` for the chosen absolute path, and remembers the directory if that succeeds. */
+  async function submitPath(sendPath) {
+    if (requiresChoice && !hasChoice) throw new Error("select an entry, open a directory or type a path");
+    const path = (await expandHome(input.value)).replace(/(?<=.)\/+$/, "");
+    const result = await sendPath(path);
+    sessionStorage.setItem(storageKey, shouldListFiles ? directory : joinPath(path, ""));
+    return result;
   }
 
-  const openParent = () => openDirectory(getDirectory(directory.slice(0, -1)) || "/");
+  function openCreationDialog() {
+    const nameInput = createFileNameInput();
+    async function createDirectory() {
+      const path = await expandHome(directory + nameInput.value);
+      await postJson("page/directory", { path });
+      openDirectory(`${path}/`);
+    }
+    const content = [createHint(`In ${directory}`), createField("Directory name", nameInput)];
+    openDialog({ title: "New directory", content, submitLabel: "Create", onSubmit: createDirectory });
+  }
+
+  const openParent = async () => openDirectory(getDirectory((await expandHome(directory)).slice(0, -1)) || "/");
   list.element.addEventListener("keydown", (event) => event.key === "Backspace" && openParent());
   input.setSelectionRange(directory.length, directory.length);
   loadDirectory();
-  const parentButton = createButton("Parent", openParent, { icon: "parent" });
-  const header = createElement("div.field-row", {}, createField(label, input), parentButton);
-  return { input, getExplicitPath, element: createElement("div.path-picker", {}, header, list.element, footer) };
+  const parentButton = createButton("Parent", openParent, { icon: "parent", "data-repeatable": true });
+  const creationButton = !shouldListFiles && createButton("New directory…", openCreationDialog);
+  const header = createElement("div.field-row", {}, createField(label, input), parentButton, creationButton);
+  return { submitPath, element: createElement("div.path-picker", {}, header, list.element, footer) };
+}
+
+export function createFileNameInput(value) {
+  return createInput({ value, required: true, pattern: "[^\\/]+", title: "A name without a slash" });
+}
+
+async function loadListing(path) {
+  return getJson("directory", { path: await expandHome(path) });
 }
 
 function renderEntry(entry) {
   return [
     createIcon(entry.is_directory ? "directory" : "file"),
-    createElement("span.fill.truncated", {}, entry.name),
+    createElement("span.inline.fill", {}, createName(entry.name)),
     !entry.is_directory && createElement("span.muted", {}, formatSize(entry.size_bytes)),
   ];
 }

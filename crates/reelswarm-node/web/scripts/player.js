@@ -1,6 +1,7 @@
 // Plays a file while it arrives.
 
 import { postJson } from "./api.js";
+import { formatMessage } from "./daemon-messages.js";
 import { openDialog } from "./dialog.js";
 import { createElement, patchChildren } from "./dom.js";
 import { capitalizeText } from "./format.js";
@@ -40,7 +41,7 @@ export function openPlayerDialog(file, path) {
     video.src = url;
     const address = createElement("code.code-block.fill.truncated", {}, url);
     content.append(
-      ...warnings.map((warning) => createElement("p.version-notice", {}, capitalizeText(warning))),
+      ...warnings.map((warning) => createElement("p.version-notice", {}, formatMessage(warning))),
       createElement("div.inline", {}, address, createCopyButton("Copy address", url)),
     );
   }

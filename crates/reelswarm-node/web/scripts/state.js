@@ -1,9 +1,13 @@
 // Polls the daemon for the state that several views show. Polling pauses while the tab is hidden.
 
-import { coalesceCalls, getJson, postJson, setDeviceState } from "./api.js";
+import { coalesceCalls, getJson, ignoreUnknownFile, postJson, setDeviceState } from "./api.js";
+import { rewordMessage } from "./daemon-messages.js";
 import { showError, showNotification } from "./notifications.js";
 
 const POLL_INTERVAL_MS = 1000;
+/** A suspended daemon, or a broken SSH tunnel, accepts a request and sends no reply. */
+const POLL_TIMEOUT_MS = 4000;
+const TIMEOUT_ERROR = new Error("the daemon is not responding; this page continues as soon as it does");
 /** Extra polls after a command, so that a short transfer does not appear to take a whole interval. */
 const FOLLOW_UP_DELAYS_MS = [0, 50, 100, 200, 400];
 /** The daemon updates its byte counts periodically, so a shorter interval would give a wrong rate. */
@@ -17,7 +21,7 @@ const SHARES_STORAGE_KEY = "shares";
 export const state = {
   /** The reply of `GET /v1/status`; undefined before the first one. */
   status: undefined,
-  /** The error of the latest poll, if it failed. */
+  /** The error of the latest poll, if it failed or is overdue. */
   error: undefined,
   /** Increases when the results of queries of the index may have changed. */
   indexVersion: 0,
@@ -27,23 +31,37 @@ export const state = {
   samples: [],
   /** The elements of `GET /v1/shares`, followed by the latest shares that this tab saw being saved. */
   shares: JSON.parse(sessionStorage.getItem(SHARES_STORAGE_KEY) ?? "[]"),
+  /** The file that this tab has just shared, until the Files view starts to select it. */
+  newFileId: undefined,
 };
 
 let onStateChange = () => {};
 let lastIndexRefresh = { timeMs: -Infinity };
 
 export const refreshState = coalesceCalls(async () => {
+  const timer = setTimeout(recordError, POLL_TIMEOUT_MS, TIMEOUT_ERROR);
   try {
     const [status, { transfers }] = await Promise.all([getJson("status"), getJson("transfers")]);
     recordStatus(status, performance.now());
     recordTransfers(transfers, performance.now());
     await refreshShares();
-    state.error = undefined;
   } catch (error) {
-    Object.assign(state, { error, transfers: [], samples: [] });
+    return recordError(error);
+  } finally {
+    clearTimeout(timer);
   }
+  state.error = undefined;
   onStateChange();
 });
+
+function recordError(error) {
+  Object.assign(state, { error, transfers: [], samples: [] });
+  onStateChange();
+}
+
+export async function waitForCatchUp() {
+  while (state.status?.state === "syncing") await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+}
 
 export function startPolling(listener) {
   onStateChange = listener;
@@ -64,8 +82,9 @@ export function invalidateIndex() {
   refreshState();
 }
 
-/** Makes the page report a share that is saved before the next poll. */
+/** Selects a new share, and makes the page report it even if it is saved before the next poll. */
 export function trackShare(file_id, name) {
+  state.newFileId = file_id;
   if (state.shares.some((share) => share.file_id === file_id)) return;
   state.shares = [{ file_id, name, state: "pending" }, ...state.shares];
 }
@@ -119,13 +138,9 @@ async function refreshShares() {
     const reply = listedShare ?? (await getJson("share", { file: share.file_id }).catch(ignoreUnknownFile));
     Object.assign(share, { state: reply?.state, reason: reply?.reason });
     if (share.state === "saved") showNotification(`“${share.name}” is saved.`);
-    if (listedShare?.state === "failed") showError(`“${share.name}” is not saved: ${share.reason}`);
+    if (listedShare?.state === "failed") showError(`“${share.name}” is not saved: ${rewordMessage(share.reason)}`);
   }
   const isKept = (share) => !sharesById.has(share.file_id) && ["pending", "saved"].includes(share.state);
   state.shares = [...shares, ...state.shares.filter(isKept).slice(0, MAX_SAVED_SHARE_COUNT)];
   sessionStorage.setItem(SHARES_STORAGE_KEY, JSON.stringify(state.shares.slice(-MAX_SAVED_SHARE_COUNT)));
-}
-
-function ignoreUnknownFile(error) {
-  if (error.kind !== "unknown_file") throw error;
 }

@@ -1,7 +1,8 @@
 // The device's status: the summary in the sidebar, and the banners above every view.
 
+import { formatMessage } from "./daemon-messages.js";
 import { createElement, patchChildren } from "./dom.js";
-import { capitalizeText, formatSize } from "./format.js";
+import { formatSize } from "./format.js";
 import { createRateSummary } from "./throughput-plot.js";
 import { createBadge, createHint, createProgressBar } from "./widgets.js";
 
@@ -12,14 +13,22 @@ const STATE_WARNINGS = {
     "New shares stay pending, and the members listed here get their keys.",
 };
 
+function getDeviceState(status, error) {
+  if (error) return "disconnected";
+  return status.is_removed ? "removed" : status.state;
+}
+
 export function renderStatus({ status, error, samples }) {
-  const warnings = error ? [error.message] : [STATE_WARNINGS[status.state], ...status.warnings].filter(Boolean);
-  const createBanner = (text) => createElement(error ? "p.banner.failure" : "p.banner", {}, capitalizeText(text));
+  const deviceState = getDeviceState(status, error);
+  // The style sheet hides what is not valid in this state.
+  document.body.dataset.state = deviceState;
+  const warnings = error ? [error.message] : [STATE_WARNINGS[deviceState], ...status.warnings].filter(Boolean);
+  const createBanner = (text) => createElement(error ? "p.banner.failure" : "p.banner", {}, formatMessage(text));
   patchChildren(document.getElementById("banners"), warnings.map(createBanner));
   if (!status) return;
 
   const { group_name, member, site, stored_bytes, quota_bytes } = status;
-  const badge = createBadge(error ? "disconnected" : status.state);
+  const badge = createBadge(deviceState);
   patchChildren(document.getElementById("group-name"), createElement("span", {}, group_name));
   patchChildren(
     document.getElementById("device-status"),

@@ -7,6 +7,9 @@ import { createIcon } from "./icons.js";
 const COPY_CONFIRMATION_DURATION_MS = 1500;
 /** Bounds the time of one update; the queue can hold 10,000 jobs. */
 const MAX_CARD_ROW_COUNT = 100;
+/** Covers a version or frame number and an extension, as in "_v12_FINAL.mov". */
+const NAME_SUFFIX_LENGTH = 14;
+const GRAPHEME_SEGMENTER = new Intl.Segmenter();
 
 /** `variant` is "primary", "secondary", "quiet" or "danger". */
 export function createButton(label, onclick, { variant = "secondary", icon, ...attributes } = {}) {
@@ -26,6 +29,14 @@ export function createCopyButton(label, text, options) {
 /** The style sheet selects the color by `state`. */
 export function createBadge(state) {
   return createElement("span.badge", { "data-state": state }, capitalizeText(state));
+}
+
+/** A name that does not fit loses its middle, because versions of a file differ at the end. */
+export function createName(name, tag = "span") {
+  if (name.length <= NAME_SUFFIX_LENGTH) return createElement(`${tag}.truncated`, {}, name);
+  const { index } = GRAPHEME_SEGMENTER.segment(name).containing(name.length - NAME_SUFFIX_LENGTH);
+  const prefix = createElement("span.truncated", {}, name.slice(0, index));
+  return createElement(`${tag}.split-name`, {}, prefix, createElement("span", {}, name.slice(index)));
 }
 
 export function createTags(tags) {
@@ -69,7 +80,7 @@ export function createCard(title, ...children) {
 }
 
 export function createCardRow({ key, title, labels, details, buttons }) {
-  const heading = createElement("div.inline", {}, createElement("strong.truncated", {}, title), labels);
+  const heading = createElement("div.inline", {}, createName(title, "strong"), labels);
   const attributes = { "data-key": key, role: "group", "aria-label": title };
   return createElement("div.card-row", attributes, createElement("div.fill", {}, heading, details), buttons);
 }
@@ -82,5 +93,9 @@ export function createCardRows(items, renderItem) {
 }
 
 export function createRootKeyInput() {
-  return createInput({ placeholder: "Absolute path, unless this device stores the key" });
+  return createInput({
+    placeholder: "Absolute path, unless this device stores the key",
+    pattern: "/.*",
+    title: "An absolute path",
+  });
 }

@@ -7,21 +7,23 @@ use std::{env, fs, io};
 use crate::api::Services;
 use crate::api::messages::{DirectoryEntry, DirectoryListing, ListDirectory, LocalPath, OpenWebPage, WebPageAddress};
 use crate::blocking::run_blocking;
-use crate::data_directory::describe_io_error;
-use crate::error::NodeError;
+use crate::error::{ErrorKind, NodeError};
 
 /// Bounds the reply for a frame sequence. The page accepts a typed path for an entry that is not listed.
 const MAX_DIRECTORY_ENTRY_COUNT: usize = 2_000;
 
 pub async fn open_web_page(services: &Services, _: OpenWebPage) -> Result<WebPageAddress, NodeError> {
-    services.web_page.open_port().await
+    services.web_page.open_port(&services.control).await
 }
 
 /// A browser's own file dialog does not reveal paths, so the page has a picker that lists directories through the API.
 pub async fn list_directory(_: &Services, request: ListDirectory) -> Result<DirectoryListing, NodeError> {
     let path = request.path.map(|path| path.to_path_buf()).or_else(env::home_dir).unwrap_or_else(|| PathBuf::from("/"));
-    run_blocking(move || LocalPath::resolve(&path).and_then(read_listing).map_err(describe_io_error("list", &path)))
-        .await
+    run_blocking(move || {
+        let describe_error = |error| NodeError::new(ErrorKind::Usage, format!("cannot list {path:?}: {error}"));
+        LocalPath::resolve(&path).and_then(read_listing).map_err(describe_error)
+    })
+    .await
 }
 
 /// Omits names that start with a dot or are not UTF-8, and entries that are neither regular files nor directories.

@@ -2,6 +2,7 @@
 
 import { coalesceCalls, getJson } from "../api.js";
 import { openContentsDialog } from "../contents.js";
+import { formatMessage } from "../daemon-messages.js";
 import { createElement, patchChildren } from "../dom.js";
 import { openFetchDialog, openReshareDialog, openRetractDialog } from "../file-actions.js";
 import { capitalizeText, formatCount, formatDuration, formatId, formatSize, formatTime } from "../format.js";
@@ -22,27 +23,32 @@ import { renderReplacementNotice, renderVersions } from "./file-versions.js";
 const MIN_DELIVERY_INTERVAL_MS = 2000;
 
 const UNCONFIRMED_HINT =
-  "A removed device shared this file, and no admin has confirmed it. " +
+  "A removed device shared this file or its key, and no admin has confirmed that. " +
   "If you trust that device, copy the file ID and run “reelswarm fetch” with it.";
 
 export const detailsElement = createElement("aside.details", { "aria-label": "File details" });
 
-/** `stack`, `durability` and `delivery` are undefined while they load, and then a reply or an error. */
-let selection = { file: undefined, stack: undefined, durability: undefined, delivery: undefined };
+/** `access`, `stack`, `durability` and `delivery` are undefined while they load, and then a reply or an error. */
+let selection = { file: undefined, access: undefined, stack: undefined, durability: undefined, delivery: undefined };
 let lastDeliveryTimeMs = -Infinity;
 
+const loadAccess = coalesceCalls(async () => {
+  await loadSection("access", "page/file-access", "file_id");
+  loadLocalDelivery();
+  loadDelivery();
+});
 const loadStack = coalesceCalls(() => loadSection("stack", "versions"));
 const loadDurability = coalesceCalls(() => loadSection("durability", "share"));
 /** Shows the devices that have the file while a sleeping device delays the count of the fetchers. */
 const loadLocalDelivery = coalesceCalls(async () => {
   const target = selection;
-  if (!isOwnFile(target.file) || target.delivery) return;
+  if (!target.access?.is_own || target.delivery) return;
   const reply = await getJson("delivery", { file: target.file.file_id, is_local: true }).catch((error) => error);
   target.delivery ??= reply;
   renderDetails();
 });
 const loadDelivery = coalesceCalls(async () => {
-  if (!isOwnFile(selection.file) || performance.now() - lastDeliveryTimeMs < MIN_DELIVERY_INTERVAL_MS) return;
+  if (!selection.access?.is_own || performance.now() - lastDeliveryTimeMs < MIN_DELIVERY_INTERVAL_MS) return;
   lastDeliveryTimeMs = performance.now();
   await loadSection("delivery", "delivery");
 });
@@ -56,35 +62,53 @@ export function showDetails(file) {
 }
 
 export function refreshDetails() {
+  loadAccess();
   loadStack();
   loadDurability();
-  loadLocalDelivery();
-  loadDelivery();
 }
 
-function isOwnFile(file) {
-  return file !== undefined && file.sharer === state.status?.member;
+export function fetchSelectedFile() {
+  if (selection.file && !describeFetchRestriction()) openFetchDialog(selection.file);
 }
 
-async function loadSection(field, route) {
+/** Returns why this device cannot fetch the selected file, or undefined. */
+function describeFetchRestriction() {
+  const { file, access } = selection;
+  if (state.status.is_removed) return "This device was removed from the group, so it cannot fetch or change files.";
+  if (file.is_conflicted) return "Two different shares have this file ID. Ask the sharer to share the file again.";
+  if (file.is_unconfirmed || access?.is_unconfirmed) return UNCONFIRMED_HINT;
+  if (!access?.is_key_missing) return undefined;
+  const cause = "This device has no key for this file.";
+  if (access.is_own) return `${cause} Reshare it on the device that shared it.`;
+  if (access.is_sharer_removed) return `${cause} Ask a member who can fetch it to share it again.`;
+  return `${cause} Ask ${file.sharer} to reshare it.`;
+}
+
+function canFetch(version) {
+  if (version.file_id === selection.file.file_id) return !describeFetchRestriction();
+  return !version.is_unconfirmed && !state.status.is_removed;
+}
+
+async function loadSection(field, route, parameterName = "file") {
   const target = selection;
   if (!target.file) return;
-  target[field] = await getJson(route, { file: target.file.file_id }).catch((error) => error);
+  target[field] = await getJson(route, { [parameterName]: target.file.file_id }).catch((error) => error);
   renderDetails();
 }
 
 function renderDetails() {
-  const { file, stack, durability, delivery } = selection;
+  const { file, access, stack, durability, delivery } = selection;
   if (!file) {
     patchChildren(detailsElement, createEmptyState("file", "No file selected", "Its copies and delivery appear here."));
     return;
   }
+  const canShare = access?.is_own && !state.status.is_removed;
   patchChildren(
     detailsElement,
-    renderSummary(file, stack?.versions),
-    renderSection("Versions", stack, ({ versions }) => renderVersions(file, versions, isOwnFile(file))),
+    renderSummary(selection, canShare),
+    renderSection("Versions", stack, ({ versions }) => renderVersions(file, versions, { canShare, canFetch })),
     renderSection("Pinned copies", durability, renderDurability),
-    isOwnFile(file) && renderSection("Delivery", delivery, ({ sites }) => sites.map(renderSiteDelivery)),
+    canShare && renderSection("Delivery", delivery, ({ sites }) => sites.map(renderSiteDelivery)),
   );
 }
 
@@ -98,24 +122,25 @@ function renderSection(title, reply, renderReply) {
   );
 }
 
-function renderSummary(file, versions) {
+function renderSummary({ file, access, stack }, canShare) {
   const copyButton = createCopyButton("Copy", file.file_id, { variant: "quiet" });
   const properties = [
     ["Size", formatSize(file.size_bytes) + (file.is_directory ? ", directory" : "")],
-    ["Sharer", file.sharer],
+    ["Sharer", [file.sharer, access?.is_sharer_removed && createTags(["former member"])]],
     ["Shared", formatTime(file.shared_at)],
     ["Tags", file.tags.length ? createTags(file.tags) : "None"],
     ["File ID", [createElement("code", {}, formatId(file.file_id)), copyButton]],
   ];
   const renderProperty = ([label, value]) => [createElement("dt", {}, label), createElement("dd.inline", {}, value)];
-  const disabled = file.is_conflicted || file.is_unconfirmed;
+  const restriction = describeFetchRestriction();
+  const disabled = Boolean(restriction);
   const buttons = [
-    createButton("Fetch…", () => openFetchDialog(file), { variant: "primary", icon: "download", disabled }),
+    createButton("Fetch…", fetchSelectedFile, { variant: "primary", icon: "download", disabled }),
     file.is_directory
       ? createButton("Contents…", () => openContentsDialog(file), { disabled })
       : createButton("Play", () => openPlayerDialog(file), { disabled }),
-    isOwnFile(file) && [
-      createButton("Reshare", () => openReshareDialog(file)),
+    canShare && [
+      createButton("Reshare", () => openReshareDialog(file), { disabled }),
       createButton("Retract", () => openRetractDialog(file), { variant: "danger" }),
     ],
   ];
@@ -123,8 +148,9 @@ function renderSummary(file, versions) {
     "section",
     {},
     createElement("h2", {}, file.name),
-    renderReplacementNotice(file, versions),
-    file.is_unconfirmed && [createBadge("unconfirmed"), createHint(UNCONFIRMED_HINT)],
+    renderReplacementNotice(file, stack?.versions),
+    file.is_unconfirmed && createBadge("unconfirmed"),
+    restriction && createHint(restriction),
     createElement("div.inline.file-commands", {}, buttons),
     createElement("dl.properties", {}, properties.map(renderProperty)),
   );
@@ -136,11 +162,13 @@ function renderDurability(status) {
   const copyCount = sites.reduce((sum, [, count]) => sum + count, 0);
   // Only the sharing device has the receipts that decide between pending and saved.
   const isStateKnown = shareState !== "unknown";
+  // In a stale view, the file may be retracted, and its key holders may be unreachable only from this device.
+  const advice = state.status.state === "ready" && !state.status.is_removed && key_holders?.advice;
   const heading = createElement("strong.fill", {}, `${copyCount} of ${required_copy_count} required`);
   return [
     createElement("div.inline", {}, heading, isStateKnown && createBadge(shareState)),
-    isStateKnown && reason && createHint(capitalizeText(reason)),
-    key_holders?.advice && createHint(capitalizeText(key_holders.advice)),
+    isStateKnown && reason && createHint(formatMessage(reason)),
+    advice && createHint(formatMessage(advice)),
     sites.map(([site, count]) => renderSiteValue(site, formatCount(count, "copy", "copies"))),
     status.unreachable_holders.map(renderUnreachableHolder),
     status.is_single_machine && createHint("Each device counts as a copy, because the group runs on one machine."),

@@ -1,8 +1,8 @@
 // The searchable list of files. The daemon filters and sorts; the page holds one window of the results.
 
-import { coalesceCalls, getJson } from "../api.js";
+import { coalesceCalls, getJson, ignoreUnknownFile } from "../api.js";
 import { createElement, patchChildren } from "../dom.js";
-import { openFetchDialog, openShareDialog } from "../file-actions.js";
+import { openShareDialog, parseTags } from "../file-actions.js";
 import { formatCount, formatSize, formatTime } from "../format.js";
 import { createIcon } from "../icons.js";
 import { state } from "../state.js";
@@ -12,11 +12,12 @@ import {
   createButton,
   createEmptyState,
   createInput,
+  createName,
   createSelect,
   createTags,
   createViewHeader,
 } from "../widgets.js";
-import { detailsElement, refreshDetails, showDetails } from "./file-details.js";
+import { detailsElement, fetchSelectedFile, refreshDetails, showDetails } from "./file-details.js";
 
 const WINDOW_ROW_COUNT = 400;
 const SCOPES = { all: "All files", own: "Shared by me", held: "On this device" };
@@ -26,6 +27,8 @@ const ORDERS = { newest: "Newest first", name: "By name", largest: "Largest firs
 let results = { files: [], offset: 0, match_count: 0, queryKey: undefined };
 let loadedIndexVersion = 0;
 let selectedFile;
+/** A new share, which is selected as soon as it is sealed and so has a row. */
+let awaitedFileId;
 
 const loadResults = coalesceCalls(async () => {
   const query = getQuery();
@@ -33,14 +36,16 @@ const loadResults = coalesceCalls(async () => {
   const isNewQuery = queryKey !== results.queryKey;
   const { start, end } = list.getRenderedRange();
   const offset = isNewQuery ? 0 : Math.max(Math.floor((start + end - WINDOW_ROW_COUNT) / 2), 0);
-  results = { ...(await getJson("files", { ...query, offset, limit: WINDOW_ROW_COUNT })), offset, queryKey };
+  const page = await getJson("files", { ...query, offset, limit: WINDOW_ROW_COUNT });
+  const files = page.match_count === 0 ? await findFilesById(query) : page.files;
+  results = { files, match_count: page.match_count || files.length, offset, queryKey };
   updateSelection(isNewQuery);
   renderResults();
 });
 
 const searchInput = createInput({
   type: "search",
-  placeholder: "Search by name",
+  placeholder: "Search by name or file ID",
   "aria-label": "Search files",
   oninput: loadResults,
   onkeydown: (event) => {
@@ -62,12 +67,15 @@ const emptyState = createElement("div.list-overlay");
 const list = new VirtualList({
   id: "file-list",
   label: "Files",
-  rowHeight: 42,
+  rowHeight: 46,
   renderCells: (index) => getFile(index) && renderFile(getFile(index)),
-  onSelect: (index) => selectFile(getFile(index)),
+  onSelect: (index) => {
+    awaitedFileId = undefined;
+    selectFile(getFile(index));
+  },
   onActivate: () => {
     const isQueryLoaded = results.queryKey === JSON.stringify(getQuery());
-    if (selectedFile && !selectedFile.is_unconfirmed && isQueryLoaded) openFetchDialog(selectedFile);
+    if (isQueryLoaded) fetchSelectedFile();
   },
   onScroll: () => {
     const { start, end } = list.getRenderedRange();
@@ -78,11 +86,24 @@ const list = new VirtualList({
 function getQuery() {
   return {
     search: searchInput.value.trim(),
-    tag: tagInput.value.trim(),
+    tag: parseTags(tagInput.value)
+      .map((tag) => `*${tag}*`)
+      .join(),
     sharer: scopeSelect.value === "own" ? state.status?.member_id : undefined,
     is_held: scopeSelect.value === "held" || undefined,
     order: orderSelect.value,
   };
+}
+
+/** `GET /v1/files` searches only names, so this first resolves the ID prefix in `query.search` to a name. */
+async function findFilesById(query) {
+  const prefix = query.search.toLowerCase();
+  if (!/^[0-9a-f]{8,}$/.test(prefix)) return [];
+  const hasPrefix = (file) => file.file_id.startsWith(prefix);
+  const version = (await getJson("versions", { file: prefix }).catch(ignoreUnknownFile))?.versions.find(hasPrefix);
+  if (!version) return [];
+  const filter = { search: version.name, min_shared_at: version.shared_at, max_shared_at: version.shared_at };
+  return (await getJson("files", { ...query, ...filter })).files.filter(hasPrefix);
 }
 
 function getFile(index) {
@@ -100,12 +121,32 @@ function updateSelection(isNewQuery) {
     list.element.scrollTop = 0;
     list.selectedIndex = 0;
   }
+  if (awaitedFileId) return selectAwaitedFile();
   if (isNewQuery || !selectedFile) return selectFile(getFile(list.selectedIndex));
   const windowIndex = results.files.findIndex((file) => file.file_id === selectedFile.file_id);
   const wasInWindow = results.offset <= list.selectedIndex && list.selectedIndex < results.offset + WINDOW_ROW_COUNT;
   if (windowIndex < 0 && !wasInWindow) return;
   list.selectedIndex = windowIndex < 0 ? -1 : results.offset + windowIndex;
   selectFile(results.files[windowIndex]);
+}
+
+function selectAwaitedFile() {
+  const windowIndex = results.files.findIndex((file) => file.file_id === awaitedFileId);
+  list.selectedIndex = -1;
+  list.renderRows(results.match_count);
+  if (windowIndex < 0) selectFile(undefined);
+  else list.selectRow(results.offset + windowIndex);
+}
+
+/** Resets the filters and the order, which could hide the file's row. */
+function revealNewFile() {
+  awaitedFileId = state.newFileId;
+  state.newFileId = undefined;
+  searchInput.value = tagInput.value = "";
+  scopeSelect.value = "all";
+  orderSelect.value = "newest";
+  list.element.scrollTop = 0;
+  loadResults();
 }
 
 function renderResults() {
@@ -120,12 +161,14 @@ function renderResults() {
 }
 
 function renderFile(file) {
+  const unsavedShare = state.shares.find((share) => share.file_id === file.file_id && share.state !== "saved");
   return [
     createElement(
       "span.inline.file-name",
       {},
       createIcon(file.is_directory ? "directory" : "file"),
-      createElement("span.truncated", {}, file.name),
+      createName(file.name),
+      unsavedShare && createBadge(unsavedShare.state),
       file.version_number && createBadge(`version ${file.version_number}`),
       file.is_conflicted && createBadge("conflicted"),
       file.is_unconfirmed && createBadge("unconfirmed"),
@@ -138,8 +181,10 @@ function renderFile(file) {
 }
 
 function refreshView() {
-  if (loadedIndexVersion !== state.indexVersion) loadResults();
+  if (state.newFileId) revealNewFile();
+  else if (loadedIndexVersion !== state.indexVersion) loadResults();
   loadedIndexVersion = state.indexVersion;
+  list.renderRows();
   refreshDetails();
 }
 

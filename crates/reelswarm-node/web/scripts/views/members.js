@@ -1,9 +1,10 @@
 // The members and their devices, with invitations and removals.
 
 import { coalesceCalls, getJson, postJson } from "../api.js";
+import { formatMessage } from "../daemon-messages.js";
 import { openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
-import { capitalizeText, formatCount, formatId, formatTime } from "../format.js";
+import { foldText, formatCount, formatId, formatSize, formatTime } from "../format.js";
 import { showChange } from "../notifications.js";
 import { invalidateIndex, state } from "../state.js";
 import {
@@ -20,7 +21,7 @@ import {
   createTags,
   createViewHeader,
 } from "../widgets.js";
-import { describeEffect, renderUnconfirmedCard } from "./unconfirmed.js";
+import { countEffects, describeEffect, renderUnconfirmedCard } from "./unconfirmed.js";
 
 const ROLES = { member: "Member", admin: "Admin (needs the root key)" };
 const LIFETIME_OPTIONS = [
@@ -34,6 +35,7 @@ const UNDO_OPTIONS = [
   [86_400, "Of the last day"],
   [604_800, "Of the last 7 days"],
 ];
+const MAX_NAMED_FILE_COUNT = 5;
 
 const content = createElement("div.cards");
 const filterInput = createInput({
@@ -48,27 +50,53 @@ const inviteButton = createButton("Invite member…", openMemberInvitation, {
   hidden: true,
 });
 let members = [];
-let effects = [];
+let voidedFiles = [];
 let loadedIndexVersion = 0;
 
 const refreshView = coalesceCalls(async () => {
-  if (loadedIndexVersion === state.indexVersion) return;
-  loadedIndexVersion = state.indexVersion;
-  inviteButton.hidden = !state.status.is_admin;
-  ({ members } = await getJson("members"));
-  if (state.status.is_admin) ({ effects } = await getJson("unconfirmed", { is_preview: true }));
+  if (loadedIndexVersion !== state.indexVersion) {
+    loadedIndexVersion = state.indexVersion;
+    inviteButton.hidden = !state.status.is_admin;
+    [{ members }, { files: voidedFiles }] = await Promise.all([getJson("members"), getJson("voided")]);
+  }
   renderMembers();
 });
 
 function renderMembers() {
-  const foldText = (text) => text.normalize("NFKD").toLowerCase();
   const isMatch = (text) => foldText(text).includes(foldText(filterInput.value.trim()));
   const matches = members.filter(({ name, devices }) => isMatch(name) || devices.some(({ site }) => isMatch(site)));
   patchChildren(
     content,
-    renderUnconfirmedCard(effects),
+    !state.status?.is_admin && createHint("This is not an admin device, so it cannot invite or remove members."),
+    renderUnconfirmedCard(),
+    voidedFiles.length > 0 && createCard("Voided shares", createCardRows(voidedFiles, renderVoidedFile)),
     createCard(formatCount(matches.length, "member"), createCardRows(matches, renderMember)),
   );
+}
+
+function renderVoidedFile({ file_id, name, sharer, size_bytes }) {
+  function openRestoreDialog() {
+    const rootKeyInput = createRootKeyInput();
+    openDialog({
+      title: `Restore “${name}”?`,
+      content: [
+        createHint("It returns to Files, and subscriptions fetch it. Restore it only if you trust the removed device."),
+        createField("Root key file, if the device was an admin", rootKeyInput),
+      ],
+      submitLabel: "Restore",
+      onSubmit: async () => {
+        const reply = await postJson("restore", { file: file_id, root_key_path: rootKeyInput.value || undefined });
+        showChange(reply, `Restored “${name}”.`);
+        invalidateIndex();
+      },
+    });
+  }
+  return createCardRow({
+    key: file_id,
+    title: name,
+    details: createHint(`${formatSize(size_bytes)} · shared by a removed device of ${sharer}, and hidden from Files`),
+    buttons: state.status.is_admin && createButton("Restore…", openRestoreDialog, { variant: "quiet" }),
+  });
 }
 
 function isOwnDevice(device) {
@@ -76,13 +104,13 @@ function isOwnDevice(device) {
 }
 
 function renderMember(member) {
-  const isOwnMember = member.devices.some(isOwnDevice);
+  const isOwnMember = member.member_id === state.status.member_id;
   const confirmRemoval = () =>
     openRemoval(`${member.name} and all their devices`, { member: member.member_id }, member.is_admin);
   return createCardRow({
     key: member.member_id,
     title: member.name,
-    labels: createTags([member.is_admin && "admin", isOwnMember && "you"].filter(Boolean)),
+    labels: isOwnMember && createTags(["you"]),
     details: member.devices.map((device) => renderDevice(member, device)),
     buttons: state.status.is_admin && !isOwnMember && createButton("Remove…", confirmRemoval, { variant: "quiet" }),
   });
@@ -99,7 +127,20 @@ function renderDevice(member, device) {
     { "data-key": device_id },
     createElement("code", {}, formatId(device_id)),
     createElement("span.truncated", {}, properties.filter(Boolean).join(" · ")),
+    device.is_admin && createTags(["admin device"]),
     isRemovable && createButton("Remove device…", confirmRemoval, { variant: "quiet" }),
+  );
+}
+
+/** Returns what a removal means for the listed files of `memberId`, or undefined if there are none. */
+async function describeRemainingFiles(memberId) {
+  const query = { sharer: memberId, order: "newest", limit: MAX_NAMED_FILE_COUNT };
+  const { files, match_count } = await getJson("files", query);
+  if (match_count === 0) return undefined;
+  const names = files.map(({ name }) => `“${name}”`).join(", ") + (match_count > files.length ? ", …" : "");
+  return (
+    `The group keeps ${formatCount(match_count, "file")} of this member: ${names}. ` +
+    "A removed member cannot retract or reshare, so members who join later get no key."
   );
 }
 
@@ -108,6 +149,7 @@ async function openRemoval(description, request, needsRootKey) {
   const undoSelect = createSelect(UNDO_OPTIONS);
   const forceCheckbox = createElement("input", { type: "checkbox" });
   const { admitted_devices } = await postJson("remove/preview", request);
+  const fileWarning = request.member && (await describeRemainingFiles(request.member));
   const checkboxes = admitted_devices.map(({ device_id }) =>
     createElement("input", { type: "checkbox", value: device_id }),
   );
@@ -125,6 +167,7 @@ async function openRemoval(description, request, needsRootKey) {
       createHint(
         "Removal is permanent. A removed device is disconnected and gets no new keys, but keeps what it fetched.",
       ),
+      fileWarning && createElement("p", {}, fileWarning),
       choices.length > 0 && createHint("The devices that it admitted are removed too, unless you keep them."),
       choices,
       createElement(
@@ -133,7 +176,9 @@ async function openRemoval(description, request, needsRootKey) {
         forceCheckbox,
         "Stolen or gone for good: do not check for other copies and keys",
       ),
+      createHint("Without that check, a file whose only copy or key is on a removed device is lost."),
       createField("After a theft, undo its shares and retractions", undoSelect),
+      createHint("Undone shares move from Files to “Voided shares”, where an admin can restore them."),
       needsRootKey && createField("Root key file", rootKeyInput),
     ],
     submitLabel: "Remove",
@@ -151,7 +196,7 @@ async function openRemoval(description, request, needsRootKey) {
       invalidateIndex();
       dialog.close();
       const undone = reply.undone_effects.map((effect) => `Undone: ${describeEffect(effect)}`);
-      const hints = [...reply.warnings, ...undone].map((text) => createHint(capitalizeText(text)));
+      const hints = [...reply.warnings.map(formatMessage), ...undone].map((text) => createHint(text));
       if (hints.length > 0) openDialog({ title: `Removed ${description}`, content: hints });
     },
   });
@@ -223,4 +268,5 @@ export const membersView = {
   icon: "members",
   element: createElement("div.scrolling-view", {}, header, content),
   refreshView,
+  getCount: countEffects,
 };

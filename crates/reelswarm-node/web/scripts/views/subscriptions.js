@@ -1,10 +1,11 @@
 // The rules that fetch and share automatically: subscriptions and watched directories.
 
 import { coalesceCalls, getJson, postJson } from "../api.js";
+import { formatMessage } from "../daemon-messages.js";
 import { openConfirmation, openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
 import { createLinkOption, parseTags } from "../file-actions.js";
-import { capitalizeText, formatPath } from "../format.js";
+import { formatPath } from "../format.js";
 import { createPathPicker } from "../path-picker.js";
 import {
   createButton,
@@ -65,8 +66,8 @@ function renderRule(kind, { rule_id, is_configured, error, waiting_reason, rule 
     labels: is_configured && createTags(["config.toml"]),
     details: [
       createHint(formatPath(rule.directory)),
-      error && createElement("p.form-error", {}, capitalizeText(error)),
-      waiting_reason && createElement("p", {}, capitalizeText(waiting_reason)),
+      error && createElement("p.form-error", {}, formatMessage(error)),
+      waiting_reason && createElement("p", {}, formatMessage(waiting_reason)),
     ],
     buttons: !is_configured && createButton("Remove…", confirmRemoval, { variant: "quiet" }),
   });
@@ -74,7 +75,7 @@ function renderRule(kind, { rule_id, is_configured, error, waiting_reason, rule 
 
 /** `fields`, `options` and `getParameters` supply what only this `kind` of rule has. */
 function openRuleDialog({ kind, title, directoryLabel, submitLabel, fields, options = [], getParameters }) {
-  const picker = createPathPicker({ label: directoryLabel });
+  const picker = createPathPicker({ label: directoryLabel, requiresChoice: kind === WATCHES });
   const patternInput = createInput({ placeholder: "*.mov" });
   const existingInput = createInput({ type: "checkbox" });
   openDialog({
@@ -88,13 +89,8 @@ function openRuleDialog({ kind, title, directoryLabel, submitLabel, fields, opti
       ...options,
     ],
     onSubmit: async () => {
-      const directory = picker.getExplicitPath();
-      const parameters = {
-        directory,
-        pattern: readOptionalText(patternInput),
-        include_existing: existingInput.checked,
-      };
-      await postJson(kind.route, { ...parameters, ...getParameters() });
+      const parameters = { pattern: readOptionalText(patternInput), include_existing: existingInput.checked };
+      await picker.submitPath((directory) => postJson(kind.route, { directory, ...parameters, ...getParameters() }));
       refreshView();
     },
   });
@@ -119,7 +115,11 @@ function openSubscriptionDialog() {
 
 function openWatchDialog() {
   const tagsInput = createInput({ placeholder: "dailies, ep104" });
-  const quietPeriodInput = createInput({ placeholder: "30s" });
+  const quietPeriodInput = createInput({
+    placeholder: "30 s",
+    pattern: " *\\d+ *(s|m|min|h)? *",
+    title: "Seconds, or a number with s, min or h",
+  });
   const followLinksInput = createInput({ type: "checkbox" });
   openRuleDialog({
     kind: WATCHES,
@@ -130,7 +130,7 @@ function openWatchDialog() {
     options: [createLinkOption(followLinksInput)],
     getParameters: () => ({
       tags: parseTags(tagsInput.value),
-      quiet_period: readOptionalText(quietPeriodInput),
+      quiet_period: readOptionalText(quietPeriodInput)?.replace(/\d$/, "$&s"),
       follow_links: followLinksInput.checked,
     }),
   });

@@ -1,9 +1,10 @@
 // The running transfers, the recent shares and the queue of fetches.
 
 import { coalesceCalls, getJson, postJson } from "../api.js";
+import { formatMessage } from "../daemon-messages.js";
 import { createElement, patchChildren } from "../dom.js";
+import { openRetractDialog } from "../file-actions.js";
 import {
-  capitalizeText,
   formatBaseName,
   formatCount,
   formatDuration,
@@ -54,7 +55,7 @@ const refreshView = coalesceCalls(async () => {
 });
 
 /** Counts the fetches and the pending or failed shares. */
-export function countActiveTransfers() {
+function countActiveTransfers() {
   const fetchCount = state.transfers.filter(({ phase }) => phase === "fetching").length;
   return fetchCount + state.shares.filter((share) => share.state !== "saved").length;
 }
@@ -69,10 +70,12 @@ function renderShare(share) {
     key: share.file_id,
     title: share.name,
     labels: createBadge(share.state),
-    details: [transfer && renderProgress(transfer), share.reason && createHint(capitalizeText(share.reason))],
+    details: [transfer && renderProgress(transfer), share.reason && createHint(formatMessage(share.reason))],
     buttons:
-      (share.is_dismissible || share.state === "saved") &&
-      createButton("Dismiss", () => dismissShare(share), { variant: "quiet" }),
+      share.is_dismissible || share.state === "saved"
+        ? createButton("Dismiss", () => dismissShare(share), { variant: "quiet" })
+        : !state.status.is_removed &&
+          createButton("Stop sharing…", () => openRetractDialog(share), { variant: "quiet" }),
   });
 }
 
@@ -89,13 +92,22 @@ function renderJob(job) {
     details: [
       createHint(formatPath(job.path)),
       transfer && renderProgress(transfer),
-      job.reason && createElement("p.form-error", {}, capitalizeText(job.reason)),
-      job.warnings && createElement("p", {}, job.warnings.map(capitalizeText).join(". ")),
+      job.reason && createElement("p.form-error", {}, formatMessage(job.reason)),
+      job.warnings && createElement("p", {}, job.warnings.map(formatMessage).join(". ")),
       job.is_retracted &&
         createElement("p.form-error", {}, "Its share was retracted. This output may be incomplete or wrong."),
     ],
-    buttons: !FINISHED_JOB_STATES.has(job.state) && renderJobButtons(job),
+    buttons: FINISHED_JOB_STATES.has(job.state) ? renderRetryButton(job) : renderJobButtons(job),
   });
+}
+
+/** A cancelled job cannot be resumed, so a new one repeats it. */
+function renderRetryButton(job) {
+  const { job_id, file_id, path, include, priority, should_write_mhl } = job;
+  const isRepetition = (other) => other.job_id > job_id && other.path === path;
+  if (job.state !== "cancelled" || state.status.is_removed || jobs.some(isRepetition)) return undefined;
+  const request = { file: file_id, path, include, priority, should_write_mhl, requires_confirmation: true };
+  return createButton("Retry", () => postJson("jobs", request).then(refreshState));
 }
 
 function renderJobButtons(job) {
@@ -112,7 +124,8 @@ function renderJobButtons(job) {
 function renderTransfer(transfer) {
   const { file_id, name, phase, uploaded_bytes, uploadRate, peer_count } = transfer;
   const upload = `${formatSize(uploaded_bytes)} sent · ${formatRate(uploadRate)} · ${formatCount(peer_count, "peer")}`;
-  const details = phase === "serving" ? createHint(upload) : renderProgress(transfer);
+  const details =
+    phase === "serving" ? createElement("p.muted.progress-summary", {}, upload) : renderProgress(transfer);
   return createCardRow({
     key: file_id,
     title: name ?? formatId(file_id),
@@ -128,7 +141,8 @@ function renderProgress({ completed_bytes, size_bytes, downloadRate, peer_count,
       `${formatRate(downloadRate)} · ${formatDuration((size_bytes - completed_bytes) / downloadRate)} left`,
     waiting_reason ?? formatCount(peer_count, "peer"),
   ];
-  return [createProgressBar(completed_bytes, size_bytes, "Progress"), createHint(parts.filter(Boolean).join(" · "))];
+  const summary = createElement("p.muted.progress-summary", {}, parts.filter(Boolean).join(" · "));
+  return [createProgressBar(completed_bytes, size_bytes, "Progress"), summary];
 }
 
 const header = createViewHeader("Transfers", createHint("Transfers continue when this page is closed."));
@@ -138,4 +152,5 @@ export const transfersView = {
   icon: "transfers",
   element: createElement("div.scrolling-view", {}, header, content),
   refreshView,
+  getCount: countActiveTransfers,
 };

@@ -1,0 +1,38 @@
+"""The page offers only what its device can do, and gives the reason."""
+
+from playwright.sync_api import Page, expect
+
+from .group import Group, wait_until
+from .test_web_page import open_page, press_keys
+
+
+def test_removed_member_and_a_new_member_with_the_same_name(group: Group, page: Page) -> None:
+    alice, former_ben = group.start_node("alice"), group.start_node("ben")
+    group.share_file(former_ben, "cut.mov")
+    wait_until(alice.list_file_names)
+    open_page(page, former_ben)
+    details = page.get_by_label("File details")
+    enabled_buttons = details.get_by_role("button", disabled=False)
+    expect(details).to_contain_text("Retract")
+    alice.run_json("remove", "ben", "--force")
+    expect(page.locator("#device-status .badge")).to_have_text("Removed")
+    expect(details).to_contain_text("This device was removed")
+    expect(enabled_buttons).to_have_text(["Copy"])
+    expect(page.get_by_role("button", name="Share…")).to_have_count(0)
+
+    open_page(page, group.start_node("new-ben", token=alice.run_json("invite", "ben")["token"]))
+    expect(details).to_contain_text("no key for this file. Ask a member who can fetch it")
+    expect(details).to_contain_text("former member")
+    expect(enabled_buttons).to_have_text(["Copy"])
+    press_keys(page, "/", "ArrowDown", "Enter")
+    expect(page.get_by_role("dialog")).to_have_count(0)
+
+
+def test_second_device_of_an_admin_is_not_labelled_as_an_admin(group: Group, page: Page) -> None:
+    alice = group.start_node("alice")
+    open_page(page, group.start_node("laptop", token=alice.run_json("invite", "--device")["token"]))
+    press_keys(page, "4")
+    expect(page.get_by_text("This is not an admin device")).to_be_visible()
+    devices = page.get_by_role("group", name="alice").locator("[data-key]")
+    expect(devices.filter(has_text="admin device")).to_have_count(1)
+    expect(devices.filter(has_text="this device")).not_to_contain_text("admin")
