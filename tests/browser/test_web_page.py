@@ -97,7 +97,7 @@ def test_share_fetch_and_retract_by_keyboard(group: Group, page: Page, tmp_path:
 
     open_page(page, alice)
     expect(page.get_by_role("region", name="Delivery")).to_contain_text("mumbaion 1 of 1 device")
-    press_keys(page, "/", "ArrowDown", "Tab", "Tab", "Tab", "Enter")
+    press_keys(page, "/", "ArrowDown", "Tab", "Tab", "Tab", "Tab", "Enter")
     expect(page.get_by_role("button", name="Cancel")).to_be_focused()
     press_keys(page, "Tab")
     submit_dialog(page)
@@ -248,7 +248,7 @@ def test_invite_reshare_and_remove(group: Group, page: Page, tmp_path: Path) -> 
     expect(page.get_by_role("log")).to_contain_text("Reshared")
 
     open_page(page, bob)
-    expect(page.get_by_role("complementary").get_by_role("button")).to_have_text(["Fetch…", "Copy"])
+    expect(page.get_by_role("complementary").get_by_role("button")).to_have_text(["Fetch…", "Play", "Copy"])
     press_keys(page, "4")
     expect(page.get_by_role("group", name="alice")).to_be_visible()
     expect(page.get_by_role("main").get_by_role("button")).to_have_text(["Add my device…"])
