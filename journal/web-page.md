@@ -15,3 +15,6 @@ outcome only in the view that lists it. The alternatives below were rejected by 
 
 **Wrong guess.** The unmount test first expected the job's reason to say "not mounted". A running fetch can fail on its
 next write, before the poll of the volume, and then says "No such file or directory".
+
+**Firefox.** Playwright 1.66.1 launches Debian's Firefox ESR 153.9 through the `moz-firefox` channel, but cannot create a
+context: Firefox lacks the command `emulation.setMediaFeaturesOverride`. Setting the four media options to `"null"` does not help.
