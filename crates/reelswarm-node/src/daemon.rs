@@ -1,14 +1,13 @@
 //! Starts, connects and stops the parts of a node.
 
-use std::num::NonZeroU64;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use crate::api::{self, ApiContext};
@@ -18,13 +17,15 @@ use crate::control::{
 };
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
+use crate::file_events::{flush_events, run_event_writer, run_share_monitor};
 use crate::identity::DeviceIdentity;
 use crate::idle_sleep::run_sleep_inhibitor;
+use crate::network_settings::{NetworkSettings, bind_listener};
 use crate::recovery::run_recovery_server;
 use crate::rescue::{run_rescue_receiver, run_rescue_uploader};
 use crate::setup::delete_setup_seed;
 use crate::transfer::{TransferContext, Transfers};
-use crate::transport::{RateLimits, Transport};
+use crate::transport::Transport;
 
 /// The workers run TLS, which reaches 10 Gbit/s on four cores. More would only cost memory and wakeups.
 const MAX_WORKER_COUNT: usize = 4;
@@ -33,7 +34,7 @@ const DESCRIPTOR_LIMIT: u64 = 10_240;
 /// Bounds the final writes if a disk hangs. They only save work: nothing that was acknowledged depends on them.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Runs the node in the foreground until SIGTERM or SIGINT.
+/// Runs the node in the foreground until SIGTERM or SIGINT. SIGHUP reloads the configuration.
 pub fn run_daemon(directory: &DataDirectory) -> Result<(), NodeError> {
     let identity = DeviceIdentity::load(directory)?;
     let _lock = directory.lock()?;
@@ -54,17 +55,17 @@ pub fn run_daemon(directory: &DataDirectory) -> Result<(), NodeError> {
 async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: &Config) -> Result<(), NodeError> {
     let mut terminate_signal = signal(SignalKind::terminate()).map_err(NodeError::other)?;
     let mut interrupt_signal = signal(SignalKind::interrupt()).map_err(NodeError::other)?;
-    let listener = TcpListener::bind(config.listen).await.map_err(|error| {
-        let (address, config_path) = (config.listen, directory.config_path());
-        NodeError::other(format!("cannot listen on {address}: {error}; change `listen` in {}", config_path.display()))
-    })?;
+    let reload_signal = signal(SignalKind::hangup()).map_err(NodeError::other)?;
+    let adapted_config = config.adapt_to_network();
+    let bound_address = adapted_config.as_ref().map(|config| config.listen);
+    if bound_address != Some(config.listen) {
+        tracing::warn!(listen = %config.listen, replacement = ?bound_address, "this machine lacks the listen address");
+    }
+    let listener = bind_listener(bound_address, directory).await?;
 
-    let (control, scrub_progress) = Control::open(directory, identity, config)?;
+    let (control, scrub_progress) = Control::open(directory, identity, adapted_config.as_ref().unwrap_or(config))?;
     let signing_key = Arc::new(identity.to_signing_key());
-    let rate_limits = RateLimits {
-        lan_bytes_per_second: config.lan_bytes_per_second.and_then(NonZeroU64::new),
-        wan_bytes_per_second: config.wan_bytes_per_second.and_then(NonZeroU64::new),
-    };
+    let rate_limits = config.get_rate_limits();
     let (transport, events) = Transport::start(listener, &signing_key, Arc::new(control.clone()), rate_limits);
     let store = control.store().clone();
     let context = TransferContext {
@@ -87,6 +88,8 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
         stop_signal,
     ));
     tokio::spawn(run_audit_writer(control.clone()));
+    tokio::spawn(run_event_writer(control.clone()));
+    tokio::spawn(run_share_monitor(control.clone()));
     tokio::spawn(run_reinstatement_polls(control.clone()));
     tokio::spawn(run_rescue_uploader(control.clone(), transport.clone()));
     let (rescue_sender, rescue_streams) = mpsc::channel(1);
@@ -95,12 +98,22 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     if cfg!(target_os = "macos") {
         tokio::spawn(run_sleep_inhibitor(control.clone(), transfers.clone()));
     }
+    let (config_sender, reloaded_config) = watch::channel(config.clone());
+    let settings = NetworkSettings {
+        directory: directory.clone(),
+        control: control.clone(),
+        transport: transport.clone(),
+        config: config_sender,
+        bound_address,
+    };
+    tokio::spawn(settings.follow_changes(reload_signal));
     start_maintenance(&control, directory, config, scrub_progress);
-    tracing::info!(device_id = %control.device_id(), site = ?config.site, listen = %config.listen, "daemon started");
+    tracing::info!(device_id = %control.device_id(), site = ?config.site, listen = %bound_address.unwrap_or(config.listen), "daemon started");
 
     let context = ApiContext {
         data_directory: directory.clone(),
         config: config.clone(),
+        reloaded_config,
         control: control.clone(),
         transfers: transfers.clone(),
         transport,
@@ -120,7 +133,7 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
         tokio::join!(
             transfers.checkpoint_copies(),
             update_contacts(&control, directory),
-            control.flush_audit_log(),
+            control.flush_audit_log().then(|()| flush_events(&control)),
             driver
         )
         .0

@@ -46,12 +46,14 @@ pub struct NodeError {
     /// Known only inside the daemon.
     #[serde(skip)]
     is_transient: bool,
+    #[serde(skip)]
+    is_refusal: bool,
 }
 
 impl NodeError {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         let is_transient = matches!(kind, ErrorKind::NoSpace | ErrorKind::Timeout | ErrorKind::DaemonNotRunning);
-        Self { kind, message: message.into(), is_transient }
+        Self { kind, message: message.into(), is_transient, is_refusal: false }
     }
 
     /// Whether the cause is a state of this machine that can end, so that the same operation may succeed later.
@@ -67,6 +69,19 @@ impl NodeError {
         Self::new(ErrorKind::Other, message.to_string())
     }
 
+    /// An [`ErrorKind::Other`] that the request has caused, and not a fault of the daemon.
+    pub(crate) fn refusal(message: impl std::fmt::Display) -> Self {
+        Self::other(message).into_refusal()
+    }
+
+    pub(crate) fn into_refusal(self) -> Self {
+        Self { is_refusal: true, ..self }
+    }
+
+    pub(crate) fn is_refusal(&self) -> bool {
+        self.is_refusal
+    }
+
     pub(crate) fn daemon_stopping() -> Self {
         Self::new(ErrorKind::DaemonNotRunning, "the daemon is stopping")
     }
@@ -74,8 +89,18 @@ impl NodeError {
     /// Reports "`context`: `error`".
     pub fn from_io(context: impl std::fmt::Display, error: io::Error) -> Self {
         let kind = if is_out_of_space(&error) { ErrorKind::NoSpace } else { ErrorKind::Other };
-        Self { kind, message: format!("{context}: {error}"), is_transient: is_transient_io_error(&error) }
+        Self {
+            kind,
+            message: format!("{context}: {error}"),
+            is_transient: is_transient_io_error(&error),
+            is_refusal: is_path_error(&error),
+        }
     }
+}
+
+fn is_path_error(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound, PermissionDenied};
+    matches!(error.kind(), InvalidFilename | NotADirectory | NotFound | PermissionDenied)
 }
 
 /// A volume that rejects a name, a size or an operation rejects it every time.
@@ -139,7 +164,14 @@ impl From<StoreError> for NodeError {
             | StoreError::EarlierSyncFailed { .. } => true,
             _ => error.is_out_of_space() || error.is_damage(),
         };
-        Self { kind, message: error.to_string(), is_transient }
+        let is_refusal = match &error {
+            StoreError::Io { cause, .. } => is_path_error(cause),
+            StoreError::OutputNamesDirectory { .. }
+            | StoreError::NameRefused { .. }
+            | StoreError::UnsupportedSource { .. } => true,
+            _ => false,
+        };
+        Self { kind, message: error.to_string(), is_transient, is_refusal }
     }
 }
 

@@ -49,6 +49,14 @@ impl Record for GuestMessage {
     const TYPE_NAME: &'static str = "guest-message";
 }
 
+/// Decodes as its message, because a receiver ignores the bytes that follow one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PaddedMessage(pub GuestMessage, pub Vec<u8>);
+
+impl Record for PaddedMessage {
+    const TYPE_NAME: &'static str = GuestMessage::TYPE_NAME;
+}
+
 pub(crate) type GuestReply = Result<EntryList, NodeError>;
 
 impl Record for GuestReply {

@@ -3,6 +3,7 @@
 //! [`setup`] prepares a [`DataDirectory`] and [`run_daemon`] runs the node in it. Inside the daemon, [`control`] drives
 //! the log and durability, [`transfer`] moves file content, both share one [`transport`], and [`api`] exposes them.
 
+mod accept_retry;
 pub mod api;
 pub mod audit;
 pub mod automation;
@@ -14,6 +15,7 @@ mod daemon;
 mod damaged_records;
 mod data_directory;
 pub mod error;
+pub mod file_events;
 mod guest;
 mod identity;
 mod idle_sleep;
@@ -22,6 +24,7 @@ mod json_record;
 mod local_path;
 mod machine;
 mod name_pattern;
+mod network_settings;
 mod piece_stream;
 mod quantity;
 mod record;

@@ -72,7 +72,7 @@ pub(crate) async fn check_output_path(path: &Path) -> Result<(), NodeError> {
 
 pub(crate) async fn check_directory(path: &Path) -> Result<(), NodeError> {
     if !tokio::fs::metadata(path).await.is_ok_and(|metadata| metadata.is_dir()) {
-        return Err(NodeError::other(format!("{path:?} is not an accessible directory; create or mount it first")));
+        return Err(NodeError::refusal(format!("{path:?} is not an accessible directory; create or mount it first")));
     }
     Ok(())
 }

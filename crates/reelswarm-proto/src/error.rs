@@ -1,5 +1,6 @@
 //! Errors of a replica's commands, queries and startup.
 
+use bytesize::ByteSize;
 use reelswarm_crypto::{FileId, MAX_FILE_BYTES};
 use reelswarm_log::{AuthorError, FileState, MAX_COPY_COUNT, MIN_COPY_COUNT};
 
@@ -9,34 +10,44 @@ pub enum ReplicaError {
     Author(#[from] AuthorError),
     #[error("copy count is {0}, but the minimum is {MIN_COPY_COUNT} and the maximum {MAX_COPY_COUNT}")]
     InvalidCopyCount(u8),
-    #[error("file size is {size_bytes} bytes, expected at most {MAX_FILE_BYTES}")]
+    #[error("file size is {}, expected at most {}", format_size(*size_bytes), format_size(MAX_FILE_BYTES))]
     FileTooLarge { size_bytes: u64 },
     #[error("file {file_id} is {state}")]
     FileNotLive { file_id: FileId, state: FileState },
     #[error("this device has no key for file {0}; ask its sharer to run `reelswarm reshare`")]
     NoFileKey(FileId),
     #[error(
-        "a copy of {size_bytes} bytes exceeds the quota of {quota_bytes} bytes by {missing_bytes} bytes, even without \
-         the cached copies; raise the quota or unseed pinned files"
+        "a copy of {} exceeds the quota of {} by {}, even without \
+         the cached copies; raise the quota or unseed pinned files",
+        format_size(*size_bytes),
+        format_size(*quota_bytes),
+        format_size(*missing_bytes)
     )]
     QuotaExceeded { size_bytes: u64, missing_bytes: u64, quota_bytes: u64 },
     #[error(
-        "not enough space on the store's volume: {needed_bytes} bytes needed, {available_bytes} bytes available after \
-         evicting the cache and leaving {margin_bytes} bytes free; free some space, or run `reelswarm drain` to move \
-         the pinned copies to other devices"
+        "not enough space on the store's volume: {} needed, {} available after \
+         evicting the cache and leaving {} free; free some space, or run `reelswarm drain` to move \
+         the pinned copies to other devices",
+        format_size(*needed_bytes),
+        format_size(*available_bytes),
+        format_size(*margin_bytes)
     )]
     VolumeFull { needed_bytes: u64, available_bytes: u64, margin_bytes: u64 },
     #[error(
-        "not enough space on the store's volume: {needed_bytes} bytes needed, and the file system has not freed the \
-         {pending_bytes} bytes of copies that were already deleted; delete a snapshot of the volume, or free other space"
+        "not enough space on the store's volume: {} needed, and the file system has not freed the \
+         {} of copies that were already deleted; delete a snapshot of the volume, or free other space",
+        format_size(*needed_bytes),
+        format_size(*pending_bytes)
     )]
     SpaceNotFreed { needed_bytes: u64, pending_bytes: u64 },
     /// The driver repeats the reservation after the next measurement of the volume.
     #[error("the file system has yet to free the space of evicted copies; try again")]
     EvictionPending,
     #[error(
-        "not enough space on the output's volume: {needed_bytes} bytes needed, {available_bytes} bytes available; \
-         free some space and retry"
+        "not enough space on the output's volume: {} needed, {} available; \
+         free some space and retry",
+        format_size(*needed_bytes),
+        format_size(*available_bytes)
     )]
     OutputVolumeFull { needed_bytes: u64, available_bytes: u64 },
     #[error("the entry database cannot be written: {reason}")]
@@ -45,6 +56,10 @@ pub enum ReplicaError {
     TooManyCommands(usize),
     #[error("a local record cannot be decoded ({0}); a later version of reelswarm may have written it")]
     InvalidRecord(postcard::Error),
+}
+
+fn format_size(size_bytes: u64) -> impl std::fmt::Display {
+    ByteSize(size_bytes).display().si()
 }
 
 /// The categories that the command line maps to exit codes.

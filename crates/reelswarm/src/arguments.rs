@@ -146,20 +146,25 @@ pub enum ClientCommand {
     },
     /// Stop announcing this device as a seeder of a file
     Unseed(FileSelector),
-    /// Withdraw a file that you shared
+    /// Withdraw files that you shared
     Retract {
         #[command(flatten)]
-        selector: FileSelector,
+        selector: OwnFileArguments,
         /// Do not ask for confirmation
         #[arg(long, short)]
         yes: bool,
     },
-    /// Give members who joined later the key of a file that you shared
-    Reshare(FileSelector),
+    /// Give members who joined later the keys of files that you shared
+    Reshare(OwnFileArguments),
     /// List the members and their devices
     Members,
     /// Create a single-use token for a new member or device
     Invite(InviteArguments),
+    /// List or revoke this device's unused tokens
+    Invitations {
+        #[command(subcommand)]
+        command: Option<InvitationsCommand>,
+    },
     /// Permanently remove a member or a device
     Remove(RemoveArguments),
     /// List what removed devices have signed that their removals did not include
@@ -226,6 +231,15 @@ pub enum ClientCommand {
         #[arg(long)]
         csv: bool,
     },
+    /// Print arrivals, failures, saved shares and retractions as they happen, one JSON object per line
+    Events {
+        /// Start after the event with this ID; 0 includes every stored event [default: from now on]
+        #[arg(long, value_name = "ID")]
+        since: Option<u64>,
+        /// Exit after the stored events
+        #[arg(long, requires = "since")]
+        no_wait: bool,
+    },
     /// Print the metrics in the Prometheus text format
     Metrics,
 }
@@ -234,6 +248,32 @@ pub enum ClientCommand {
 pub enum SharesCommand {
     /// Remove a failed share from the list
     Dismiss(FileSelector),
+}
+
+#[derive(Subcommand)]
+pub enum InvitationsCommand {
+    /// Make an unused token invalid
+    Revoke {
+        /// An invitation's ID, a unique prefix of one, or the invitee's name
+        id: String,
+    },
+}
+
+#[derive(Args)]
+pub struct OwnFileArguments {
+    /// File IDs, unique prefixes of them, or unique names
+    #[arg(value_name = "FILE", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(required_unless_present_any = ["tag", "older_than"], conflicts_with_all = ["tag", "older_than"])]
+    pub files: Vec<String>,
+    /// Your files with this tag
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    pub tag: Option<String>,
+    /// Your files that were shared at least this long ago, such as 90d
+    #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+    pub older_than: Option<Seconds>,
+    /// List the files and change nothing
+    #[arg(long)]
+    pub dry_run: bool,
 }
 
 #[derive(Args)]

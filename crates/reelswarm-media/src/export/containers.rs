@@ -1,6 +1,7 @@
 //! Whether a video or audio container has been finalized.
 
 use std::io;
+use std::time::Duration;
 
 use super::reader::{MAX_ELEMENT_COUNT, MediaReader};
 
@@ -9,6 +10,10 @@ const INDEX_BOX_TYPES: [[u8; 4]; 3] = [*b"moov", *b"meta", *b"moof"];
 /// The keys of MXF partition packs, without their status byte (SMPTE ST 377-1).
 pub(super) const MXF_HEADER_KEY: &[u8] = b"\x06\x0e\x2b\x34\x02\x05\x01\x01\x0d\x01\x02\x01\x01\x02";
 const MXF_FOOTER_KEY: [u8; 14] = *b"\x06\x0e\x2b\x34\x02\x05\x01\x01\x0d\x01\x02\x01\x01\x04";
+/// Some writers count headers or an unwritten padding byte in the size of a chunk.
+const MAX_SIZE_ERROR_BYTES: u64 = 64;
+/// An oversized last chunk looks like a copy that is about to end, until the file has been unchanged for this long.
+const OVERSIZED_CHUNK_DELAY: Duration = Duration::from_secs(600);
 
 /// QuickTime and MP4. An encoder writes the index last, or first together with the final size of the media data.
 /// With `has_playlist`, a fragmented file is part of a stream and has no trailer.
@@ -91,7 +96,10 @@ fn locate_klv_value(reader: MediaReader, offset: u64) -> io::Result<(u64, u64)> 
 /// WAV, BWF, RF64, AVI and AIFF. The size of the outer chunk is a placeholder, or lags behind, until the writer ends.
 pub(super) fn is_complete_iff(reader: MediaReader) -> io::Result<bool> {
     let (size_offset, size_length) = if reader.read_array(12)? == *b"ds64" { (20, 8) } else { (4, 4) };
-    let mut end = reader.skip_bytes(8, reader.read_integer(size_offset, size_length)?)?;
+    let mut end = reader.read_integer(size_offset, size_length)?.saturating_add(8);
+    if end > reader.size_bytes {
+        return Ok(end - reader.size_bytes <= MAX_SIZE_ERROR_BYTES && has_complete_chunks(reader)?);
+    }
     // A long AVI file has further outer chunks, and some programs append their metadata.
     for _ in 0..MAX_ELEMENT_COUNT {
         let offset = end.next_multiple_of(2);
@@ -103,6 +111,31 @@ pub(super) fn is_complete_iff(reader: MediaReader) -> io::Result<bool> {
         end = reader.skip_bytes(offset + 8, reader.read_integer(offset + 4, 4)?)?;
     }
     Ok(reader.read_array(reader.size_bytes - 8)? != *b"data\0\0\0\0")
+}
+
+/// Whether the inner chunks include media data and end with the file.
+fn has_complete_chunks(reader: MediaReader) -> io::Result<bool> {
+    const RF64_DATA_SIZE_OFFSET: u64 = 28;
+    let (mut offset, mut has_media) = (12, false);
+    for _ in 0..MAX_ELEMENT_COUNT {
+        let chunk_bytes = match reader.read_integer(offset + 4, 4)? {
+            0xffff_ffff => reader.read_integer(RF64_DATA_SIZE_OFFSET, 8)?,
+            size => size,
+        };
+        has_media |= chunk_bytes > MAX_SIZE_ERROR_BYTES
+            && (matches!(&reader.read_array(offset)?, b"data" | b"SSND") || reader.read_array(offset + 8)? == *b"movi");
+        let end = chunk_bytes.saturating_add(offset + 8);
+        if end > reader.size_bytes {
+            return Ok(has_media
+                && end - reader.size_bytes <= MAX_SIZE_ERROR_BYTES
+                && reader.read_age()? >= OVERSIZED_CHUNK_DELAY);
+        }
+        offset = end.next_multiple_of(2);
+        if offset >= reader.size_bytes {
+            return Ok(has_media);
+        }
+    }
+    Ok(false)
 }
 
 /// Matroska and WebM: the EBML header, then the segment. The size of an unfinished segment is 0 or all ones.

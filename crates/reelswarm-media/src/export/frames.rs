@@ -13,6 +13,38 @@ pub(super) fn has_declared_size(reader: MediaReader, field_offset: u64) -> io::R
     Ok(declared_bytes <= reader.size_bytes || declared_bytes == u32::MAX.into())
 }
 
+/// Some writers declare too large a size, so a file that has all the pixels of its image is complete too.
+pub(super) fn is_complete_dpx(reader: MediaReader) -> io::Result<bool> {
+    if has_declared_size(reader, 16)? {
+        return Ok(true);
+    }
+    let (data_offset, element_count) = (reader.read_integer(4, 4)?, reader.read_integer(770, 2)?);
+    let (width, height) = (reader.read_integer(772, 4)?, reader.read_integer(776, 4)?);
+    let [descriptor, _, _, bit_depth] = reader.read_array(800)?;
+    let (is_filled, is_compressed) = (reader.read_integer(804, 2)? != 0, reader.read_integer(806, 2)? == 1);
+    let row_sample_count = width
+        * match descriptor {
+            1..=8 => 1,
+            100 => 2,
+            50 | 101 | 102 => 3,
+            51 | 52 | 103 => 4,
+            _ => return Ok(false),
+        };
+    let row_bytes = match bit_depth {
+        10 if is_filled => row_sample_count.div_ceil(3) * 4,
+        12 if is_filled => row_sample_count * 2,
+        _ => (row_sample_count * u64::from(bit_depth)).div_ceil(8),
+    };
+    // Not every writer pads a row to 32 bits.
+    let [unpadded_bytes, padded_bytes] =
+        [row_bytes, row_bytes.next_multiple_of(4)].map(|bytes| bytes.saturating_mul(height));
+    let data_bytes = reader.size_bytes.saturating_sub(data_offset);
+    Ok(element_count == 1
+        && !is_compressed
+        && unpadded_bytes > 0
+        && (data_bytes == unpadded_bytes || data_bytes >= padded_bytes))
+}
+
 pub(super) fn is_complete_png(reader: MediaReader) -> io::Result<bool> {
     Ok(reader.find_trailer(b"IEND\xae\x42\x60\x82", 0)?.is_some())
 }

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use rustix::fs::SeekFrom;
 use rustix::io::Errno;
@@ -75,6 +76,11 @@ impl<'a> MediaReader<'a> {
     /// Whether the last byte was never written, as in a copy whose size was set first.
     pub fn ends_with_hole(self) -> bool {
         rustix::fs::seek(self.file, SeekFrom::Data(self.size_bytes.saturating_sub(1))) == Err(Errno::NXIO)
+    }
+
+    /// Returns the time since the last modification.
+    pub fn read_age(self) -> io::Result<Duration> {
+        Ok(self.file.metadata()?.modified()?.elapsed().unwrap_or_default())
     }
 
     fn fill_buffer(self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -79,6 +79,23 @@ fn unusual_but_finished_forms_are_complete() {
 }
 
 #[test]
+fn wrong_declared_size_does_not_hold_a_file_that_has_all_its_media() {
+    let samples = std::collections::BTreeMap::from_iter(load_samples("finished"));
+    for (name, size_offset, excess_bytes) in [("frame.dpx", 16, 5000), ("pcm.wav", 4, 8), ("rf64.wav", 20, 8)] {
+        let mut content = samples[name].clone();
+        let field = content[size_offset..].first_chunk_mut().unwrap();
+        *field = (u32::from_le_bytes(*field) + excess_bytes).to_le_bytes();
+        assert!(!is_incomplete(&content) && is_incomplete(&content[..content.len() - 2]), "{name}");
+    }
+    for (missing_bytes, expected) in [(44, true), (100, false)] {
+        let (file, content) = (tempfile::tempfile().unwrap(), &samples["pcm.wav"]);
+        file.write_all_at(&content[..content.len() - missing_bytes], 0).unwrap();
+        file.set_modified(SystemTime::now() - std::time::Duration::from_hours(1)).unwrap();
+        assert_eq!(is_complete_file(&file, Path::new("mix.wav"), false).unwrap(), expected);
+    }
+}
+
+#[test]
 fn placeholders_and_preallocated_files_are_incomplete() {
     let movie = [encode_box("ftyp", 12), encode_box("moov", 12), b"\0\0\0\0mdat".to_vec()].concat();
     for (name, content, size_bytes, expected) in [

@@ -8,7 +8,7 @@ use xxhash_rust::{xxh3::Xxh3, xxh64::Xxh64};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum HashFormat {
     Xxh128,
     Xxh3,
@@ -31,6 +31,20 @@ impl HashFormat {
             Self::C4 => "c4",
             Self::Md5 => "md5",
         }
+    }
+
+    /// Returns the bytes of a result of [`Self::compute_hash`].
+    pub fn decode_hash(self, hash: &str) -> Vec<u8> {
+        if self != Self::C4 {
+            return hex::decode(hash).expect("`compute_hash` returns hexadecimal digits");
+        }
+        // Each padding digit decodes as a further zero byte.
+        let bytes = bs58::decode(&hash[2..]).into_vec().expect("`compute_hash` returns base 58 digits");
+        bytes[bytes.len().saturating_sub(SHA512.output_len())..].to_vec()
+    }
+
+    pub fn hash_bytes(self, bytes: &[u8]) -> String {
+        self.compute_hash(bytes).expect("reading a slice cannot fail")
     }
 
     /// Returns the hash of `reader` as it is written in a manifest.

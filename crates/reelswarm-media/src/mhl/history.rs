@@ -1,11 +1,12 @@
 //! Reads an existing ASC MHL history. It came from the sharer, so it is untrusted: its media paths are only map keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use reelswarm_store::{IoContext, Result, open_for_reading};
 use roxmltree::{Document, Node, ParsingOptions};
+use unicode_normalization::UnicodeNormalization;
 
 use super::hashing::HashFormat;
 use super::xml::TOOL_NAME;
@@ -33,6 +34,8 @@ pub(super) struct History {
     pub ignore_patterns: Vec<String>,
     /// The manifests of nested histories that the latest generation refers to.
     pub nested_manifest_paths: Vec<String>,
+    /// The formats of the directory hashes of all generations.
+    pub directory_formats: BTreeSet<HashFormat>,
 }
 
 impl Default for History {
@@ -43,6 +46,7 @@ impl Default for History {
             original_hashes: BTreeMap::new(),
             ignore_patterns,
             nested_manifest_paths: Vec::new(),
+            directory_formats: BTreeSet::new(),
         }
     }
 }
@@ -90,6 +94,25 @@ impl History {
         Ok(paths)
     }
 
+    /// Treats a missing file as renamed if one of `present_paths` differs from it only in Unicode normalization, which
+    /// some volumes change. Returns the previous path of each such file.
+    pub fn rename_equivalent_paths<'a>(&mut self, present_paths: &BTreeSet<&'a str>) -> BTreeMap<&'a str, String> {
+        let missing_paths = self.original_hashes.keys().filter(|path| !present_paths.contains(path.as_str()));
+        let mut missing_paths: BTreeMap<String, _> =
+            missing_paths.map(|path| (path.nfc().collect(), path.clone())).collect();
+        let mut previous_paths = BTreeMap::new();
+        for &path in present_paths {
+            if !self.original_hashes.contains_key(path)
+                && let Some(previous_path) = missing_paths.remove(&String::from_iter(path.nfc()))
+                && let Some(hash) = self.original_hashes.remove(&previous_path)
+            {
+                self.original_hashes.insert(path.to_owned(), hash);
+                previous_paths.insert(path, previous_path);
+            }
+        }
+        previous_paths
+    }
+
     pub fn apply_manifest(&mut self, text: &str) -> Result<(), String> {
         let document = parse_document(text)?;
         let pattern_nodes = document.descendants().filter(|node| node.has_tag_name("pattern"));
@@ -99,6 +122,10 @@ impl History {
             1..=MAX_IGNORE_PATTERN_COUNT => self.ignore_patterns = patterns,
             _ => return Err(format!("it has over {MAX_IGNORE_PATTERN_COUNT} ignore patterns")),
         }
+        let root_hash = document.descendants().find(|node| node.has_tag_name("roothash"));
+        self.directory_formats.extend(HashFormat::ALL.into_iter().filter(|format| {
+            root_hash.is_some_and(|hash| hash.descendants().any(|node| node.has_tag_name(format.element_name())))
+        }));
         let references = document.descendants().filter(|node| node.has_tag_name("hashlistreference"));
         self.nested_manifest_paths =
             references.filter_map(|node| get_child_text(node, "path").map(String::from)).collect();

@@ -2,6 +2,7 @@
 //!
 //! Existing manifests are never modified. The chain file, which lists them, is replaced atomically.
 
+mod directory_hashes;
 mod hashing;
 mod history;
 mod ignore;
@@ -20,7 +21,9 @@ use reelswarm_store::{
     IoContext, Result, StoreError, compute_partial_fingerprint, create_file, replace_file, scan_whole_tree,
     sync_directory,
 };
+use unicode_normalization::UnicodeNormalization;
 
+use self::directory_hashes::{DirectoryHash, TreeHasher};
 use self::hashing::HashFormat;
 use self::history::{History, ManifestReference};
 use self::ignore::IgnoreRules;
@@ -48,17 +51,19 @@ pub fn write_mhl_manifest(output_path: &Path) -> Result<PathBuf> {
     let path = fs::canonicalize(output_path).add_context("open", output_path)?;
     let (root, reference) = match path.parent().zip(path.file_name()) {
         Some((parent, name)) if path.is_file() => {
-            (parent, write_generations(parent, &[convert_path(parent, name.as_ref())?], Scope::SingleFile)?)
+            (parent, write_generations(parent, &[convert_path(parent, name.as_ref())?], &[], Scope::SingleFile)?)
         }
         _ => {
             let entries = scan_whole_tree(&path, |_| ())?;
-            let file_paths = entries
-                .iter()
-                .map(|(entry, ())| entry.relative_path())
-                .filter(|relative_path| path.join(relative_path).is_file())
-                .map(|relative_path| convert_path(&path, relative_path))
-                .collect::<Result<Vec<_>>>()?;
-            (path.as_path(), write_generations(&path, &file_paths, Scope::WholeTree)?)
+            let list_paths = |is_included: fn(&Path) -> bool| {
+                let paths = entries.iter().map(|(entry, ())| entry.relative_path());
+                paths
+                    .filter(|relative_path| *relative_path != Path::new(".") && is_included(&path.join(relative_path)))
+                    .map(|relative_path| convert_path(&path, relative_path))
+                    .collect::<Result<Vec<_>>>()
+            };
+            let directory_paths = list_paths(|path| path.is_dir() && !path.is_symlink())?;
+            (path.as_path(), write_generations(&path, &list_paths(Path::is_file)?, &directory_paths, Scope::WholeTree)?)
         }
     };
     Ok(root.join(reference.path))
@@ -76,17 +81,86 @@ struct Generation<'a> {
     history: History,
     /// Left by an interrupted write of this generation.
     uncommitted_paths: Vec<PathBuf>,
+    ignore_rules: IgnoreRules,
+    /// Sorted by path.
     records: Vec<FileRecord<'a>>,
+    directories: BTreeMap<&'a str, Vec<DirectoryHash>>,
     /// With the prefix of each, relative to `root`.
     nested: Vec<(&'a str, Generation<'a>)>,
 }
 
-/// `file_paths` and the returned path are relative to `root`.
-fn write_generations(root: &Path, file_paths: &[&str], scope: Scope) -> Result<ManifestReference> {
+impl<'a> Generation<'a> {
+    /// Returns the index of the nested history that contains `path`, and the path relative to that history.
+    fn find_nested<'p>(&self, path: &'p str) -> Option<(usize, &'p str)> {
+        self.nested.iter().enumerate().find_map(|(index, (prefix, _))| {
+            Some((index, if prefix.strip_suffix('/') == Some(path) { "" } else { path.strip_prefix(prefix)? }))
+        })
+    }
+
+    fn is_ignored(&self, path: &str) -> bool {
+        self.ignore_rules.is_ignored(path)
+            || self.find_nested(path).is_some_and(|(index, path)| self.nested[index].1.is_ignored(path))
+    }
+
+    fn find_record(&self, path: &str) -> Option<&FileRecord<'a>> {
+        match self.find_nested(path) {
+            Some((index, path)) => self.nested[index].1.find_record(path),
+            None => self.records.get(self.records.binary_search_by_key(&path, |record| record.path).ok()?),
+        }
+    }
+
+    fn list_directory_formats(&self) -> BTreeSet<HashFormat> {
+        let nested_formats = self.nested.iter().flat_map(|(_, nested)| nested.list_directory_formats());
+        nested_formats.chain(self.history.directory_formats.iter().copied()).collect()
+    }
+
+    fn insert_directory_hash(&mut self, path: &'a str, hash: DirectoryHash) {
+        match self.find_nested(path) {
+            Some((index, path)) => self.nested[index].1.insert_directory_hash(path, hash),
+            None => self.directories.entry(path).or_default().push(hash),
+        }
+    }
+
+    /// Uses every format that a history of the tree has, because the reference tool computes only those of the root.
+    fn hash_directories(&mut self, file_paths: &[&'a str], directory_paths: &[&'a str]) -> Result<()> {
+        let mut formats = self.list_directory_formats();
+        if formats.is_empty() {
+            let first_record = file_paths.iter().find_map(|path| self.find_record(path));
+            formats.insert(first_record.map_or(HashFormat::Xxh64, |record| record.format));
+        }
+        for format in formats {
+            let included_paths = directory_paths.iter().copied().filter(|path| !self.is_ignored(&format!("{path}/")));
+            let mut hasher = TreeHasher::new(format, included_paths);
+            for path in file_paths.iter().filter(|path| !self.is_ignored(path)) {
+                if let Some(record) = self.find_record(path).filter(|record| record.format == format) {
+                    hasher.add_file(path, &record.hash);
+                } else {
+                    let absolute_path = self.root.join(path);
+                    let result = File::open(&absolute_path).and_then(|file| format.compute_hash(file));
+                    hasher.add_file(path, &result.add_context("read", &absolute_path)?);
+                }
+            }
+            hasher.compute_hashes().into_iter().for_each(|(path, hash)| self.insert_directory_hash(path, hash));
+        }
+        Ok(())
+    }
+}
+
+/// `file_paths`, `directory_paths` and the returned path are relative to `root`.
+fn write_generations(
+    root: &Path,
+    file_paths: &[&str],
+    directory_paths: &[&str],
+    scope: Scope,
+) -> Result<ManifestReference> {
     // Excludes other fetches into the same directory, which would drop a generation.
     let lock = File::open(root).add_context("open", root)?;
     reelswarm_sys::allow_unsupported(lock.lock()).add_context("lock", root)?;
-    append_manifest(check_files(root.to_owned(), file_paths, scope)?)
+    let mut generation = check_files(root.to_owned(), file_paths, scope)?;
+    if scope == Scope::WholeTree {
+        generation.hash_directories(file_paths, directory_paths)?;
+    }
+    append_manifest(generation)
 }
 
 /// Writes nothing.
@@ -95,12 +169,15 @@ fn check_files<'a>(root: PathBuf, file_paths: &[&'a str], scope: Scope) -> Resul
     let mut history = History::load(&history_directory)?;
     let uncommitted_paths = history.list_uncommitted_manifests(&history_directory)?;
     let ignore_rules = IgnoreRules::new(&history.ignore_patterns);
+    let mut previous_paths = BTreeMap::new();
     if scope == Scope::WholeTree {
         let present_paths: BTreeSet<_> = file_paths.iter().copied().collect();
+        previous_paths = history.rename_equivalent_paths(&present_paths);
         let media_paths = history.original_hashes.keys().filter(|path| !ignore_rules.is_ignored(path));
         let manifest_paths = history.nested_manifest_paths.iter().filter(|path| {
             // A history directory is always ignored, so the test uses a path beside it.
             !ignore_rules.is_ignored(&path.replace(&format!("/{HISTORY_DIRECTORY_NAME}/"), "/"))
+                && !file_paths.iter().any(|other| other.ends_with(MANIFEST_SUFFIX) && other.nfc().eq(path.nfc()))
         });
         if let Some(path) = media_paths.chain(manifest_paths).find(|path| !present_paths.contains(path.as_str())) {
             return Err(build_error(&root, format!("{path:?} is in the existing manifest but not in the share")));
@@ -108,11 +185,12 @@ fn check_files<'a>(root: PathBuf, file_paths: &[&'a str], scope: Scope) -> Resul
     }
     let mut path_groups = group_by_history(file_paths);
     let own_paths = path_groups.remove("").unwrap_or_default();
-    let records = own_paths
+    let mut records = own_paths
         .into_iter()
         .filter(|path| !ignore_rules.is_ignored(path))
-        .map(|path| hash_file(&root, path, &history))
+        .map(|path| hash_file(&root, path, previous_paths.remove(path), &history))
         .collect::<Result<Vec<_>>>()?;
+    records.sort_unstable_by_key(|record| record.path);
     if scope == Scope::SingleFile && records.is_empty() {
         return Err(build_error(&root, "its ignore patterns match the output; fetch to another name"));
     }
@@ -121,7 +199,15 @@ fn check_files<'a>(root: PathBuf, file_paths: &[&'a str], scope: Scope) -> Resul
     history.nested_manifest_paths = Vec::new();
     let nested =
         path_groups.into_iter().map(|(prefix, paths)| Ok((prefix, check_files(root.join(prefix), &paths, scope)?)));
-    Ok(Generation { nested: nested.collect::<Result<_>>()?, root, history, uncommitted_paths, records })
+    Ok(Generation {
+        nested: nested.collect::<Result<_>>()?,
+        root,
+        history,
+        uncommitted_paths,
+        ignore_rules,
+        records,
+        directories: BTreeMap::new(),
+    })
 }
 
 /// Groups `file_paths` by the outermost subdirectory that has its own history, and strips that prefix from them.
@@ -144,7 +230,12 @@ fn group_by_history<'a>(file_paths: &[&'a str]) -> BTreeMap<&'a str, Vec<&'a str
     groups
 }
 
-fn hash_file<'a>(root: &Path, path: &'a str, history: &History) -> Result<FileRecord<'a>> {
+fn hash_file<'a>(
+    root: &Path,
+    path: &'a str,
+    previous_path: Option<String>,
+    history: &History,
+) -> Result<FileRecord<'a>> {
     let absolute_path = root.join(path);
     let original = history.original_hashes.get(path);
     let format = original.map_or(HashFormat::Xxh64, |(format, _)| *format);
@@ -157,11 +248,11 @@ fn hash_file<'a>(root: &Path, path: &'a str, history: &History) -> Result<FileRe
         return Err(build_error(&absolute_path, reason));
     }
     let (size_bytes, modified_seconds) = (metadata.len(), metadata.mtime());
-    Ok(FileRecord { path, size_bytes, modified_seconds, format, hash, is_verified: original.is_some() })
+    Ok(FileRecord { path, previous_path, size_bytes, modified_seconds, format, hash, is_verified: original.is_some() })
 }
 
 fn append_manifest(generation: Generation) -> Result<ManifestReference> {
-    let Generation { ref root, mut history, uncommitted_paths, records, nested } = generation;
+    let Generation { ref root, mut history, uncommitted_paths, records, directories, nested, .. } = generation;
     let mut nested_manifests = Vec::new();
     for (prefix, generation) in nested {
         let reference = append_manifest(generation)?;
@@ -174,6 +265,7 @@ fn append_manifest(generation: Generation) -> Result<ManifestReference> {
         &host_name.to_string_lossy(),
         &history.ignore_patterns,
         &records,
+        &directories,
         &nested_manifests,
     );
     let c4_hash = HashFormat::C4.compute_hash(manifest.as_bytes()).add_context("hash the manifest of", root)?;

@@ -153,6 +153,55 @@ fn reference_tool_accepts_new_and_extended_histories() {
 }
 
 #[test]
+#[ignore = "needs the ascmhl package in python3"]
+fn reference_tool_verifies_directory_hashes() {
+    for existing_format in HashFormat::ALL.map(Some).into_iter().chain([None]) {
+        let card = create_card();
+        if let Some(name) = existing_format.map(HashFormat::element_name) {
+            assert!(run_reference_tool(&format!("create -h {name}"), &card.path().join("clips")));
+        }
+        write_mhl_manifest(card.path()).unwrap();
+        write_mhl_manifest(&card.path().join("notes.tmp")).unwrap();
+        assert!(run_reference_tool("verify -dh", card.path()), "{existing_format:?}");
+        fs::rename(card.path().join("clips/a.mov"), card.path().join("clips/b.mov")).unwrap();
+        assert!(!run_reference_tool("verify -dh", card.path()));
+    }
+}
+
+#[test]
+#[ignore = "needs the ascmhl package in python3"]
+fn reference_tool_follows_a_change_of_normalization() {
+    let card = tempfile::tempdir().unwrap();
+    fs::write(card.path().join("\u{e9}.mov"), "cut").unwrap();
+    assert!(run_reference_tool("create -h xxh64", card.path()));
+    fs::rename(card.path().join("\u{e9}.mov"), card.path().join("e\u{301}.mov")).unwrap();
+    write_mhl_manifest(card.path()).unwrap();
+    assert!(run_reference_tool("verify", card.path()));
+}
+
+#[test]
+fn root_hash_equals_that_of_the_reference_tool() {
+    let manifest = write_and_read_manifest(create_card().path());
+    let expected = "<roothash><content><xxh64>95dfaef3b4f87cde</xxh64></content><structure><xxh64>9c85451a23776ea0<";
+    assert!(manifest.contains(expected), "{manifest}");
+}
+
+#[test]
+fn name_in_another_normalization_is_verified() {
+    let card = create_card();
+    let [composed_path, decomposed_path] = ["\u{e9}.mov", "e\u{301}.mov"].map(|name| card.path().join(name));
+    fs::write(&composed_path, "cut").unwrap();
+    write_mhl_manifest(card.path()).unwrap();
+    fs::rename(composed_path, &decomposed_path).unwrap();
+    fs::write(&decomposed_path, "changed").unwrap();
+    assert_error!(write_mhl_manifest(card.path()), MhlFailed);
+    fs::write(&decomposed_path, "cut").unwrap();
+    for _ in 0..2 {
+        assert!(!write_and_read_manifest(card.path()).contains("original"));
+    }
+}
+
+#[test]
 fn history_is_written_on_a_volume_without_an_atomic_no_replace_operation() {
     use reelswarm_sys::fault_injection::{SystemCall, fail_calls};
     fail_calls(&[SystemCall::RenameNoReplace, SystemCall::HardLink], rustix::io::Errno::NOTSUP);

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use quick_xml::escape::partial_escape;
 
+use super::directory_hashes::DirectoryHash;
 use super::hashing::HashFormat;
 use super::history::ManifestReference;
 
@@ -16,6 +17,7 @@ const MAX_UNIX_SECONDS: i64 = 253_402_300_799;
 
 pub(super) struct FileRecord<'a> {
     pub path: &'a str,
+    pub previous_path: Option<String>,
     pub size_bytes: u64,
     pub modified_seconds: i64,
     pub format: HashFormat,
@@ -29,12 +31,22 @@ pub(super) fn format_manifest(
     host_name: &str,
     ignore_patterns: &[String],
     records: &[FileRecord],
+    directories: &BTreeMap<&str, Vec<DirectoryHash>>,
     nested_manifests: &[ManifestReference],
 ) -> String {
     let (host_name, version) = (partial_escape(host_name), env!("CARGO_PKG_VERSION"));
     let patterns = ignore_patterns.iter().map(|pattern| format!("<pattern>{}</pattern>", partial_escape(pattern)));
     let ignore = format_list("    ", "ignore", patterns);
-    let hashes = format_list("  ", "hashes", records.iter().map(format_record));
+    // The reference tool needs this element in every generation, so it is empty in that of a single file.
+    let root_hash = format_directory_hashes(directories.get("").map_or(&[], Vec::as_slice));
+    let subdirectories = directories.iter().filter(|(path, _)| !path.is_empty()).map(|(path, hashes)| {
+        format!(
+            "<directoryhash><path>{}</path>{}</directoryhash>",
+            partial_escape(*path),
+            format_directory_hashes(hashes)
+        )
+    });
+    let hashes = format_list("  ", "hashes", records.iter().map(format_record).chain(subdirectories));
     let references = nested_manifests
         .iter()
         .map(|nested| format!("<hashlistreference>{}</hashlistreference>", format_reference(nested)));
@@ -49,6 +61,7 @@ pub(super) fn format_manifest(
   </creatorinfo>
   <processinfo>
     <process>transfer</process>
+    <roothash>{root_hash}</roothash>
 {ignore}  </processinfo>
 {hashes}{references}</hashlist>
 "#
@@ -79,10 +92,22 @@ fn format_record(record: &FileRecord) -> String {
     let (path, date, element) =
         (partial_escape(record.path), format_date(record.modified_seconds), record.format.element_name());
     let action = if record.is_verified { "verified" } else { "original" };
+    let previous_path =
+        record.previous_path.as_ref().map(|path| format!("<previousPath>{}</previousPath>", partial_escape(path)));
     format!(
         "<hash><path size=\"{size_bytes}\" lastmodificationdate=\"{date}\">{path}</path>\
-         <{element} action=\"{action}\">{hash}</{element}></hash>"
+         <{element} action=\"{action}\">{hash}</{element}>{}</hash>",
+        previous_path.unwrap_or_default()
     )
+}
+
+fn format_directory_hashes(hashes: &[DirectoryHash]) -> String {
+    let elements = hashes.iter().map(|DirectoryHash { format, content, structure }| {
+        let name = format.element_name();
+        (format!("<{name}>{content}</{name}>"), format!("<{name}>{structure}</{name}>"))
+    });
+    let (content, structure): (String, String) = elements.unzip();
+    format!("<content>{content}</content><structure>{structure}</structure>")
 }
 
 fn format_reference(reference: &ManifestReference) -> String {

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::audit::AuditRecord;
 use crate::automation::RuleStatus;
 use crate::control::fleet::NamedDevice;
-use crate::control::{EffectSummary, FileSummary, Invitee, MemberSummary, SeederSummary, UnsavedShare, VersionSummary};
+use crate::control::{
+    EffectSummary, FileSummary, Invitee, MemberSummary, SeederSummary, UnsavedShare, UnusedInvitation, VersionSummary,
+};
 use crate::error::NodeError;
 use crate::jobs::{Job, JobAction, JobId};
 pub use crate::local_path::LocalPath;
@@ -158,16 +160,35 @@ pub struct DismissShare {
     pub file: String,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RetractFile {
-    pub file: String,
+/// Selects files of this device's member: either `file` and `files`, or those that pass every filter.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OwnFileSelector {
+    pub file: Option<String>,
+    pub files: Vec<String>,
+    pub tag: Option<String>,
+    pub older_than_seconds: Option<Seconds>,
+    /// Only returns the selection.
+    pub is_dry_run: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ReshareFile {
-    pub file: String,
+pub struct RetractFiles(pub OwnFileSelector);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReshareFiles(pub OwnFileSelector);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SelectedFiles {
+    /// Present if the request named exactly one file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file_id: Option<FileId>,
+    pub file_ids: Vec<FileId>,
+    /// In the order of `file_ids`.
+    pub names: Vec<String>,
+    /// Why files that pass the filters were left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 /// Returns once the verified file is at `path`. Disconnecting cancels the fetch.
@@ -286,6 +307,22 @@ pub struct CreateInvitation {
     pub root_key_path: Option<LocalPath>,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListInvitations {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RevokeInvitation {
+    /// An ID, a unique prefix of one, or the invitee's name.
+    pub invitation_id: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InvitationList {
+    pub invitations: Vec<UnusedInvitation>,
+}
+
 /// Removes `device` if it is present, and otherwise every device of `member`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -396,6 +433,21 @@ pub struct ListAuditRecords {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GetMetrics {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetConfigChanges {}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListEvents {
+    /// Selects the events after this ID. Defaults to the latest event.
+    pub since: Option<u64>,
+    /// Delays the reply until there is such an event, or until the timeout.
+    #[serde(default)]
+    pub should_wait: bool,
+    pub timeout_seconds: Option<Seconds>,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

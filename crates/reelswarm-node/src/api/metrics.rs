@@ -58,7 +58,7 @@ pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeEr
         (
             "failing_jobs",
             "Jobs that have failed or wait for a retry.",
-            jobs.iter().filter(|job| job.is_failing()).count(),
+            jobs.iter().filter(|job| job.needs_attention()).count(),
         ),
         ("failing_rules", "Subscriptions and watches with an error.", services.automation.list_errors().len()),
     ];

@@ -22,6 +22,8 @@ mod web;
 
 use std::sync::Arc;
 
+use tokio::sync::watch;
+
 pub use self::client::Client;
 pub use self::routes::ApiRequest;
 pub use self::ticket::PublicationTicket;
@@ -41,13 +43,16 @@ pub struct ApiContext {
     pub control: Control,
     pub transfers: Transfers,
     pub transport: Transport,
+    /// As it was at the start of the daemon.
     pub config: Config,
+    pub reloaded_config: watch::Receiver<Config>,
 }
 
 /// The argument of every handler.
 pub(crate) struct Services {
     data_directory: DataDirectory,
     config: Config,
+    reloaded_config: watch::Receiver<Config>,
     transport: Transport,
     automation: Automation,
     control: Control,
@@ -61,7 +66,7 @@ pub(crate) struct Services {
 
 /// Serves the API and runs the job queue until the future is dropped. The caller holds the data directory's lock.
 pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
-    let ApiContext { data_directory, control, transfers, transport, config } = context;
+    let ApiContext { data_directory, control, transfers, transport, config, reloaded_config } = context;
     let fetcher = SwarmFetcher { control: control.clone(), transfers: transfers.clone() };
     let (jobs, scheduler) = JobQueue::open(&data_directory, fetcher)?;
     transfers.stagings().finish_loading_jobs();
@@ -81,6 +86,7 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
         fleet: Fleet::new(control.clone(), transport.clone()),
         playback: playback::PlaybackServer::new(control.clone(), transfers.clone()),
         config,
+        reloaded_config,
         transport,
         automation,
         control,
@@ -92,7 +98,7 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
     let router = routes::build_router(services.clone());
     tokio::select! {
         result = web_server.serve_page(router.clone()) => result,
-        result = axum::serve(listener, router) => {
+        result = axum::serve(socket::SocketListener(listener), router) => {
             result.map_err(describe_io_error("serve", &data_directory.socket_path()))
         }
         result = metrics::serve_metrics(services.config.metrics_listen, services.clone()) => result,

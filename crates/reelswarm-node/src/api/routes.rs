@@ -14,17 +14,20 @@ use super::Services;
 use super::context::RequestContext;
 use super::fleet_messages::{FleetReport, GetFleet};
 use super::handlers::{
-    automation, diagnosis, fetching, fleet, membership, queries, reading, reports, sharing, storage, web_page,
+    automation, diagnosis, fetching, fleet, membership, own_files, queries, reading, reports, sharing, storage,
+    web_page,
 };
 use super::item_messages::{Contents, ListContents, PlayFile, PlaybackAddress};
 use super::messages::*;
 use super::version::{BUILD_VERSION, VERSION_PATH, get_version};
 use crate::automation::{RuleStatus, Subscription, Watch};
+use crate::config::PendingChanges;
 use crate::control::{
     AtRiskFile, DecisionOutcome, DrainStatus, FileSummary, Freshness, Invitation, NodeState, NodeStatus,
-    RecoverableFile, RemovalPlan, ScrubReport, ShareStatus,
+    RecoverableFile, RemovalPlan, ScrubReport, ShareStatus, UnusedInvitation, explain_error,
 };
 use crate::error::{ErrorKind, NodeError};
+use crate::file_events::EventPage;
 use crate::jobs::Job;
 
 /// Present on a reply that was computed while no other device answered. It is not part of the body, so that equal
@@ -103,8 +106,8 @@ define_routes! {
     GET  "/v1/share"         GetShareStatus   => ShareStatus,               sharing::get_share_status;
     GET  "/v1/shares"        ListShares       => ShareList,                 sharing::list_shares;
     POST "/v1/shares/dismiss" DismissShare    => FileReference,             sharing::dismiss_share, Local;
-    POST "/v1/retract"       RetractFile      => Change<FileReference>,     sharing::retract_file, BestEffort;
-    POST "/v1/reshare"       ReshareFile      => Change<FileReference>,     sharing::reshare_file, BestEffort;
+    POST "/v1/retract"       RetractFiles     => Change<SelectedFiles>,     own_files::retract_files, BestEffort;
+    POST "/v1/reshare"       ReshareFiles     => Change<SelectedFiles>,     own_files::reshare_files, BestEffort;
     POST "/v1/fetch"         FetchFile        => FetchedFile,               fetching::fetch_file;
     GET  "/v1/contents"      ListContents     => Contents,                  reading::list_contents;
     POST "/v1/play"          PlayFile         => PlaybackAddress,           reading::play_file;
@@ -122,6 +125,8 @@ define_routes! {
     POST "/v1/recover"       RecoverFile      => FetchedFile,               storage::recover_file;
     GET  "/v1/members"       ListMembers      => MemberList,                membership::list_members;
     POST "/v1/invite"        CreateInvitation => Invitation,                membership::create_invitation, BestEffort;
+    GET  "/v1/invitations"   ListInvitations  => InvitationList,            membership::list_invitations, Local;
+    POST "/v1/invitations/revoke" RevokeInvitation => UnusedInvitation,     membership::revoke_invitation, Local;
     POST "/v1/remove"        RemoveMember     => Change<RemovalPlan>,       membership::remove_member, BestEffort;
     POST "/v1/remove/preview" PreviewRemoval  => RemovalPlan,               membership::preview_removal, BestEffort;
     GET  "/v1/unconfirmed"   ListUnconfirmed  => EffectList,                membership::list_unconfirmed;
@@ -133,6 +138,8 @@ define_routes! {
     GET  "/v1/directory"     ListDirectory    => DirectoryListing,          web_page::list_directory, Local;
     GET  "/v1/delivery"      GetDelivery      => Delivery,                  reports::get_delivery;
     GET  "/v1/audit"         ListAuditRecords => AuditPage,                 reports::list_audit_records, Local;
+    GET  "/v1/events"        ListEvents       => EventPage,                 reports::list_events, Local;
+    GET  "/v1/config/changes" GetConfigChanges => PendingChanges,           diagnosis::get_config_changes, Local;
     GET  "/v1/metrics"       GetMetrics       => Metrics,                   reports::get_metrics, Local;
     GET  "/v1/fleet"         GetFleet         => FleetReport,               fleet::get_fleet, Local;
     GET  "/v1/diagnosis"     GetDiagnosis     => Diagnosis,                 diagnosis::get_diagnosis, Local;
@@ -171,7 +178,8 @@ async fn parse_request<R: ApiRequest>(request: Request) -> Result<R, NodeError> 
 fn build_response<T>(services: &Services, result: Result<impl EncodeReply<T>, NodeError>) -> Response {
     let mut response = match result {
         Ok(reply) => reply.encode_reply(),
-        Err(error) => (get_status_code(error.kind), Json(ErrorReply { error })).into_response(),
+        Err(error) => (get_status_code(&error), Json(ErrorReply { error: explain_error(&services.control, error) }))
+            .into_response(),
     };
     if services.control.get_state() == NodeState::Isolated {
         response.headers_mut().insert(ISOLATED_HEADER, HeaderValue::from_static("true"));
@@ -179,8 +187,9 @@ fn build_response<T>(services: &Services, result: Result<impl EncodeReply<T>, No
     response
 }
 
-fn get_status_code(kind: ErrorKind) -> StatusCode {
-    match kind {
+fn get_status_code(error: &NodeError) -> StatusCode {
+    match error.kind {
+        ErrorKind::Other if error.is_refusal() => StatusCode::UNPROCESSABLE_ENTITY,
         ErrorKind::Other => StatusCode::INTERNAL_SERVER_ERROR,
         ErrorKind::Usage => StatusCode::BAD_REQUEST,
         ErrorKind::Timeout => StatusCode::GATEWAY_TIMEOUT,

@@ -8,6 +8,7 @@ use std::path::{self, PathBuf};
 use tempfile::TempDir;
 use tokio::net::{UnixListener, UnixStream};
 
+use crate::accept_retry::retry_accept;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
 
@@ -57,4 +58,20 @@ pub(super) fn bind_socket(directory: &DataDirectory) -> Result<UnixListener, Nod
 pub(super) async fn connect_socket(directory: &DataDirectory) -> io::Result<UnixStream> {
     let address = SocketAddress::new(directory)?;
     UnixStream::connect(&address.path).await
+}
+
+/// The implementation for a plain [`UnixListener`] logs every failed accept.
+pub(super) struct SocketListener(pub UnixListener);
+
+impl axum::serve::Listener for SocketListener {
+    type Io = UnixStream;
+    type Addr = tokio::net::unix::SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, Self::Addr) {
+        retry_accept(|| self.0.accept()).await
+    }
+
+    fn local_addr(&self) -> io::Result<Self::Addr> {
+        self.0.local_addr()
+    }
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::{HeaderMap, HeaderValue};
-use axum::serve::Listener;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -16,6 +15,8 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::accept_retry::retry_accept;
 
 /// A browser opens 6 connections per host. At the limit, a new connection replaces the one that has been idle longest,
 /// or is closed if every connection waits for a reply.
@@ -27,10 +28,10 @@ struct Connection {
     idle_since: Arc<Mutex<Option<Instant>>>,
 }
 
-pub(super) async fn serve_router(mut listener: TcpListener, router: Router) -> Infallible {
+pub(super) async fn serve_router(listener: TcpListener, router: Router) -> Infallible {
     let mut connections = Vec::<Connection>::new();
     loop {
-        let (stream, _) = Listener::accept(&mut listener).await;
+        let (stream, _) = retry_accept(|| listener.accept()).await;
         connections.retain(|connection| !connection.task.is_finished());
         if connections.len() == MAX_CONNECTION_COUNT {
             let idle_times = connections.iter().map(|connection| *connection.idle_since.lock());

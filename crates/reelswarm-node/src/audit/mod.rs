@@ -31,6 +31,8 @@ pub enum AuditAction {
     Play,
     Recover,
     Invite,
+    /// Of an unused token.
+    Revoke,
     Admit,
     Remove,
     Reject,
@@ -97,7 +99,11 @@ impl AuditLog {
     }
 
     /// Blocks on the disk. Locks `replica` once for each event, to look up its names.
-    pub fn write_pending_events(&self, replica: &Mutex<Replica>) -> Result<(), NodeError> {
+    pub fn write_pending_events(
+        &self,
+        replica: &Mutex<Replica>,
+        on_record: impl FnMut(&AuditRecord),
+    ) -> Result<(), NodeError> {
         let mut segments = self.segments.lock();
         let PendingEvents { mut events, lost_count } = std::mem::take(&mut *self.pending.lock());
         let unwritten_count = events.len() + lost_count;
@@ -115,7 +121,9 @@ impl AuditLog {
                 }
             }
         });
-        segments.append_records(records).inspect_err(|_| self.pending.lock().lost_count += unwritten_count)
+        segments
+            .append_records(records.inspect(on_record))
+            .inspect_err(|_| self.pending.lock().lost_count += unwritten_count)
     }
 
     /// Returns the records of the first segment whose number is at least `cursor`, and the cursor of the next segment.

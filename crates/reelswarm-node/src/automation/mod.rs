@@ -16,6 +16,7 @@ use std::sync::Arc;
 use reelswarm_log::MemberId;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::output_name::derive_output_name;
 pub use self::rules::{Label, Subscription, Watch};
 pub(crate) use self::table::{RuleTable, check_distinct_rules};
 use crate::control::Control;

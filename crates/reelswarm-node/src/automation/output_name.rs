@@ -75,6 +75,11 @@ impl NameAllocator {
     }
 }
 
+/// Returns `share_name` as one visible path component.
+pub(crate) fn derive_output_name(share_name: &str) -> String {
+    NameAllocator::new([]).allocate_name(share_name, 0).name
+}
+
 /// Uses UTC, so that the names sort alike at every site and across daylight saving time. SMB forbids colons.
 fn format_timestamp(unix_seconds: u64) -> String {
     let time = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds);

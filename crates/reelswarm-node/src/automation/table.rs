@@ -211,10 +211,10 @@ impl<R: Rule> RuleTable<R> {
         let rule_id = compute_rule_id(&rule);
         if let Ok(status) = self.get_status(&rule_id) {
             let message = format!("rule {rule_id} has the same directory and filters; remove it first");
-            return if status.rule == rule { Ok(status) } else { Err(NodeError::other(message)) };
+            return if status.rule == rule { Ok(status) } else { Err(NodeError::refusal(message)) };
         }
         if self.rules.lock().len() >= MAX_RULE_COUNT {
-            return Err(NodeError::other(format!("the limit is {MAX_RULE_COUNT} {}; remove one", R::PLURAL_NAME)));
+            return Err(NodeError::refusal(format!("the limit is {MAX_RULE_COUNT} {}; remove one", R::PLURAL_NAME)));
         }
         write_record(self.get_path(&rule_id, "volume"), &check_volume(rule.directory(), None).await?).await?;
         write_record(self.get_path(&rule_id, "state"), &rule.build_initial_state(&self.environment).await?).await?;
@@ -238,7 +238,7 @@ impl<R: Rule> RuleTable<R> {
 
     fn get_status(&self, rule_id: &str) -> Result<RuleStatus<R>, NodeError> {
         self.list_statuses().into_iter().find(|status| status.rule_id == rule_id).ok_or_else(|| {
-            NodeError::other(format!("there is no rule {rule_id:?}; `reelswarm {}` shows the IDs", R::PLURAL_NAME))
+            NodeError::refusal(format!("there is no rule {rule_id:?}; `reelswarm {}` shows the IDs", R::PLURAL_NAME))
         })
     }
 
@@ -271,7 +271,7 @@ pub(crate) fn check_distinct_rules<R: Rule>(rules: &[R]) -> Result<(), NodeError
     let mut rule_ids = BTreeSet::new();
     let Some(rule) = rules.iter().find(|rule| !rule_ids.insert(compute_rule_id(*rule))) else { return Ok(()) };
     let (name, directory) = (R::PLURAL_NAME, rule.directory());
-    Err(NodeError::other(format!("config.toml has two {name} with the same filters on {directory:?}; delete one")))
+    Err(NodeError::refusal(format!("config.toml has two {name} with the same filters on {directory:?}; delete one")))
 }
 
 fn compute_rule_id(rule: &impl Rule) -> String {

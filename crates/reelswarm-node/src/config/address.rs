@@ -1,6 +1,7 @@
 //! The listen address and the address that other devices dial.
 
-use std::net::{IpAddr, SocketAddr};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use rustls::pki_types::DnsName;
 use serde::{Deserialize, Deserializer};
@@ -74,5 +75,33 @@ pub(super) fn resolve_advertised_address(
             ),
         )),
         None => Ok(listen.to_string()),
+    }
+}
+
+/// Returns `listen` if this machine has that address, or else the machine's address in the same network.
+pub(super) fn find_local_address(listen: SocketAddr) -> Option<SocketAddr> {
+    // The listener reports any other error.
+    if !UdpSocket::bind(replace_port(listen, 0)).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable) {
+        return Some(listen);
+    }
+    let wildcard: IpAddr = if listen.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((wildcard, 0)).ok()?;
+    // Connecting a UDP socket selects its source address, and sends nothing.
+    let source = socket.connect(listen).and_then(|()| socket.local_addr()).ok()?;
+    is_same_network(source.ip(), listen.ip()).then(|| replace_port(source, listen.port()))
+}
+
+/// Keeps the scope of an IPv6 address.
+fn replace_port(mut address: SocketAddr, port: u16) -> SocketAddr {
+    address.set_port(port);
+    address
+}
+
+/// A laptop whose VPN is down must neither listen on its hotel's network nor publish that address.
+fn is_same_network(left: IpAddr, right: IpAddr) -> bool {
+    match (left, right) {
+        (IpAddr::V4(left), IpAddr::V4(right)) => left.octets()[..2] == right.octets()[..2],
+        (IpAddr::V6(left), IpAddr::V6(right)) => left.octets()[..8] == right.octets()[..8],
+        _ => false,
     }
 }

@@ -1,6 +1,7 @@
 //! The `config.toml` of a data directory. `docs/configuration.md` describes every key.
 
 mod address;
+mod changes;
 mod scrub_rate;
 
 #[cfg(test)]
@@ -8,6 +9,7 @@ mod tests;
 
 use std::fs;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -16,6 +18,7 @@ use reelswarm_proto::replica::Settings;
 use serde::{Deserialize, Deserializer};
 
 pub use self::address::AdvertisedAddress;
+pub use self::changes::PendingChanges;
 pub use self::scrub_rate::ScrubRate;
 use crate::automation::{Subscription, Watch, check_directories, check_distinct_rules};
 use crate::data_directory::{DataDirectory, describe_io_error};
@@ -23,6 +26,7 @@ use crate::error::{ErrorKind, NodeError};
 use crate::quantity::{self, deserialize_text};
 pub use crate::quantity::{parse_duration, parse_rate, parse_size};
 use crate::store_volume::check_store_volume;
+use crate::transport::RateLimits;
 
 const FORMAT_VERSION: i64 = 1;
 /// Follows the keys that `init` and `join` set. Every line is a comment, so the defaults stay in the code.
@@ -140,6 +144,18 @@ impl Config {
     /// Returns the `HOST:PORT` that other devices dial.
     pub fn resolve_advertised_address(&self) -> Result<String, NodeError> {
         address::resolve_advertised_address(self.listen, self.advertise.as_ref())
+    }
+
+    /// Replaces a `listen` address that DHCP has changed. Returns `None` while this machine is outside its network.
+    pub fn adapt_to_network(&self) -> Option<Self> {
+        Some(Self { listen: address::find_local_address(self.listen)?, ..self.clone() })
+    }
+
+    pub(crate) fn get_rate_limits(&self) -> RateLimits {
+        RateLimits {
+            lan_bytes_per_second: self.lan_bytes_per_second.and_then(NonZeroU64::new),
+            wan_bytes_per_second: self.wan_bytes_per_second.and_then(NonZeroU64::new),
+        }
     }
 
     /// A device with a limit on its site's traffic would spend that limit on other people's fetches.

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use super::Control;
-use crate::audit::AuditRecord;
+use crate::audit::{AuditAction, AuditRecord};
 use crate::blocking::run_blocking;
 use crate::error::NodeError;
+use crate::file_events::EventKind;
 
 /// Events share one sync per this interval. A crash loses those that are still waiting.
 const WRITE_DELAY: Duration = Duration::from_millis(250);
@@ -21,7 +22,17 @@ pub(crate) async fn run_audit_writer(control: Control) {
 impl Control {
     pub(crate) async fn flush_audit_log(&self) {
         let shared = self.0.clone();
-        if let Err(error) = run_blocking(move || shared.audit_log.write_pending_events(&shared.replica)).await {
+        let write_records = move || {
+            shared.audit_log.write_pending_events(&shared.replica, |record| {
+                // A file without a name was never listed on this device.
+                if let (AuditAction::Retract, Some(file_id), Some(name)) =
+                    (record.action, record.file_id, &record.file_name)
+                {
+                    shared.file_events.append_event(EventKind::Retracted, file_id, Some(name.clone()), None, None);
+                }
+            })
+        };
+        if let Err(error) = run_blocking(write_records).await {
             tracing::warn!(%error, "cannot write the audit record");
         }
     }

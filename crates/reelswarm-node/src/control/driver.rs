@@ -89,7 +89,7 @@ impl Driver {
         self.control.0.has_log_backlog.store(replica.synchronizer().has_backlog(), Ordering::Relaxed);
         let deadline = replica.get_next_deadline();
         if self.control.get_group_view().version != replica.log().device_version() {
-            let view = GroupView::new(replica.log(), replica.device_id(), &self.control.0.device_info.site);
+            let view = GroupView::new(replica.log(), replica.device_id(), &self.control.0.site);
             *self.control.0.group_view.lock() = Arc::new(view);
         }
         drop(replica);

@@ -118,6 +118,11 @@ impl Control {
         }
     }
 
+    /// Returns `None` if the entries of `file_id` have not arrived, or are compacted.
+    pub(crate) fn get_file_name(&self, file_id: FileId) -> Option<String> {
+        self.lock_replica().log().get_file(file_id).map(|file| file.description.name)
+    }
+
     /// Returns the entry that supplies the description of `file_id`.
     pub fn get_share_entry(&self, file_id: FileId) -> Option<VerifiedEntry> {
         let replica = self.lock_replica();
@@ -212,8 +217,8 @@ impl Control {
 
     /// Dials the configured address, which the log lacks while the device is isolated.
     pub(crate) async fn probe_own_address(&self) -> bool {
-        let message = GuestMessage::Ping;
-        let ping = message.send(&self.0.signing_key, self.device_id(), &self.0.device_info.addresses);
+        let (message, addresses) = (GuestMessage::Ping, self.get_addresses());
+        let ping = message.send(&self.0.signing_key, self.device_id(), &addresses);
         matches!(timeout(PROBE_TIMEOUT, ping).await, Ok(Ok(_)))
     }
 
@@ -298,8 +303,12 @@ impl Control {
         let ShareDescription { name, size_bytes, kind, tags, copy_count, replaced_id } = description;
         let description =
             FileDescription { name, size_bytes, kind, tags, copy_count, shared_at_unix_seconds: get_unix_seconds() };
+        let name = description.name.clone();
         match self.run_command(Command::BeginShare { description, replaced_id }).await? {
-            CommandOutput::ShareBegun { file_id, file_key } => Ok((file_id, file_key)),
+            CommandOutput::ShareBegun { file_id, file_key } => {
+                self.share_monitor().add_share(file_id, name);
+                Ok((file_id, file_key))
+            }
             output => unreachable!("BeginShare returned {output:?}"),
         }
     }
@@ -328,8 +337,19 @@ impl Control {
         self.run_command(Command::Retract(file_id)).await.map(drop)
     }
 
-    pub async fn reshare_file(&self, file_id: FileId) -> Result<(), NodeError> {
-        self.run_command(Command::Reshare(file_id)).await.map(drop)
+    pub async fn retract_files(&self, file_ids: &[FileId]) -> Result<(), NodeError> {
+        self.run_command(Command::RetractAll(file_ids.to_vec())).await.map(drop)
+    }
+
+    /// After a failure, some of the files may be reshared.
+    pub async fn reshare_files(&self, mut file_ids: &[FileId]) -> Result<(), NodeError> {
+        while !file_ids.is_empty() {
+            match self.run_command(Command::ReshareBatch(file_ids.to_vec())).await? {
+                CommandOutput::ResharedCount(file_count) => file_ids = &file_ids[file_count..],
+                output => unreachable!("ReshareBatch returned {output:?}"),
+            }
+        }
+        Ok(())
     }
 }
 

@@ -228,7 +228,7 @@ pub async fn restore_file(
     let command =
         Command::Undo { changes: retractions.iter().map(|kept| kept.change).collect(), root_key: root_key.clone() };
     match run_undoing_command(control, command, &retractions, root_key).await?.pop() {
-        Some(warning) => Err(NodeError::other(warning)),
+        Some(warning) => Err(NodeError::refusal(warning)),
         None => Ok((file_id, true)),
     }
 }

@@ -27,7 +27,7 @@ impl Control {
     ) -> Result<MemberId, NodeError> {
         let replica = self.lock_replica();
         select_member(replica.log(), selector, |device_id| is_candidate(replica.log(), device_id))?.ok_or_else(|| {
-            NodeError::other(format!("no member matches {selector:?}; `reelswarm members` shows the names and IDs"))
+            NodeError::refusal(format!("no member matches {selector:?}; `reelswarm members` shows the names and IDs"))
         })
     }
 
@@ -70,7 +70,7 @@ pub(super) fn select_member(
         format!("{} ({name:?}{})", abbreviate_id(member_id), if is_current { "" } else { ", removed" })
     };
     let descriptions: Vec<_> = is_current_by_member.into_iter().map(describe_member).collect();
-    Err(NodeError::other(format!(
+    Err(NodeError::refusal(format!(
         "{} members match {selector:?}; use one of their IDs: {}",
         descriptions.len(),
         descriptions.join(", ")

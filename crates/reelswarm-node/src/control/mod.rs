@@ -10,6 +10,7 @@ mod clock;
 mod copies;
 mod copy_survey;
 mod driver;
+mod error_text;
 mod events;
 mod file_versions;
 mod files;
@@ -25,6 +26,7 @@ mod maintenance;
 mod member_names;
 mod membership;
 mod outputs;
+mod path_probe;
 mod readiness;
 mod reinstatement;
 mod removal;
@@ -57,15 +59,18 @@ pub(crate) use self::audit_writer::run_audit_writer;
 use self::clock::ReplicaClock;
 pub(crate) use self::copies::CopyFetcher;
 pub(crate) use self::driver::run_driver;
+pub(crate) use self::error_text::explain_error;
 pub(crate) use self::events::IndexEvent;
 pub use self::file_versions::FileVersions;
 pub use self::files::{FileInfo, FileLookup, ShareDescription};
 pub use self::group_view::{FileAvailability, GroupView};
-pub use self::invitations::DEFAULT_INVITATION_LIFETIME;
 use self::invitations::InvitationTable;
+pub(crate) use self::invitations::compute_token_id;
+pub use self::invitations::{DEFAULT_INVITATION_LIFETIME, UnusedInvitation, list_invitations, revoke_invitation};
 pub use self::kept_changes::{ChangeSelector, restore_file};
 pub use self::listing::{FileAttributes, FileSelection};
 pub(crate) use self::maintenance::{start_maintenance, update_contacts};
+pub(crate) use self::path_probe::{PathFault, diagnose_path};
 pub use self::readiness::Freshness;
 use self::readiness::get_node_state;
 pub(crate) use self::reinstatement::run_reinstatement_polls;
@@ -84,6 +89,7 @@ use crate::audit::AuditLog;
 use crate::blocking::run_blocking;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
+use crate::file_events::{EventLog, ShareMonitor};
 use crate::machine::MachineIdentity;
 use crate::transport::{PeerDirectory, PeerLocation};
 use crate::wall_clock::get_unix_time;
@@ -100,7 +106,8 @@ struct Shared {
     group_id: GroupId,
     device_id: DeviceId,
     /// From the configuration. The log lags behind it until the first reconciliation.
-    device_info: DeviceInfo,
+    device_info: Mutex<DeviceInfo>,
+    site: String,
     signing_key: Arc<SigningKey>,
     database: EntryDatabase,
     store: Arc<PieceStore>,
@@ -117,6 +124,8 @@ struct Shared {
     changes: watch::Sender<u64>,
     index_events: broadcast::Sender<IndexEvent>,
     audit_log: AuditLog,
+    file_events: EventLog,
+    share_monitor: ShareMonitor,
     next_command_id: AtomicU64,
     pending_commands: Mutex<HashMap<CommandId, CommandReply>>,
     /// Copies that the replica has dropped and the store still has. The number of copies bounds it.
@@ -137,6 +146,28 @@ struct Shared {
 impl Control {
     pub fn device_id(&self) -> DeviceId {
         self.0.device_id
+    }
+
+    /// Returns the addresses that this device publishes.
+    pub(crate) fn get_addresses(&self) -> Vec<String> {
+        self.0.device_info.lock().addresses.clone()
+    }
+
+    pub(crate) fn publish_address(&self, address: String) {
+        let mut info = self.0.device_info.lock();
+        if !info.addresses.contains(&address) {
+            info.addresses = vec![address];
+            // The replica retries the write by itself.
+            drop(self.run_command(Command::SetDeviceInfo(info.clone())));
+        }
+    }
+
+    pub(crate) fn file_events(&self) -> &EventLog {
+        &self.0.file_events
+    }
+
+    pub(crate) fn share_monitor(&self) -> &ShareMonitor {
+        &self.0.share_monitor
     }
 
     pub fn get_group_view(&self) -> Arc<GroupView> {
@@ -172,7 +203,7 @@ impl Control {
             member: device.member_name.to_owned(),
             member_id: device.member_id.to_string(),
             device_id: device.device_id,
-            site: self.0.device_info.site.clone(),
+            site: self.0.site.clone(),
             is_admin: device.is_current && device.role == Role::Admin,
             is_removed: replica.is_removed(),
             is_draining: storage.is_draining,
@@ -278,7 +309,7 @@ impl PeerDirectory for Control {
     fn locate_peer(&self, peer: DeviceId) -> Option<PeerLocation> {
         self.get_group_view().get_device_info(peer).map(|info| PeerLocation {
             addresses: info.addresses.clone(),
-            remote_site: (info.site != self.0.device_info.site).then(|| info.site.clone()),
+            remote_site: (info.site != self.0.site).then(|| info.site.clone()),
         })
     }
 }

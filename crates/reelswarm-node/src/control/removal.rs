@@ -78,7 +78,7 @@ impl TargetSelector<'_> {
             }
             .ok_or_else(|| {
                 let command = kind.list_command;
-                NodeError::other(format!(
+                NodeError::refusal(format!(
                     "no member matches {selector:?}; `reelswarm {command}` shows the names and IDs"
                 ))
             })
@@ -194,7 +194,7 @@ impl RemovalPlan {
                 admitted_ids.join(", ")
             ),
         };
-        Err(NodeError::other(format!(
+        Err(NodeError::refusal(format!(
             "nothing was removed, because member {name:?} would have no device left; {alternative}, or end the member with \
              `reelswarm remove MEMBER`"
         )))

@@ -36,7 +36,7 @@ impl Control {
         if problems.is_empty() {
             return Ok(());
         }
-        Err(NodeError::other(format!(
+        Err(NodeError::refusal(format!(
             "{}. For a device that is stolen or gone for good, pass --force",
             problems.join(". Also, ")
         )))

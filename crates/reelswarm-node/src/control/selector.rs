@@ -58,7 +58,7 @@ pub(crate) fn select_candidate<'a, Id: Copy + Display>(
     };
     let fix =
         format!("`reelswarm {list_command}` shows the IDs, of which at least {MIN_ID_PREFIX_DIGITS} digits are needed");
-    Err(NodeError::new(*error_kind, format!("{problem}; {fix}")))
+    Err(NodeError::new(*error_kind, format!("{problem}; {fix}")).into_refusal())
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ use crate::config::Config;
 use crate::contacts::load_contacts;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
+use crate::file_events::{EventLog, ShareMonitor};
 use crate::identity::DeviceIdentity;
 use crate::machine::MachineIdentity;
 use crate::store_volume::record_store_volume;
@@ -56,6 +57,7 @@ impl Control {
             (InvitationTable::load(&local_records)?, ScrubProgress::load(&local_records)?);
         let signing_key = Arc::new(identity.to_signing_key());
         let failed_shares = FailedShareTable::load(&local_records, &log, signing_key.device_id(), &database)?;
+        let file_events = EventLog::load(&local_records);
         let describe_copy = |CopySummary { file_id, size_bytes, is_committed, .. }| StoredCopyInfo {
             file_id,
             size_bytes,
@@ -77,7 +79,8 @@ impl Control {
             directory: directory.clone(),
             group_id: identity.group_id,
             device_id: signing_key.device_id(),
-            device_info: device_info.clone(),
+            device_info: Mutex::new(device_info.clone()),
+            site: device_info.site.clone(),
             group_view: Mutex::new(Arc::new(GroupView::new(replica.log(), signing_key.device_id(), &device_info.site))),
             signing_key,
             database,
@@ -85,11 +88,13 @@ impl Control {
             outputs,
             clock: Mutex::default(),
             machine: Mutex::new(machine),
+            share_monitor: ShareMonitor::new(&replica),
             replica: Mutex::new(replica),
             has_actions: Notify::new(),
             changes: watch::Sender::default(),
             index_events: broadcast::Sender::new(INDEX_EVENT_CAPACITY),
             audit_log: AuditLog::new(directory),
+            file_events,
             next_command_id: 0.into(),
             pending_commands: Mutex::default(),
             pending_deletions: watch::Sender::default(),

@@ -112,7 +112,7 @@ impl EffectReview {
         let has_unseen_effects = shown_effects.len() < effects.len();
         let outcome = compare_effects(control, target, effects);
         if outcome.effects.is_empty() {
-            return Err(NodeError::other(match (has_unseen_effects, outcome.remaining_effects.is_empty()) {
+            return Err(NodeError::refusal(match (has_unseen_effects, outcome.remaining_effects.is_empty()) {
                 (true, _) => {
                     "nothing was confirmed; `confirm` applies only to the entries that `reelswarm unconfirmed` has shown on this device, so run that first"
                 }
@@ -158,7 +158,7 @@ impl EffectReview {
         let mut outcome = DecisionOutcome { warnings, ..compare_effects(control, target, effects) };
         outcome.effects.extend(summarize_changes(control, &changes));
         if outcome.effects.is_empty() && was_rejected {
-            return Err(NodeError::other(
+            return Err(NodeError::refusal(
                 "nothing was rejected; the target is already rejected. `reelswarm unconfirmed --since AGE` shows what its \
                  removal has kept, and --undo FILE or --undo-since AGE undoes that",
             ));

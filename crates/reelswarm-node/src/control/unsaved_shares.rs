@@ -133,7 +133,9 @@ impl Control {
             select_candidate(shares.map(|share| (share.file_id, Some(share.name.as_str()))), selector, &UNSAVED_SHARES)
         };
         let file_id = select_share(true).map_err(|error| match select_share(false) {
-            Ok(_) => NodeError::other(format!("other members can see {selector:?}; `reelswarm retract` withdraws it")),
+            Ok(_) => {
+                NodeError::refusal(format!("other members can see {selector:?}; `reelswarm retract` withdraws it"))
+            }
             Err(_) => error,
         })?;
         let local_records = vec![(encode_key(file_id), None)];

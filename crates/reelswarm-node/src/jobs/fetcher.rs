@@ -13,9 +13,10 @@ use tokio_util::sync::CancellationToken;
 use super::{Job, get_output_directory};
 use crate::audit::AuditAction;
 use crate::blocking::run_blocking;
-use crate::control::{Control, FileAvailability, FileLookup, Freshness};
+use crate::control::{Control, FileAvailability, FileLookup, Freshness, explain_error};
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
+use crate::file_events::record_fetch;
 use crate::local_path::LocalPath;
 use crate::transfer::{FetchOutcome, JobClasses, PreparedOutput, Transfers};
 use crate::volume::{VOLUME_POLL_INTERVAL, check_volume};
@@ -60,6 +61,14 @@ pub(crate) trait Fetcher: Send + Sync + 'static {
 
     /// Sets whether the staged output of `job` is kept while no attempt runs.
     fn set_job_live(&self, job: &Job, is_live: bool);
+
+    /// Returns the text of `error` for the user.
+    fn describe_error(&self, error: &NodeError) -> String {
+        error.to_string()
+    }
+
+    /// Called when `job` has completed or failed, or has to be retried for the first time.
+    fn report_outcome(&self, _job: &Job) {}
 }
 
 pub(super) type FetchResult = Result<FetchOutcome, NodeError>;
@@ -130,6 +139,14 @@ impl Fetcher for SwarmFetcher {
 
     fn set_job_live(&self, job: &Job, is_live: bool) {
         self.transfers.stagings().set_job_live(job.file_id, &job.path, is_live);
+    }
+
+    fn describe_error(&self, error: &NodeError) -> String {
+        explain_error(&self.control, error.clone()).message
+    }
+
+    fn report_outcome(&self, job: &Job) {
+        record_fetch(&self.control, job.file_id, &job.path, job.reason.clone());
     }
 
     fn is_retracted(&self, file_id: FileId) -> bool {

@@ -127,6 +127,11 @@ impl Job {
         self.reason.is_some() && matches!(self.state, JobState::Queued | JobState::Failed)
     }
 
+    /// Excludes a subscription's job whose file is gone, about which the user can do nothing.
+    pub(crate) fn needs_attention(&self) -> bool {
+        self.is_failing() && !self.is_prunable()
+    }
+
     /// The output is published, and its manifest or the mtime of its directory is not written yet.
     fn is_finishing(&self) -> bool {
         (self.should_write_mhl || self.modified_at_milliseconds.is_some())

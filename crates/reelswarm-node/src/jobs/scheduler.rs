@@ -115,7 +115,7 @@ impl<F: Fetcher> Scheduler<F> {
     async fn create_job(&mut self, request: JobRequest) -> Result<Job, NodeError> {
         self.check_path_unclaimed(&request.path)?;
         if self.jobs.len() >= MAX_JOBS {
-            return Err(NodeError::other(format!("the queue is full at {MAX_JOBS} jobs; wait or cancel some")));
+            return Err(NodeError::refusal(format!("the queue is full at {MAX_JOBS} jobs; wait or cancel some")));
         }
         // Pruning never deletes the newest job, so an ID is not reused.
         let job_id = JobId(self.jobs.keys().next_back().map_or(1, |last_id| last_id.0 + 1));
@@ -138,7 +138,7 @@ impl<F: Fetcher> Scheduler<F> {
         }
         let mut job =
             self.jobs.get(&job_id).cloned().ok_or_else(|| {
-                NodeError::other(format!("there is no job {job_id}; `reelswarm jobs` lists the queue"))
+                NodeError::refusal(format!("there is no job {job_id}; `reelswarm jobs` lists the queue"))
             })?;
         match (action, job.state) {
             (JobAction::Resume, JobState::Failed) => {
@@ -148,15 +148,15 @@ impl<F: Fetcher> Scheduler<F> {
             (JobAction::Cancel, JobState::Cancelled | JobState::Failed) => job.state = JobState::Cancelled,
             (_, state) if state.is_finished() => {
                 let state = format!("{state:?}").to_lowercase();
-                return Err(NodeError::other(format!("job {job_id} cannot be changed because its state is {state}")));
+                return Err(NodeError::refusal(format!("job {job_id} cannot be changed because its state is {state}")));
             }
             (JobAction::Pause | JobAction::Cancel, _) if job.is_finishing() => {
-                return Err(NodeError::other(format!(
+                return Err(NodeError::refusal(format!(
                     "job {job_id} cannot be stopped: only its manifest or mtime remains to be written"
                 )));
             }
             (JobAction::Pause | JobAction::Cancel, JobState::Queued) if self.may_have_published(&job).await => {
-                return Err(NodeError::other(format!(
+                return Err(NodeError::refusal(format!(
                     "job {job_id} cannot be stopped: its output already exists and remains to be verified"
                 )));
             }
@@ -212,7 +212,7 @@ impl<F: Fetcher> Scheduler<F> {
             }
             (Err(error), _) => {
                 tracing::warn!(%job_id, reason = ?error.message, "fetch job failed");
-                (job.reason, job.error_kind) = (Some(error.to_string()), Some(error.kind));
+                (job.reason, job.error_kind) = (Some(self.fetcher.describe_error(&error)), Some(error.kind));
                 if job.should_retry && error.is_transient() {
                     activity.schedule_retry(Instant::now());
                     self.activities.insert(job_id, activity);
@@ -222,6 +222,9 @@ impl<F: Fetcher> Scheduler<F> {
             }
         }
         report_liveness(&*self.fetcher, Some(&previous), job);
+        if job.state.is_finished() || (job.is_failing() && !previous.is_failing()) {
+            self.fetcher.report_outcome(job);
+        }
         if let Err(error) = self.storage.write_job(job).await {
             tracing::warn!(%job_id, %error, "cannot record the result of a job");
             self.unrecorded_jobs.insert(job_id);

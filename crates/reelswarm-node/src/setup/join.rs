@@ -5,14 +5,24 @@ use reelswarm_log::{Author, JoinRequest, Keyring, Log};
 use super::pending::PendingSetup;
 use super::{Enrollment, NetworkOptions};
 use crate::contacts::save_contacts;
+use crate::control::compute_token_id;
 use crate::data_directory::DataDirectory;
 use crate::error::{ErrorKind, NodeError};
 use crate::guest::{GuestMessage, Token};
+use crate::identity::DeviceIdentity;
 use crate::record::Record;
 
 /// A joiner that learns of at most this many devices gives its address to the inviter at once. Otherwise the first few
 /// members could not find each other if the inviter stopped before their daemons started.
 const MAX_DEVICE_COUNT_FOR_EARLY_ADDRESS: usize = 4;
+
+/// Returns the device in `directory` if `token` has admitted it.
+pub fn find_enrollment(directory: &DataDirectory, token: &str) -> Option<Enrollment> {
+    let (token, identity) = (Token::decode_text(token).ok()?, DeviceIdentity::load(directory).ok()?);
+    let log = identity.admission_chain.build_log(token.group_id).ok()?;
+    let redeemer = log.find_token_redeemer(compute_token_id(&token.secret, &token.invitation))?;
+    Enrollment::new(&log, redeemer).filter(|_| redeemer == identity.to_signing_key().device_id())
+}
 
 /// Redeems `token` at the inviting device. After a failure, the same call can be repeated with the same `directory`.
 pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptions) -> Result<Enrollment, NodeError> {

@@ -16,7 +16,7 @@ use reelswarm_log::{Keyring, Log, create_group};
 use reelswarm_store::{DatabaseBatch, EntryDatabase};
 use serde::{Deserialize, Serialize};
 
-pub use self::join::join_group;
+pub use self::join::{find_enrollment, join_group};
 use self::pending::PendingSetup;
 pub(crate) use self::pending::delete_setup_seed;
 pub use self::root_key::{back_up_root_key, restore_root_key};
@@ -39,6 +39,20 @@ pub struct Enrollment {
     pub member_id: String,
     pub member: String,
     pub device_id: DeviceId,
+}
+
+impl Enrollment {
+    /// Returns `None` unless `device_id` is current in `log`.
+    fn new(log: &Log, device_id: DeviceId) -> Option<Self> {
+        let device = log.get_device(device_id).filter(|device| device.is_current)?;
+        Some(Self {
+            group_id: log.group_id().to_string(),
+            group_name: log.group_name().unwrap_or_default().to_owned(),
+            member_id: device.member_id.to_string(),
+            member: device.member_name.to_owned(),
+            device_id,
+        })
+    }
 }
 
 /// Creates a group whose only device is an admin. Writes the root key to `root_key_path`, or else into `directory`.

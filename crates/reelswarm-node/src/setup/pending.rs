@@ -51,20 +51,14 @@ impl<'a> PendingSetup<'a> {
 
     /// Completes the data directory, if `log` admits this device.
     pub fn commit(self, log: &Log) -> Result<Enrollment, NodeError> {
-        let device = log.get_device(self.signing_key.device_id()).filter(|device| device.is_current);
-        let device = device.ok_or_else(|| NodeError::other("the received entries do not admit this device"))?;
+        let enrollment = Enrollment::new(log, self.signing_key.device_id())
+            .ok_or_else(|| NodeError::other("the received entries do not admit this device"))?;
         let config_path = self.directory.config_path();
         replace_private_file(&config_path, self.config_text.as_bytes())
             .map_err(describe_io_error("write", &config_path))?;
         DeviceIdentity::new(log, &self.signing_key, &self.agreement_key).save(self.directory)?;
         delete_setup_seed(self.directory)?;
-        Ok(Enrollment {
-            group_id: log.group_id().to_string(),
-            group_name: log.group_name().unwrap_or_default().to_owned(),
-            member_id: device.member_id.to_string(),
-            member: device.member_name.to_owned(),
-            device_id: device.device_id,
-        })
+        Ok(enrollment)
     }
 }
 

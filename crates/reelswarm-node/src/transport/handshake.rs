@@ -3,6 +3,7 @@
 //! The frame starts with the sender's wire version. A later version may only append to [`Hello`] and [`HelloReply`].
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::future::select_ok;
@@ -15,6 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::frame::{FrameKind, read_payload, write_frame};
 use super::handshake_pacer::HandshakePacer;
+use super::resolver::SYSTEM_RESOLVER;
 use super::socket::configure_socket;
 use super::tls::{TlsIdentity, TlsStream};
 
@@ -73,20 +75,24 @@ pub async fn connect(
     if addresses.is_empty() {
         return Err(io::Error::other(format!("device {peer} has no known address")));
     }
+    let dial_host = |socket_addresses: Vec<SocketAddr>| async move {
+        let dial_time = Instant::now();
+        let socket = TcpStream::connect(&socket_addresses[..]).await?;
+        configure_socket(&socket)?;
+        let now = Instant::now();
+        let start_time = pacer.map_or(Ok(now), |pacer| pacer.schedule_handshake(now - dial_time, now))?;
+        if start_time > now {
+            sleep_until(start_time).await;
+        }
+        tls.connect(socket, peer).await
+    };
     let attempts = addresses.iter().map(|address| {
         Box::pin(async move {
-            let dial_time = Instant::now();
-            let socket = TcpStream::connect(address).await?;
-            configure_socket(&socket)?;
-            let now = Instant::now();
-            let start_time = pacer.map_or(Ok(now), |pacer| pacer.schedule_handshake(now - dial_time, now))?;
-            if start_time > now {
-                sleep_until(start_time).await;
-            }
-            tls.connect(socket, peer).await
+            let socket_addresses = SYSTEM_RESOLVER.resolve_address(address).await?;
+            timeout(HANDSHAKE_TIMEOUT, dial_host(socket_addresses)).await?
         })
     });
-    let (mut stream, _) = timeout(HANDSHAKE_TIMEOUT, select_ok(attempts)).await??;
+    let (mut stream, _) = select_ok(attempts).await?;
     write_handshake(&mut stream, hello).await?;
     Ok(stream)
 }

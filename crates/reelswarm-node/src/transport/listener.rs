@@ -3,27 +3,39 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::frame::{FrameKind, read_payload, write_frame};
 use super::handshake::{GUEST_TIMEOUT, HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, write_handshake};
 use super::link::{self, Connection};
 use super::socket::configure_socket;
 use super::{GuestRequest, Shared, UploadStream};
+use crate::accept_retry::retry_accept;
 
 /// Connections that have not proved membership yet. At the limit the oldest one is closed, so
 /// connections that stay silent cannot lock members out.
 const MAX_PENDING_CONNECTION_COUNT: usize = 256;
-/// Prevents a busy loop while the process is out of descriptors.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
+/// Accepts on `listener`, and then on the latest of `replacements`.
+pub async fn run_listeners(
+    shared: Arc<Shared>,
+    mut listener: TcpListener,
+    mut replacements: mpsc::Receiver<TcpListener>,
+) {
+    loop {
+        listener = tokio::select! {
+            Some(replacement) = replacements.recv() => replacement,
+            () = accept_connections(shared.clone(), listener) => return,
+        };
+    }
+}
+
+async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
     // The listener moves to this task's runtime, which outlives the one that created it.
     let listener = match listener.into_std().and_then(TcpListener::from_std) {
         Ok(listener) => listener,
@@ -31,14 +43,7 @@ pub async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
     };
     let mut pending_tasks = VecDeque::<JoinHandle<()>>::new();
     loop {
-        let (socket, remote_address) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
+        let (socket, remote_address) = retry_accept(|| listener.accept()).await;
         pending_tasks.retain(|task| !task.is_finished());
         if pending_tasks.len() == MAX_PENDING_CONNECTION_COUNT
             && let Some(oldest_task) = pending_tasks.pop_front()

@@ -21,6 +21,7 @@ mod listener;
 mod piece_queue;
 mod rate_limit;
 mod record_socket;
+mod resolver;
 mod send_queue;
 mod socket;
 #[cfg(test)]
@@ -152,6 +153,7 @@ struct Shared {
     swarm_events: mpsc::Sender<SwarmEvent>,
     guest_requests: mpsc::Sender<GuestRequest>,
     uploads: mpsc::Sender<UploadStream>,
+    listeners: mpsc::Sender<TcpListener>,
     /// Runs the lanes, whose encryption needs more than one core.
     lane_runtime: tokio::runtime::Handle,
 }
@@ -180,6 +182,7 @@ impl Transport {
         let (swarm_events, swarm) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (guest_requests, guests) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (upload_sender, uploads) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let (listeners, replacements) = mpsc::channel(1);
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let shared = Arc::new(Shared {
             tls: tls::TlsIdentity::new(signing_key),
@@ -195,10 +198,20 @@ impl Transport {
             swarm_events,
             guest_requests,
             uploads: upload_sender,
+            listeners,
             lane_runtime: tokio::runtime::Handle::current(),
         });
-        spawn_on_event_loop(listener::accept_connections(shared.clone(), listener));
+        spawn_on_event_loop(listener::run_listeners(shared.clone(), listener, replacements));
         (Self(shared), TransportEvents { control, swarm, guests, uploads })
+    }
+
+    /// Closes the previous listener. Its connections stay open.
+    pub async fn replace_listener(&self, listener: TcpListener) {
+        drop(self.0.listeners.send(listener).await);
+    }
+
+    pub fn set_rate_limits(&self, limits: RateLimits) {
+        self.0.rate_limiters.set_limits(limits);
     }
 
     /// Queues a message of at most [`MAX_CONTROL_MESSAGE_BYTES`]. Never blocks and never calls the

@@ -37,7 +37,7 @@ pub enum Direction {
 }
 
 pub struct RateLimiters {
-    limits: RateLimits,
+    limits: Mutex<RateLimits>,
     start_time: Instant,
     /// Indexed by `is_same_site` and `Direction`.
     piece_buckets: Mutex<[[TokenBucket; 2]; 2]>,
@@ -47,7 +47,17 @@ pub struct RateLimiters {
 
 impl RateLimiters {
     pub fn new(limits: RateLimits) -> Self {
-        Self { limits, start_time: Instant::now(), piece_buckets: Mutex::default(), message_buckets: Mutex::default() }
+        Self {
+            limits: Mutex::new(limits),
+            start_time: Instant::now(),
+            piece_buckets: Mutex::default(),
+            message_buckets: Mutex::default(),
+        }
+    }
+
+    /// Applies from the next piece on.
+    pub fn set_limits(&self, limits: RateLimits) {
+        *self.limits.lock() = limits;
     }
 
     /// Takes `cost` units from the message budget of `peer`, and returns when its next frame may be delivered.
@@ -67,7 +77,8 @@ impl RateLimiters {
     }
 
     pub async fn wait_for_budget(&self, is_same_site: bool, direction: Direction, byte_count: usize) {
-        let limit = if is_same_site { self.limits.lan_bytes_per_second } else { self.limits.wan_bytes_per_second };
+        let limits = *self.limits.lock();
+        let limit = if is_same_site { limits.lan_bytes_per_second } else { limits.wan_bytes_per_second };
         let Some(tokens_per_second) = limit.map(NonZeroU64::get) else { return };
         let rate = Rate { burst_tokens: tokens_per_second / BURSTS_PER_SECOND, tokens_per_second };
         let slice_bytes = MIN_SLICE_BYTES.max(tokens_per_second / 1000);

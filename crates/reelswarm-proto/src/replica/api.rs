@@ -45,7 +45,11 @@ pub enum Command {
         reason: String,
     },
     Retract(FileId),
+    /// Retracts all the files in one write, or none.
+    RetractAll(Vec<FileId>),
     Reshare(FileId),
+    /// Reshares as many of the first files as suit one write, and returns [`CommandOutput::ResharedCount`].
+    ReshareBatch(Vec<FileId>),
     /// Announces the copy, after fetching it with [`Action::FetchCopy`] if necessary. Succeeds once the intent is on
     /// disk; [`LocalCopy::is_complete`](super::LocalCopy) reports the end of the fetch.
     Seed(FileId),
@@ -116,6 +120,7 @@ pub enum CommandOutput {
     Done,
     ShareBegun { file_id: FileId, file_key: FileKey },
     FreedBytes(u64),
+    ResharedCount(usize),
     SpaceReserved(SpaceLease),
 }
 

@@ -12,6 +12,8 @@ use crate::durability::SeedIntent;
 
 /// Commands that wait for the disk. Further ones fail.
 const MAX_QUEUED_COMMANDS: usize = 4096;
+/// Bounds the key wrapping and signing of one command, during which no message is handled.
+const MAX_GRANTS_PER_WRITE: usize = 32;
 
 /// The reply to a command, and the entries that have to be durable before it.
 type CommandResult = Result<(CommandOutput, Vec<VerifiedEntry>), ReplicaError>;
@@ -34,6 +36,19 @@ impl Replica {
         root_key: Option<&SigningKey>,
     ) -> Result<(), AuthorError> {
         attach_root_key(self.core.get_author(), root_key).check_removal(target)
+    }
+
+    /// Checks that this device may submit a [`Command::Retract`] of `file_id`.
+    pub fn check_retraction(&self, file_id: FileId) -> Result<(), ReplicaError> {
+        self.require_state(file_id, |state| state.is_listed() || state.is_restorable() || state == FileState::Offered)?;
+        self.require_sharer(file_id)
+    }
+
+    /// Checks that this device may submit a [`Command::Reshare`] of `file_id`.
+    pub fn check_reshare(&self, file_id: FileId) -> Result<(), ReplicaError> {
+        self.require_state(file_id, |state| state == FileState::Live)?;
+        self.require_sharer(file_id)?;
+        self.unwrap_file_key(file_id).map(drop).map_err(|_| AuthorError::NoFileKey(file_id).into())
     }
 
     pub(super) fn enqueue_command(&mut self, command_id: CommandId, command: Command) {
@@ -82,13 +97,10 @@ impl Replica {
                 self.durability.fail_share(file_id, reason, log);
                 if is_sealing { author.abandon_offer(file_id)? } else { Vec::new() }
             }
-            Command::Retract(file_id) => {
-                self.require_state(file_id, |state| {
-                    state.is_listed() || state.is_restorable() || state == FileState::Offered
-                })?;
-                author.retract_files(&[file_id])?
-            }
+            Command::Retract(file_id) => self.retract_files(&[file_id])?,
+            Command::RetractAll(file_ids) => self.retract_files(&file_ids)?,
             Command::Reshare(file_id) => author.grant_file(file_id, &mut self.rng)?,
+            Command::ReshareBatch(file_ids) => return self.reshare_files(&file_ids),
             Command::Seed(file_id) => {
                 self.require_state(file_id, |state| state == FileState::Live)?;
                 self.durability.copies.seed_file(file_id, self.core.get_context())?;
@@ -160,6 +172,30 @@ impl Replica {
         }
         let state = self.core.log.get_file_state(file_id);
         is_allowed(state).then_some(()).ok_or(ReplicaError::FileNotLive { file_id, state })
+    }
+
+    fn retract_files(&self, file_ids: &[FileId]) -> Result<Vec<VerifiedEntry>, ReplicaError> {
+        file_ids.iter().try_for_each(|&file_id| self.check_retraction(file_id))?;
+        Ok(self.core.get_author().retract_files(file_ids)?)
+    }
+
+    fn reshare_files(&mut self, file_ids: &[FileId]) -> CommandResult {
+        let (mut entries, mut file_count) = (Vec::new(), 0);
+        for &file_id in file_ids.iter().take(MAX_GRANTS_PER_WRITE) {
+            entries.extend(self.core.get_author().grant_file(file_id, &mut self.rng)?);
+            file_count += 1;
+            // A `Rekey` or `Withhold` has to be in the log before the next grant, which would otherwise sign another.
+            if entries.len() > file_count {
+                break;
+            }
+        }
+        Ok((CommandOutput::ResharedCount(file_count), entries))
+    }
+
+    fn require_sharer(&self, file_id: FileId) -> Result<(), ReplicaError> {
+        let log = &self.core.log;
+        let is_sharer = log.get_member_id(file_id.device()) == log.get_member_id(self.core.device_id);
+        is_sharer.then_some(()).ok_or(AuthorError::NotSharer(file_id).into())
     }
 
     fn begin_share(&mut self, description: FileDescription, replaced_id: Option<FileId>) -> CommandResult {

@@ -1,7 +1,8 @@
-//! `members`, `invite`, `voided` and `restore`.
+//! `members`, `invite`, `invitations`, `voided` and `restore`.
 
 use reelswarm_node::api::messages::{
-    CreateInvitation, ListMembers, ListVoidedFiles, LocalPath, MemberList, RestoreFile,
+    CreateInvitation, ListInvitations, ListMembers, ListVoidedFiles, LocalPath, MemberList, RestoreFile,
+    RevokeInvitation,
 };
 use reelswarm_node::control::Invitee;
 use reelswarm_node::get_unix_seconds;
@@ -12,7 +13,7 @@ use super::bulk_invitation::invite_members;
 use super::queries::render_files;
 use crate::arguments::InviteArguments;
 use crate::output::table::render_table;
-use crate::output::text::format_duration;
+use crate::output::text::{format_duration, format_timestamp};
 use crate::output::{Format, print_diagnostic};
 use crate::session::Session;
 
@@ -60,6 +61,22 @@ pub async fn create_invitation(session: &Session, arguments: InviteArguments) ->
         ));
     }
     Ok(())
+}
+
+pub async fn list_invitations(session: &Session) -> CommandResult {
+    let reply = session.client.send_request(ListInvitations {}).await?;
+    session.format.print_result(&reply, |reply| {
+        let rows = reply.invitations.iter().map(|invitation| {
+            let [invitee, kind] = [&invitation.invitee, &invitation.kind].map(|text| text.clone().unwrap_or_default());
+            [abbreviate_id(&invitation.invitation_id), invitee, kind, format_timestamp(invitation.expires_at)]
+        });
+        render_table(["ID", "INVITEE", "KIND", "EXPIRES"], rows, "No unused invitations.")
+    })
+}
+
+pub async fn revoke_invitation(session: &Session, invitation_id: String) -> CommandResult {
+    let request = RevokeInvitation { invitation_id };
+    session.print_reply(request, |invitation| format!("Revoked {}.", abbreviate_id(&invitation.invitation_id))).await
 }
 
 pub async fn list_voided_files(session: &Session) -> CommandResult {

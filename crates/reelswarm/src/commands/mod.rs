@@ -4,10 +4,12 @@ mod automation;
 mod bulk_invitation;
 mod demo;
 mod demo_group;
+mod events;
 mod fetching;
 mod installation;
 mod launcher;
 mod membership;
+mod own_files;
 mod queries;
 mod reading;
 mod removal;
@@ -25,7 +27,7 @@ use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 
 pub use self::automation::AutomationCommand;
 pub use self::installation::ServiceManager;
-use crate::arguments::{ClientCommand, Command, SharesCommand};
+use crate::arguments::{ClientCommand, Command, InvitationsCommand, SharesCommand};
 use crate::output::{Failure, Format, print_diagnostic};
 use crate::session::Session;
 
@@ -43,7 +45,7 @@ pub fn run_command(command: Command, directory: DataDirectory, format: Format, i
         Command::Join { token, network } => setup::join_group(&directory, &token, network, format),
         Command::Daemon(arguments) => setup::run_daemon(&directory, &arguments, format),
         Command::RootKey(command) => setup::run_root_key_command(&directory, command, format),
-        Command::Config => setup::print_config(&directory, format),
+        Command::Config => run_future(setup::print_config(&directory, format)),
         Command::Doctor => run_future(reports::run_doctor(directory, format)),
         Command::Service { manager } => installation::print_service(manager, &directory, format),
         Command::Completions { shell } => installation::print_completions(shell, format),
@@ -108,10 +110,14 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Seeders { selector, probe } => queries::list_seeders(session, selector.file, probe).await,
         ClientCommand::Seed { selector, timeout } => storage::seed_file(session, selector.file, timeout).await,
         ClientCommand::Unseed(selector) => storage::unseed_file(session, selector.file).await,
-        ClientCommand::Retract { selector, yes } => sharing::retract_file(session, selector.file, yes).await,
-        ClientCommand::Reshare(selector) => sharing::reshare_file(session, selector.file).await,
+        ClientCommand::Retract { selector, yes } => own_files::retract_files(session, selector, yes).await,
+        ClientCommand::Reshare(selector) => own_files::reshare_files(session, selector).await,
         ClientCommand::Members => membership::list_members(session).await,
         ClientCommand::Invite(arguments) => membership::create_invitation(session, arguments).await,
+        ClientCommand::Invitations { command: None } => membership::list_invitations(session).await,
+        ClientCommand::Invitations { command: Some(InvitationsCommand::Revoke { id }) } => {
+            membership::revoke_invitation(session, id).await
+        }
         ClientCommand::Remove(arguments) => removal::remove_member(session, arguments).await,
         ClientCommand::Unconfirmed { member, device, since } => {
             removal::list_unconfirmed(session, member, device, since).await
@@ -131,6 +137,7 @@ async fn dispatch_command(session: &Session, command: ClientCommand) -> CommandR
         ClientCommand::Scrub => storage::scrub_store(session).await,
         ClientCommand::Gc => storage::collect_garbage(session).await,
         ClientCommand::Audit { newer_than, csv } => reports::export_audit_records(session, newer_than, csv).await,
+        ClientCommand::Events { since, no_wait } => events::stream_events(session, since, !no_wait).await,
         ClientCommand::Metrics => reports::print_metrics(session).await,
     }
 }

@@ -72,10 +72,8 @@ fn list_cells(record: &AuditRecord, has_full_ids: bool) -> [String; 7] {
 
 /// Fails if any check has the severity `Error`.
 pub async fn run_doctor(directory: DataDirectory, format: Format) -> CommandResult {
-    let mut checks = vec![match check_config(&directory) {
-        Ok(()) => Check::new("configuration", Severity::Ok, format!("{} is valid", directory.config_path().display())),
-        Err(error) => Check::new("configuration", Severity::Error, error.message),
-    }];
+    let (severity, message) = check_config(&directory).unwrap_or_else(|error| (Severity::Error, error.message));
+    let mut checks = vec![Check::new("configuration", severity, message)];
     let client = Client::new(directory);
     match tokio::time::timeout(DIAGNOSIS_TIMEOUT, client.send_request(GetDiagnosis {})).await {
         Ok(Ok(diagnosis)) => checks.extend(diagnosis.checks),
@@ -91,10 +89,18 @@ pub async fn run_doctor(directory: DataDirectory, format: Format) -> CommandResu
     format.fail_with_result(error, &diagnosis, render_diagnosis)
 }
 
-fn check_config(directory: &DataDirectory) -> Result<(), NodeError> {
+fn check_config(directory: &DataDirectory) -> Result<(Severity, String), NodeError> {
     let config = Config::load(directory)?;
     config.check_store_directory(directory)?;
-    config.resolve_advertised_address().map(drop)
+    config.resolve_advertised_address()?;
+    let consequence = match config.adapt_to_network().map(|adapted| adapted.listen) {
+        Some(address) if address == config.listen => {
+            return Ok((Severity::Ok, format!("{} is valid", directory.config_path().display())));
+        }
+        Some(address) => format!("the daemon uses {address} instead"),
+        None => "no device can dial it; connect to that network, or change `listen`".to_owned(),
+    };
+    Ok((Severity::Warning, format!("this machine lacks the listen address {}, so {consequence}", config.listen)))
 }
 
 fn render_diagnosis(diagnosis: &Diagnosis) -> String {

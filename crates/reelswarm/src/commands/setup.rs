@@ -4,18 +4,23 @@ use std::io::{self, IsTerminal};
 use std::path::Path;
 use std::time::Duration;
 
-use reelswarm_node::DataDirectory;
-use reelswarm_node::config::{Config, ScrubRate};
+use reelswarm_node::api::Client;
+use reelswarm_node::api::messages::GetConfigChanges;
+use reelswarm_node::config::{Config, PendingChanges, ScrubRate};
 use reelswarm_node::setup::{self, Enrollment, NetworkOptions};
 use reelswarm_node::text::abbreviate_id;
+use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 use serde_json::{Map, Value, json};
+use tokio::time::timeout;
 
 use super::CommandResult;
 use super::automation::{describe_subscription, describe_watch};
 use crate::arguments::{DaemonArguments, LogFormat, NetworkArguments, RootKeyCommand};
-use crate::output::Format;
 use crate::output::table::render_fields;
 use crate::output::text::{format_size, format_variant};
+use crate::output::{Format, print_warnings};
+
+const CONFIG_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl From<NetworkArguments> for NetworkOptions {
     fn from(NetworkArguments { site, listen, advertise }: NetworkArguments) -> Self {
@@ -44,8 +49,15 @@ pub fn init_group(
 }
 
 pub fn join_group(directory: &DataDirectory, token: &str, network: NetworkArguments, format: Format) -> CommandResult {
-    let enrollment = setup::join_group(directory, token, &network.into())?;
-    let summary = "Joined the group. Run `reelswarm daemon` to connect this device.";
+    let (enrollment, summary) = match setup::find_enrollment(directory, token) {
+        Some(enrollment) => {
+            (enrollment, "This device has already joined with this token. Its config.toml is unchanged.")
+        }
+        None => (
+            setup::join_group(directory, token, &network.into())?,
+            "Joined the group. Run `reelswarm daemon` to connect this device.",
+        ),
+    };
     format.print_result(&enrollment, |enrollment| render_enrollment(directory, enrollment, summary))
 }
 
@@ -88,7 +100,7 @@ pub fn run_root_key_command(directory: &DataDirectory, command: RootKeyCommand, 
     }
 }
 
-pub fn print_config(directory: &DataDirectory, format: Format) -> CommandResult {
+pub async fn print_config(directory: &DataDirectory, format: Format) -> CommandResult {
     let config = Config::load(directory)?;
     let describe_text = |text: String| (json!(text), text);
     let describe_limit = |limit: Option<u64>, suffix: &str| {
@@ -118,8 +130,20 @@ pub fn print_config(directory: &DataDirectory, format: Format) -> CommandResult 
         ("subscription", describe_rules(&config.subscriptions, describe_subscription)),
         ("watch", describe_rules(&config.watches, describe_watch)),
     ];
-    let document: Map<String, Value> =
+    let mut document: Map<String, Value> =
         settings.iter().map(|(key, (value, _))| (key.to_string(), value.clone())).collect();
+    // A daemon that is not running has no values in force.
+    let reply = timeout(CONFIG_QUERY_TIMEOUT, Client::new(directory.clone()).send_request(GetConfigChanges {})).await;
+    let changes = match reply.unwrap_or_else(|_| Err(NodeError::other("the daemon does not reply"))) {
+        Err(error) if error.kind != ErrorKind::DaemonNotRunning => {
+            print_warnings(&[format!("these values may not be in force: {error}")]);
+            PendingChanges::default()
+        }
+        result => result.unwrap_or_default(),
+    };
+    print_warnings(&changes.list_warnings());
+    document.insert("needs_reload".to_owned(), json!(changes.needs_reload));
+    document.insert("needs_restart".to_owned(), json!(changes.needs_restart));
     format.print_result(&document, |_| render_fields(settings.map(|(key, (_, text))| (key, text))))
 }
 

@@ -1,10 +1,8 @@
-//! `share`, `shares`, `status FILE`, `retract` and `reshare`.
+//! `share`, `shares` and `status FILE`.
 
 use std::time::Instant;
 
-use reelswarm_node::api::messages::{
-    DismissShare, GetShareStatus, ListShares, ReshareFile, RetractFile, Seconds, ShareFile,
-};
+use reelswarm_node::api::messages::{DismissShare, GetShareStatus, ListShares, Seconds, ShareFile};
 use reelswarm_node::control::{ShareState, ShareStatus};
 use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{ErrorKind, NodeError};
@@ -15,7 +13,7 @@ use crate::output::progress::Progress;
 use crate::output::table::{render_fields, render_table};
 use crate::output::text::{format_count, format_duration, format_size, format_timestamp, format_variant};
 use crate::output::{Failure, print_warnings};
-use crate::session::{Session, confirm_action};
+use crate::session::Session;
 
 pub async fn share_file(session: &Session, arguments: ShareArguments) -> CommandResult {
     let ShareArguments { path, name, tags, copies, follow_links, replaces, wait } = arguments;
@@ -112,15 +110,4 @@ pub async fn list_shares(session: &Session) -> CommandResult {
 
 pub async fn dismiss_share(session: &Session, file: String) -> CommandResult {
     session.print_reply(DismissShare { file }, |reply| format!("Dismissed {}.", abbreviate_id(reply.file_id))).await
-}
-
-pub async fn retract_file(session: &Session, file: String, is_confirmed: bool) -> CommandResult {
-    confirm_action(&format!("Permanently retract {file:?} for every member?"), is_confirmed)?;
-    let reply = session.client.send_request(RetractFile { file }).await?;
-    session.print_change(&reply, |file| format!("Retracted {}.", abbreviate_id(file.file_id)))
-}
-
-pub async fn reshare_file(session: &Session, file: String) -> CommandResult {
-    let reply = session.client.send_request(ReshareFile { file }).await?;
-    session.print_change(&reply, |file| format!("Reshared {} with every current member.", abbreviate_id(file.file_id)))
 }

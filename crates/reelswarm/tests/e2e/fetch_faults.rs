@@ -185,10 +185,7 @@ fn full_volume_fails_the_fetch_and_a_retry_succeeds() {
     let fetch = fetcher.start_fetch(&file_id, "volume/first");
     let filler_path = format!("{volume}/filler");
     fs::write(&filler_path, vec![1; 101 << 20]).unwrap_err();
-    let failure = fetcher.fetch_file(&file_id, "volume/second").expect_failure(7, "bytes needed");
-    let (prefix, _) = failure["error"]["message"].as_str().unwrap().split_once(" bytes needed").unwrap();
-    let needed_bytes: u64 = prefix.rsplit_once(' ').unwrap().1.parse().unwrap();
-    assert_eq!(needed_bytes, 20_000_000, "{failure}");
+    fetcher.fetch_file(&file_id, "volume/second").expect_failure(7, " 20.0 MB needed");
     sharer.set_config("");
     // The first fetch fails unless it had preallocated all of its space.
     let output = fetch.wait_for_exit();

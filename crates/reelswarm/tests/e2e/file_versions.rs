@@ -58,7 +58,7 @@ fn members_see_one_stack_fetch_its_latest_version_and_are_warned_about_older_one
     let output = ana.run_command(&["share", "--no-wait", "v2.mov", "--replaces", "v1.mov"]);
     assert!(output.stderr.contains("ambiguous"), "{output:?}");
     assert_eq!(collect_values(&wait_for_versions(&ben, &first_id, 3), "is_latest"), [false; 3]);
-    ben.run_command(&["fetch", "v1.mov", "--latest", "--output", "forked"]).expect_failure(6, &third_id);
+    ben.run_command(&["fetch", "v1.mov", "--latest", "--output", "forked"]).expect_failure(6, &third_id[..12]);
     ana.run_json(&["retract", &third_id]);
     wait_for_versions(&ben, &first_id, 2);
     ben.run_json(&["fetch", "v1.mov", "--latest", "--output", "forked"]);

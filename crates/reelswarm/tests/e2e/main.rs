@@ -5,21 +5,25 @@
 mod admission;
 mod api;
 mod attributes;
+mod bulk_changes;
 #[cfg(target_os = "linux")]
 mod clock_faults;
 mod command_line;
 mod deltas;
 mod directories;
+mod events;
 mod fetch_faults;
 mod file_versions;
 mod fleet;
 mod foreign_volumes;
 mod formats;
 mod harness;
+mod invitations;
 mod jobs;
 mod membership;
 mod mixed_builds;
 mod network_faults;
+mod network_settings;
 mod outputs;
 mod partial_fetches;
 mod placement;

@@ -70,7 +70,7 @@ fn cache_gives_way_to_fetches_shares_other_programs_and_gc() {
     wait_until(|| (get_free_bytes(&volume) >= 20 * MIB).then_some(()).ok_or("the reserve is not free".to_owned()));
     assert_eq!(dave.run_json(&["status"])["stored_bytes"], 40 * MIB);
     workspace.write_source("large.mov", 64 * MIB);
-    dave.run_command(&["share", "large.mov"]).expect_failure(7, "bytes needed");
+    dave.run_command(&["share", "large.mov"]).expect_failure(7, "MB needed");
     assert_eq!(dave.run_json(&["gc"])["freed_bytes"], 30 * MIB);
     dave.wait_for_seeders(&file_ids[0], &["alice", "dave"]);
 

@@ -18,14 +18,14 @@ pub async fn add_subscription(services: &Services, rule: Subscription) -> Result
     if !rule.include_existing && services.control.get_state() != NodeState::Ready {
         let message =
             "a syncing or isolated device cannot tell new shares from existing ones; subscribe once it is ready";
-        return Err(NodeError::other(message));
+        return Err(NodeError::refusal(message));
     }
     let Some(sharer) = rule.sharer.clone() else { return services.automation.subscriptions.add_rule(rule).await };
     let sharer_id = services.control.resolve_member(sharer.as_str())?;
     let status = services.automation.subscriptions.add_rule(rule).await?;
     if status.details.sharer_id.is_some_and(|bound_id| bound_id != sharer_id) {
         let (rule_id, name) = (status.rule_id, sharer.as_str());
-        return Err(NodeError::other(format!(
+        return Err(NodeError::refusal(format!(
             "rule {rule_id} is for an earlier member named {name:?}; remove it first"
         )));
     }

@@ -12,11 +12,11 @@ use reelswarm_proto::durability::MIN_SAVING_MEMBER_COUNT;
 
 use super::fleet::list_fleet_checks;
 use crate::api::Services;
-use crate::api::messages::{Check, Diagnosis, GetDiagnosis, Severity};
+use crate::api::messages::{Check, Diagnosis, GetConfigChanges, GetDiagnosis, Severity};
 use crate::blocking::run_blocking;
-use crate::config::Config;
-use crate::control::fleet::check_store;
-use crate::control::{Control, NodeState, NodeStatus, list_unconfirmed_effects};
+use crate::config::{Config, PendingChanges};
+use crate::control::fleet::{NamedDevice, check_store};
+use crate::control::{Control, NodeState, NodeStatus, PathFault, diagnose_path, list_unconfirmed_effects};
 use crate::damaged_records::describe_damaged_records;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
@@ -31,10 +31,9 @@ const LOW_SPACE_BYTES: u64 = 10_000_000_000;
 pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagnosis, NodeError> {
     let (control, status) = (&services.control, services.control.get_status());
     let mut checks = check_group(&status);
-    if Config::load(&services.data_directory).is_ok_and(|config| config != services.config) {
-        let message = "config.toml has changed since the daemon started; restart the daemon";
-        checks.push(Check::new("configuration", Severity::Warning, message));
-    }
+    let changes = get_config_changes(services, GetConfigChanges {}).await.unwrap_or_default();
+    checks
+        .extend(changes.list_warnings().iter().map(|message| Check::new("configuration", Severity::Warning, message)));
     checks.push(check_root_key(&services.data_directory, status.is_removed).await);
     checks.extend(status.is_admin.then(|| check_unconfirmed_entries(control)).flatten());
     let site_devices = control.get_group_view().list_site_devices();
@@ -46,7 +45,7 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
         check_key_holders(control),
         services.fleet.survey_devices()
     );
-    checks.push(address_check?);
+    checks.push(address_check);
     checks.extend(site_checks.into_iter().flatten().chain(key_check));
     checks.extend(check_space(control, &status).await);
     checks.extend(list_fleet_checks(&fleet_status));
@@ -54,12 +53,17 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
         .extend(services.automation.list_errors().into_iter().map(|error| Check::new("rules", Severity::Error, error)));
     let damage = describe_damaged_records(&services.data_directory).await;
     checks.extend(damage.map(|message| Check::new("records", Severity::Error, message)));
-    let failed_count = services.jobs.list_jobs().await?.iter().filter(|job| job.is_failing()).count();
+    let failed_count = services.jobs.list_jobs().await?.iter().filter(|job| job.needs_attention()).count();
     if failed_count > 0 {
         let message = format!("failing jobs: {failed_count}; `reelswarm jobs` shows the reasons");
         checks.push(Check::new("jobs", Severity::Warning, message));
     }
     Ok(Diagnosis { checks })
+}
+
+pub async fn get_config_changes(services: &Services, _: GetConfigChanges) -> Result<PendingChanges, NodeError> {
+    let edited = Config::load(&services.data_directory)?;
+    Ok(PendingChanges::new(&services.config, &services.reloaded_config.borrow(), &edited))
 }
 
 fn check_group(status: &NodeStatus) -> Vec<Check> {
@@ -114,8 +118,8 @@ async fn check_key_holders(control: &Control) -> Option<Check> {
 }
 
 /// Dials this device at its advertised address. The handshake proves that this daemon answered, and no other program.
-async fn check_address(services: &Services) -> Result<Check, NodeError> {
-    let address = services.config.resolve_advertised_address()?;
+async fn check_address(services: &Services) -> Check {
+    let address = services.control.get_addresses().join(", ");
     let (severity, finding) = if !services.control.probe_own_address().await {
         (Severity::Warning, "does not lead to this daemon from this machine; check `advertise` and `listen`")
     } else if address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback()) {
@@ -123,26 +127,39 @@ async fn check_address(services: &Services) -> Result<Check, NodeError> {
     } else {
         (Severity::Ok, "leads to this daemon from this machine")
     };
-    Ok(Check::new("address", severity, format!("{address} {finding}")))
+    Check::new("address", severity, format!("{address} {finding}"))
 }
 
-/// Returns `None` if the site has no other device.
-async fn probe_site(control: &Control, site: String, mut devices: Vec<DeviceId>) -> Option<Check> {
+/// Dials the storage devices of `site` and a sample of the others. Only a workstation is expected to be asleep.
+async fn probe_site(control: &Control, site: String, mut devices: Vec<DeviceId>) -> Vec<Check> {
+    let group = control.get_group_view();
+    let is_storage = |device_id| group.get_device_info(device_id).is_some_and(|info| info.is_storage);
     devices.retain(|device_id| *device_id != control.device_id());
     devices.shuffle(&mut rand::rng());
-    devices.sort_by_cached_key(|device_id| !control.is_reachable(*device_id));
-    devices.truncate(PROBED_DEVICE_COUNT);
-    let results = join_all(devices.into_iter().map(|device_id| control.probe_device(device_id))).await;
-    let answer_count = results.iter().filter(|has_answered| **has_answered).count();
+    devices.sort_by_cached_key(|&device_id| (!is_storage(device_id), !control.is_reachable(device_id)));
+    devices.truncate(devices.partition_point(|&device_id| is_storage(device_id)).max(PROBED_DEVICE_COUNT));
+    let results = join_all(devices.iter().map(|&device_id| diagnose_path(control, device_id))).await;
+    let answer_count =
+        results.iter().filter(|result| matches!(result, Ok(()) | Err(PathFault::LargePacketsDropped))).count();
     let summary = format!("{answer_count} of {} dialed devices at site {site:?} answered", results.len());
-    match (results.len(), answer_count) {
-        (0, _) => None,
+    let site_check = match (results.len(), answer_count) {
+        (0, _) => return Vec::new(),
         (_, 0) => {
             let message = format!("{summary}; check that they run and that no firewall blocks their port");
-            Some(Check::new("reachability", Severity::Warning, message))
+            Check::new("reachability", Severity::Warning, message)
         }
-        _ => Some(Check::new("reachability", Severity::Ok, summary)),
-    }
+        _ => Check::new("reachability", Severity::Ok, summary),
+    };
+    let device_checks = devices.into_iter().zip(results).filter_map(|(device_id, result)| {
+        let (fault, device) = (result.err()?, NamedDevice::new(control.lock_replica().log(), device_id));
+        let (severity, role) = match fault {
+            _ if is_storage(device_id) => (Severity::Warning, "storage device"),
+            PathFault::LargePacketsDropped => (Severity::Warning, "device"),
+            _ => (Severity::Ok, "device"),
+        };
+        Some(Check::new("reachability", severity, format!("{role} {device} at site {site:?} {fault}")))
+    });
+    [site_check].into_iter().chain(device_checks).collect()
 }
 
 async fn check_space(control: &Control, status: &NodeStatus) -> Vec<Check> {

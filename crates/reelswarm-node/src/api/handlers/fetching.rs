@@ -1,5 +1,7 @@
 //! Foreground fetches and the job queue.
 
+use std::future::ready;
+
 use reelswarm_crypto::FileId;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
@@ -7,20 +9,42 @@ use tokio::task::block_in_place;
 use super::{RESUME_ADVICE, RequestContext};
 use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, UpdateJob};
 use crate::api::{PublicationTicket, Services};
-use crate::control::{FileLookup, FileVersions, Freshness};
+use crate::automation::derive_output_name;
+use crate::control::{FileLookup, FileVersions, Freshness, explain_error};
 use crate::error::{ErrorKind, NodeError};
+use crate::file_events::record_fetch;
 use crate::jobs::{Fetcher, Job, JobRequest, JobState, SwarmFetcher, get_expected_content, write_manifest};
-use crate::local_path::check_output_path;
+use crate::local_path::{LocalPath, check_directory, check_output_path};
 
 pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result<FetchedFile, NodeError> {
     let ticket = request.ticket_id.map(|ticket_id| PublicationTicket::new(&services.data_directory, ticket_id));
-    let (file_id, path) =
-        (FileVersions(&services.control).resolve_fetched(&request.file, request.latest)?, request.path.clone());
-    let result = write_output(services, file_id, request, ticket).await;
+    let file_id = FileVersions(&services.control).resolve_fetched(&request.file, request.latest)?;
+    let name = services.control.wait_until(|| services.control.get_file_name(file_id).map(Ok));
+    let name = services.run_transfer(
+        file_id,
+        services.deadline,
+        "nothing was written",
+        services.transfers.run_until_withdrawn(file_id, name),
+    );
+    let path = resolve_output_path(request.path, name).await?;
+    let result = write_output(services, file_id, FetchFile { path: path.clone(), ..request }, ticket).await;
+    let failure = result.as_ref().err().map(|error| explain_error(&services.control, error.clone()).message);
+    record_fetch(&services.control, file_id, &path, failure);
     if result.is_err() {
         services.transfers.stagings().wait_for_cleanup(file_id, &path).await;
     }
     result
+}
+
+/// If `path` is a directory and ends with a slash, the output is inside it. Only then is `share_name` awaited.
+pub(super) async fn resolve_output_path(
+    path: LocalPath,
+    share_name: impl Future<Output = Result<String, NodeError>>,
+) -> Result<LocalPath, NodeError> {
+    if !path.as_os_str().as_encoded_bytes().ends_with(b"/") || check_directory(&path).await.is_err() {
+        return Ok(path);
+    }
+    LocalPath::resolve(path.join(derive_output_name(&share_name.await?))).map_err(NodeError::other)
 }
 
 async fn write_output(
@@ -77,6 +101,11 @@ pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result
         services.control.require_confirmation(file_id)?;
     }
     let CreateJob { path, include, priority, should_write_mhl, .. } = request;
+    let name = services.control.get_file_name(file_id).ok_or_else(|| {
+        let message = format!("the name of file {file_id} has not reached this device; add a name to the output path");
+        NodeError::new(ErrorKind::UnknownFile, message)
+    });
+    let path = resolve_output_path(path, ready(name)).await?;
     let is_offline = services.freshness == Freshness::Local;
     let mut job = services
         .jobs

@@ -5,12 +5,13 @@ use reelswarm_proto::version::STABLE_WIRE_VERSION;
 use super::fleet::report_removal;
 use crate::api::Services;
 use crate::api::messages::{
-    Change, ConfirmEntries, CreateInvitation, EffectList, FileList, FileReference, ListMembers, ListUnconfirmed,
-    ListVoidedFiles, MemberList, PreviewRemoval, RejectEntries, RemoveMember, RestoreFile, Seconds,
+    Change, ConfirmEntries, CreateInvitation, EffectList, FileList, FileReference, InvitationList, ListInvitations,
+    ListMembers, ListUnconfirmed, ListVoidedFiles, MemberList, PreviewRemoval, RejectEntries, RemoveMember,
+    RestoreFile, RevokeInvitation, Seconds,
 };
 use crate::control::{
     self, ChangeSelector, DEFAULT_INVITATION_LIFETIME, DecisionOutcome, DecisionRequest, FileSummary, Invitation,
-    KeptDevices, RemovalPlan, TargetSelector, execute_removal, plan_removal, review_effects,
+    KeptDevices, RemovalPlan, TargetSelector, UnusedInvitation, execute_removal, plan_removal, review_effects,
 };
 use crate::error::NodeError;
 
@@ -21,6 +22,14 @@ pub async fn list_members(services: &Services, _: ListMembers) -> Result<MemberL
 pub async fn create_invitation(services: &Services, request: CreateInvitation) -> Result<Invitation, NodeError> {
     let lifetime = request.lifetime_seconds.map_or(DEFAULT_INVITATION_LIFETIME, |lifetime| lifetime.0);
     services.control.create_invitation(request.invitee, lifetime, request.root_key_path.as_deref()).await
+}
+
+pub async fn list_invitations(services: &Services, _: ListInvitations) -> Result<InvitationList, NodeError> {
+    Ok(InvitationList { invitations: control::list_invitations(&services.control).await? })
+}
+
+pub async fn revoke_invitation(services: &Services, request: RevokeInvitation) -> Result<UnusedInvitation, NodeError> {
+    control::revoke_invitation(&services.control, &request.invitation_id).await
 }
 
 pub async fn preview_removal(services: &Services, request: PreviewRemoval) -> Result<RemovalPlan, NodeError> {

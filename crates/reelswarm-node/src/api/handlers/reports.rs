@@ -1,11 +1,15 @@
-//! Delivery by site, the audit record and the metrics.
+//! Delivery by site, the audit record, the events and the metrics.
 
 use std::collections::BTreeMap;
 
+use super::RequestContext;
 use crate::api::Services;
-use crate::api::messages::{AuditPage, Delivery, GetDelivery, GetMetrics, ListAuditRecords, Metrics, SiteDelivery};
+use crate::api::messages::{
+    AuditPage, Delivery, GetDelivery, GetMetrics, ListAuditRecords, ListEvents, Metrics, SiteDelivery,
+};
 use crate::api::metrics::render_metrics;
 use crate::error::NodeError;
+use crate::file_events::EventPage;
 
 pub async fn get_delivery(services: &Services, request: GetDelivery) -> Result<Delivery, NodeError> {
     let file_id = services.control.resolve_file(&request.file)?;
@@ -26,6 +30,16 @@ pub async fn list_audit_records(services: &Services, request: ListAuditRecords) 
     let (mut records, next_cursor) = services.control.read_audit_page(request.cursor).await?;
     records.retain(|record| record.recorded_at >= request.min_recorded_at);
     Ok(AuditPage { records, next_cursor })
+}
+
+pub async fn list_events(services: &RequestContext, request: ListEvents) -> Result<EventPage, NodeError> {
+    let events = services.control.file_events();
+    let page = events.read_page(request.since)?;
+    if !request.should_wait || !page.events.is_empty() {
+        return Ok(page);
+    }
+    services.deadline.run_future(events.wait_for_event_after(page.last_event_id)).await;
+    events.read_page(Some(page.last_event_id))
 }
 
 pub async fn get_metrics(services: &Services, _: GetMetrics) -> Result<Metrics, NodeError> {

@@ -5,9 +5,7 @@ use reelswarm_store::LinkPolicy;
 
 use super::RequestContext;
 use crate::api::Services;
-use crate::api::messages::{
-    Change, DismissShare, FileReference, GetShareStatus, ListShares, ReshareFile, RetractFile, ShareFile, ShareList,
-};
+use crate::api::messages::{DismissShare, FileReference, GetShareStatus, ListShares, ShareFile, ShareList};
 use crate::control::{FileVersions, ShareState, ShareStatus};
 use crate::error::NodeError;
 use crate::transfer::ShareOptions;
@@ -54,16 +52,4 @@ pub async fn list_shares(services: &Services, _: ListShares) -> Result<ShareList
 
 pub async fn dismiss_share(services: &Services, request: DismissShare) -> Result<FileReference, NodeError> {
     Ok(FileReference { file_id: services.control.dismiss_share(&request.file).await? })
-}
-
-pub async fn retract_file(services: &RequestContext, request: RetractFile) -> Result<Change<FileReference>, NodeError> {
-    let file_id = services.resolve_file(&request.file).await?;
-    services.control.retract_file(file_id).await?;
-    Ok(services.report_change(FileReference { file_id }).await)
-}
-
-pub async fn reshare_file(services: &RequestContext, request: ReshareFile) -> Result<Change<FileReference>, NodeError> {
-    let file_id = services.resolve_file(&request.file).await?;
-    services.control.reshare_file(file_id).await?;
-    Ok(services.report_change(FileReference { file_id }).await)
 }

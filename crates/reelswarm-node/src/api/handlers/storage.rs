@@ -1,5 +1,6 @@
 //! Operations on this device's stored copies.
 
+use super::fetching::resolve_output_path;
 use super::{Deadline, RequestContext};
 use crate::api::Services;
 use crate::api::messages::{
@@ -89,11 +90,12 @@ fn create_search(services: &RequestContext) -> RecoverySearch {
 pub async fn recover_file(services: &RequestContext, request: RecoverFile) -> Result<FetchedFile, NodeError> {
     let recovery = create_search(services).find_file(&request.file).await?;
     let file_id = recovery.file.file_id;
-    let outcome = services.transfers.recover_file(recovery, request.path.to_path_buf()).await?;
-    services.control.audit_log().record_action(AuditAction::Recover, Some(file_id), request.path.display().to_string());
+    let path = resolve_output_path(request.path, std::future::ready(Ok(recovery.file.name.clone()))).await?;
+    let outcome = services.transfers.recover_file(recovery, path.to_path_buf()).await?;
+    services.control.audit_log().record_action(AuditAction::Recover, Some(file_id), path.display().to_string());
     Ok(FetchedFile {
         file_id,
-        path: request.path,
+        path,
         size_bytes: outcome.size_bytes,
         digest: outcome.digest,
         mhl_path: None,

@@ -67,7 +67,7 @@ pub struct NamedDevice {
 }
 
 impl NamedDevice {
-    fn new(log: &Log, device_id: DeviceId) -> Self {
+    pub(crate) fn new(log: &Log, device_id: DeviceId) -> Self {
         let member = log.get_device(device_id).map(|device| device.member_name.to_owned()).unwrap_or_default();
         let site = log.get_last_device_info(device_id).map(|info| info.site.clone()).unwrap_or_default();
         Self { member, site, device_id }

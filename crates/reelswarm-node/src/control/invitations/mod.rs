@@ -4,6 +4,7 @@
 //! again, or when a member with that name is admitted.
 
 mod table;
+mod unused;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::time::timeout;
 
 pub(super) use self::table::InvitationTable;
 use self::table::{InvitationRecord, refuse_token};
+pub use self::unused::{UnusedInvitation, list_invitations, revoke_invitation};
 use super::member_names::{check_new_name, count_named_members};
 use super::{Control, Invitee, views};
 use crate::audit::AuditAction;
@@ -41,7 +43,7 @@ const MAX_REQUIRED_ANSWER_COUNT: usize = 4;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Covers `invitation`, so that a joiner who edits the name or the role in its token presents an unknown token.
-fn compute_token_id(secret: &TokenSecret, invitation: &Invitation) -> TokenId {
+pub(crate) fn compute_token_id(secret: &TokenSecret, invitation: &Invitation) -> TokenId {
     let material = postcard::to_stdvec(&(secret, invitation)).expect("postcard encodes every invitation");
     TokenId::from_bytes(blake3::derive_key("reelswarm v1 token key", &material))
 }
@@ -109,12 +111,12 @@ impl Control {
             let invite = Invite { name_digest: compute_name_digest(name), version: now, token_id, former_member_count };
             announcement = Some(Command::Invite { invite, role: *role, root_key });
         }
-        self.store_token(token_id, expires_at, root_key_path.map(Path::to_owned), now).await?;
+        self.store_token(token_id, invitation.clone(), expires_at, root_key_path.map(Path::to_owned), now).await?;
         if let Some(command) = announcement {
             self.run_command(command).await?;
         }
         self.audit_log().record_action(AuditAction::Invite, None, audit_detail);
-        let inviter_addresses = self.0.device_info.addresses.clone();
+        let inviter_addresses = self.get_addresses();
         let token =
             Token { group_id: self.0.group_id, inviter: self.device_id(), inviter_addresses, invitation, secret };
         Ok(views::Invitation { token: token.encode_text(), expires_at })
@@ -123,6 +125,7 @@ impl Control {
     async fn store_token(
         &self,
         token_id: TokenId,
+        invitation: Invitation,
         expires_at: u64,
         root_key_path: Option<PathBuf>,
         now: u64,
@@ -137,6 +140,7 @@ impl Control {
             marker_time,
             is_from_this_run: true,
             unreconciled_expires_at,
+            invitation: Some(invitation),
         };
         let result = self.0.invitations.lock().add_token(token_id, record, now);
         if let Some(obsolete_id) = *result.as_ref().unwrap_or(&Some(token_id)) {
@@ -164,7 +168,7 @@ impl Control {
         let token_id = compute_token_id(secret, &request.invitation);
         let marker_time = self.access_marker(token_id, TokenMarker::find_change_time).await?;
         // An invalid token neither waits nor causes a scan of the log.
-        let record = *self.0.invitations.lock().check_token(token_id, joiner, marker_time, now)?;
+        let record = self.0.invitations.lock().check_token(token_id, joiner, marker_time, now)?.clone();
         self.wait_until_synced().await;
         self.check_logged_state(token_id, &request, &record)?;
         if !self.lock_replica().has_reconciled_since_resume() && now > record.unreconciled_expires_at {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::TokenId;
+use reelswarm_log::{Invitation, TokenId};
 use reelswarm_store::{DatabaseBatch, LocalRecord};
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,10 @@ use crate::token_marker::ChangeTime;
 /// Unused tokens of one device: enough to provision the largest supported group at once, in under 2 MB.
 const MAX_INVITATION_COUNT: usize = 10_000;
 const KEY_PREFIX: &[u8] = b"invitation/";
+/// The invitee has a record of its own, so that an [`InvitationRecord`] keeps the encoding of release 0.1.0.
+const INVITEE_KEY_PREFIX: &[u8] = b"invitee/";
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct InvitationRecord {
     pub expires_at: u64,
     /// The only device that may still present the token, to repeat a join whose reply it lost.
@@ -27,6 +29,13 @@ pub(super) struct InvitationRecord {
     /// Until this time, the token works even if this device has not reconciled.
     #[serde(skip)]
     pub unreconciled_expires_at: u64,
+    /// `None` for a token of an earlier release.
+    #[serde(skip)]
+    pub invitation: Option<Invitation>,
+}
+
+impl Record for Invitation {
+    const TYPE_NAME: &'static str = "invitee";
 }
 
 impl Record for InvitationRecord {
@@ -38,11 +47,10 @@ pub(in crate::control) struct InvitationTable(HashMap<TokenId, InvitationRecord>
 
 impl InvitationTable {
     pub fn load(local_records: &[LocalRecord]) -> Result<Self, NodeError> {
-        let decode_record = |(key, value): &LocalRecord| {
-            let token_id = TokenId::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
-            Some(InvitationRecord::decode_stored(value).map(|record| (token_id, record)))
-        };
-        local_records.iter().filter_map(decode_record).collect::<Result<_, _>>().map(Self)
+        let mut records = decode_records::<InvitationRecord>(local_records, KEY_PREFIX)?;
+        let mut invitations = decode_records(local_records, INVITEE_KEY_PREFIX)?;
+        records.iter_mut().for_each(|(token_id, record)| record.invitation = invitations.remove(token_id));
+        Ok(Self(records))
     }
 
     /// Returns the spent token that `record` replaces in a full table.
@@ -69,6 +77,15 @@ impl InvitationTable {
         Ok(replaced_id)
     }
 
+    pub(super) fn list_token_ids(&self) -> Vec<TokenId> {
+        self.0.keys().copied().collect()
+    }
+
+    pub(super) fn remove_token(&mut self, token_id: TokenId) -> DatabaseBatch {
+        self.0.remove(&token_id);
+        self.build_batch([token_id])
+    }
+
     /// `marker_time` is the present ctime of the token's marker.
     pub(super) fn check_token(
         &mut self,
@@ -81,7 +98,7 @@ impl InvitationTable {
             !record.is_from_this_run && record.redeemed_by.is_none() && marker_time != Some(record.marker_time)
         };
         Err(refuse_token(match self.0.get_mut(&token_id) {
-            None => "is unknown to the inviting device",
+            None => "is unknown to the inviting device, or was revoked",
             Some(record) if record.redeemed_by.is_some_and(|device_id| device_id != joiner) => "was already used",
             Some(record) if now > record.expires_at => "has expired",
             Some(record) if is_restored(record) => {
@@ -93,10 +110,25 @@ impl InvitationTable {
 
     /// Returns the batch that makes the records of `token_ids`, or their absence, durable.
     pub(super) fn build_batch(&self, token_ids: impl IntoIterator<Item = TokenId>) -> DatabaseBatch {
-        let encode_record =
-            |token_id: TokenId| ([KEY_PREFIX, token_id.as_bytes()].concat(), self.0.get(&token_id).map(Record::encode));
-        DatabaseBatch { local_records: token_ids.into_iter().map(encode_record).collect(), ..DatabaseBatch::default() }
+        let encode_records = |token_id: TokenId| {
+            let record = self.0.get(&token_id);
+            let invitation = record.and_then(|record| record.invitation.as_ref());
+            [(KEY_PREFIX, record.map(Record::encode)), (INVITEE_KEY_PREFIX, invitation.map(Record::encode))]
+                .map(|(prefix, value)| ([prefix, token_id.as_bytes()].concat(), value))
+        };
+        DatabaseBatch {
+            local_records: token_ids.into_iter().flat_map(encode_records).collect(),
+            ..DatabaseBatch::default()
+        }
     }
+}
+
+fn decode_records<R: Record>(local_records: &[LocalRecord], prefix: &[u8]) -> Result<HashMap<TokenId, R>, NodeError> {
+    let decode_record = |(key, value): &LocalRecord| {
+        let token_id = TokenId::from_bytes(key.strip_prefix(prefix)?.try_into().ok()?);
+        Some(R::decode_stored(value).map(|record| (token_id, record)))
+    };
+    local_records.iter().filter_map(decode_record).collect()
 }
 
 pub(super) fn refuse_token(reason: &str) -> NodeError {
@@ -120,6 +152,7 @@ mod tests {
             marker_time: MARKER_TIME,
             is_from_this_run: true,
             unreconciled_expires_at: 0,
+            invitation: None,
         }
     }
 
@@ -146,7 +179,7 @@ mod tests {
         let replaced_id = table.add_token(build_id(usize::MAX), build_record(500), 101).unwrap();
         assert_eq!(
             table.build_batch(replaced_id).local_records,
-            [([KEY_PREFIX, build_id(0).as_bytes()].concat(), None)]
+            [KEY_PREFIX, INVITEE_KEY_PREFIX].map(|prefix| ([prefix, build_id(0).as_bytes()].concat(), None))
         );
         assert_eq!(table.0.len(), MAX_INVITATION_COUNT);
     }

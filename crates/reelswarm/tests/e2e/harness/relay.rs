@@ -12,13 +12,18 @@ pub struct Relay {
     /// Only connections that were accepted in the present generation are relayed.
     generation: AtomicUsize,
     relayed_bytes: AtomicUsize,
+    max_read_bytes: AtomicUsize,
 }
 
 impl Relay {
     pub fn start(target: SocketAddr) -> Arc<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let relay =
-            Arc::new(Self { address: listener.local_addr().unwrap(), generation: 0.into(), relayed_bytes: 0.into() });
+        let relay = Arc::new(Self {
+            address: listener.local_addr().unwrap(),
+            generation: 0.into(),
+            relayed_bytes: 0.into(),
+            max_read_bytes: usize::MAX.into(),
+        });
         let acceptor = relay.clone();
         thread::spawn(move || acceptor.accept_connections(&listener, target));
         relay
@@ -27,6 +32,11 @@ impl Relay {
     /// Discards all further data of the existing connections, as the network does after a change of address.
     pub fn cut_connections(&self) {
         self.generation.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Stalls each connection at its first larger burst, as a path does that drops packets above its MTU.
+    pub fn limit_packet_size(&self, size_bytes: usize) {
+        self.max_read_bytes.store(size_bytes, Ordering::SeqCst);
     }
 
     pub fn count_relayed_bytes(&self) -> usize {
@@ -54,6 +64,7 @@ impl Relay {
             match (byte_count, generation == self.generation.load(Ordering::SeqCst)) {
                 (0, true) => return destination.shutdown(Shutdown::Write),
                 (0, false) => return Ok(()),
+                _ if byte_count > self.max_read_bytes.load(Ordering::SeqCst) => return Ok(()),
                 (_, true) => destination.write_all(&buffer[..byte_count])?,
                 (_, false) => continue,
             }

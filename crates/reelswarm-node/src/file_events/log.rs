@@ -1,0 +1,123 @@
+//! The latest events, in memory and as a ring of local records in the entry database.
+
+use std::collections::VecDeque;
+
+use reelswarm_crypto::FileId;
+use reelswarm_store::{DatabaseBatch, LocalRecord};
+use tokio::sync::watch;
+
+use super::{EventKind, EventPage, FileEvent};
+use crate::error::{ErrorKind, NodeError};
+use crate::local_path::LocalPath;
+use crate::wall_clock::get_unix_seconds;
+
+const KEY_PREFIX: &[u8] = b"event/";
+/// About 4 MB. A further event replaces the oldest one.
+const MAX_EVENT_COUNT: u64 = 10_000;
+
+struct State {
+    /// In order of their IDs.
+    events: VecDeque<FileEvent>,
+    /// The latest event that is on disk.
+    durable_id: u64,
+}
+
+impl State {
+    fn get_last_id(&self) -> u64 {
+        self.events.back().map_or(0, |event| event.event_id)
+    }
+
+    fn iter_events_after(&self, event_id: u64) -> impl Iterator<Item = &FileEvent> {
+        self.events.range(self.events.partition_point(|event| event.event_id <= event_id)..)
+    }
+}
+
+pub(crate) struct EventLog(watch::Sender<State>);
+
+impl EventLog {
+    /// An event that cannot be decoded counts as missed.
+    pub fn load(local_records: &[LocalRecord]) -> Self {
+        let records = local_records.iter().filter(|(key, _)| key.starts_with(KEY_PREFIX));
+        let mut events: Vec<FileEvent> = records.filter_map(|(_, value)| serde_json::from_slice(value).ok()).collect();
+        events.sort_unstable_by_key(|event| event.event_id);
+        let durable_id = events.last().map_or(0, |event| event.event_id);
+        Self(watch::Sender::new(State { events: events.into(), durable_id }))
+    }
+
+    pub fn append_event(
+        &self,
+        kind: EventKind,
+        file_id: FileId,
+        name: Option<String>,
+        path: Option<LocalPath>,
+        reason: Option<String>,
+    ) {
+        self.0.send_modify(|state| {
+            let (event_id, recorded_at) = (state.get_last_id() + 1, get_unix_seconds());
+            if state.events.len() as u64 >= MAX_EVENT_COUNT {
+                state.events.pop_front();
+            }
+            state.events.push_back(FileEvent { event_id, kind, file_id, name, path, reason, recorded_at });
+        });
+    }
+
+    /// Returns the durable events after `since`, which defaults to the latest of them.
+    pub fn read_page(&self, since: Option<u64>) -> Result<EventPage, NodeError> {
+        let state = self.0.borrow();
+        let (since, last_event_id) = (since.unwrap_or(state.durable_id), state.durable_id);
+        if since > last_event_id {
+            let message = format!("this device has no event {since}; the ID of its latest event is {last_event_id}");
+            return Err(NodeError::new(ErrorKind::Usage, message));
+        }
+        let events: Vec<_> =
+            state.iter_events_after(since).take_while(|event| event.event_id <= last_event_id).cloned().collect();
+        Ok(EventPage { missed_count: last_event_id - since - events.len() as u64, events, last_event_id })
+    }
+
+    pub async fn wait_for_event_after(&self, event_id: u64) {
+        drop(self.0.subscribe().wait_for(|state| state.durable_id > event_id).await);
+    }
+
+    pub(super) async fn wait_for_unwritten_event(&self) {
+        drop(self.0.subscribe().wait_for(|state| state.get_last_id() > state.durable_id).await);
+    }
+
+    /// Returns the unwritten events, if there are any, and the ID for [`Self::confirm_write`].
+    pub(super) fn build_batch(&self) -> Option<(DatabaseBatch, u64)> {
+        let state = self.0.borrow();
+        let encode_event = |event: &FileEvent| {
+            let key = [KEY_PREFIX, &(event.event_id % MAX_EVENT_COUNT).to_be_bytes()].concat();
+            (key, Some(serde_json::to_vec(event).expect("an event has no map")))
+        };
+        let local_records = state.iter_events_after(state.durable_id).map(encode_event).collect();
+        let (batch, last_id) = (DatabaseBatch { local_records, ..DatabaseBatch::default() }, state.get_last_id());
+        (last_id > state.durable_id).then_some((batch, last_id))
+    }
+
+    pub(super) fn confirm_write(&self, last_id: u64) {
+        self.0.send_modify(|state| state.durable_id = state.durable_id.max(last_id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn only_written_events_are_visible_and_their_storage_is_bounded() {
+        let (log, mut records) = (EventLog::load(&[]), BTreeMap::new());
+        for previous_id in 0..MAX_EVENT_COUNT + 5 {
+            log.append_event(EventKind::Saved, FileId::from_bytes([1; FileId::LENGTH]), None, None, None);
+            assert!(log.read_page(Some(previous_id)).unwrap().events.is_empty());
+            let (batch, last_id) = log.build_batch().unwrap();
+            records.extend(batch.local_records.into_iter().map(|(key, value)| (key, value.unwrap())));
+            log.confirm_write(last_id);
+        }
+        for log in [log, EventLog::load(&Vec::from_iter(records))] {
+            let page = log.read_page(Some(2)).unwrap();
+            assert_eq!((page.missed_count, page.events[0].event_id, page.last_event_id), (3, 6, MAX_EVENT_COUNT + 5));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Records an event when a pending share of this device is saved or fails.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reelswarm_crypto::FileId;
+use reelswarm_log::FileState;
+use reelswarm_proto::replica::{Replica, ShareState};
+use tokio::sync::watch;
+
+use super::EventKind;
+use crate::control::Control;
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Keeps the cost of polling constant while thousands of shares cannot be saved.
+const POLL_DELAY_PER_SHARE: Duration = Duration::from_millis(2);
+
+/// The names of the pending shares. A failure compacts the entry that has the name.
+pub(crate) struct ShareMonitor(watch::Sender<BTreeMap<FileId, String>>);
+
+impl ShareMonitor {
+    /// Includes the offers whose sealing ended with the previous process.
+    pub fn new(replica: &Replica) -> Self {
+        let log = replica.log();
+        let offered_ids = log
+            .list_device_files(replica.device_id())
+            .into_iter()
+            .filter(|&file_id| log.get_file_state(file_id) == FileState::Offered);
+        let file_ids = offered_ids.chain(replica.list_pending_shares());
+        Self(watch::Sender::new(file_ids.filter_map(|id| Some((id, log.get_file(id)?.description.name))).collect()))
+    }
+
+    pub fn add_share(&self, file_id: FileId, name: String) {
+        self.0.send_modify(|names| drop(names.insert(file_id, name)));
+    }
+
+    fn poll_share(&self, control: &Control, file_id: FileId) {
+        let replica = control.lock_replica();
+        // A retraction has its own event.
+        let status =
+            replica.get_share_status(file_id).filter(|_| !replica.log().get_file_state(file_id).is_retracted());
+        drop(replica);
+        if status.as_ref().is_some_and(|status| status.state == ShareState::Pending) {
+            return;
+        }
+        let mut name = None;
+        self.0.send_modify(|names| name = names.remove(&file_id));
+        if let Some(status) = status {
+            let kind = if status.state == ShareState::Saved { EventKind::Saved } else { EventKind::ShareFailed };
+            control.file_events().append_event(kind, file_id, name, None, status.reason);
+        }
+    }
+}
+
+pub(crate) async fn run_share_monitor(control: Control) {
+    let (monitor, mut changes) = (control.share_monitor(), control.subscribe_changes());
+    let mut names = monitor.0.subscribe();
+    loop {
+        let file_ids: Vec<_> = names.borrow_and_update().keys().copied().collect();
+        file_ids.iter().for_each(|&file_id| monitor.poll_share(&control, file_id));
+        tokio::time::sleep(MIN_POLL_INTERVAL.max(POLL_DELAY_PER_SHARE * file_ids.len() as u32)).await;
+        tokio::select! {
+            _ = names.changed() => {}
+            _ = changes.changed(), if !file_ids.is_empty() => {}
+        }
+    }
+}

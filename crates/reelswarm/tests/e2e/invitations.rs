@@ -1,0 +1,40 @@
+//! `invitations`, and a repeated `join`.
+
+use crate::harness::{Workspace, collect_field, get_string};
+
+#[test]
+fn only_usable_tokens_are_listed_and_a_revocation_survives_a_restart() {
+    let workspace = Workspace::new();
+    let [mut ana, _ben] = workspace.start_group(["ana", "ben"]);
+    let [_replaced_token, member_token] = [(); 2].map(|()| ana.create_token(&["carl", "--expires-in", "1h"]));
+    let device_token = ana.create_token(&["--device"]);
+    ana.set_config("");
+    let invitations = &ana.run_json(&["invitations"])["invitations"];
+    assert_eq!(collect_field(invitations, "invitee"), ["carl", "ana"]);
+    assert_eq!(collect_field(invitations, "kind"), ["member", "device"]);
+
+    let joiner = workspace.create_node("joiner");
+    let recent_token = ana.create_token(&["dora"]);
+    for selector in ["carl", "dora", &get_string(&invitations[1], "invitation_id")[..12]] {
+        ana.run_json(&["invitations", "revoke", selector]);
+        ana.run_command(&["invitations", "revoke", selector]).expect_failure(1, "no unused invitation");
+    }
+    joiner.join_group(&recent_token).expect_failure(5, "revoked");
+    ana.kill_daemon();
+    ana.start_daemon();
+    for token in [member_token, device_token] {
+        joiner.join_group(&token).expect_failure(5, "revoked");
+    }
+    assert_eq!(ana.run_text(&["invitations"]), "No unused invitations.\n");
+}
+
+#[test]
+fn join_can_be_repeated_only_with_the_same_token() {
+    let workspace = Workspace::new();
+    let ([ana], mut laptop) = (workspace.start_group(["ana"]), workspace.create_node("laptop"));
+    let [token, other_token] = [(); 2].map(|()| ana.create_token(&["--device"]));
+    let expected = laptop.join_group(&token).expect_json();
+    laptop.start_daemon();
+    assert_eq!(laptop.join_group(&token).expect_json(), expected);
+    laptop.join_group(&other_token).expect_failure(1, "already holds a device");
+}
