@@ -49,7 +49,7 @@ impl Transfers {
                 Err(error) => return drop(reply.try_send(Err(error))),
             };
             let on_start = || drop(reply.try_send(Ok(file_id)));
-            if let Err(error) = transfers.seal_source(file_id, &file_key, source, layout, on_start).await {
+            if let Err(error) = transfers.seal_source(file_id, &file_key, source, layout, replaced_id, on_start).await {
                 control.fail_share(file_id, error.message.clone()).await;
                 drop(reply.try_send(Err(error)));
             }
@@ -63,6 +63,7 @@ impl Transfers {
         file_key: &FileKey,
         source: Source,
         layout: PieceLayout,
+        replaced_id: Option<FileId>,
         on_start: impl FnOnce(),
     ) -> Result<(), NodeError> {
         let (control, store) = (&self.context.control, self.context.store.clone());
@@ -73,7 +74,8 @@ impl Transfers {
         let guard = self.acquire_session(file_id, Vec::new(), target, FileUse::Seal).await?;
         on_start();
         let (context, session, key) = (self.context.clone(), guard.session.clone(), file_key.clone());
-        let start_writer = move || Ok::<_, NodeError>((RecipeWriter::start(&context, &session, &key, &source), source));
+        let start_writer =
+            move || Ok::<_, NodeError>((RecipeWriter::start(&context, &session, &key, &source, replaced_id), source));
         let (recipe_writer, source) = run_blocking(start_writer).await?;
         let digest_pieces = source.find_digest_pieces(layout);
         guard.session.seal_order.lock().start_sealing(layout.piece_count(), &digest_pieces);

@@ -46,6 +46,18 @@ fn base_is_selected_by_content_and_only_new_bytes_are_sent_during_sealing() {
 }
 
 #[test]
+fn replaced_file_is_a_candidate_after_many_later_shares() {
+    let workspace = Workspace::new();
+    let [sharer, fetcher, _other] = start_group(&workspace);
+    for name in (0..8).map(|index| format!("final{index}.mov")) {
+        workspace.write_source(&name, 1_000_000);
+        sharer.publish_file(&[&name]);
+    }
+    let file_id = sharer.publish_file(&["final.mov", "--replaces", "monday.mov"]);
+    assert!(fetch_next_version(&workspace, &fetcher, &file_id) < NEW_BYTES + 2000);
+}
+
+#[test]
 fn device_without_the_base_serves_gaps_after_a_restart() {
     let workspace = Workspace::new();
     let [mut sharer, fetcher, mut other] = start_group(&workspace);

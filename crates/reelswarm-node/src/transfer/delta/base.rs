@@ -84,11 +84,16 @@ impl Content for SourceContent<'_> {
 }
 
 /// Blocks. Returns the local share that has the most in common with `source`, which is being shared as `file_id`.
-pub fn select_base(control: &Control, file_id: FileId, source: &Source) -> Option<(FileId, FileKey, BaseContent)> {
+pub fn select_base(
+    control: &Control,
+    file_id: FileId,
+    source: &Source,
+    replaced_id: Option<FileId>,
+) -> Option<(FileId, FileKey, BaseContent)> {
     let timeout = Duration::from_secs_f64(source.size_bytes() as f64 / SELECTION_BYTES_PER_SECOND);
     let deadline = Instant::now() + timeout.max(MIN_SELECTION_TIMEOUT);
     let (is_late, mut selector, mut base) = (|| Instant::now() > deadline, None, None);
-    for candidate_id in list_candidates(control, file_id)?.into_iter().take_while(|_| !is_late()) {
+    for candidate_id in list_candidates(control, file_id, replaced_id)?.into_iter().take_while(|_| !is_late()) {
         let Ok(Some(key)) = control.unwrap_file_key(candidate_id) else { continue };
         let Some(content) = BaseContent::open(control, candidate_id, &key) else { continue };
         let selector = selector.get_or_insert_with(|| BaseSelector::new(&SourceContent(source), &is_late));
@@ -99,8 +104,8 @@ pub fn select_base(control: &Control, file_id: FileId, source: &Source) -> Optio
     base
 }
 
-/// The most recent one comes first.
-fn list_candidates(control: &Control, file_id: FileId) -> Option<Vec<FileId>> {
+/// `replaced_id` comes first, and then the most recent one.
+fn list_candidates(control: &Control, file_id: FileId, replaced_id: Option<FileId>) -> Option<Vec<FileId>> {
     let replica = control.lock_replica();
     let share = replica.log().get_file(file_id).filter(|file| file.description.size_bytes >= MIN_DELTA_FILE_BYTES)?;
     let (name, size_bytes) = (share.description.name, share.description.size_bytes);
@@ -110,14 +115,18 @@ fn list_candidates(control: &Control, file_id: FileId) -> Option<Vec<FileId>> {
     let mut files = Vec::from_iter(copies.filter_map(|copy| replica.log().get_file(copy.file_id)));
     drop(replica);
     files.retain(|file| file.state == FileState::Live);
-    let get_age = |file: &reelswarm_log::File| {
-        Reverse((file.description.shared_at_unix_seconds, file.file_id.share_number().counter))
+    let get_rank = |file: &reelswarm_log::File| {
+        Reverse((
+            Some(file.file_id) == replaced_id,
+            file.description.shared_at_unix_seconds,
+            file.file_id.share_number().counter,
+        ))
     };
-    files.sort_by_key(get_age);
+    files.sort_by_key(get_rank);
     files.get_mut(CANDIDATE_COUNT..).unwrap_or_default().sort_by_cached_key(|file| {
         Reverse(file.description.name.bytes().zip(name.bytes()).take_while(|(left, right)| left == right).count())
     });
     files.truncate(2 * CANDIDATE_COUNT);
-    files.sort_by_key(get_age);
+    files.sort_by_key(get_rank);
     Some(files.into_iter().map(|file| file.file_id).collect())
 }

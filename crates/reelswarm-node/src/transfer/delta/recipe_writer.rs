@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use reelswarm_crypto::{FileKey, RecipeKey, SignedHash, SigningKey};
+use reelswarm_crypto::{FileId, FileKey, RecipeKey, SignedHash, SigningKey};
 use reelswarm_delta::{Match, Matcher, Recipe, RecipeCodec, SEGMENT_BYTES, SampleIndex, sign_base};
 use reelswarm_store::{RecipeTable, Source};
 
@@ -41,9 +41,10 @@ impl RecipeWriter {
         session: &Arc<Session>,
         file_key: &FileKey,
         source: &Source,
+        replaced_id: Option<FileId>,
     ) -> Option<Self> {
         let (file_id, signing_key) = (session.file_id, context.signing_key.clone());
-        let (base_id, base_key, base) = select_base(&context.control, file_id, source)?;
+        let (base_id, base_key, base) = select_base(&context.control, file_id, source, replaced_id)?;
         let table = RecipeTable::create(&context.store, file_id, (base_id, sign_base(&signing_key, file_id, base_id)));
         let table = table.inspect_err(|error| tracing::warn!(%file_id, %error, "cannot store recipes")).ok()?;
         let codec = RecipeCodec { file_id, layout: session.storage.layout(), key: RecipeKey::new(file_key, &base_key) };
