@@ -70,6 +70,7 @@ class MachineTrial(ABC):
             source = generate_source(self.directory / name, share.size_bytes)
             evict_from_page_cache(source)
             self._digests[name] = source.compute_digest()
+        self.swarm.get_log_path(self.host).touch()  # A baseline starts no process on an idle machine.
         self.prepare_node()
 
     def measure_trial(self, timeout_s: float) -> Result:
