@@ -72,6 +72,8 @@ pub struct Exchange {
     pub import_stripes: Stripes,
     /// Imports pieces even if a mesh neighbour claims to have them.
     pub is_mesh_stalled: bool,
+    /// Claims the next pieces of a reader from a source, instead of those that the source suggests.
+    pub is_reader_overdue: bool,
     /// The uploads of such a fetcher add little to its site, and their queue delays the claims that drive its download.
     pub has_slow_uplink: bool,
     /// Whether it neither offers nor claims pieces, because the log has a backlog.
@@ -105,6 +107,7 @@ impl Exchange {
             mesh_stripes,
             import_stripes: Stripes::NONE,
             is_mesh_stalled: false,
+            is_reader_overdue: false,
             has_slow_uplink: false,
             is_yielding: false,
             delta_mode: DeltaMode::None,

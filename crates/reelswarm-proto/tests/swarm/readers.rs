@@ -135,3 +135,17 @@ fn viewers_behind_or_ahead_of_a_crowd_start_at_once_and_spare_the_sharer() {
         );
     }
 }
+
+#[test]
+fn piece_whose_first_copy_is_lost_precedes_the_suggestions_of_a_slow_sharer() {
+    let mut network = create_network(4);
+    network.start_fetch(1);
+    network.run_until(|network| network.count_stored_pieces(1) > 0);
+    network.request_pieces(1, &[]);
+    network.drop_pieces(1, &[0]);
+    network.nodes[0].upload_bytes_per_second /= 4;
+    network.start_fetch(2);
+    let mut viewers = [Viewer::start(&mut network, 3, 0..800)];
+    play_until(&mut network, &mut viewers, |_, viewers| viewers[0].unread_indexes.start > 0);
+    assert!(viewers[0].waiting_time < Duration::from_millis(1500), "waiting_time={:?}", viewers[0].waiting_time);
+}

@@ -147,3 +147,17 @@ fn copy_that_follows_a_selection_counts_with_its_whole_size() {
     ben.run_json(&["seed", &file_id]);
     assert_eq!(ben.run_json(&["status"])["stored_bytes"], ana.run_json(&["status"])["stored_bytes"]);
 }
+
+#[test]
+fn job_recognizes_a_whole_directory_that_was_published_without_its_record() {
+    let workspace = Workspace::new();
+    let (mut ana, mut ben, file_id) = share_card(&workspace);
+    ben.wait_until_listed(&file_id);
+    ana.fetch_file(&file_id, "published").expect_json();
+    ana.stop_daemon();
+    ben.run_json(&["fetch", &file_id, "--no-wait", "--offline", "-o", "outputs/card"]);
+    ben.kill_daemon();
+    fs::rename(workspace.get_path("published"), workspace.get_path("outputs/card")).unwrap();
+    [&mut ana, &mut ben].into_iter().for_each(Node::start_daemon);
+    ben.wait_for_json(&["jobs"], |reply| reply["jobs"][0]["state"] == "completed");
+}
