@@ -33,7 +33,7 @@ each piece that the file overlaps. For a piece inside one file, that is the chai
 The fetch waits for the `Share` before it downloads, because only that says whether the table is valid. A share without digests passes through the same reader
 whole, and needs no more space.
 
-The ledger took the size of a file's first lease as that of any later sealed copy. A selection's lease is smaller, so a later `seed` would have been counted too low (I14).
+The ledger took the size of a file's first lease as that of any later sealed copy. A selection's lease is smaller, so a `seed` during its fetch would have been counted too low (I14).
 
 ## Measurements
 

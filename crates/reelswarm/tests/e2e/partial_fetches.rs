@@ -137,13 +137,17 @@ fn retraction_leaves_no_part_of_a_selection() {
 }
 
 #[test]
-fn copy_that_follows_a_selection_counts_with_its_whole_size() {
+fn copy_that_starts_during_a_selection_counts_with_its_whole_size() {
     let workspace = Workspace::new();
-    let (ana, mut ben, file_id) = share_card(&workspace);
+    let (mut ana, mut ben, file_id) = share_card(&workspace);
     ben.wait_until_listed(&file_id);
     ben.run_json(&["drain"]);
+    ana.set_config(r#"lan_rate_limit = "200 kB/s""#);
     ben.set_config("");
-    ben.run_json(&["fetch", &file_id, "--include", "audio", "-o", "outputs/audio"]);
+    ben.run_json(&["fetch", &file_id, "--no-wait", "--include", "clips/c.mov", "-o", "outputs/clip"]);
+    ben.wait_for_transfer(&file_id, |transfer| transfer["completed_bytes"].as_u64() > Some(50_000));
+    ben.run_command(&["seed", &file_id, "--timeout", "1"]).expect_failure(3, "timed out");
+    ana.set_config("");
     ben.run_json(&["seed", &file_id]);
     assert_eq!(ben.run_json(&["status"])["stored_bytes"], ana.run_json(&["status"])["stored_bytes"]);
 }
