@@ -88,3 +88,12 @@ to 1.066 / 1.129. On the machines, `saved` went from about 3.9 to 3.3. Other fet
 
 One simulated run of `studio` takes an hour on 8 cores, so it was run once, at `f075572`: p50 522 s, 95% within 537 s, p99 552 s and the last 619 s. The last machine shared another file, and one that took 601 s
 was a replica. That build still had the importer's error above; whether it caused the tail is not known.
+
+It did not. Seed 702 at `752fe9d` gave p50 520 s, 95% within 535 s, p99 557 s and the last 632 s, and the last again shared another file. The slowest replica took 570 s.
+The next thing to try is a lower weight for such a machine's own uploads: by reasoning, their queue delays the claims that drive its download.
+
+## The working day again, alternating
+
+Topology 811 and seeds 811 to 813, at `14fcebb`: p50 1.076, 1.090 and 1.070, and the last 1.209, 1.287 and 1.183. `3583b36` had 1.189, 1.185 and 1.187, and 1.297, 1.295 and 1.285.
+Seven of the 162 fetches were above 1.17. Five of those machines also downloaded another file, as a fetcher or a replica, and received the cut at about 95 to 110 MB/s instead of 118, with `downlink` as the bottleneck.
+The other two had no other transfer, and the cause of their dips is not known.
