@@ -140,6 +140,8 @@ impl StagedTree {
     /// Must follow the last write. Also fails if an entry was removed from the staged tree.
     pub fn restore_modification_times(&self, warnings: &mut Warnings) -> Result<()> {
         let created = self.created.get().ok_or_else(|| listing::build_error("the stream ends inside the listing"))?;
+        // The write that failed to create an entry may have been cancelled, and another one has then written its piece.
+        (0..created.creation_flags.len()).try_for_each(|entry_index| self.ensure_created(created, entry_index))?;
         for (entry, is_dirty) in created.listing.entries().iter().zip(&created.dirty_flags) {
             let (path, times) =
                 (entry.staged_path(), build_timestamps(entry.modified_seconds, entry.modified_nanoseconds));

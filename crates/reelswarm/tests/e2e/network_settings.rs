@@ -103,5 +103,5 @@ fn lack_of_descriptors_is_logged_once() {
     drop(streams);
     status.wait_for_exit().expect_json();
     node.stop_daemon();
-    assert_eq!(node.log.matches("Too many open files").count(), 1, "{}", node.log);
+    assert_eq!(node.log.matches("cannot accept a connection").count(), 1, "{}", node.log);
 }
