@@ -57,6 +57,9 @@ in order for 0.3 s once its next piece has been absent for 0.3 s.
 
 The last row is too noisy to give the rule's cost. 21 in-memory crowds without a lost first copy were the same with and without it.
 
+On 32 cores, with 27 fetchers, three viewers and 500 MB at 200 Mbit/s (seeds 901 to 903, in two series), the longest stalls were 5.5, 2.1 and 1.9 s without the rule, and 3.6, 2.5 and 2.7 s with it.
+The crowd's p99 rose by 0.19, 0.06 and 0.06, and by 0.13, 0.03 and 0.11. So it does not remove the stalls at that scale, and their cause was not traced.
+
 ## HTTP
 
 - The address has its own port, so a shared file never has the origin that holds the API's token.

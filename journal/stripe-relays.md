@@ -90,7 +90,15 @@ One simulated run of `studio` takes an hour on 8 cores, so it was run once, at `
 was a replica. That build still had the importer's error above; whether it caused the tail is not known.
 
 It did not. Seed 702 at `752fe9d` gave p50 520 s, 95% within 535 s, p99 557 s and the last 632 s, and the last again shared another file. The slowest replica took 570 s.
-The next thing to try is a lower weight for such a machine's own uploads: by reasoning, their queue delays the claims that drive its download.
+My guess was that the queue of its own uploads delays the claims that drive its download. `relayed-working-day` with 12 GB and an MTU of 1,500 does not reproduce that tail, and the weight of those uploads changes little there (seeds 1 to 8):
+
+| `UNRELAYED_WEIGHT` | The slowest machine that shares another file | `saved` of the other shares, median in each run |
+|---|---|---|
+| **4** | 1.097 to 1.154 | 2.2 to 3.6 |
+| 1 | 1.097 to 1.154 | 3.4 to 3.6 |
+| 0.25 | 1.098 to 1.136 | 3.4 to 4.2 |
+
+So the cause is still unknown. It needs a smaller scenario that shows it, probably with the large sites and long other shares of `studio`.
 
 ## The working day again, alternating
 
