@@ -76,7 +76,8 @@ impl VersionStack {
 }
 
 impl Log {
-    /// Returns the stack of a listed or offered file. The ID of a first version identifies its stack in any state.
+    /// Returns the stack of a listed or offered file. The ID of a first version identifies its stack in any state,
+    /// once the admission of its device has arrived.
     pub fn get_version_stack(&self, file_id: FileId) -> Result<VersionStack, VersionError> {
         self.build_version_stack(file_id, [])
     }

@@ -31,6 +31,10 @@ impl VersionPaths {
 
         // A sibling's version can arrive before the admission of the first version's device, whose ID then has no sharer.
         let is_sharer_unknown = log.get_member_id(first_id.device()).is_none();
+        require!(
+            !is_sharer_unknown || log.get_version_stack(first_id).is_err(),
+            "P2: {first_id} has a stack but no sharer"
+        );
         let query_id = expected.first().filter(|_| is_sharer_unknown).map_or(first_id, |&(_, file_id)| file_id);
         let stack = log.get_version_stack(query_id);
         let versions = stack.iter().flat_map(|stack| stack.iter_versions());

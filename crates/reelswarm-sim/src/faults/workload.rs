@@ -136,7 +136,10 @@ impl World {
     fn fetch_latest(&mut self, machine_index: usize, file_id: FileId) {
         match self.machines[machine_index].get_replica().select_latest_version(file_id) {
             // A crash can store an offer without completing its command. Nobody has a piece of that file.
-            Ok(latest_id) if !self.oracle.files.contains_key(&latest_id) => {}
+            Ok(latest_id) if !self.oracle.files.contains_key(&latest_id) => {
+                let state = self.machines[machine_index].get_replica().log().get_file_state(latest_id);
+                assert_eq!(state, reelswarm_log::FileState::Offered, "state of the unreported file {latest_id}");
+            }
             Ok(latest_id) => self.start_job(machine_index, (latest_id, TransferKind::Output)),
             Err(VersionError::Forked(_)) => self.count_event("refused.ForkedVersions"),
             Err(VersionError::Unconfirmed) => self.count_event("refused.UnconfirmedVersion"),

@@ -214,6 +214,8 @@ impl StagedOutput {
         let mut warnings = Warnings::default();
         match &self.content {
             Content::Tree(tree) => {
+                // The write that failed to create an entry may have been cancelled, and another has then written its piece.
+                tree.create_missing_entries()?;
                 tree.load_tables(&mut warnings)?;
                 tree.restore_modification_times(&mut warnings)?;
             }

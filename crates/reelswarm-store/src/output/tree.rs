@@ -140,8 +140,6 @@ impl StagedTree {
     /// Must follow the last write. Also fails if an entry was removed from the staged tree.
     pub fn restore_modification_times(&self, warnings: &mut Warnings) -> Result<()> {
         let created = self.created.get().ok_or_else(|| listing::build_error("the stream ends inside the listing"))?;
-        // The write that failed to create an entry may have been cancelled, and another one has then written its piece.
-        (0..created.creation_flags.len()).try_for_each(|entry_index| self.ensure_created(created, entry_index))?;
         for (entry, is_dirty) in created.listing.entries().iter().zip(&created.dirty_flags) {
             let (path, times) =
                 (entry.staged_path(), build_timestamps(entry.modified_seconds, entry.modified_nanoseconds));
@@ -189,10 +187,10 @@ impl StagedTree {
             && let Some(encoded_listing) = prefix.get(..listing::decode_header(header)?.0)
         {
             let created = self.create_directories(Arc::new(PackedListing::decode(encoded_listing.to_vec())?))?;
-            let created = self.created.get_or_init(|| created);
+            self.created.get_or_init(|| created);
             *prefix = Vec::new();
             drop(prefix);
-            (0..created.creation_flags.len()).try_for_each(|entry_index| self.ensure_created(created, entry_index))?;
+            self.create_missing_entries()?;
         }
         Ok(WriteOutcome::Written)
     }
@@ -206,6 +204,11 @@ impl StagedTree {
         let dirty_flags = entries.iter().map(|_| AtomicBool::new(false)).collect();
         let creation_flags = entries.iter().map(is_directory).map(Mutex::new).collect();
         Ok(CreatedEntries { listing, dirty_flags, creation_flags })
+    }
+
+    pub fn create_missing_entries(&self) -> Result<()> {
+        let Some(created) = self.created.get() else { return Ok(()) };
+        (0..created.creation_flags.len()).try_for_each(|entry_index| self.ensure_created(created, entry_index))
     }
 
     fn ensure_created(&self, created: &CreatedEntries, entry_index: usize) -> Result<()> {

@@ -103,5 +103,10 @@ fn lack_of_descriptors_is_logged_once() {
     drop(streams);
     status.wait_for_exit().expect_json();
     node.stop_daemon();
-    assert_eq!(node.log.matches("cannot accept a connection").count(), 1, "{}", node.log);
+    assert!(node.log.contains("cannot accept a connection error=Too many open files"), "{}", node.log);
+    // The first write of the contacts may fail too.
+    for line in node.log.lines().filter(|line| line.contains("Too many open files")) {
+        let message = line.split_once(' ').unwrap().1.split('=').next().unwrap();
+        assert_eq!(node.log.matches(message).count(), 1, "{}", node.log);
+    }
 }
