@@ -20,7 +20,8 @@ NOMINAL_LINKS = dict.fromkeys(range(4), Link(1000, 1000))
 def build_results() -> list[Result]:
     """Every fetch completes at 60 s with the right content."""
     shares = name_shares(PLAN, SIZE_BYTES)
-    counters = ("daemon_cpu_s_per_gb", "peak_rss_mb", "host_cpu_utilization", "incomplete_count", "crashed_count")
+    usages = ("daemon_cpu_s_per_gb", "peak_rss_mb", "host_cpu_utilization", "received_copies")
+    counters = (*usages, "incomplete_count", "crashed_count")
     return [
         {
             **dict.fromkeys(counters, 0),
