@@ -412,3 +412,8 @@ and still plays and compares that file.
 **Honest seeders were banned.** A seeder kept a fetcher's `Delta` notice after that fetcher's restart, and sent gaps that it could not expand. A review of the code found this,
 and with two daemons the second half of a 20 MB fetch took 33 s. No check sees it, since it costs only time. The logs of seed 1 have 21 invalid pieces, each within 6 s of its receiver's restart.
 `6a812a9` forgets the notice. It also stops reading a base with a new size or mtime, through which a sharer could test guesses about a user's edits. These runs do not cover that commit.
+
+## Long runs on dd0414d
+
+With the deadlock fixed, the four `turnover` seeds passed at `752fe9d`, and `random` at `14fcebb`. One `random` run at `752fe9d` was stopped, because the tool did not yet model the digest table of directories.
+After the replaced file became the first candidate for a base, all ten runs passed at `dd0414d`, with unchanged limits and seeds.
