@@ -1,7 +1,9 @@
 //! `pending`, `saved` and `failed`, and the placement of replicas (P3, I10).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use reelswarm_crypto::FileId;
 use reelswarm_log::FileState;
 use reelswarm_proto::durability::DurabilityMessage;
 use reelswarm_proto::replica::{Command, ControlMessage, ErrorClass, Event, ReplicaError, ShareState, SpacePurpose};
@@ -358,8 +360,8 @@ fn replica_deletes_its_pieces_when_the_restarted_requester_chooses_another_devic
     assert!(!cluster.nodes[1].disk.copies.contains_key(&file_id));
 }
 
-#[test]
-fn pending_share_fails_when_its_only_source_is_lost_and_resumes_if_that_returns() {
+/// Also returns the copies that were taken from the sharer, which is node 0.
+fn lose_source_of_pending_share() -> (Cluster, FileId, BTreeMap<FileId, StoredCopy>) {
     let mut cluster = Cluster::new("abc", 19);
     cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = FILE_BYTES / 10);
     let file_id = cluster.share_file(0);
@@ -367,6 +369,12 @@ fn pending_share_fails_when_its_only_source_is_lost_and_resumes_if_that_returns(
     let lost_copies = std::mem::take(&mut cluster.nodes[0].disk.copies);
     cluster.send_event(0, Event::CopyDamaged(file_id));
     cluster.advance_clock(TIMEOUT + Duration::from_secs(5));
+    (cluster, file_id, lost_copies)
+}
+
+#[test]
+fn pending_share_fails_when_its_only_source_is_lost_and_resumes_if_that_returns() {
+    let (mut cluster, file_id, lost_copies) = lose_source_of_pending_share();
     for _ in 0..2 {
         let status = cluster.get_share_status(0, file_id);
         assert!(status.state == ShareState::Failed && status.reason.as_ref().unwrap().contains("lost"), "{status:?}");
@@ -380,13 +388,7 @@ fn pending_share_fails_when_its_only_source_is_lost_and_resumes_if_that_returns(
 
 #[test]
 fn failed_share_resumes_when_a_complete_copy_appears_on_another_device() {
-    let mut cluster = Cluster::new("abc", 19);
-    cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = FILE_BYTES / 10);
-    let file_id = cluster.share_file(0);
-    cluster.advance_clock(Duration::from_secs(3));
-    let lost_copies = std::mem::take(&mut cluster.nodes[0].disk.copies);
-    cluster.send_event(0, Event::CopyDamaged(file_id));
-    cluster.advance_clock(TIMEOUT + Duration::from_secs(5));
+    let (mut cluster, file_id, lost_copies) = lose_source_of_pending_share();
     cluster.run_command(0, Command::CollectGarbage).unwrap();
     assert_eq!(cluster.get_share_status(0, file_id).state, ShareState::Failed);
     cluster.reconfigure_nodes([1], |node| node.disk.copies = lost_copies.clone());
