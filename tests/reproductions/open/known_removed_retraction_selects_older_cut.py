@@ -1,0 +1,97 @@
+"""A removed device's retraction makes a restarted device fetch the older cut.
+
+Steps: ben shares cut.mov, and his laptop shares its next version under the same name. While the laptop and dan are
+partitioned from the others, the admin removes the laptop, which then retracts version 2. dan's daemon restarts, and the
+partition heals. Once dan has the removal, he runs `fetch cut.mov` and `fetch VERSION_1 --latest`.
+Promise (M10, F17, B13): a name that matches a file hidden by an unconfirmed retraction exits 6, as does `--latest`.
+Expected: neither command writes version 1. With --control, dan's daemon does not restart.
+"""
+
+import json
+import os
+import sys
+
+import lib
+
+IS_CONTROL = "--control" in sys.argv
+
+
+def require(condition, message):
+    """Raises a set-up error (exit code 2) unless `condition` is true."""
+    if not condition:
+        raise RuntimeError(f"set-up failed: {message}")
+
+
+def add_device(world, name, **options):
+    """Adds a daemon that counts as a separate machine."""
+    return world.add(name, machine=name, **options)
+
+
+def run_command(node, *arguments, timeout=90):
+    """Runs a set-up command that must exit 0, and returns its JSON document."""
+    exit_code, stdout, stderr = node.cli("--json", *arguments, limit=timeout)
+    require(exit_code == 0, f"{node.name}: {arguments} exited {exit_code}: {stdout} {stderr}")
+    return json.loads(stdout)
+
+
+def share_file(world, node, name, *options, size_bytes=100_000):
+    """Shares random content as `name`, waits until it is saved, and returns the file ID and the SHA-256 digest."""
+    source_path = world.source(size_bytes)
+    reply = run_command(node, "share", source_path, "--name", name, "--timeout", 60, *options)
+    return reply["file_id"], lib.sha(source_path)
+
+
+def fetch_file(world, node, file, *options, timeout=20):
+    """Returns the exit code, the SHA-256 digest of the output or None, and stderr."""
+    output_path = f"{node.out}/output-{next(world.counter)}"
+    exit_code, _, stderr = node.cli(
+        "fetch", file, "--output", output_path, "--timeout", timeout, *options, limit=timeout + 30
+    )
+    return exit_code, lib.sha(output_path) if os.path.exists(output_path) else None, stderr
+
+
+def is_current(observer, device):
+    """Whether `members` on `observer` lists `device`; None if the query fails."""
+    reply = observer.get("members")
+    if "members" not in reply:
+        return None
+    return any(entry["device_id"] == device.device_id for member in reply["members"] for entry in member["devices"])
+
+
+def run_scenario(world):
+    ana, ben, _cleo, dan = (add_device(world, name) for name in ("ana", "ben", "cleo", "dan"))
+    laptop = add_device(world, "laptop", device_of=ben)
+    run_command(dan, "drain")
+    old_id, old_digest = share_file(world, ben, "cut.mov")
+    require(world.converge(), "no convergence after version 1")
+    share_file(world, laptop, "cut.mov", "--replaces", old_id)
+    require(world.converge(), "no convergence after version 2")
+    new_id = run_command(dan, "versions", old_id)["versions"][-1]["file_id"]
+
+    world.cut([laptop, dan])
+    run_command(ana, "remove", "--device", laptop.device_id, "--force")
+    run_command(laptop, "retract", new_id)
+    require(lib.wait(lambda: dan.ids() == {old_id}, 30), "dan did not receive the retraction")
+    laptop.stop()
+    if not IS_CONTROL:
+        dan.stop()
+    world.heal()
+    if not IS_CONTROL:
+        require(dan.start(), "dan did not become ready")
+    require(lib.wait(lambda: is_current(dan, laptop) is False, 60, 0.1), "dan did not receive the removal")
+
+    for arguments in (["cut.mov"], [old_id, "--latest"]):
+        exit_code, digest, stderr = fetch_file(world, dan, *arguments)
+        world.expect(
+            digest != old_digest,
+            f"fetch {arguments[-1]} does not write version 1",
+            f"exit {exit_code}",
+            repr(stderr[:200]),
+        )
+    if world.failures:
+        seconds = lib.wait(lambda: fetch_file(world, dan, "cut.mov")[1] != old_digest, 60, 0.5)
+        world.say("further seconds until the name no longer selected version 1:", seconds)
+
+
+if __name__ == "__main__":
+    lib.run(run_scenario, sys.argv[1])
