@@ -243,6 +243,16 @@ impl Log {
         self.files.list_device_files(device_id)
     }
 
+    /// Returns the share numbers that `device_id` has used, those of compacted files included, except `known_numbers`.
+    /// The result can have the guard numbers of its own members.
+    pub fn list_share_numbers(&self, device_id: DeviceId, known_numbers: &crate::ShareRanges) -> crate::ShareRanges {
+        let retained = self.list_device_files(device_id).into_iter().map(|file_id| file_id.share_number().into());
+        let retractions = self.files.get_retractions(device_id).into_iter();
+        let compacted =
+            crate::retractions::unite_ranges(retractions.flat_map(|all| all.own.iter().chain(&all.finalized)));
+        compacted.union(&retained.collect()).subtract(known_numbers).subtract(&known_numbers.get_guard_ranges())
+    }
+
     /// Returns the retained `Offer`, `Abandon` and `Share` entries of `file_id`, and its sharer's `Grant`s that are not void.
     pub fn list_file_entries(&self, file_id: FileId) -> Vec<VerifiedEntry> {
         let is_effective = |entry: &&VerifiedEntry| {

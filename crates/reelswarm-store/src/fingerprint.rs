@@ -1,30 +1,109 @@
-//! Detects from metadata alone whether a file or directory has changed.
+//! Detects whether a file or directory has changed.
 
+use std::collections::BTreeSet;
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::Digest;
+use serde::{Deserialize, Serialize};
 
 use crate::error::{IoContext, Result};
-use crate::listing::Entry;
+use crate::file_io::open_for_reading;
+use crate::listing::{Entry, EntryKind};
 use crate::scan::{LinkPolicy, scan_source, scan_whole_tree};
 use crate::system_names::is_system_path;
 
 /// Finder writes this file when a user only looks at a directory.
 const FINDER_METADATA_NAME: &str = ".DS_Store";
+/// The resolution of FAT, the coarsest to which a copy rounds an mtime.
+const MAX_MTIME_ROUNDING: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
     /// Covers the name of the root, and the path, size and mtime of each file.
     pub content: Digest,
     /// Covers the ctimes, which also advance if a writer restores the mtime.
     pub activity: Digest,
+    /// Covers the path and size of each file.
+    pub layout: Digest,
+    /// The latest mtime of a file.
+    pub modified_at: SystemTime,
     /// The latest ctime of a file.
     pub changed_at: SystemTime,
     pub size_bytes: u64,
     pub file_count: usize,
+    /// The relative path of the first directory on each volume other than that of the root.
+    pub mount_points: BTreeSet<Vec<u8>>,
+}
+
+impl Fingerprint {
+    /// Whether the two differ only as after a copy that keeps the mtimes, possibly rounded.
+    pub fn may_be_copy_of(&self, original: &Self) -> bool {
+        let [actual, expected] =
+            [self, original].map(|value| value.modified_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default());
+        self.layout == original.layout
+            && actual.abs_diff(expected) < MAX_MTIME_ROUNDING
+            && (actual <= expected || actual.subsec_nanos() == 0)
+    }
+}
+
+/// Tells the files of an item from others that have replaced them under the same names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileIdentities {
+    /// The latest creation time of a file. `None` if the volume has no creation times.
+    created_at: Option<Duration>,
+    /// Covers the inode of the root, and the path and creation time of each file.
+    digest: Digest,
+}
+
+impl FileIdentities {
+    pub fn read(path: &Path, link_policy: LinkPolicy) -> Result<Self> {
+        Self::read_until(path, link_policy, Some(Duration::MAX))
+    }
+
+    /// Whether the item at `path` still has all of these files, and any others are newer.
+    pub fn are_kept_in(self, path: &Path, link_policy: LinkPolicy) -> Result<bool> {
+        Ok(Self::read_until(path, link_policy, self.created_at)? == self)
+    }
+
+    fn read_until(path: &Path, link_policy: LinkPolicy, max_time: Option<Duration>) -> Result<Self> {
+        let get_time = |metadata: &Metadata| metadata.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok();
+        let (mut hasher, mut created_at) = (blake3::Hasher::new(), None);
+        hasher.update(&fs::symlink_metadata(path).add_context("inspect", path)?.ino().to_le_bytes());
+        for (entry, time) in scan_source(path, link_policy, |_, metadata, _| get_time(metadata))? {
+            if let Some(time) = time.filter(|time| is_user_file(&entry) && Some(*time) <= max_time) {
+                hasher.update(&entry.path).update(&[0]).update(&time.as_nanos().to_le_bytes());
+                created_at = created_at.max(Some(time));
+            }
+        }
+        Ok(Self { created_at, digest: Digest::from_bytes(hasher.finalize().into()) })
+    }
+}
+
+/// Returns the BLAKE3 hash of a file. That of a directory covers the paths and bytes of the user's files, and no times.
+pub fn compute_content_digest(path: &Path, link_policy: LinkPolicy) -> Result<Digest> {
+    let mut hasher = blake3::Hasher::new();
+    let entries: Vec<(Entry, PathBuf)> = scan_source(path, link_policy, |path, _, _| path.to_owned())?;
+    for (entry, path) in entries.iter().filter(|(entry, _)| is_user_file(entry)) {
+        let (is_link, hash) = match &entry.kind {
+            EntryKind::Symlink { target } => (true, blake3::hash(target)),
+            _ => {
+                let file = open_for_reading(path).add_context("open", path)?;
+                (false, blake3::Hasher::new().update_reader(file).add_context("read", path)?.finalize())
+            }
+        };
+        if entry.path.is_empty() {
+            return Ok(Digest::from_bytes(hash.into()));
+        }
+        hasher.update(&entry.path).update(&[0, is_link.into()]).update(hash.as_bytes());
+    }
+    Ok(Digest::from_bytes(hasher.finalize().into()))
+}
+
+fn is_user_file(entry: &Entry) -> bool {
+    entry.kind != EntryKind::Directory && !is_system_path(entry.relative_path())
 }
 
 /// The size of a file, and the seconds and nanoseconds of its mtime and ctime. `None` for a directory.
@@ -32,8 +111,18 @@ type FileSummary = Option<(u64, [[i64; 2]; 2])>;
 
 /// Omits system files. Follows no symbolic link in the last component of `path`.
 pub fn compute_fingerprint(path: &Path, link_policy: LinkPolicy) -> Result<Fingerprint> {
-    let scan_directory = || scan_source(path, link_policy, |_, metadata, _| summarize_file(metadata));
-    hash_files(path, scan_directory, |relative_path| !is_system_path(relative_path))
+    let (mut device_numbers, mut mount_points) = (BTreeSet::new(), BTreeSet::new());
+    let scan_directory = || {
+        let entries = scan_source(path, link_policy, |_, metadata, _| (summarize_file(metadata), metadata.dev()))?;
+        for (entry, (summary, device_number)) in &entries {
+            if summary.is_none() && device_numbers.insert(*device_number) && !entry.path.is_empty() {
+                mount_points.insert(entry.path.clone());
+            }
+        }
+        Ok(entries.into_iter().map(|(entry, (summary, _))| (entry, summary)).collect())
+    };
+    let fingerprint = hash_files(path, scan_directory, |relative_path| !is_system_path(relative_path))?;
+    Ok(Fingerprint { mount_points, ..fingerprint })
 }
 
 /// Omits only `.DS_Store`, like the fingerprints that the watches of release 0.1.0 stored.
@@ -65,17 +154,30 @@ fn hash_files(
             .filter_map(|(entry, summary)| Some((entry.path, summary?)))
             .collect(),
     };
-    let [seconds, nanoseconds] =
-        files.iter().map(|(_, (_, [_, changed_time]))| *changed_time).max().unwrap_or_default();
-    let changed_at = SystemTime::UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32);
+    let [modified_at, changed_at] = [0, 1].map(|index| {
+        let [seconds, nanoseconds] = files.iter().map(|(_, (_, times))| times[index]).max().unwrap_or_default();
+        SystemTime::UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32)
+    });
     let (mut content, mut activity, mut total_bytes) = (blake3::Hasher::new(), blake3::Hasher::new(), 0u64);
+    let mut layout = blake3::Hasher::new();
     content.update(path.file_name().unwrap_or_default().as_encoded_bytes()).update(&[0]);
     for (relative_path, (size_bytes, [modified_time, changed_time])) in &files {
         content.update(relative_path).update(&[0]).update(&size_bytes.to_le_bytes());
+        layout.update(relative_path).update(&[0]).update(&size_bytes.to_le_bytes());
         content.update(modified_time.map(i64::to_le_bytes).as_flattened());
         activity.update(changed_time.map(i64::to_le_bytes).as_flattened());
         total_bytes = total_bytes.saturating_add(*size_bytes);
     }
-    let [content, activity] = [content, activity].map(|hasher| Digest::from_bytes(hasher.finalize().into()));
-    Ok(Fingerprint { content, activity, changed_at, size_bytes: total_bytes, file_count: files.len() })
+    let [content, activity, layout] =
+        [content, activity, layout].map(|hasher| Digest::from_bytes(hasher.finalize().into()));
+    Ok(Fingerprint {
+        content,
+        activity,
+        layout,
+        modified_at,
+        changed_at,
+        size_bytes: total_bytes,
+        file_count: files.len(),
+        mount_points: BTreeSet::new(),
+    })
 }

@@ -16,6 +16,7 @@ mod output;
 mod piece_copy;
 mod pieces;
 mod plaintext;
+mod private_files;
 mod recipes;
 mod scan;
 mod selection;
@@ -33,13 +34,17 @@ pub use error::{IoContext, Result, StoreError, allow_missing, is_out_of_space};
 pub use file_io::{
     create_file, delete_file, open_for_reading, read_volume_size, replace_file, sync_directory, sync_parent_directory,
 };
-pub use fingerprint::{Fingerprint, compute_fingerprint, compute_partial_fingerprint, compute_whole_fingerprint};
+pub use fingerprint::{
+    FileIdentities, Fingerprint, compute_content_digest, compute_fingerprint, compute_partial_fingerprint,
+    compute_whole_fingerprint,
+};
 pub use listing::{Entry, EntryKind};
 pub use piece_copy::PieceCopy;
 pub use pieces::{CopySummary, OutputAllocation, PieceStore, StoredCopy, VolumeUsage};
 pub use plaintext::{OutputCondition, OutputRequest, OutputStore, OutputSummary, PlaintextCopy, Staging, StreamReader};
+pub use private_files::check_not_private;
 pub use recipes::RecipeTable;
 pub use scan::{LinkPolicy, scan_tree, scan_whole_tree};
 pub use selection::{ExpectedDigests, Selection, SelectionWriter, ShareListing};
 pub use source::Source;
-pub use system_names::is_system_path;
+pub use system_names::{is_system_path, is_table_name};

@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use crate::error::{IoContext, Result, StoreError};
 use crate::listing::{Entry, EntryKind, MAX_DIRECTORY_ENTRY_COUNT, is_contained_target};
+use crate::private_files::check_item_not_private;
 use crate::system_names::{is_excluded_name, is_system_path};
 
 /// What a scan does with a symbolic link whose target may be outside the directory.
@@ -39,28 +40,31 @@ struct Subtree {
 /// Returns `root` and everything below it in path order, each with the result of `summarize` for its metadata.
 /// Recycle bins, snapshots and similar system items below `root` are neither listed nor opened.
 pub fn scan_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Result<Vec<(Entry, T)>> {
-    scan_source(root, LinkPolicy::Keep, |_, metadata, _| summarize(metadata))
+    scan_entries(root, LinkPolicy::Keep, is_excluded_name, |_, metadata, _| Ok(summarize(metadata)))
 }
 
 /// As [`scan_tree`], with the system items.
 pub fn scan_whole_tree<T>(root: &Path, summarize: impl Fn(&Metadata) -> T) -> Result<Vec<(Entry, T)>> {
-    scan_entries(root, LinkPolicy::Keep, |_| false, |_, metadata, _| summarize(metadata))
+    scan_entries(root, LinkPolicy::Keep, |_| false, |_, metadata, _| Ok(summarize(metadata)))
 }
 
 /// As [`scan_tree`]. `summarize` also gets the path of each item, and whether that is the target of a followed link.
+/// Fails if the tree has a private item of a data directory.
 pub(crate) fn scan_source<T>(
     root: &Path,
     link_policy: LinkPolicy,
-    summarize: impl FnMut(&Path, &Metadata, bool) -> T,
+    mut summarize: impl FnMut(&Path, &Metadata, bool) -> T,
 ) -> Result<Vec<(Entry, T)>> {
-    scan_entries(root, link_policy, is_excluded_name, summarize)
+    scan_entries(root, link_policy, is_excluded_name, |path, metadata, is_followed| {
+        check_item_not_private(path).map(|()| summarize(path, metadata, is_followed))
+    })
 }
 
 fn scan_entries<T>(
     root: &Path,
     link_policy: LinkPolicy,
     is_excluded: fn(&OsStr) -> bool,
-    mut summarize: impl FnMut(&Path, &Metadata, bool) -> T,
+    mut summarize: impl FnMut(&Path, &Metadata, bool) -> Result<T>,
 ) -> Result<Vec<(Entry, T)>> {
     let mut entries = Vec::new();
     let subtree = Subtree { path: root.to_owned(), relative_path: PathBuf::new(), link_paths: Vec::new() };
@@ -95,7 +99,7 @@ fn scan_entries<T>(
             kind,
         };
         let is_followed = !subtree.link_paths.is_empty() && inner_path.as_os_str().is_empty();
-        entries.push((entry, summarize(&path, &metadata, is_followed)));
+        entries.push((entry, summarize(&path, &metadata, is_followed)?));
     }
     entries.sort_unstable_by(|(left, _), (right, _)| left.path.cmp(&right.path));
     Ok(entries)

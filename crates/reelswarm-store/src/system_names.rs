@@ -88,6 +88,11 @@ pub(crate) fn is_excluded_name(name: &OsStr) -> bool {
     matches_any_pattern(name.as_encoded_bytes(), EXCLUDED_NAMES)
 }
 
+/// Whether `name` is that of a table of a packed directory, which release 3583b36 unpacked like any other file.
+pub fn is_table_name(name: &OsStr) -> bool {
+    name == crate::attributes::TABLE_NAME || name == crate::digests::DIGEST_TABLE_NAME
+}
+
 /// Whether `relative_path` is not the user's own work, so that a change of it is no change of an export. Metadata files
 /// are still shared with their directory, because `._NAME` holds the resource fork of `NAME`.
 pub fn is_system_path(relative_path: &Path) -> bool {

@@ -31,3 +31,15 @@ pub fn read_mount_table(table_path: &str) -> Vec<PathBuf> {
 pub fn is_mounted(mount_point: &Path) -> bool {
     find_mount_point(mount_point).is_ok_and(|actual| actual == mount_point)
 }
+
+/// Whether the volume of `file` may turn written zeros into a hole, as ZFS does, also behind a file server.
+pub fn may_store_zeros_as_holes(file: &fs::File) -> bool {
+    !rustix::fs::fstatfs(file).is_ok_and(|volume| {
+        #[cfg(target_os = "linux")]
+        return [libc::BTRFS_SUPER_MAGIC, libc::EXT4_SUPER_MAGIC, libc::TMPFS_MAGIC, libc::XFS_SUPER_MAGIC]
+            .iter()
+            .any(|magic| *magic as u32 == volume.f_type as u32);
+        #[cfg(target_os = "macos")]
+        return volume.f_fstypename.map(|character| character as u8).starts_with(b"apfs\0");
+    })
+}

@@ -12,6 +12,8 @@ pub(super) const MXF_HEADER_KEY: &[u8] = b"\x06\x0e\x2b\x34\x02\x05\x01\x01\x0d\
 const MXF_FOOTER_KEY: [u8; 14] = *b"\x06\x0e\x2b\x34\x02\x05\x01\x01\x0d\x01\x02\x01\x01\x04";
 /// Some writers count headers or an unwritten padding byte in the size of a chunk.
 const MAX_SIZE_ERROR_BYTES: u64 = 64;
+/// Some writers fill the last sector of a file with zeros.
+const MAX_PADDING_BYTES: u64 = 4096;
 /// An oversized last chunk looks like a copy that is about to end, until the file has been unchanged for this long.
 const OVERSIZED_CHUNK_DELAY: Duration = Duration::from_secs(600);
 
@@ -103,7 +105,9 @@ pub(super) fn is_complete_iff(reader: MediaReader) -> io::Result<bool> {
     // A long AVI file has further outer chunks, and some programs append their metadata.
     for _ in 0..MAX_ELEMENT_COUNT {
         let offset = end.next_multiple_of(2);
-        if offset >= reader.size_bytes || matches!(&reader.read_array(offset)?, b"ID3" | b"TAG") {
+        if reader.size_bytes - end < MAX_PADDING_BYTES && reader.is_zero_from(end)? {
+            return Ok(reader.read_array(end - 8)? != *b"data\0\0\0\0" && end > 12);
+        } else if offset >= reader.size_bytes || matches!(&reader.read_array(offset)?, b"ID3" | b"TAG") {
             break;
         } else if !reader.read_array::<4>(offset)?.iter().all(|byte| (b' '..=b'~').contains(byte)) {
             return Ok(false);

@@ -65,24 +65,36 @@ pub(super) fn is_complete_jpeg(reader: MediaReader) -> io::Result<bool> {
     Ok(reader.find_trailer(END_MARKER, offset)?.is_some())
 }
 
-/// TIFF and DNG: the first image file directory and its last strip or tile. A writer may put either one last.
+/// TIFF, BigTIFF and DNG: the first image file directory and its last strip or tile. Either one may be last.
 pub(super) fn is_complete_tiff(reader: MediaReader) -> io::Result<bool> {
     const OFFSET_TAGS: [u64; 2] = [273, 324];
     const BYTE_COUNT_TAGS: [u64; 2] = [279, 325];
     const SHORT_TYPE: u64 = 3;
-    let directory_offset = reader.read_integer(4, 4)?;
+    const LONG8_TYPE: u64 = 16;
+    const BIG_TIFF_VERSION: u64 = 43;
+    // The sizes of an offset, and of the count of a directory's entries.
+    let (word_bytes, count_bytes) = if reader.read_integer(2, 2)? == BIG_TIFF_VERSION { (8, 8) } else { (4, 2) };
+    let (directory_offset, entry_bytes) = (reader.read_integer(word_bytes, word_bytes)?, 4 + 2 * word_bytes);
     if directory_offset == 0 {
         return Ok(false);
     }
-    let (entry_count, mut data_end) = (reader.read_integer(directory_offset, 2)?, 0);
-    reader.skip_bytes(directory_offset, 2 + 12 * entry_count + 4)?;
-    for entry in (0..entry_count).map(|index| directory_offset + 2 + 12 * index) {
+    let entry_count = reader.read_integer(directory_offset, count_bytes)?.min(MAX_ELEMENT_COUNT as u64);
+    reader.skip_bytes(directory_offset, count_bytes + entry_bytes * entry_count + word_bytes)?;
+    let mut data_end = 0_u64;
+    for entry in (0..entry_count).map(|index| directory_offset + count_bytes + entry_bytes * index) {
         let tag = reader.read_integer(entry, 2)?;
         if OFFSET_TAGS.contains(&tag) || BYTE_COUNT_TAGS.contains(&tag) {
-            let value_bytes = if reader.read_integer(entry + 2, 2)? == SHORT_TYPE { 2 } else { 4 };
-            let array_bytes = value_bytes * reader.read_integer(entry + 4, 4)?.max(1);
-            let array_offset = if array_bytes <= 4 { entry + 8 } else { reader.read_integer(entry + 8, 4)? };
-            data_end += reader.read_integer(array_offset + array_bytes - value_bytes, value_bytes)?;
+            let value_bytes = match reader.read_integer(entry + 2, 2)? {
+                SHORT_TYPE => 2,
+                LONG8_TYPE => 8,
+                _ => 4,
+            };
+            let array_bytes = reader.read_integer(entry + 4, word_bytes)?.max(1).saturating_mul(value_bytes);
+            let field = entry + 4 + word_bytes;
+            let array_offset =
+                if array_bytes <= word_bytes { field } else { reader.read_integer(field, word_bytes)? };
+            let array_end = reader.skip_bytes(array_offset, array_bytes)?;
+            data_end = data_end.saturating_add(reader.read_integer(array_end - value_bytes, value_bytes)?);
         }
     }
     Ok(entry_count > 0 && data_end <= reader.size_bytes)

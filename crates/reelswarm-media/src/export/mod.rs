@@ -41,6 +41,18 @@ pub fn has_temporary_name(path: &Path) -> bool {
     has_extension(path, TEMPORARY_EXTENSIONS)
 }
 
+/// rsync writes `.NAME.EXTENSION.XXXXXX` with six random letters and digits. A word or a number is not taken for those.
+fn has_rsync_name(path: &Path) -> bool {
+    let (stem, suffix) =
+        (path.file_stem().unwrap_or_default(), path.extension().unwrap_or_default().as_encoded_bytes());
+    stem.as_encoded_bytes().starts_with(b".")
+        && Path::new(stem).extension().is_some()
+        && suffix.len() == 6
+        && suffix.iter().all(u8::is_ascii_alphanumeric)
+        && !suffix.iter().all(u8::is_ascii_lowercase)
+        && !suffix.iter().all(u8::is_ascii_digit)
+}
+
 /// Inspects the file `path`, or every file below the directory `path`.
 pub fn inspect_export(path: &Path) -> Result<ExportState> {
     let root = fs::canonicalize(path).add_context("open", path)?;
@@ -81,18 +93,24 @@ fn list_regular_files(directory: &Path) -> Result<Vec<(PathBuf, SystemTime)>> {
 /// The signature selects the format. A file of an unknown format counts as complete.
 fn is_complete_file(file: &File, path: &Path, has_playlist: bool) -> io::Result<bool> {
     let reader = MediaReader::new(file)?;
+    // An allocated block that was never written counts as a hole only until it is read.
+    let is_preallocated = reader.has_unwritten_end()?;
     let signature = reader.read_signature()?;
     let [first_word, second_word, third_word, _] = signature.as_chunks::<4>().0 else {
         unreachable!("it has 16 bytes")
     };
     let result = match (first_word, second_word, third_word) {
-        _ if has_temporary_name(path) => Ok(false),
+        _ if has_temporary_name(path) || has_rsync_name(path) => Ok(false),
         // A renderer reserves a frame with an empty file, and some writers fill in the header last.
         _ if signature == [0; 16] => {
-            Ok(!has_extension(path, CONTAINER_EXTENSIONS) && !has_extension(path, FRAME_EXTENSIONS))
+            return Ok(!has_extension(path, CONTAINER_EXTENSIONS) && !has_extension(path, FRAME_EXTENSIONS));
         }
         _ if signature.starts_with(containers::MXF_HEADER_KEY) => containers::is_complete_mxf(reader),
         ([0, 0, ..], b"ftyp" | b"wide", _) => containers::is_complete_movie(reader, has_playlist),
+        // The `ftyp` box is optional in QuickTime, but any text can have these words.
+        (_, b"mdat" | b"moov" | b"free" | b"skip" | b"pnot", _) if has_extension(path, CONTAINER_EXTENSIONS) => {
+            containers::is_complete_movie(reader, has_playlist)
+        }
         (b"RIFF" | b"RF64" | b"BW64", _, b"WAVE" | b"AVI ") => containers::is_complete_iff(reader.to_little_endian()),
         (b"FORM", _, b"AIFF" | b"AIFC") => containers::is_complete_iff(reader),
         (b"\x1a\x45\xdf\xa3", ..) => containers::is_complete_matroska(reader),
@@ -100,13 +118,14 @@ fn is_complete_file(file: &File, path: &Path, has_playlist: bool) -> io::Result<
         (b"XPDS", ..) => frames::is_complete_dpx(reader.to_little_endian()),
         (b"\x80\x2a\x5f\xd7", ..) => frames::has_declared_size(reader, 20),
         (b"v/1\x01", ..) => frames::is_complete_exr(reader.to_little_endian()),
-        (b"MM\0*", ..) => frames::is_complete_tiff(reader),
-        (b"II*\0", ..) => frames::is_complete_tiff(reader.to_little_endian()),
+        (b"MM\0*" | b"MM\0+", ..) => frames::is_complete_tiff(reader),
+        (b"II*\0" | b"II+\0", ..) => frames::is_complete_tiff(reader.to_little_endian()),
         (b"\x89PNG", ..) => frames::is_complete_png(reader),
         ([0xff, 0xd8, 0xff, 0xc0..=0xfe], ..) => frames::is_complete_jpeg(reader),
         (b"\xff\x4f\xff\x51", ..) | (b"\0\0\0\x0c", b"jP  ", _) => frames::is_complete_jpeg_2000(reader),
-        _ => Ok(true),
+        _ => return Ok(true),
     };
+    let result = result.map(|is_complete| is_complete && !is_preallocated);
     result.or_else(|error| if error.kind() == io::ErrorKind::UnexpectedEof { Ok(false) } else { Err(error) })
 }
 

@@ -13,6 +13,8 @@ pub(super) const MAX_ELEMENT_COUNT: usize = 100_000;
 /// Bounds the search for a trailer. The longest is an MXF footer, with about 40 bytes of index for each frame.
 const MAX_TRAILER_BYTES: u64 = 16 << 20;
 const SEARCH_BLOCK_BYTES: u64 = 16 << 10;
+/// How long a final hole holds a file on a volume that may have made it from silence or black pixels.
+const AMBIGUOUS_HOLE_DELAY: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy)]
 pub(super) struct MediaReader<'a> {
@@ -73,9 +75,21 @@ impl<'a> MediaReader<'a> {
         Ok(None)
     }
 
+    /// Reads everything from `offset` on, which must be within the file.
+    pub fn is_zero_from(self, offset: u64) -> io::Result<bool> {
+        let mut bytes = vec![0; (self.size_bytes - offset) as usize];
+        self.fill_buffer(offset, &mut bytes).map(|()| bytes.iter().all(|byte| *byte == 0))
+    }
+
     /// Whether the last byte was never written, as in a copy whose size was set first.
     pub fn ends_with_hole(self) -> bool {
         rustix::fs::seek(self.file, SeekFrom::Data(self.size_bytes.saturating_sub(1))) == Err(Errno::NXIO)
+    }
+
+    /// As [`Self::ends_with_hole`], for a format whose data can end with zeros.
+    pub fn has_unwritten_end(self) -> io::Result<bool> {
+        Ok(self.ends_with_hole()
+            && (!reelswarm_sys::may_store_zeros_as_holes(self.file) || self.read_age()? < AMBIGUOUS_HOLE_DELAY))
     }
 
     /// Returns the time since the last modification.

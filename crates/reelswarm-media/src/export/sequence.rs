@@ -1,6 +1,7 @@
 //! Finds the gaps and the timing of frame sequences. The machines of a render farm finish their frames in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -8,6 +9,8 @@ use super::{FRAME_EXTENSIONS, has_extension};
 
 /// Animation is rendered on twos or threes. Images whose numbers are all further apart are stills, not a sequence.
 const MAX_FRAME_STEP: u64 = 3;
+/// The digits of a frame number that is not last in its name. A shorter number is a take, and a longer one a date.
+const INNER_NUMBER_LENGTHS: RangeInclusive<usize> = 4..=7;
 /// Cameras number the photographs below this directory, and deleted ones leave gaps.
 const PHOTOGRAPH_DIRECTORY_NAME: &str = "DCIM";
 
@@ -40,15 +43,15 @@ pub(super) fn find_missing_frame(paths: &[PathBuf]) -> Option<PathBuf> {
     for (pattern, frame) in paths.iter().filter_map(|path| parse_frame_path(path)) {
         sequences.entry(pattern).or_default().insert(frame);
     }
-    sequences.into_iter().find_map(|((directory, prefix, extension), frames)| {
+    sequences.into_iter().find_map(|((directory, prefix, suffix), frames)| {
         let pairs = || frames.iter().zip(frames.iter().skip(1)).map(|(frame, next)| (frame, next.0 - frame.0));
         let step = pairs().map(|(_, step)| step).min().filter(|step| (1..=MAX_FRAME_STEP).contains(step))?;
         let (&(number, digit_count), _) = pairs().find(|(_, difference)| *difference != step)?;
-        Some(directory.join(format!("{prefix}{:0digit_count$}.{extension}", number + step)))
+        Some(directory.join(format!("{prefix}{:0digit_count$}{suffix}", number + step)))
     })
 }
 
-/// The directory, the name before the number, and the extension.
+/// The directory, and the parts of the name before and after the number.
 type SequencePattern<'a> = (&'a Path, &'a str, &'a str);
 
 /// Returns the sequence of a frame, and its number with the count of its digits.
@@ -56,7 +59,24 @@ fn parse_frame_path(path: &Path) -> Option<(SequencePattern<'_>, (u64, usize))> 
     if !has_extension(path, FRAME_EXTENSIONS) || path.iter().any(|name| name == PHOTOGRAPH_DIRECTORY_NAME) {
         return None;
     }
-    let (stem, extension) = path.file_name()?.to_str()?.rsplit_once('.')?;
-    let (prefix, digits) = stem.split_at(stem.trim_end_matches(|character: char| character.is_ascii_digit()).len());
-    Some(((path.parent()?, prefix, extension), (digits.parse().ok()?, digits.len())))
+    let name = path.file_name()?.to_str()?;
+    let range = locate_frame_number(name.rsplit_once('.')?.0)?;
+    Some(((path.parent()?, &name[..range.start], &name[range.end..]), (name[range.clone()].parse().ok()?, range.len())))
+}
+
+/// The number is last in `stem`, or is a field before the name of a pass, a view or a version.
+fn locate_frame_number(stem: &str) -> Option<Range<usize>> {
+    let prefix = stem.trim_end_matches(|character: char| character.is_ascii_digit());
+    let last_range = Some(prefix.len()..stem.len()).filter(|range| !range.is_empty());
+    if last_range.is_some() && !prefix.ends_with(['v', 'V']) {
+        return last_range;
+    }
+    let mut end = stem.len();
+    for field in stem.rsplit(['_', '.', '-']) {
+        if INNER_NUMBER_LENGTHS.contains(&field.len()) && field.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Some(end - field.len()..end);
+        }
+        end = end.saturating_sub(field.len() + 1);
+    }
+    last_range
 }

@@ -67,6 +67,8 @@ fn unusual_but_finished_forms_are_complete() {
     for (name, trailer) in [
         ("pcm.wav", &b"ID3\x04 and its frames"[..]),
         ("pcm.wav", b"LIST\x04\0\0\0INFO"),
+        ("pcm.wav", &[0; 2]),
+        ("pcm.wav", &[0; 84]),
         ("op1a.mxf", &[0; 500]),
         ("frame.jpg", &[0; 40_000]),
     ] {
@@ -105,12 +107,31 @@ fn placeholders_and_preallocated_files_are_incomplete() {
         ("cut.mov", &movie, 16 << 20, false),
         ("mix.wav", b"RIFF\x0c\0\0\0WAVEdata", 20, false),
         ("mix.wav", b"RIFF\x0c\0\0\0WAVEdata", 1000, false),
+        ("mix.wav", b"RIFF\xf8\xff\x0f\0WAVEdata\xec\xff\x0f\0audio", 1 << 20, false),
+        ("plate.dpx", b"SDPX\0\0\x08\0V2.0\0\0\0\0\0\x10\0\0", 1 << 20, false),
+        ("padded.aif", b"FORM\0\0\0\x10AIFFSSND\0\0\0\x04data", 34, true),
+        ("cut.mov", b"\0\0\0\x20mdat", 20, false),
+        ("cut.mov", b"\0\0\0\x08free\0\0\0\x08moov\0\0\0\x20mdat", 30, false),
+        ("cut.mov", b"\0\0\0\x08free\0\0\0\x08moov\0\0\0\x20mdat", 48, true),
+        (".C002.R3D.a8Xk2Q", b"clip", 4, false),
+        (".project.xml.backup", b"The free", 8, true),
+        ("disk.img", b"sparse", 1 << 20, true),
         ("notes.txt", b"", 0, true),
     ] {
         let file = tempfile::tempfile().unwrap();
         file.write_all_at(content, 0).and_then(|()| file.set_len(size_bytes)).unwrap();
         assert_eq!(is_complete_file(&file, Path::new(name), false).unwrap(), expected, "{name}");
     }
+}
+
+#[test]
+fn big_tiff_is_incomplete_until_it_has_its_last_strip() {
+    let encode_entry =
+        |tag: u16, value: u64| [&tag.to_le_bytes()[..], &[16, 0], &1_u64.to_le_bytes(), &value.to_le_bytes()].concat();
+    let header = [*b"II+\0\x08\0\0\0", 16_u64.to_le_bytes(), 2_u64.to_le_bytes()].concat();
+    let image = [header, encode_entry(273, 72), encode_entry(279, 100), vec![0; 8], vec![7; 100]].concat();
+    assert!(!is_incomplete(&image));
+    assert!((4..image.len()).all(|length| is_incomplete(&image[..length])));
 }
 
 #[test]
@@ -127,6 +148,10 @@ fn gaps_count_only_in_frame_sequences() {
     for (names, expected) in [
         ("a/s.0098.exr a/s.0099.exr a/s.0101.exr", Some("a/s.0100.exr")),
         ("s1.DPX s3.DPX s7.DPX", Some("s5.DPX")),
+        ("s_0001_beauty.png s_0002_beauty.png s_0004_beauty.png", Some("s_0003_beauty.png")),
+        ("s.0001.v2.exr s.0002.v2.exr s.0004.v2.exr", Some("s.0003.v2.exr")),
+        ("s.0001.left.exr s.0002.left.exr s.0004.right.exr", None),
+        ("take_1_a.jpg take_2_a.jpg take_4_a.jpg", None),
         ("s10.dpx s8.dpx s9.dpx", None),
         ("s1.dpx s3.dpx s5.dpx", None),
         ("a/s1.dpx a/s2.dpx b/s7.dpx a/t9.dpx a/s5.png", None),

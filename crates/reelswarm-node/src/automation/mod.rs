@@ -2,7 +2,6 @@
 //!
 //! Each rule is one task with one state file. A device without rules runs nothing here.
 
-mod migration;
 mod output_name;
 mod rules;
 mod subscription;
@@ -11,12 +10,17 @@ mod version_stacks;
 mod versions;
 mod watch;
 
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use reelswarm_log::MemberId;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedMutexGuard;
 
-pub(crate) use self::output_name::derive_output_name;
+pub(crate) use self::output_name::{derive_next_name, derive_output_name};
 pub use self::rules::{Label, Subscription, Watch};
 pub(crate) use self::table::{RuleTable, check_distinct_rules};
 use crate::control::Control;
@@ -59,12 +63,24 @@ pub struct MissingKeys {
 }
 
 /// The parts of the daemon that rules use.
+#[derive(Clone)]
 pub(crate) struct Environment {
     data_directory: DataDirectory,
     control: Control,
     transfers: Transfers,
-    /// Locked from the choice of an output path until its job exists, since subscriptions may share a directory.
-    jobs: tokio::sync::Mutex<JobQueue>,
+    jobs: JobQueue,
+    directory_locks: Arc<Mutex<BTreeMap<PathBuf, Arc<tokio::sync::Mutex<()>>>>>,
+    /// Set for watches, which must not share the outputs of these.
+    subscriptions: Option<RuleTable<Subscription>>,
+}
+
+impl Environment {
+    /// Subscriptions may share a directory, so each locks it from the choice of an output path until its job exists.
+    async fn lock_directory(&self, directory: &Path) -> OwnedMutexGuard<()> {
+        self.directory_locks.lock().retain(|_, lock| Arc::strong_count(lock) > 1);
+        let lock = self.directory_locks.lock().entry(directory.to_owned()).or_default().clone();
+        lock.lock_owned().await
+    }
 }
 
 pub(crate) struct Automation {
@@ -82,11 +98,12 @@ impl Automation {
         transfers: Transfers,
         jobs: JobQueue,
     ) -> Result<Self, NodeError> {
+        let (data_directory, directory_locks) = (directory.clone(), Arc::default());
         let environment =
-            Arc::new(Environment { data_directory: directory.clone(), control, transfers, jobs: jobs.into() });
-        let subscriptions = RuleTable::start(subscriptions, environment.clone())?;
-        let watches = RuleTable::start(watches, environment)?;
-        check_directories(&subscriptions.list_rules(), &watches.list_rules())?;
+            Environment { data_directory, control, transfers, jobs, directory_locks, subscriptions: None };
+        let subscriptions = RuleTable::start(subscriptions, Arc::new(environment.clone()))?;
+        let environment = Environment { subscriptions: Some(subscriptions.clone()), ..environment };
+        let watches = RuleTable::start(watches, Arc::new(environment))?;
         Ok(Self { subscriptions, watches })
     }
 
@@ -103,9 +120,16 @@ impl Automation {
 /// Refuses a watch that would share what a subscription fetches: two such devices would exchange one file forever.
 pub(crate) fn check_directories(subscriptions: &[Subscription], watches: &[Watch]) -> Result<(), NodeError> {
     let resolve_links = |path: &LocalPath| path.canonicalize().unwrap_or_else(|_| path.to_path_buf());
+    // A second mount gives a directory another path.
+    let read_inode = |path: &Path| path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
     for subscription in subscriptions {
         for watch in watches {
-            if resolve_links(&subscription.directory).starts_with(resolve_links(&watch.directory)) {
+            let (output_directory, watched_inode) =
+                (resolve_links(&subscription.directory), read_inode(&watch.directory));
+            if output_directory.starts_with(resolve_links(&watch.directory))
+                || (watched_inode.is_some()
+                    && output_directory.ancestors().any(|path| read_inode(path) == watched_inode))
+            {
                 let message = format!(
                     "the watch on {:?} would share again what the subscription fetches into {:?}; use separate \
                      directories",

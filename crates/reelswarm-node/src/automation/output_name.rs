@@ -27,6 +27,48 @@ pub(super) struct OutputName {
     pub modified_at_milliseconds: u64,
 }
 
+/// The names that one share can get, in order of preference.
+struct NameSequence {
+    stem: String,
+    /// Precedes the timestamp.
+    prefix: String,
+    extension: String,
+    shared_at: u64,
+}
+
+impl NameSequence {
+    fn new(share_name: &str, shared_at: u64) -> Self {
+        let plain_name = sanitize_name(share_name);
+        let extension_index = plain_name.rfind('.').filter(|index| plain_name.len() - index <= MAX_EXTENSION_BYTES);
+        let (stem, extension) = plain_name.split_at(extension_index.unwrap_or(plain_name.len()));
+        let truncate_stem =
+            |suffix_bytes: usize| &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix_bytes - extension.len())];
+        Self {
+            stem: truncate_stem(0).to_owned(),
+            prefix: format!("{}_", truncate_stem(MAX_SUFFIX_BYTES)),
+            extension: extension.to_owned(),
+            shared_at: shared_at.min(MAX_UNIX_SECONDS),
+        }
+    }
+
+    fn build_name(&self, index: u64) -> String {
+        let (Self { stem, prefix, extension, .. }, timestamp) = (self, format_timestamp(self.shared_at));
+        match index {
+            0 => format!("{stem}{extension}"),
+            1 => format!("{prefix}{timestamp}{extension}"),
+            _ => format!("{prefix}{timestamp}_{index:02}{extension}"),
+        }
+    }
+
+    fn describe_output(&self, index: u64) -> OutputName {
+        OutputName {
+            name: self.build_name(index),
+            alternative_name: self.build_name(index + 1),
+            modified_at_milliseconds: 1000 * self.shared_at + MTIME_STEP_MILLISECONDS * index,
+        }
+    }
+}
+
 /// The names that are taken in one directory. They are folded, because its volume may ignore case.
 pub(super) struct NameAllocator(BTreeSet<String>);
 
@@ -37,32 +79,29 @@ impl NameAllocator {
 
     /// Takes the plain name if the directory has no version of the share, and otherwise one with the time `shared_at`.
     pub fn allocate_name(&mut self, share_name: &str, shared_at: u64) -> OutputName {
-        let plain_name = sanitize_name(share_name);
-        let extension_index = plain_name.rfind('.').filter(|index| plain_name.len() - index <= MAX_EXTENSION_BYTES);
-        let (stem, extension) = plain_name.split_at(extension_index.unwrap_or(plain_name.len()));
-        let truncate_stem =
-            |suffix_bytes: usize| &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix_bytes - extension.len())];
-        let (prefix, shared_at) = (format!("{}_", truncate_stem(MAX_SUFFIX_BYTES)), shared_at.min(MAX_UNIX_SECONDS));
-        let timestamp = format_timestamp(shared_at);
-        let build_name = |index: u64| match index {
-            0 => format!("{}{extension}", truncate_stem(0)),
-            1 => format!("{prefix}{timestamp}{extension}"),
-            _ => format!("{prefix}{timestamp}_{index:02}{extension}"),
-        };
-        let find_free_index = |mut index: u64| {
-            while self.0.contains(&fold_text(&build_name(index))) {
-                index += 1;
-            }
-            index
-        };
-        let index = find_free_index(self.has_timestamped_name(&prefix, extension).into());
-        let (name, alternative_name) = (build_name(index), build_name(find_free_index(index + 1)));
-        self.0.insert(fold_text(&name));
-        OutputName {
-            name,
-            alternative_name,
-            modified_at_milliseconds: 1000 * shared_at + MTIME_STEP_MILLISECONDS * index,
+        let sequence = NameSequence::new(share_name, shared_at);
+        let index =
+            self.find_free_index(&sequence, self.has_timestamped_name(&sequence.prefix, &sequence.extension).into());
+        self.0.insert(fold_text(&sequence.build_name(index)));
+        sequence.describe_output(index)
+    }
+
+    /// Returns the taken names that [`Self::allocate_name`] can have given to this share.
+    pub fn list_taken_names(&self, share_name: &str, shared_at: u64) -> Vec<OutputName> {
+        let sequence = NameSequence::new(share_name, shared_at);
+        let indexes = (0..self.find_free_index(&sequence, 1)).filter(|index| self.is_taken(&sequence, *index));
+        indexes.map(|index| sequence.describe_output(index)).collect()
+    }
+
+    fn is_taken(&self, sequence: &NameSequence, index: u64) -> bool {
+        self.0.contains(&fold_text(&sequence.build_name(index)))
+    }
+
+    fn find_free_index(&self, sequence: &NameSequence, mut index: u64) -> u64 {
+        while self.is_taken(sequence, index) {
+            index += 1;
         }
+        index
     }
 
     fn has_timestamped_name(&self, prefix: &str, extension: &str) -> bool {
@@ -78,6 +117,20 @@ impl NameAllocator {
 /// Returns `share_name` as one visible path component.
 pub(crate) fn derive_output_name(share_name: &str) -> String {
     NameAllocator::new([]).allocate_name(share_name, 0).name
+}
+
+/// Returns the name that follows `output_name` in its [`NameSequence`], or `None` if it has no timestamp.
+pub(crate) fn derive_next_name(output_name: &str) -> Option<String> {
+    let template = output_name.replace(|character: char| character.is_ascii_digit(), "0").to_ascii_lowercase();
+    let (prefix, suffix) = output_name.split_at(template.rfind(TIMESTAMP_TEMPLATE)? + TIMESTAMP_TEMPLATE.len());
+    let (counter, extension) = suffix.split_at(suffix.find('.').unwrap_or(suffix.len()));
+    let index: u32 = if counter.is_empty() { 1 } else { counter.strip_prefix('_')?.parse().ok()? };
+    Some(format!("{prefix}_{:02}{extension}", index.checked_add(1)?))
+}
+
+/// Whether `output_name` has the suffix that [`NameAllocator`] gives to a share of the time `shared_at`.
+pub(super) fn has_share_timestamp(output_name: &str, shared_at: u64) -> bool {
+    output_name.contains(&format!("_{}", format_timestamp(shared_at.min(MAX_UNIX_SECONDS))))
 }
 
 /// Uses UTC, so that the names sort alike at every site and across daylight saving time. SMB forbids colons.

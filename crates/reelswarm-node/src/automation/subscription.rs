@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::convert::Infallible;
 use std::fs::{self, File as StateFile};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use parking_lot::MutexGuard;
 use reelswarm_crypto::FileId;
@@ -15,13 +15,13 @@ use reelswarm_log::{File, FileState, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::output_name::NameAllocator;
-use super::table::{Rule, RuleContext, write_record};
-use super::{Environment, MissingKeys, RuleDetails, Subscription};
+use super::table::{Rule, RuleContext};
+use super::{MissingKeys, RuleDetails, Subscription};
 use crate::blocking::run_blocking;
-use crate::control::{Control, IndexEvent};
+use crate::control::{Control, Freshness, IndexEvent};
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::{Job, JobAction, JobQueue, JobRequest, JobState};
+use crate::jobs::{Job, JobAction, JobQueue, JobRequest, JobState, has_output_time};
 use crate::json_record::encode_json_record;
 use crate::local_path::LocalPath;
 use crate::text::TagFilter;
@@ -58,8 +58,8 @@ impl Rule for Subscription {
         (&self.tag, &self.sharer, &self.pattern)
     }
 
-    async fn build_initial_state(&self, environment: &Environment) -> Result<Self::State, NodeError> {
-        let (control, mut state) = (&environment.control, SubscriptionState::default());
+    async fn build_initial_state(&self, context: &RuleContext) -> Result<Self::State, NodeError> {
+        let (control, mut state) = (&context.environment.control, SubscriptionState::default());
         if !self.include_existing {
             // Against the empty index of a new device, the whole library would count as new.
             control.wait_until_ready().await;
@@ -77,6 +77,7 @@ impl Rule for Subscription {
 
     async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
         let control = &context.environment.control;
+        control.wait_until_fresh(Freshness::Reconciled).await;
         // Subscribing before the scan leaves no gap between the two.
         let mut events = control.subscribe_index_events();
         let state = self.load_state(context).await?;
@@ -161,13 +162,13 @@ impl Subscription {
         })
         .await?;
         if needs_binding || needs_migration || stored_count > 2 * state.handled_ids.len() {
-            write_record(context.state_path.clone(), &state).await?;
+            context.write_state(&state).await?;
         }
         Ok(state)
     }
 }
 
-async fn scan_index(
+pub(super) async fn scan_index(
     control: &Control,
     filter: impl Fn(&File) -> bool + Send + 'static,
 ) -> Result<BTreeSet<FileId>, NodeError> {
@@ -255,8 +256,8 @@ impl Subscriber<'_> {
         if self.state.handled_ids.is_disjoint(file_ids) || self.context.environment.control.is_removed() {
             return Ok(());
         }
-        let queue = self.context.environment.jobs.lock().await;
-        for job in self.list_directory_jobs(&queue).await? {
+        let queue = &self.context.environment.jobs;
+        for job in self.list_directory_jobs(queue).await? {
             if job.should_retry
                 && job.is_failing()
                 && matches!(job.error_kind, Some(ErrorKind::UnknownFile | ErrorKind::NotPermitted))
@@ -289,17 +290,22 @@ impl Subscriber<'_> {
         let mount_point = self.context.wait_for_volume().await;
         // Of several shares with one name, the oldest gets that name, as if each had arrived at once.
         files.sort_by_key(|file| (file.description.shared_at_unix_seconds, file.file_id.share_number().counter));
-        let queue = self.context.environment.jobs.lock().await;
-        let mut jobs = self.list_directory_jobs(&queue).await?;
+        let _guard = self.context.environment.lock_directory(&self.rule.directory).await;
+        let queue = &self.context.environment.jobs;
+        let mut jobs = self.list_directory_jobs(queue).await?;
         // Another rule may have queued the file, or this one just before a crash.
-        let queued_ids: HashSet<_> = jobs.iter().map(|job| job.file_id).collect();
+        let queued_ids: HashSet<_> = jobs.iter().filter(|job| is_delivery(job)).map(|job| job.file_id).collect();
+        let mut job_paths: HashSet<_> = jobs.iter().map(|job| job.path.to_path_buf()).collect();
         jobs.retain(|job| matches!(job.state, JobState::Queued | JobState::Running | JobState::Paused));
         let mut taken_names = list_directory_names(self.rule.directory.clone()).await?;
         taken_names.extend(jobs.iter().filter_map(|job| Some(job.path.file_name()?.to_str()?.to_owned())));
         let mut names = NameAllocator::new(taken_names);
         for file in files {
             if !queued_ids.contains(&file.file_id) {
-                self.create_job(&queue, &file, &mut names, &mount_point).await?;
+                let request = self.build_request(&file, &mut names, &job_paths).await?;
+                // This fails if a file has taken the name since the listing. The rule's next run chooses another.
+                let job = queue.create_job(JobRequest { mount_point: Some(mount_point.clone()), ..request }).await?;
+                job_paths.insert(job.path.to_path_buf());
             }
             append_handled_id(&self.context.state_path, file.file_id).await?;
             self.state.handled_ids.insert(file.file_id);
@@ -326,26 +332,43 @@ impl Subscriber<'_> {
         Some(file)
     }
 
-    /// Fails if a file has taken the name since the directory was listed. The rule's next run chooses another.
-    async fn create_job(
+    /// After a restore of the data directory, the directory can have the output already. The job then verifies it.
+    async fn build_request(
         &self,
-        queue: &JobQueue,
         file: &File,
         names: &mut NameAllocator,
-        mount_point: &LocalPath,
-    ) -> Result<(), NodeError> {
-        let output = names.allocate_name(&file.description.name, file.description.shared_at_unix_seconds);
+        job_paths: &HashSet<PathBuf>,
+    ) -> Result<JobRequest, NodeError> {
+        let (name, shared_at) = (&file.description.name, file.description.shared_at_unix_seconds);
         let resolve_name = |name: &str| LocalPath::resolve(self.rule.directory.join(name)).map_err(NodeError::other);
-        let request = JobRequest {
+        let mut earlier_output = None;
+        for output in names.list_taken_names(name, shared_at) {
+            let path = resolve_name(&output.name)?;
+            if !job_paths.contains(&*path)
+                && let Ok(metadata) = tokio::fs::symlink_metadata(&*path).await
+                && has_output_time(&metadata, output.modified_at_milliseconds)
+                && (metadata.is_dir() || metadata.len() == file.description.size_bytes)
+            {
+                earlier_output = Some(output);
+                break;
+            }
+        }
+        let may_exist = earlier_output.is_some();
+        let output = earlier_output.unwrap_or_else(|| names.allocate_name(name, shared_at));
+        Ok(JobRequest {
             priority: self.rule.priority,
             should_retry: true,
+            may_exist,
             alternative_path: Some(resolve_name(&output.alternative_name)?),
-            mount_point: Some(mount_point.clone()),
             modified_at_milliseconds: Some(output.modified_at_milliseconds),
             ..JobRequest::new(file.file_id, resolve_name(&output.name)?)
-        };
-        queue.create_job(request).await.map(drop)
+        })
     }
+}
+
+/// A manual job stands for that of a subscription only if it writes or has written the whole file.
+fn is_delivery(job: &Job) -> bool {
+    job.should_retry || (job.include.is_empty() && !matches!(job.state, JobState::Failed | JobState::Cancelled))
 }
 
 fn describe_waiting_files(file_count: usize) -> Option<String> {

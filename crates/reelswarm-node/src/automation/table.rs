@@ -1,19 +1,20 @@
 //! Stores, starts and stops the rules of one kind.
 //!
 //! `ID.json` holds a rule that a command added. `ID.state` holds what any rule has already done, and `ID.volume` the
-//! mount point of its directory.
+//! mount point of its directory. `ID.removed` is the last state of a removed watch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
+use std::{fs, io};
 
 use futures_util::FutureExt;
 use futures_util::future::join;
 use parking_lot::Mutex;
-use reelswarm_store::delete_file;
+use reelswarm_store::{allow_missing, delete_file, sync_parent_directory};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -21,7 +22,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Environment, RuleDetails, RuleStatus};
 use crate::blocking::run_blocking;
-use crate::control::Freshness;
 use crate::data_directory::{create_private_directory, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
 use crate::json_record::{decode_json_records, decode_line, encode_json_record, list_record_paths, load_json_record};
@@ -33,10 +33,14 @@ const MAX_RULE_COUNT: usize = 64;
 /// The delay before a failed rule runs again doubles between these bounds.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+pub(super) const REMOVED_EXTENSION: &str = "removed";
 
 pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Names both the subdirectory of the data directory and the command that lists the rules.
     const PLURAL_NAME: &'static str;
+
+    /// Whether a later rule reads the state of a removed one.
+    const KEEPS_REMOVED_STATE: bool = false;
 
     /// A record of the state file.
     type State: Serialize + Send + Sync;
@@ -47,12 +51,10 @@ pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send +
     fn get_identity(&self) -> impl Serialize;
 
     /// Returns the first record of the state file.
-    fn build_initial_state(
-        &self,
-        environment: &Environment,
-    ) -> impl Future<Output = Result<Self::State, NodeError>> + Send;
+    fn build_initial_state(&self, context: &RuleContext)
+    -> impl Future<Output = Result<Self::State, NodeError>> + Send;
 
-    /// The state file exists, and the index is not `syncing`.
+    /// The state file exists. The rule must not act before the device has reconciled.
     fn run_until_failure(&self, context: &RuleContext) -> impl Future<Output = Result<Infallible, NodeError>> + Send;
 }
 
@@ -66,9 +68,38 @@ pub(crate) struct RuleContext {
     volume_error: Mutex<Option<String>>,
     /// Serializes the updates of `volume_error` and of the volume record.
     volume_lock: tokio::sync::Mutex<()>,
+    outage_count: AtomicU64,
+    /// False while the command that adds the rule can still refuse it.
+    pub is_running: bool,
+    /// Locked during each write, which continues on its thread after the rule's task is aborted.
+    is_removed: Arc<Mutex<bool>>,
 }
 
 impl RuleContext {
+    /// Returns how often the directory has been found unusable.
+    pub fn get_outage_count(&self) -> u64 {
+        self.outage_count.load(Ordering::Relaxed)
+    }
+
+    pub async fn write_state(&self, state: &impl Serialize) -> Result<(), NodeError> {
+        self.write_record("state", state).await
+    }
+
+    async fn write_record(&self, extension: &str, value: &impl Serialize) -> Result<(), NodeError> {
+        let (path, content) = (self.state_path.with_extension(extension), encode_json_record(value));
+        let is_removed = self.is_removed.clone();
+        run_blocking(move || {
+            let is_removed = is_removed.lock();
+            if *is_removed {
+                return Err(NodeError::other("the rule was removed"));
+            }
+            create_private_directory(path.parent().expect("the path is inside the data directory"))
+                .and_then(|()| replace_private_file(&path, &content))
+                .map_err(describe_io_error("write", &path))
+        })
+        .await
+    }
+
     pub fn set_details(&self, details: RuleDetails) {
         *self.details.lock() = details;
     }
@@ -82,8 +113,9 @@ impl RuleContext {
             drop(guard);
             match result {
                 Ok(mount_point) => return mount_point,
-                Err(_) => sleep(VOLUME_POLL_INTERVAL).await,
-            }
+                Err(_) => self.outage_count.fetch_add(1, Ordering::Relaxed),
+            };
+            sleep(VOLUME_POLL_INTERVAL).await;
         }
     }
 
@@ -94,7 +126,7 @@ impl RuleContext {
             run_blocking(move || load_json_record(&environment.data_directory, &path)).await?;
         let actual = check_volume(&self.directory, expected.clone()).await?;
         if expected.as_ref() != Some(&actual) {
-            write_record(self.state_path.with_extension("volume"), &actual).await?;
+            self.write_record("volume", &actual).await?;
         }
         Ok(actual)
     }
@@ -125,16 +157,6 @@ fn replace_error(slot: &Mutex<Option<String>>, error: Option<String>, state_path
     if let Some(reason) = error.filter(|reason| Some(reason) != previous_error.as_ref()) {
         tracing::warn!(?state_path, ?reason, "a subscription or watch is not working");
     }
-}
-
-pub(super) async fn write_record(path: PathBuf, value: &impl Serialize) -> Result<(), NodeError> {
-    let content = encode_json_record(value);
-    run_blocking(move || {
-        create_private_directory(path.parent().expect("the path is inside the data directory"))
-            .and_then(|()| replace_private_file(&path, &content))
-            .map_err(describe_io_error("write", &path))
-    })
-    .await
 }
 
 struct RunningRule<R> {
@@ -172,7 +194,7 @@ impl<R: Rule> RuleTable<R> {
                     .any(|running| running.context.state_path == path.with_extension("state"))
             {
                 // The rule has left the configuration. The next start repeats a failed deletion.
-                let _ = fs::remove_file(path);
+                let _ = retire_state::<R>(&path.with_extension("state"));
             }
         }
         Ok(table)
@@ -216,9 +238,11 @@ impl<R: Rule> RuleTable<R> {
         if self.rules.lock().len() >= MAX_RULE_COUNT {
             return Err(NodeError::refusal(format!("the limit is {MAX_RULE_COUNT} {}; remove one", R::PLURAL_NAME)));
         }
-        write_record(self.get_path(&rule_id, "volume"), &check_volume(rule.directory(), None).await?).await?;
-        write_record(self.get_path(&rule_id, "state"), &rule.build_initial_state(&self.environment).await?).await?;
-        write_record(self.get_path(&rule_id, "json"), &rule).await?;
+        let context = self.build_context(&rule_id, &rule);
+        let mount_point = check_volume(rule.directory(), None).await?;
+        context.write_state(&rule.build_initial_state(&context).await?).await?;
+        context.write_record("volume", &mount_point).await?;
+        context.write_record("json", &rule).await?;
         self.start_rule(rule, false);
         self.get_status(&rule_id)
     }
@@ -231,9 +255,12 @@ impl<R: Rule> RuleTable<R> {
         }
         let path = self.get_path(rule_id, "json");
         run_blocking(move || delete_file(&path).map_err(describe_io_error("delete", &path))).await?;
-        // The task may still be writing the state file, so the next start deletes it.
-        self.rules.lock().remove(rule_id);
-        Ok(())
+        let Some(context) = self.rules.lock().remove(rule_id).map(|running| running.context) else { return Ok(()) };
+        run_blocking(move || {
+            *context.is_removed.lock() = true;
+            retire_state::<R>(&context.state_path).map_err(describe_io_error("delete", &context.state_path))
+        })
+        .await
     }
 
     fn get_status(&self, rule_id: &str) -> Result<RuleStatus<R>, NodeError> {
@@ -246,24 +273,45 @@ impl<R: Rule> RuleTable<R> {
         self.directory.join(rule_id).with_extension(extension)
     }
 
+    fn build_context(&self, rule_id: &str, rule: &R) -> RuleContext {
+        RuleContext {
+            environment: self.environment.clone(),
+            state_path: self.get_path(rule_id, "state"),
+            directory: rule.directory().to_owned(),
+            error: Mutex::default(),
+            details: Mutex::default(),
+            volume_error: Mutex::default(),
+            volume_lock: tokio::sync::Mutex::default(),
+            outage_count: AtomicU64::default(),
+            is_running: false,
+            is_removed: Arc::default(),
+        }
+    }
+
     fn start_rule(&self, rule: R, is_configured: bool) {
         self.rules.lock().entry(compute_rule_id(&rule)).or_insert_with_key(|rule_id| {
-            let (environment, state_path) = (self.environment.clone(), self.get_path(rule_id, "state"));
-            let context = Arc::new(RuleContext {
-                environment,
-                state_path,
-                directory: rule.directory().to_owned(),
-                error: Mutex::default(),
-                details: Mutex::default(),
-                volume_error: Mutex::default(),
-                volume_lock: tokio::sync::Mutex::default(),
-            });
+            let context = Arc::new(RuleContext { is_running: true, ..self.build_context(rule_id, &rule) });
             let task = tokio::spawn(
                 join(supervise_rule(rule.clone(), context.clone()), monitor_volume(context.clone())).map(drop),
             );
             RunningRule { rule, is_configured, context, _task: AbortOnDropHandle::new(task) }
         });
     }
+}
+
+/// Removes the records of a rule that has ended, so that a later rule with its ID starts as a new one.
+fn retire_state<R: Rule>(state_path: &Path) -> io::Result<()> {
+    if R::KEEPS_REMOVED_STATE {
+        allow_missing(fs::rename(state_path, state_path.with_extension(REMOVED_EXTENSION)))?;
+    } else {
+        allow_missing(fs::remove_file(state_path))?;
+    }
+    allow_missing(fs::remove_file(state_path.with_extension("volume")))?;
+    let mut paths = list_record_paths(&state_path.with_file_name("")).unwrap_or_default();
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == REMOVED_EXTENSION));
+    paths.sort_by_cached_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
+    paths.iter().rev().skip(MAX_RULE_COUNT).try_for_each(fs::remove_file)?;
+    sync_parent_directory(state_path)
 }
 
 /// Refuses two rules with one ID, of which only the first would run.
@@ -307,8 +355,7 @@ async fn supervise_rule(rule: impl Rule, context: Arc<RuleContext>) {
 async fn run_rule(rule: &impl Rule, context: &RuleContext) -> Result<Infallible, NodeError> {
     let path = &context.state_path;
     if !tokio::fs::try_exists(path).await.map_err(describe_io_error("inspect", path))? {
-        write_record(path.clone(), &rule.build_initial_state(&context.environment).await?).await?;
+        context.write_state(&rule.build_initial_state(context).await?).await?;
     }
-    context.environment.control.wait_until_fresh(Freshness::Reconciled).await;
     rule.run_until_failure(context).await
 }

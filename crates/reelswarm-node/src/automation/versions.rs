@@ -17,9 +17,14 @@ use crate::error::NodeError;
 pub(super) struct ShareVersions(BTreeMap<String, Vec<FileId>>);
 
 impl ShareVersions {
-    pub fn add_share(&mut self, control: &Control, file_id: FileId) {
+    /// Without `has_same_files`, the share is a separate export whatever its bytes are, and no earlier one is retracted.
+    pub fn add_share(&mut self, control: &Control, file_id: FileId, has_same_files: bool) {
         if let FileLookup::Shared(info) = control.get_file(file_id) {
-            self.0.entry(info.name).or_default().push(file_id);
+            let file_ids = self.0.entry(info.name).or_default();
+            if !has_same_files {
+                file_ids.clear();
+            }
+            file_ids.push(file_id);
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a job needs from the rest of the daemon, and one attempt at a job.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -282,6 +283,14 @@ async fn fetch_output(
                     return fetcher.compare_selection(job).await;
                 }
                 let expected = fetcher.wait_for_expected_content(file_id).await?;
+                // The digest of a directory covers the mtime, which a subscription has replaced.
+                if has_directory_with_final_time(job).await {
+                    let include = vec!["*".to_owned().try_into().expect("it is a valid pattern")];
+                    return match fetcher.compare_selection(&Job { include, ..job.clone() }).await {
+                        Ok(_) => Ok(expected),
+                        Err(cause) => Err(if cause.is_transient() { cause } else { error }),
+                    };
+                }
                 let cancellation = cancellation.clone();
                 let verify = move || {
                     let stream = fetcher
@@ -296,6 +305,17 @@ async fn fetch_output(
         }
         result => Some(result),
     }
+}
+
+async fn has_directory_with_final_time(job: &Job) -> bool {
+    let Some(milliseconds) = job.modified_at_milliseconds else { return false };
+    let metadata = tokio::fs::symlink_metadata(&*job.path).await;
+    metadata.is_ok_and(|metadata| metadata.is_dir() && has_output_time(&metadata, milliseconds))
+}
+
+/// Whether the mtime in `metadata` can be `milliseconds` since the Unix epoch. FAT rounds it to an even second.
+pub(crate) fn has_output_time(metadata: &Metadata, milliseconds: u64) -> bool {
+    metadata.mtime().abs_diff((milliseconds / 1000) as i64) <= u64::from(metadata.mtime_nsec() == 0)
 }
 
 /// Prepares the output of `job`, and fails if its volume is unmounted before, during or at the end of that.

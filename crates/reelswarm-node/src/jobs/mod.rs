@@ -17,7 +17,7 @@ use reelswarm_crypto::{Digest, FileId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-pub(crate) use self::fetcher::{Fetcher, SwarmFetcher, get_expected_content, write_manifest};
+pub(crate) use self::fetcher::{Fetcher, SwarmFetcher, get_expected_content, has_output_time, write_manifest};
 use self::scheduler::{Command, Scheduler};
 use self::storage::JobStorage;
 use crate::data_directory::DataDirectory;
@@ -150,6 +150,8 @@ pub(crate) struct JobRequest {
     pub is_offline: bool,
     pub accepts_unconfirmed: bool,
     pub should_retry: bool,
+    /// An existing item at `path` is accepted, and completes the job if it has the content of the file.
+    pub may_exist: bool,
     pub alternative_path: Option<LocalPath>,
     /// Defaults to the present mount point of the directory of `path`.
     pub mount_point: Option<LocalPath>,
@@ -167,6 +169,7 @@ impl JobRequest {
             is_offline: false,
             accepts_unconfirmed: false,
             should_retry: false,
+            may_exist: false,
             alternative_path: None,
             mount_point: None,
             modified_at_milliseconds: None,
@@ -183,6 +186,7 @@ impl JobRequest {
             is_offline,
             accepts_unconfirmed,
             should_retry,
+            may_exist: _,
             alternative_path,
             mount_point,
             modified_at_milliseconds,
@@ -227,7 +231,9 @@ impl JobQueue {
     }
 
     pub(crate) async fn create_job(&self, mut request: JobRequest) -> Result<Job, NodeError> {
-        check_output_path(&request.path).await?;
+        if !request.may_exist {
+            check_output_path(&request.path).await?;
+        }
         request.mount_point =
             Some(check_volume(get_output_directory(&request.path), request.mount_point.take()).await?);
         self.send_command(|reply| Command::Create { request, reply }).await?

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -16,6 +16,7 @@ use super::fetcher::{AttemptResult, CompletedStep, Fetcher, run_attempt};
 use super::selection::{Activity, Candidate, JobSelector};
 use super::storage::JobStorage;
 use super::{Job, JobAction, JobId, JobRequest, JobState};
+use crate::automation::derive_next_name;
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
 use crate::transfer::JobClasses;
@@ -26,6 +27,8 @@ const MAX_JOBS: usize = 10_000;
 pub(super) const MAX_FINISHED_JOBS: usize = 200;
 /// Progress is sampled only while some job is waiting to start.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest that the queue waits for a call on the volume of one job.
+const VOLUME_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) enum Command {
     Create { request: JobRequest, reply: oneshot::Sender<Result<Job, NodeError>> },
@@ -36,6 +39,7 @@ pub(super) enum Command {
 struct Attempt {
     task: AbortOnDropHandle<Option<AttemptResult>>,
     cancellation: CancellationToken,
+    is_stopping: bool,
 }
 
 pub(crate) struct Scheduler<F> {
@@ -49,6 +53,10 @@ pub(crate) struct Scheduler<F> {
     selector: JobSelector,
     /// Jobs that this process created and has never started, so they cannot have published an output.
     unattempted_jobs: BTreeSet<JobId>,
+    /// Jobs that this process created, and whose attempts were all stopped before their publication.
+    unpublished_jobs: BTreeSet<JobId>,
+    /// The updates of each job that wait until its cancelled attempt has ended.
+    deferred_commands: BTreeMap<JobId, Vec<Command>>,
     /// Jobs whose result is not on disk yet, so that a restart would attempt them again.
     unrecorded_jobs: BTreeSet<JobId>,
     /// When each job last changed in this process. Pruning starts with the least recent.
@@ -69,6 +77,8 @@ impl<F: Fetcher> Scheduler<F> {
             activities: BTreeMap::new(),
             selector: JobSelector::default(),
             unattempted_jobs: BTreeSet::new(),
+            unpublished_jobs: BTreeSet::new(),
+            deferred_commands: BTreeMap::new(),
             unrecorded_jobs: BTreeSet::new(),
             change_times: BTreeMap::new(),
         })
@@ -84,7 +94,7 @@ impl<F: Fetcher> Scheduler<F> {
                     Some(command) => self.handle_command(command).await,
                     None => return,
                 },
-                (job_id, result) = wait_for_attempt(&mut self.attempts) => self.record_result(job_id, result).await,
+                (job_id, result) = wait_for_attempt(&mut self.attempts) => self.end_attempt(job_id, result).await,
                 () = tokio::time::sleep(STALL_CHECK_INTERVAL), if has_waiting_jobs || !self.unrecorded_jobs.is_empty() => {}
             }
             self.write_unrecorded_results().await;
@@ -95,7 +105,16 @@ impl<F: Fetcher> Scheduler<F> {
     async fn handle_command(&mut self, command: Command) {
         match command {
             Command::Create { request, reply } => drop(reply.send(self.create_job(request).await)),
-            Command::Update { job_id, action, reply } => drop(reply.send(self.update_job(job_id, action).await)),
+            Command::Update { job_id, action, reply } => {
+                if matches!(action, JobAction::Pause | JobAction::Cancel) {
+                    self.stop_attempt(job_id).await;
+                }
+                if self.attempts.get(&job_id).is_some_and(|attempt| attempt.is_stopping) {
+                    self.deferred_commands.entry(job_id).or_default().push(Command::Update { job_id, action, reply });
+                } else {
+                    drop(reply.send(self.update_job(job_id, action).await));
+                }
+            }
             Command::List { reply } => drop(reply.send(self.jobs.values().map(|job| self.describe_job(job)).collect())),
         }
     }
@@ -119,8 +138,12 @@ impl<F: Fetcher> Scheduler<F> {
         }
         // Pruning never deletes the newest job, so an ID is not reused.
         let job_id = JobId(self.jobs.keys().next_back().map_or(1, |last_id| last_id.0 + 1));
+        let may_exist = request.may_exist;
         let job = self.commit_job(request.into_job(job_id)).await?;
-        self.unattempted_jobs.insert(job_id);
+        if !may_exist {
+            self.unattempted_jobs.insert(job_id);
+            self.unpublished_jobs.insert(job_id);
+        }
         Ok(job)
     }
 
@@ -133,9 +156,6 @@ impl<F: Fetcher> Scheduler<F> {
     }
 
     async fn update_job(&mut self, job_id: JobId, action: JobAction) -> Result<Job, NodeError> {
-        if matches!(action, JobAction::Pause | JobAction::Cancel) {
-            self.stop_attempt(job_id).await;
-        }
         let mut job =
             self.jobs.get(&job_id).cloned().ok_or_else(|| {
                 NodeError::refusal(format!("there is no job {job_id}; `reelswarm jobs` lists the queue"))
@@ -155,7 +175,7 @@ impl<F: Fetcher> Scheduler<F> {
                     "job {job_id} cannot be stopped: only its manifest or mtime remains to be written"
                 )));
             }
-            (JobAction::Pause | JobAction::Cancel, JobState::Queued) if self.may_have_published(&job).await => {
+            (JobAction::Pause | JobAction::Cancel, JobState::Queued) if self.may_have_published(&job).await? => {
                 return Err(NodeError::refusal(format!(
                     "job {job_id} cannot be stopped: its output already exists and remains to be verified"
                 )));
@@ -173,10 +193,16 @@ impl<F: Fetcher> Scheduler<F> {
     }
 
     /// A crash can separate the publication of an output from the record of it.
-    async fn may_have_published(&self, job: &Job) -> bool {
-        !self.unattempted_jobs.contains(&job.job_id)
-            && tokio::fs::symlink_metadata(&*job.path).await.is_ok()
-            && self.fetcher.may_have_fetched(job.file_id).await
+    async fn may_have_published(&self, job: &Job) -> Result<bool, NodeError> {
+        if self.unpublished_jobs.contains(&job.job_id) || !self.fetcher.may_have_fetched(job.file_id).await {
+            return Ok(false);
+        }
+        let result = timeout(VOLUME_WAIT_TIMEOUT, tokio::fs::symlink_metadata(&*job.path)).await;
+        result.map(|metadata| metadata.is_ok()).map_err(|_| {
+            let message =
+                format!("the volume of {:?} does not respond, so the output may exist; try again", &*job.path);
+            NodeError::new(ErrorKind::Timeout, message)
+        })
     }
 
     async fn commit_job(&mut self, job: Job) -> Result<Job, NodeError> {
@@ -188,11 +214,22 @@ impl<F: Fetcher> Scheduler<F> {
         Ok(description)
     }
 
-    async fn record_result(&mut self, job_id: JobId, result: AttemptResult) {
+    async fn end_attempt(&mut self, job_id: JobId, result: Option<AttemptResult>) {
+        self.record_result(job_id, result).await;
+        for command in self.deferred_commands.remove(&job_id).unwrap_or_default() {
+            self.handle_command(command).await;
+        }
+    }
+
+    /// `result` is `None` if the attempt was stopped before its publication.
+    async fn record_result(&mut self, job_id: JobId, result: Option<AttemptResult>) {
         self.attempts.remove(&job_id);
+        let Some(result) = result else { return };
+        self.unpublished_jobs.remove(&job_id);
         self.change_times.insert(job_id, Instant::now());
         let alternative_path = self.jobs[&job_id].alternative_path.clone();
-        let alternative_path = alternative_path.filter(|path| self.check_path_unclaimed(path).is_ok());
+        let alternative_path = std::iter::successors(alternative_path, derive_next_path)
+            .find(|path| self.check_path_unclaimed(path).is_ok());
         let job = self.jobs.get_mut(&job_id).expect("a job with an attempt is unfinished, so it was not pruned");
         let mut activity = self.activities.remove(&job_id).expect("`start_attempt` creates the activity");
         let previous = job.clone();
@@ -208,7 +245,7 @@ impl<F: Fetcher> Scheduler<F> {
                 (job.state, job.mhl_path) = (JobState::Completed, mhl_path)
             }
             (Err(error), Some(path)) if error.kind == ErrorKind::OutputExists => {
-                (job.path, job.alternative_path) = (path, None);
+                (job.alternative_path, job.path) = (derive_next_path(&path), path);
             }
             (Err(error), _) => {
                 tracing::warn!(%job_id, reason = ?error.message, "fetch job failed");
@@ -251,6 +288,7 @@ impl<F: Fetcher> Scheduler<F> {
             self.change_times.remove(&job_id);
             self.jobs.remove(&job_id);
             self.unattempted_jobs.remove(&job_id);
+            self.unpublished_jobs.remove(&job_id);
             self.storage.delete_job(job_id).await;
         }
     }
@@ -296,22 +334,31 @@ impl<F: Fetcher> Scheduler<F> {
         let (is_retry, now) = (!self.unattempted_jobs.remove(&job_id), Instant::now());
         let cancellation = CancellationToken::new();
         let attempt = run_attempt(self.fetcher.clone(), self.jobs[&job_id].clone(), is_retry, cancellation.clone());
-        self.attempts.insert(job_id, Attempt { task: AbortOnDropHandle::new(tokio::spawn(attempt)), cancellation });
+        self.attempts.insert(
+            job_id,
+            Attempt { task: AbortOnDropHandle::new(tokio::spawn(attempt)), cancellation, is_stopping: false },
+        );
         self.activities.entry(job_id).or_insert_with(|| Activity::new(now)).record_start(now);
     }
 
-    /// Returns after the attempt has ended. One that had begun to publish its output completes that step. One that
-    /// writes a manifest continues, since waiting for it would block the queue.
+    /// An attempt that had begun to publish its output completes that step, and one that writes a manifest continues.
+    /// One that does not end within `VOLUME_WAIT_TIMEOUT` stays in `attempts`.
     async fn stop_attempt(&mut self, job_id: JobId) {
         if self.jobs.get(&job_id).is_some_and(Job::is_finishing) {
             return;
         }
-        let Some(attempt) = self.attempts.remove(&job_id) else { return };
+        let Some(attempt) = self.attempts.get_mut(&job_id).filter(|attempt| !attempt.is_stopping) else { return };
+        attempt.is_stopping = true;
         attempt.cancellation.cancel();
-        if let Ok(Some(result)) = attempt.task.await {
-            self.record_result(job_id, result).await;
+        if let Ok(result) = timeout(VOLUME_WAIT_TIMEOUT, &mut attempt.task).await {
+            self.record_result(job_id, result.ok().flatten()).await;
         }
     }
+}
+
+/// Subscriptions of several machines can share a directory, and choose the same names.
+fn derive_next_path(path: &LocalPath) -> Option<LocalPath> {
+    LocalPath::resolve(path.with_file_name(derive_next_name(path.file_name()?.to_str()?)?)).ok()
 }
 
 /// No two unfinished jobs have one path.
@@ -329,13 +376,11 @@ fn list_runnable_jobs(jobs: &BTreeMap<JobId, Job>) -> impl Iterator<Item = &Job>
     jobs.values().filter(|job| job.state == JobState::Queued)
 }
 
-async fn wait_for_attempt(attempts: &mut BTreeMap<JobId, Attempt>) -> (JobId, AttemptResult) {
+async fn wait_for_attempt(attempts: &mut BTreeMap<JobId, Attempt>) -> (JobId, Option<AttemptResult>) {
     poll_fn(|context| {
         for (&job_id, attempt) in attempts.iter_mut() {
             if let Poll::Ready(result) = attempt.task.poll_unpin(context) {
-                let result =
-                    result.map(|result| result.expect("`stop_attempt` removes an attempt before cancelling it"));
-                return Poll::Ready((job_id, result.map_err(NodeError::other).flatten()));
+                return Poll::Ready((job_id, result.unwrap_or_else(|error| Some(Err(NodeError::other(error))))));
             }
         }
         Poll::Pending

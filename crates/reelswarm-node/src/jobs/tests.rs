@@ -314,3 +314,34 @@ async fn resumed_manifest_step_refuses_a_changed_output() {
     }
     fixture.wait_for_states(&[Completed, Failed]).await;
 }
+
+#[tokio::test]
+async fn cancellation_of_a_blocked_attempt_does_not_block_the_queue() {
+    let fixture = Fixture::new(FetchMode::Publishing);
+    let job = fixture.create_job("output", 0).await.unwrap();
+    while !job.path.exists() {
+        tokio::task::yield_now().await;
+    }
+    let use_queue = async {
+        let result = tokio::time::timeout(Duration::from_secs(60), fixture.create_job("other", 0)).await;
+        fixture.mode.send_replace(FetchMode::Completing);
+        result
+    };
+    let (cancellation, creation) = tokio::join!(fixture.queue.update_job(job.job_id, JobAction::Cancel), use_queue);
+    creation.unwrap().unwrap();
+    assert!(cancellation.unwrap_err().message.contains("completed"));
+    fixture.wait_for_states(&[Completed; 2]).await;
+}
+
+#[tokio::test]
+async fn job_takes_the_next_free_name_however_many_others_appear() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    let paths = ["", "_2027-01-08_143005Z", "_2027-01-08_143005Z_02", "_2027-01-08_143005Z_03"]
+        .map(|suffix| LocalPath::resolve(fixture.directory.path().join(format!("cut{suffix}.mov"))).unwrap());
+    let request = JobRequest::new(FileId::from_bytes([1; _]), paths[0].clone());
+    fixture.queue.create_job(JobRequest { alternative_path: Some(paths[1].clone()), ..request }).await.unwrap();
+    paths[..3].iter().for_each(|path| fs::write(&**path, "other cut").unwrap());
+    fixture.mode.send_replace(FetchMode::Completing);
+    fixture.wait_for_states(&[Completed]).await;
+    assert_eq!(fs::read(&*paths[3]).unwrap(), CONTENT);
+}

@@ -107,6 +107,11 @@ impl Replica {
         self.durability.list_unannounced_pinners(file_id)
     }
 
+    /// Returns the `run_id` of the shares that this process starts.
+    pub fn get_run_id(&self) -> u64 {
+        self.next_share_number.run_id
+    }
+
     pub fn list_pending_shares(&self) -> Vec<FileId> {
         self.durability.list_pending_shares(&self.core.log)
     }

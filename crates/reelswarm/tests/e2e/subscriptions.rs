@@ -372,3 +372,35 @@ fn rules_and_jobs_do_not_use_an_unmounted_mount_point() {
     assert_eq!(workspace.list_directory("outputs"), ["queued"]);
     workspace.assert_empty_directory("outputs/queued");
 }
+
+#[test]
+fn partial_manual_job_does_not_count_as_a_delivery() {
+    let workspace = Workspace::new();
+    let [ana, ben] = start_pair(&workspace);
+    workspace.create_directory("card");
+    ["card/clip", "card/notes"].into_iter().for_each(|name| workspace.write_source(name, 100));
+    ben.wait_until_listed(&ana.publish_file(&["card"]));
+    ben.run_json(&["fetch", "card", "--include", "notes", "--output", "incoming/part", "--no-wait"]);
+    ben.run_json(&["subscribe", "incoming", "--include-existing"]);
+    wait_for_completed_jobs(&ben, 2);
+    workspace.assert_equal_files("incoming/card/clip", "card/clip");
+}
+
+#[test]
+fn restored_subscription_recognizes_its_outputs() {
+    let workspace = Workspace::new();
+    let [ana, mut ben] = start_pair(&workspace);
+    workspace.create_directory("card");
+    workspace.write_source("card/clip", 100);
+    ben.run_json(&["subscribe", "incoming"]);
+    ben.back_up_device();
+    for (source, name) in [("card", "card"), ("first", "cut.mov"), ("second", "cut.mov")] {
+        ana.publish_file(&[source, "--name", name]);
+    }
+    wait_for_completed_jobs(&ben, 3);
+    let expected = workspace.list_published_names("incoming");
+    ben.stop_daemon();
+    ben.restore_device();
+    wait_for_completed_jobs(&ben, 3);
+    assert_eq!(workspace.list_published_names("incoming"), expected);
+}

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use crate::harness::{Node, Workspace, collect_field, get_string, wait_until};
 
@@ -17,6 +17,18 @@ fn wait_for_names(node: &Node, expected: &[&str]) {
 fn write_nested_source(workspace: &Workspace, name: &str) {
     fs::create_dir_all(workspace.get_path(name).parent().unwrap()).unwrap();
     workspace.write_source(name, 100);
+}
+
+/// Returns the fingerprint of some files of an export, as `docs/formats/data-directory.md` specifies it.
+fn compute_fingerprint(workspace: &Workspace, item_name: &str, relative_paths: &[&str]) -> String {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(item_name.as_bytes()).update(&[0]);
+    for relative_path in relative_paths {
+        let metadata = workspace.get_path(format!("exports/{item_name}/{relative_path}")).metadata().unwrap();
+        let fields = [metadata.len() as i64, metadata.mtime(), metadata.mtime_nsec()].map(i64::to_le_bytes);
+        hasher.update(relative_path.as_bytes()).update(&[0]).update(fields.as_flattened());
+    }
+    hasher.finalize().to_string()
 }
 
 #[test]
@@ -213,18 +225,11 @@ fn upgrade_does_not_share_old_directories_with_system_files_again() {
     workspace.create_directory("exports");
     let rule_id = get_string(&node.run_json(&["watch", "exports", "--quiet-period", "1"]), "rule_id");
     node.stop_daemon();
-    // The fingerprints of release 0.1.0, as `docs/formats/data-directory.md` specifies them.
+    // The fingerprints of release 0.1.0 cover system files.
     let versions = ["browsed", "edited", "unchanged"].map(|item_name| {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(item_name.as_bytes()).update(&[0]);
-        for relative_path in ["@eaDir/index", "Thumbs.db", "cut.mov"] {
-            let name = format!("exports/{item_name}/{relative_path}");
-            write_nested_source(&workspace, &name);
-            let metadata = workspace.get_path(name).metadata().unwrap();
-            let fields = [metadata.len() as i64, metadata.mtime(), metadata.mtime_nsec()].map(i64::to_le_bytes);
-            hasher.update(relative_path.as_bytes()).update(&[0]).update(fields.as_flattened());
-        }
-        hasher.finalize().to_string()
+        let relative_paths = ["@eaDir/index", "Thumbs.db", "cut.mov"];
+        relative_paths.iter().for_each(|path| write_nested_source(&workspace, &format!("exports/{item_name}/{path}")));
+        compute_fingerprint(&workspace, item_name, &relative_paths)
     });
     let record = serde_json::json!({ "format_version": 1, "value": { "handled_versions": versions, "sealing": null } });
     fs::write(node.data_directory.join(format!("watches/{rule_id}.state")), format!("\n{record}")).unwrap();
@@ -287,4 +292,250 @@ fn watch_that_began_on_a_bare_mount_point_does_not_share_the_old_items_of_its_vo
     });
     workspace.write_source("volume/z.mov", 100);
     wait_for_names(&node, &["z.mov"]);
+}
+
+/// Starts a watch on `exports`, and returns its ID.
+fn add_watch(node: &Node) -> String {
+    get_string(&node.run_json(&["watch", "exports", "--quiet-period", "1"]), "rule_id")
+}
+
+/// Writes `exports/NAME` as a new file, with an mtime of `milliseconds` since the Unix epoch.
+fn write_export(workspace: &Workspace, name: &str, content: &str, milliseconds: u64) {
+    let (temporary_path, path) = (workspace.get_path("export.tmp"), workspace.get_path("exports").join(name));
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(&temporary_path, content).unwrap();
+    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(milliseconds);
+    File::open(&temporary_path).unwrap().set_modified(time).unwrap();
+    fs::rename(temporary_path, path).unwrap();
+}
+
+/// Exports a marker that sorts last, and waits for its share, so that the watch has handled every earlier change. Then
+/// asserts that the other shares have the `expected` names.
+#[track_caller]
+fn assert_shared_names(workspace: &Workspace, node: &Node, expected: &[&str]) {
+    let marker = format!("~{}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos());
+    write_export(workspace, &marker, "marker", 0);
+    let reply = node.wait_for_json(&["list"], |reply| collect_field(&reply["files"], "name").contains(&&*marker));
+    let mut names = collect_field(&reply["files"], "name");
+    names.retain(|name| !name.starts_with('~'));
+    assert_eq!(names, expected);
+}
+
+#[track_caller]
+fn wait_for_rule_text(node: &Node, field: &str, expected: &str) {
+    node.wait_for_json(&["watches"], |reply| reply["rules"][0][field].to_string().contains(expected));
+}
+
+#[test]
+fn content_decides_whether_an_item_with_an_old_mtime_is_shared() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    write_export(&workspace, "private", "secret", 1500);
+    add_watch(&node);
+    let write_exports = |content, milliseconds| {
+        ["card/clip", "cut"].into_iter().for_each(|name| write_export(&workspace, name, content, milliseconds));
+    };
+    // The second export is an edit that keeps the mtime, and the third a rollback.
+    for (content, count) in [("first", 1), ("other", 2), ("first", 3)] {
+        write_exports(content, 1500);
+        assert_shared_names(&workspace, &node, &[vec!["card"; count], vec!["cut"; count]].concat());
+    }
+    // A move with tar rounds every mtime.
+    node.stop_daemon();
+    fs::remove_dir_all(workspace.get_path("exports")).unwrap();
+    write_exports("first", 1000);
+    write_export(&workspace, "private", "secret", 1000);
+    node.start_daemon();
+    assert_shared_names(&workspace, &node, &[["card"; 3], ["cut"; 3]].concat());
+    assert!(node.run_json(&["watches"])["rules"][0]["waiting_reason"].is_null());
+}
+
+#[test]
+fn restored_watch_holds_a_retracted_export_and_keeps_the_versions_of_another() {
+    let workspace = Workspace::new();
+    let [ana, mut ben] = workspace.start_group(["ana", "ben"]);
+    workspace.create_directory("exports");
+    add_watch(&ben);
+    ben.back_up_device();
+    ["good", "wrong"].into_iter().for_each(|name| write_export(&workspace, name, name, 1000));
+    wait_for_names(&ana, &["good", "wrong"]);
+    ben.run_json(&["retract", "wrong"]);
+    wait_for_names(&ana, &["good"]);
+    ben.stop_daemon();
+    ben.restore_device();
+    wait_for_rule_text(&ben, "waiting_reason", "wrong");
+    assert_shared_names(&workspace, &ben, &["good"]);
+
+    write_export(&workspace, "good", "second version", 9000);
+    write_export(&workspace, "wrong", "wrong", 9000);
+    assert_shared_names(&workspace, &ben, &["good", "good", "wrong"]);
+    ben.run_json(&["fetch", "good", "--latest", "--output", "latest"]);
+    workspace.assert_equal_files("latest", "exports/good");
+}
+
+#[test]
+fn upgrade_recognizes_a_directory_with_an_unpacked_table_and_holds_an_unknown_old_item() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    let rule_id = add_watch(&node);
+    node.stop_daemon();
+    for name in ["graded/.reelswarm-digests", "graded/clip", "unknown"] {
+        write_export(&workspace, name, "content", 1000);
+    }
+    let version = compute_fingerprint(&workspace, "graded", &[".reelswarm-digests", "clip"]);
+    let state = serde_json::json!({ "handled_versions": [version], "migration": { "pending_names": [] } });
+    let record = serde_json::json!({ "format_version": 1, "value": state });
+    fs::write(node.data_directory.join(format!("watches/{rule_id}.state")), format!("\n{record}")).unwrap();
+    node.start_daemon();
+    wait_for_rule_text(&node, "waiting_reason", "unknown");
+    assert_shared_names(&workspace, &node, &[]);
+    assert!(!node.run_text(&["watches"]).contains("graded"));
+}
+
+#[test]
+fn new_rule_on_a_directory_inherits_its_versions_and_nothing_else() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    let rule_id = add_watch(&node);
+    write_export(&workspace, "cut", "first", 1000);
+    assert_shared_names(&workspace, &node, &["cut"]);
+    node.run_json(&["unwatch", &rule_id]);
+    ["private", "old/notes"].into_iter().for_each(|name| write_export(&workspace, name, "secret", 1000));
+    std::os::unix::net::UnixListener::bind(workspace.get_path("exports/old/socket")).unwrap();
+    node.set_config(&format!("[[watch]]\ndirectory = {:?}\nquiet_period = \"1s\"", workspace.get_path("exports")));
+    // The item that cannot be inspected delays no other.
+    wait_for_rule_text(&node, "error", "old/socket");
+    write_export(&workspace, "cut", "second", 9000);
+    assert_shared_names(&workspace, &node, &["cut", "cut"]);
+    fs::remove_file(workspace.get_path("exports/old/socket")).unwrap();
+    assert_shared_names(&workspace, &node, &["cut", "cut"]);
+    node.run_json(&["fetch", "cut", "--latest", "--output", "latest"]);
+    assert_eq!(workspace.read_file("latest"), b"second");
+}
+
+#[test]
+fn separate_export_that_starts_with_the_bytes_of_an_earlier_one_retracts_nothing() {
+    let workspace = Workspace::new();
+    let [ana, _ben, _cleo] = workspace.start_group(["ana", "ben", "cleo"]);
+    workspace.create_directory("exports");
+    add_watch(&ana);
+    for (content, count) in [("event 1", 1), ("event 1, event 2", 2)] {
+        ["lists/reel.edl", "reel.edl"].into_iter().for_each(|name| write_export(&workspace, name, content, 1000));
+        assert_shared_names(&workspace, &ana, &[vec!["lists"; count], vec!["reel.edl"; count]].concat());
+    }
+    ana.wait_for_json(&["shares"], |reply| reply["shares"] == serde_json::json!([]));
+    assert_shared_names(&workspace, &ana, &["lists", "lists", "reel.edl", "reel.edl"]);
+}
+
+#[test]
+fn data_directory_is_neither_watched_nor_shared() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    node.back_up_device();
+    ["home", "links"].into_iter().for_each(|name| workspace.create_directory(name));
+    fs::rename(node.data_directory.with_extension("backup"), workspace.get_path("home/backup")).unwrap();
+    let _ = fs::remove_file(workspace.get_path("home/backup/api.sock"));
+    std::os::unix::fs::symlink(node.data_directory.join("identity"), workspace.get_path("links/clip")).unwrap();
+    let commands: [&[&str]; 5] = [
+        &["watch", node.data_directory.to_str().unwrap(), "--include-existing"],
+        &["watch", "home/backup/store"],
+        &["share", "home", "--no-wait"],
+        &["share", "home/backup/identity", "--no-wait"],
+        &["share", "links", "--follow-links", "--no-wait"],
+    ];
+    for arguments in commands {
+        node.run_command(arguments).expect_failure(1, "private keys");
+    }
+}
+
+#[test]
+fn output_of_another_device_s_subscription_is_not_shared_again() {
+    let workspace = Workspace::new();
+    let [ana, ben] = workspace.start_group(["ana", "ben"]);
+    workspace.create_directory("exports");
+    add_watch(&ana);
+    ben.run_json(&["subscribe", "exports", "--pattern", "cut*"]);
+    write_export(&workspace, "cut", "content", 1000);
+    wait_for_rule_text(&ana, "waiting_reason", "output of a subscription");
+    assert_shared_names(&workspace, &ana, &["cut"]);
+}
+
+#[test]
+fn items_of_a_directory_that_replaces_the_watched_one_are_held() {
+    let workspace = Workspace::new();
+    write_nested_source(&workspace, "other/payroll");
+    let [node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    add_watch(&node);
+    fs::rename(workspace.get_path("other"), workspace.get_path("exports")).unwrap();
+    wait_for_rule_text(&node, "waiting_reason", "payroll");
+    assert_shared_names(&workspace, &node, &[]);
+}
+
+#[test]
+fn configured_watch_around_a_stored_subscription_fails_alone() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    ["exports", "exports/incoming"].into_iter().for_each(|name| workspace.create_directory(name));
+    node.run_json(&["subscribe", "exports/incoming"]);
+    node.set_config(&format!("[[watch]]\ndirectory = {:?}", workspace.get_path("exports")));
+    wait_for_rule_text(&node, "error", "separate directories");
+}
+
+#[test]
+fn share_starts_only_once_its_intent_is_stored() {
+    let workspace = Workspace::new();
+    let [node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    let state_path = node.data_directory.join(format!("watches/{}.state", add_watch(&node)));
+    let mut writer = File::create(workspace.get_path("exports/cut")).unwrap();
+    writer.write_all(b"content").unwrap();
+    wait_for_rule_text(&node, "error", "open for writing");
+    // A directory in its place fails each write of the state.
+    fs::rename(&state_path, workspace.get_path("state")).and_then(|()| fs::create_dir(&state_path)).unwrap();
+    drop(writer);
+    wait_for_rule_text(&node, "error", ".state");
+    fs::remove_dir(&state_path).and_then(|()| fs::rename(workspace.get_path("state"), &state_path)).unwrap();
+    assert_shared_names(&workspace, &node, &["cut"]);
+}
+
+#[test]
+fn item_is_shared_again_after_its_pending_share_has_failed() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    add_watch(&node);
+    write_export(&workspace, "cut", "content", 1000);
+    wait_for_names(&node, &["cut"]);
+    node.stop_daemon();
+    let mut copy_paths = crate::harness::list_files_recursively(&node.data_directory.join("store"));
+    copy_paths.retain(|path| path.file_name().unwrap().len() > 64);
+    copy_paths.into_iter().try_for_each(fs::remove_file).unwrap();
+    node.start_daemon();
+    wait_for_names(&node, &["cut", "cut"]);
+    node.run_json(&["fetch", "cut", "--latest", "--output", "latest"]);
+    workspace.assert_equal_files("latest", "exports/cut");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn item_waits_for_a_volume_inside_it_and_a_second_mount_is_no_separate_directory() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    write_export(&workspace, "day/notes", "notes", 1000);
+    ["alias", "exports/day/camera"].into_iter().for_each(|name| workspace.create_directory(name));
+    node.stop_daemon();
+    let [exports, alias, camera] = ["exports", "alias", "exports/day/camera"].map(|name| workspace.get_path(name));
+    let script =
+        format!("mount --bind {exports:?} {alias:?} && mount -t tmpfs card {camera:?} && echo a > {camera:?}/clip");
+    node.start_daemon_after(crate::harness::MOUNT_NAMESPACE_LAUNCHER, &script);
+    node.run_json(&["watch", "exports", "--quiet-period", "1", "--include-existing"]);
+    node.run_command(&["subscribe", "alias/day"]).expect_failure(2, "separate directories");
+    wait_for_names(&node, &["day"]);
+    node.stop_daemon();
+    node.start_daemon();
+    wait_for_rule_text(&node, "error", "no volume is mounted");
+    assert_shared_names(&workspace, &node, &["day"]);
 }

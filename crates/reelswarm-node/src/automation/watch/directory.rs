@@ -1,0 +1,122 @@
+//! Tells whether a path still denotes the directory that a watch has listed. Device numbers cannot: two drives get the
+//! same number in turn, and one drive gets different ones.
+
+use std::fs::{self, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, SystemTime};
+
+use reelswarm_sys::find_mount_point;
+use serde::{Deserialize, Serialize};
+
+use crate::blocking::run_blocking;
+use crate::data_directory::describe_io_error;
+use crate::error::NodeError;
+use crate::local_path::LocalPath;
+
+/// A volume without creation times reports the epoch of Unix or of FAT, which is before 1981.
+const MIN_CREATION_TIME: Duration = Duration::from_hours(11 * 365 * 24);
+/// The timestamps of a file system lag behind the clock by up to a kernel tick.
+const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct DirectoryIdentity {
+    /// Canonical.
+    pub path: LocalPath,
+    pub mount_point: LocalPath,
+    /// `f_fsid`, unless it is small enough to be a device number.
+    volume_id: Option<u64>,
+    volume_created_at: Option<SystemTime>,
+    inode: u64,
+    created_at: Option<SystemTime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DirectoryMatch {
+    Same,
+    /// It was created on the same volume after the earlier one was listed.
+    Recreated,
+    Different,
+    /// The volume has no stable identifier, so only its items can tell.
+    Unknown,
+}
+
+impl DirectoryIdentity {
+    pub async fn read(directory: &LocalPath) -> Result<Self, NodeError> {
+        let directory = directory.clone();
+        run_blocking(move || Self::read_blocking(&directory).map_err(describe_io_error("inspect", &directory))).await
+    }
+
+    fn read_blocking(directory: &LocalPath) -> io::Result<Self> {
+        let path = directory.canonicalize()?;
+        let (mount_point, metadata) = (find_mount_point(&path)?, fs::metadata(&path)?);
+        Ok(Self {
+            path: LocalPath::resolve(&path)?,
+            mount_point: LocalPath::resolve(mount_point)?,
+            volume_id: rustix::fs::statvfs(&path)
+                .ok()
+                .map(|volume| volume.f_fsid)
+                .filter(|id| *id > u64::from(u32::MAX)),
+            volume_created_at: get_creation_time(&fs::metadata(mount_point)?),
+            inode: metadata.ino(),
+            created_at: get_creation_time(&metadata),
+        })
+    }
+
+    /// `earlier` was the directory at the time `listed_at`.
+    pub fn compare_with(&self, earlier: &Self, listed_at: SystemTime) -> DirectoryMatch {
+        let volume = (self.volume_id, self.volume_created_at);
+        let is_same_mount =
+            volume == (earlier.volume_id, earlier.volume_created_at) && self.mount_point == earlier.mount_point;
+        if is_same_mount
+            && self.created_at.is_some()
+            && (&self.path, self.created_at) == (&earlier.path, earlier.created_at)
+        {
+            DirectoryMatch::Same
+        } else if !is_same_mount || volume == (None, None) {
+            if self.created_at == earlier.created_at { DirectoryMatch::Unknown } else { DirectoryMatch::Different }
+        } else if self.inode == earlier.inode && self.created_at <= earlier.created_at {
+            // macOS moves the creation time back if the mtime is set to an earlier time.
+            DirectoryMatch::Same
+        } else if self.created_at.is_some_and(|time| time + TIMESTAMP_RESOLUTION >= listed_at) {
+            DirectoryMatch::Recreated
+        } else {
+            DirectoryMatch::Different
+        }
+    }
+}
+
+fn get_creation_time(metadata: &Metadata) -> Option<SystemTime> {
+    metadata.created().ok().filter(|time| *time >= SystemTime::UNIX_EPOCH + MIN_CREATION_TIME)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_stable_identifier_proves_that_a_directory_is_the_same() {
+        let get_time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let build_identity = |(volume_id, inode, seconds): (Option<u64>, u64, Option<u64>)| DirectoryIdentity {
+            path: LocalPath::resolve("/usb/exports").unwrap(),
+            mount_point: LocalPath::resolve("/usb").unwrap(),
+            volume_id,
+            volume_created_at: None,
+            inode,
+            created_at: seconds.map(get_time),
+        };
+        for (earlier, later, expected) in [
+            ((Some(1), 2, None), (Some(1), 2, None), DirectoryMatch::Same),
+            ((None, 2, Some(5)), (None, 3, Some(5)), DirectoryMatch::Same),
+            ((Some(1), 2, Some(5)), (Some(1), 2, Some(20)), DirectoryMatch::Recreated),
+            ((Some(1), 2, Some(5)), (Some(1), 3, Some(6)), DirectoryMatch::Different),
+            ((Some(1), 2, Some(5)), (Some(7), 2, Some(20)), DirectoryMatch::Different),
+            ((None, 2, Some(5)), (None, 2, Some(20)), DirectoryMatch::Different),
+            ((Some(1), 2, Some(5)), (Some(7), 2, Some(5)), DirectoryMatch::Unknown),
+            ((None, 1, None), (None, 1, None), DirectoryMatch::Unknown),
+        ] {
+            let actual = build_identity(later).compare_with(&build_identity(earlier), get_time(10));
+            assert_eq!(actual, expected, "earlier={earlier:?} later={later:?}");
+        }
+    }
+}

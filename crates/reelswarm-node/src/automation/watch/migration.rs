@@ -1,0 +1,112 @@
+//! Converts the state of an earlier release, which is a set of content fingerprints without the names of their items.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::SystemTime;
+
+use reelswarm_crypto::{Digest, FileId};
+use reelswarm_store::{
+    FileIdentities, Fingerprint, compute_partial_fingerprint, compute_whole_fingerprint, is_system_path, is_table_name,
+};
+use serde::Deserialize;
+
+use super::directory::DirectoryIdentity;
+use super::poll_sealing;
+use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, WatchState};
+use crate::automation::Watch;
+use crate::automation::table::RuleContext;
+use crate::automation::version_stacks::{VersionStacks, build_key};
+use crate::automation::versions::ShareVersions;
+use crate::control::Freshness;
+use crate::data_directory::describe_io_error;
+use crate::error::NodeError;
+use crate::local_path::LocalPath;
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum StoredState {
+    Current(Box<WatchState>),
+    Earlier(Box<EarlierState>),
+}
+
+#[derive(Deserialize)]
+struct EarlierState {
+    handled_versions: BTreeSet<Digest>,
+    sealing: Option<(Digest, FileId)>,
+    #[serde(default)]
+    shares: ShareVersions,
+    #[serde(default)]
+    stacks: VersionStacks,
+    /// `None` in a state of release 0.1.0.
+    migration: Option<serde_json::Value>,
+    mount_point: Option<LocalPath>,
+}
+
+pub(super) async fn load_state(rule: &Watch, context: &RuleContext) -> Result<WatchState, NodeError> {
+    match context.read_state().await?.swap_remove(0) {
+        StoredState::Current(state) => Ok(*state),
+        StoredState::Earlier(earlier) => {
+            let state = migrate_state(*earlier, rule, context).await?;
+            context.write_state(&state).await.map(|()| state)
+        }
+    }
+}
+
+async fn migrate_state(
+    mut earlier: EarlierState,
+    rule: &Watch,
+    context: &RuleContext,
+) -> Result<WatchState, NodeError> {
+    context.environment.control.wait_until_fresh(Freshness::Reconciled).await;
+    context.wait_for_volume().await;
+    let (control, state_path) = (&context.environment.control, &context.state_path);
+    let saved_at = tokio::fs::metadata(state_path).await.and_then(|metadata| metadata.modified());
+    let saved_at = saved_at.map_err(describe_io_error("inspect", state_path))?;
+    if let Some((version, file_id)) = earlier.sealing
+        && control.wait_until(|| poll_sealing(control, file_id)).await.is_ok()
+    {
+        earlier.handled_versions.insert(version);
+        earlier.shares.add_share(control, file_id, false);
+    }
+    let mut state = WatchState::new(DirectoryIdentity::read(&rule.directory).await?, control);
+    let is_other_volume = earlier.mount_point.as_ref().is_some_and(|path| *path != state.directory.mount_point);
+    for path in rule.list_items().await? {
+        let fingerprint = rule.inspect_item(&path).await.ok();
+        let status = match &fingerprint {
+            Some(fingerprint) if earlier.is_handled(rule, &path, fingerprint, saved_at).await => {
+                match earlier.shares.get_last_share(&path.file_name().unwrap_or_default().to_string_lossy()) {
+                    Some(file_id) => {
+                        let files = rule.read_item(&path, FileIdentities::read).await.ok();
+                        ItemStatus::Shared(Box::new(ItemShare { files, ..ItemShare::from_log(control, file_id) }))
+                    }
+                    None => ItemStatus::Existing,
+                }
+            }
+            _ if is_other_volume => ItemStatus::Held(HoldReason::OtherVolume),
+            Some(fingerprint) if fingerprint.modified_at > saved_at => continue,
+            _ => ItemStatus::Held(HoldReason::StaleState),
+        };
+        state.items.insert(build_key(&path), ItemRecord::new(fingerprint, status));
+    }
+    let EarlierState { handled_versions, shares, stacks, .. } = earlier;
+    Ok(WatchState { migrated_versions: handled_versions, shares, stacks, ..state })
+}
+
+impl EarlierState {
+    /// Each release has omitted other system files from its fingerprints. It last wrote its state at `saved_at`.
+    async fn is_handled(&self, rule: &Watch, path: &Path, fingerprint: &Fingerprint, saved_at: SystemTime) -> bool {
+        let is_listed = |fingerprint: &Fingerprint| self.handled_versions.contains(&fingerprint.content);
+        let include_tables = |path: &Path, _| {
+            compute_partial_fingerprint(path, |file| {
+                !is_system_path(file) || file.file_name().is_some_and(is_table_name)
+            })
+        };
+        if is_listed(fingerprint) || rule.read_item(path, include_tables).await.as_ref().is_ok_and(is_listed) {
+            return true;
+        }
+        let Ok(whole) = rule.read_item(path, |path, _| compute_whole_fingerprint(path)).await else { return false };
+        // After a change of a system file, a fingerprint of release 0.1.0 cannot be reproduced, and the ctimes decide.
+        is_listed(&whole)
+            || (self.migration.is_none() && fingerprint.changed_at <= saved_at && whole.changed_at > saved_at)
+    }
+}

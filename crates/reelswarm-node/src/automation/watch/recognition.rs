@@ -1,0 +1,162 @@
+//! Decides whether an item that differs from its record is a new export.
+//!
+//! A share cannot be recalled, so an item about which the evidence is incomplete is held until the user changes it.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use reelswarm_crypto::{Digest, ShareKind};
+use reelswarm_log::File;
+use reelswarm_store::{Fingerprint, compute_content_digest};
+
+use super::Watcher;
+use super::directory::{DirectoryIdentity, DirectoryMatch};
+use super::observation::MAX_CLOCK_SKEW;
+use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, UnknownShares};
+use crate::automation::output_name::{derive_output_name, has_share_timestamp};
+use crate::automation::subscription::scan_index;
+use crate::error::NodeError;
+
+/// A subscription adds a fraction to the time of a share, and FAT rounds an mtime to an even second.
+const MAX_OUTPUT_TIME_ERROR_SECONDS: u64 = 2;
+
+impl Watcher<'_> {
+    /// After a change of the volume or a restore, holds each of `paths` that has no matching record.
+    pub(super) async fn review_items(
+        &mut self,
+        directory: DirectoryIdentity,
+        paths: &BTreeSet<PathBuf>,
+    ) -> Result<(), NodeError> {
+        let outage_count = self.context.get_outage_count();
+        let is_continuous = self.outage_count == Some(outage_count) && directory == self.state.directory;
+        if is_continuous && self.state.unknown_shares.is_empty() {
+            return Ok(());
+        }
+        let mut items = Vec::new();
+        for path in paths {
+            items.push((path.as_path(), self.rule.inspect_item(path).await.ok()));
+        }
+        let is_other_directory = match directory.compare_with(&self.state.directory, self.state.listed_at) {
+            DirectoryMatch::Same => false,
+            DirectoryMatch::Recreated => {
+                self.state.items.values_mut().for_each(|record| record.was_absent = true);
+                false
+            }
+            DirectoryMatch::Different => true,
+            DirectoryMatch::Unknown => {
+                let is_same_mount = directory == self.state.directory && self.outage_count.unwrap_or(0) == outage_count;
+                !is_continuous && !self.has_recorded_content(&items, is_same_mount)
+            }
+        };
+        for (path, fingerprint) in items {
+            self.review_item(path, fingerprint, is_other_directory).await;
+        }
+        (self.state.directory, self.state.unknown_shares) = (directory, UnknownShares::default());
+        self.outage_count = Some(outage_count);
+        self.save_state().await
+    }
+
+    /// Whether `items` show that a directory without an identifier is the recorded one.
+    fn has_recorded_content(&self, items: &[(&Path, Option<Fingerprint>)], is_same_mount: bool) -> bool {
+        if self.state.items.values().all(|record| record.was_absent) {
+            let mut fingerprints = items.iter().flat_map(|(_, fingerprint)| fingerprint);
+            return is_same_mount && fingerprints.all(|value| value.changed_at + MAX_CLOCK_SKEW > self.state.listed_at);
+        }
+        items.iter().any(|(path, fingerprint)| {
+            self.get_record(path)
+                .is_some_and(|record| !record.was_absent && fingerprint.is_some() && record.fingerprint == *fingerprint)
+        })
+    }
+
+    async fn review_item(&mut self, path: &Path, fingerprint: Option<Fingerprint>, is_other_directory: bool) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let unknown_id = self.state.unknown_shares.file_ids.get(&*name).copied();
+        let recorded = self.get_record(path).and_then(|record| record.fingerprint.as_ref());
+        let has_digest = self.get_record(path).and_then(|record| record.get_share()?.digest).is_some();
+        let reason = match recorded.zip(fingerprint.as_ref()) {
+            Some((recorded, actual)) if actual == recorded || (!has_digest && actual.may_be_copy_of(recorded)) => {
+                return;
+            }
+            _ if is_other_directory => HoldReason::OtherVolume,
+            _ if unknown_id.is_some() || self.state.unknown_shares.has_unnamed_share => HoldReason::StaleState,
+            _ => return,
+        };
+        let share = match unknown_id {
+            Some(file_id) => Some(ItemShare::from_log(&self.context.environment.control, file_id)),
+            None => self.get_record(path).and_then(ItemRecord::get_share).cloned(),
+        };
+        let status = match share {
+            Some(share) if share.digest.is_some() && self.hash_item(path).await.ok() == share.digest => {
+                ItemStatus::Shared(Box::new(share))
+            }
+            _ => ItemStatus::Held(reason),
+        };
+        if let Some(file_id) = unknown_id.filter(|_| !self.state.stacks.contains_item(path)) {
+            self.state.stacks.start_stack(path, file_id);
+        }
+        self.set_record(path, ItemRecord::new(fingerprint, status));
+    }
+
+    /// Returns `None` if the item at `path` is a new export, and otherwise its status.
+    pub(super) async fn classify_change(
+        &mut self,
+        path: &Path,
+        fingerprint: &Fingerprint,
+    ) -> Result<Option<ItemStatus>, NodeError> {
+        let hold = |reason| Ok(Some(ItemStatus::Held(reason)));
+        match self.get_record(path).cloned() {
+            None if self.state.migrated_versions.contains(&fingerprint.content) => Ok(Some(ItemStatus::Existing)),
+            Some(ItemRecord { fingerprint: None, status, .. }) => Ok(Some(status)),
+            Some(ItemRecord { fingerprint: Some(recorded), status, was_absent })
+                if recorded.layout == fingerprint.layout =>
+            {
+                let has_same_time = fingerprint.may_be_copy_of(&recorded);
+                match &status {
+                    ItemStatus::Shared(share) if share.digest.is_some() => {
+                        if Some(self.hash_item(path).await?) != share.digest {
+                            Ok(None)
+                        } else if has_same_time || self.select_replaced(path) == Some(share.file_id) {
+                            Ok(Some(status))
+                        } else {
+                            hold(HoldReason::RepeatedContent)
+                        }
+                    }
+                    ItemStatus::Existing | ItemStatus::Held(_) if has_same_time => Ok(Some(status)),
+                    _ if has_same_time || was_absent => hold(HoldReason::PossibleCopy),
+                    _ => Ok(None),
+                }
+            }
+            Some(ItemRecord {
+                fingerprint: Some(recorded),
+                status: ItemStatus::Existing | ItemStatus::Held(_),
+                ..
+            }) if !fingerprint.mount_points.is_subset(&recorded.mount_points) => hold(HoldReason::OtherVolume),
+            _ if self.is_subscription_output(path, fingerprint).await? => hold(HoldReason::SubscriptionOutput),
+            _ => Ok(None),
+        }
+    }
+
+    /// Another machine can subscribe into the directory, and would fetch each share of its own output again. An output
+    /// has the time of its share as its mtime, and either the name of the share or that time in its name.
+    async fn is_subscription_output(&self, path: &Path, fingerprint: &Fingerprint) -> Result<bool, NodeError> {
+        let get_seconds = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        let Ok(modified_at) = tokio::fs::metadata(path).await.and_then(|metadata| metadata.modified()) else {
+            return Ok(false);
+        };
+        let (seconds, size_bytes) = (get_seconds(modified_at.max(fingerprint.modified_at)), fingerprint.size_bytes);
+        let control = &self.context.environment.control;
+        let (name, own_id) = (path.file_name().unwrap_or_default().to_string_lossy().into_owned(), control.device_id());
+        let is_source = move |File { file_id, description, .. }: &File| {
+            description.shared_at_unix_seconds.abs_diff(seconds) <= MAX_OUTPUT_TIME_ERROR_SECONDS
+                && (description.kind == ShareKind::Directory || description.size_bytes == size_bytes)
+                && (has_share_timestamp(&name, description.shared_at_unix_seconds)
+                    || (file_id.device() != own_id && derive_output_name(&description.name) == name))
+        };
+        Ok(!scan_index(control, is_source).await?.is_empty())
+    }
+
+    pub(super) async fn hash_item(&self, path: &Path) -> Result<Digest, NodeError> {
+        self.rule.read_item(path, compute_content_digest).await
+    }
+}

@@ -1,0 +1,194 @@
+//! What a watch knows about the items of its directory. `docs/formats/data-directory.md` specifies the encoding.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
+
+use reelswarm_crypto::{Digest, FileId, ShareKind};
+use reelswarm_log::{FileState, ShareRanges};
+use reelswarm_store::{FileIdentities, Fingerprint};
+use serde::{Deserialize, Serialize};
+
+use super::directory::DirectoryIdentity;
+use crate::automation::version_stacks::VersionStacks;
+use crate::automation::versions::ShareVersions;
+use crate::control::{Control, FileLookup};
+use crate::jobs::get_expected_content;
+use crate::local_path::LocalPath;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WatchState {
+    pub(super) directory: DirectoryIdentity,
+    /// A time at which `directory` was listed.
+    pub(super) listed_at: SystemTime,
+    /// The latest handled state of each item, by its key. An item that differs from it may be a new export.
+    pub(super) items: BTreeMap<String, ItemRecord>,
+    /// Stored before the share starts, and until its sealing has ended.
+    pub(super) intent: Option<ShareIntent>,
+    /// The share numbers of this device that `items` and `unknown_shares` account for.
+    pub(super) known_numbers: ShareRanges,
+    pub(super) unknown_shares: UnknownShares,
+    pub(super) shares: ShareVersions,
+    pub(super) stacks: VersionStacks,
+    /// The content fingerprints that an earlier release had handled. They apply to items without a record.
+    pub(super) migrated_versions: BTreeSet<Digest>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ItemRecord {
+    /// `None` if the item could not be inspected.
+    pub fingerprint: Option<Fingerprint>,
+    pub status: ItemStatus,
+    /// The item has left the directory since it last had `fingerprint`.
+    pub was_absent: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum ItemStatus {
+    Existing,
+    Held(HoldReason),
+    Shared(Box<ItemShare>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ItemShare {
+    pub file_id: FileId,
+    pub is_pending: bool,
+    /// The result of `compute_content_digest`.
+    pub digest: Option<Digest>,
+    pub files: Option<FileIdentities>,
+}
+
+/// Why a watch cannot tell that an item is a new export.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum HoldReason {
+    OtherVolume,
+    StaleState,
+    Unreadable,
+    PossibleCopy,
+    RepeatedContent,
+    SubscriptionOutput,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ShareIntent {
+    pub path: LocalPath,
+    pub fingerprint: Fingerprint,
+    pub files: FileIdentities,
+    /// The item still has every file of its previous share.
+    pub has_same_files: bool,
+    pub is_first_version: bool,
+    /// `None` until the share has started.
+    pub file_id: Option<FileId>,
+}
+
+/// Shares of this device that the state lacked, as it does after a restore. Any unrecognized item may be their source.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct UnknownShares {
+    /// The latest share of each name.
+    pub file_ids: BTreeMap<String, FileId>,
+    /// A retraction has erased the name of one.
+    pub has_unnamed_share: bool,
+}
+
+impl ItemRecord {
+    pub fn new(fingerprint: Option<Fingerprint>, status: ItemStatus) -> Self {
+        Self { fingerprint, status, was_absent: false }
+    }
+
+    pub fn get_share(&self) -> Option<&ItemShare> {
+        if let ItemStatus::Shared(share) = &self.status { Some(share) } else { None }
+    }
+}
+
+impl ItemShare {
+    /// The log has the digest of a single file. That of a directory also covers its metadata, so it is of no use here.
+    pub fn from_log(control: &Control, file_id: FileId) -> Self {
+        let is_file = matches!(control.get_file(file_id), FileLookup::Shared(info) if info.kind == ShareKind::File);
+        let content = get_expected_content(control, file_id).ok().flatten().filter(|_| is_file);
+        Self { file_id, is_pending: false, digest: content.map(|content| content.digest), files: None }
+    }
+}
+
+impl UnknownShares {
+    pub fn is_empty(&self) -> bool {
+        self.file_ids.is_empty() && !self.has_unnamed_share
+    }
+}
+
+impl HoldReason {
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::OtherVolume => "it appeared with a change of the volume or the directory",
+            Self::StaleState => "this device may have shared it before a restore or an upgrade",
+            Self::Unreadable => "it was unreadable when the watch began",
+            Self::PossibleCopy => "only its times are known to have changed",
+            Self::RepeatedContent => "it equals a share that was retracted or replaced",
+            Self::SubscriptionOutput => "it is the output of a subscription",
+        }
+    }
+}
+
+impl WatchState {
+    pub(super) fn new(directory: DirectoryIdentity, control: &Control) -> Self {
+        Self {
+            directory,
+            listed_at: SystemTime::now(),
+            items: BTreeMap::new(),
+            intent: None,
+            known_numbers: control
+                .lock_replica()
+                .log()
+                .list_share_numbers(control.device_id(), &ShareRanges::default()),
+            unknown_shares: UnknownShares::default(),
+            shares: ShareVersions::default(),
+            stacks: VersionStacks::default(),
+            migrated_versions: BTreeSet::new(),
+        }
+    }
+
+    /// Accounts for this device's share numbers that are not in `known_numbers`. One of them may be that of an `intent`
+    /// whose file ID was not stored. Returns whether `self` has changed.
+    pub(super) fn reconcile_with_log(&mut self, control: &Control) -> bool {
+        let (replica, device_id) = (control.lock_replica(), control.device_id());
+        let (log, run_id) = (replica.log(), replica.get_run_id());
+        let numbers = log.list_share_numbers(device_id, &self.known_numbers);
+        let mut intent = self.intent.take_if(|intent| intent.file_id.is_none());
+        if numbers.as_slice().is_empty() {
+            return intent.is_some();
+        }
+        let (mut files, mut explained_numbers) = (Vec::new(), Vec::new());
+        for file_id in log.list_device_files(device_id) {
+            let range = file_id.share_number().into();
+            if !numbers.contains_range(range) {
+                continue;
+            }
+            match (log.get_file_state(file_id), log.get_file(file_id)) {
+                (FileState::Abandoned, _) => {}
+                (_, Some(file)) => files.push(file),
+                (_, None) => continue,
+            }
+            explained_numbers.push(range);
+        }
+        files.sort_by_key(|file| (file.description.shared_at_unix_seconds, file.file_id.share_number().counter));
+        for file in files {
+            let name = file.description.name;
+            let is_source =
+                |intent: &mut ShareIntent| intent.path.file_name().unwrap_or_default().to_string_lossy() == name;
+            if let Some(intent) = intent.take_if(is_source) {
+                self.intent = Some(ShareIntent { file_id: Some(file.file_id), ..intent });
+            } else if file.file_id.share_number().run_id != run_id {
+                self.unknown_shares.file_ids.insert(name, file.file_id);
+            }
+        }
+        // In this run of the daemon, only `intent` can be a share of this watch that it has not recorded.
+        let unnamed_numbers = numbers.subtract(&ShareRanges::from_iter(explained_numbers));
+        self.unknown_shares.has_unnamed_share |= unnamed_numbers
+            .as_slice()
+            .iter()
+            .any(|range| intent.is_some() || ![run_id, !run_id].contains(&range.run_id));
+        self.known_numbers = self.known_numbers.union(&numbers);
+        true
+    }
+}
