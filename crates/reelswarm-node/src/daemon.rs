@@ -17,7 +17,7 @@ use crate::control::{
 };
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
-use crate::file_events::{flush_events, run_event_writer, run_share_monitor};
+use crate::file_events::{flush_final_records, run_event_writer, run_share_monitor};
 use crate::identity::DeviceIdentity;
 use crate::idle_sleep::run_sleep_inhibitor;
 use crate::network_settings::{NetworkSettings, bind_listener};
@@ -133,8 +133,7 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
         tokio::join!(
             transfers.checkpoint_copies(),
             update_contacts(&control, directory),
-            control.flush_audit_log().then(|()| flush_events(&control)),
-            driver
+            driver.then(|()| flush_final_records(&control))
         )
         .0
     };

@@ -3,6 +3,7 @@
 //! One background task formats and appends the records, so no transfer or command waits for them.
 
 mod entries;
+mod repeats;
 mod segments;
 
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use self::entries::{build_record, describe_change};
+use self::repeats::RepeatFilter;
 use self::segments::Segments;
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
@@ -69,12 +71,22 @@ pub(crate) struct AuditLog {
     has_events: Notify,
     /// Locked on blocking threads only.
     segments: Mutex<Segments>,
+    /// The entry database was empty at the start, so the stored records may describe entries that arrive again.
+    is_rebuilding: bool,
+    /// Locked after `segments`. The flag tells that the replica had reconciled before the previous write.
+    repeats: Mutex<Option<(RepeatFilter, bool)>>,
 }
 
 impl AuditLog {
-    pub fn new(directory: &DataDirectory) -> Self {
+    pub fn new(directory: &DataDirectory, is_rebuilding: bool) -> Self {
         let segments = Mutex::new(Segments::new(directory.path().join("audit")));
-        Self { pending: Mutex::default(), has_events: Notify::new(), segments }
+        Self {
+            pending: Mutex::default(),
+            has_events: Notify::new(),
+            segments,
+            is_rebuilding,
+            repeats: Mutex::default(),
+        }
     }
 
     /// Records something that this device did and that leaves no entry in the log.
@@ -105,6 +117,11 @@ impl AuditLog {
         on_record: impl FnMut(&AuditRecord),
     ) -> Result<(), NodeError> {
         let mut segments = self.segments.lock();
+        let (mut repeats, has_reconciled) = (self.repeats.lock(), replica.lock().has_reconciled());
+        let mut filter = self.is_rebuilding.then(|| {
+            let (filter, had_reconciled) = repeats.get_or_insert_with(|| (RepeatFilter::load(&segments), false));
+            (filter, std::mem::replace(had_reconciled, has_reconciled))
+        });
         let PendingEvents { mut events, lost_count } = std::mem::take(&mut *self.pending.lock());
         let unwritten_count = events.len() + lost_count;
         if lost_count > 0 {
@@ -121,9 +138,15 @@ impl AuditLog {
                 }
             }
         });
-        segments
-            .append_records(records.inspect(on_record))
-            .inspect_err(|_| self.pending.lock().lost_count += unwritten_count)
+        let mut records = records
+            .filter(|record| {
+                !filter.as_mut().is_some_and(|(filter, had_reconciled)| filter.is_repeat(record, *had_reconciled))
+            })
+            .inspect(on_record);
+        let result = segments.append_records(&mut records);
+        // `on_record` also gets the records that a failure has left unwritten.
+        records.for_each(drop);
+        result.inspect_err(|_| self.pending.lock().lost_count += unwritten_count)
     }
 
     /// Returns the records of the first segment whose number is at least `cursor`, and the cursor of the next segment.

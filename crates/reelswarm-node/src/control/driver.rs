@@ -172,5 +172,10 @@ impl Driver {
                 self.control.report_event(event);
             }
         }
+        // The audit record needs the changes of the last write. No further write may start.
+        let actions = Vec::from_iter(std::iter::from_fn(|| self.control.lock_replica().poll_action()));
+        for action in actions.into_iter().filter(|action| matches!(action, Action::NotifyChange { .. })) {
+            self.execute_action(action);
+        }
     }
 }

@@ -57,7 +57,7 @@ impl Control {
             (InvitationTable::load(&local_records)?, ScrubProgress::load(&local_records)?);
         let signing_key = Arc::new(identity.to_signing_key());
         let failed_shares = FailedShareTable::load(&local_records, &log, signing_key.device_id(), &database)?;
-        let file_events = EventLog::load(&local_records);
+        let file_events = EventLog::load(&local_records, directory);
         let describe_copy = |CopySummary { file_id, size_bytes, is_committed, .. }| StoredCopyInfo {
             file_id,
             size_bytes,
@@ -93,7 +93,7 @@ impl Control {
             has_actions: Notify::new(),
             changes: watch::Sender::default(),
             index_events: broadcast::Sender::new(INDEX_EVENT_CAPACITY),
-            audit_log: AuditLog::new(directory),
+            audit_log: AuditLog::new(directory, is_database_empty),
             file_events,
             next_command_id: 0.into(),
             pending_commands: Mutex::default(),

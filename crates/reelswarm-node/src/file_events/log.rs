@@ -1,12 +1,16 @@
 //! The latest events, in memory and as a ring of local records in the entry database.
 
 use std::collections::VecDeque;
+use std::fs;
+use std::path::PathBuf;
 
 use reelswarm_crypto::FileId;
 use reelswarm_store::{DatabaseBatch, LocalRecord};
 use tokio::sync::watch;
 
 use super::{EventKind, EventPage, FileEvent};
+use crate::blocking::run_blocking;
+use crate::data_directory::{DataDirectory, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
 use crate::wall_clock::get_unix_seconds;
@@ -14,6 +18,8 @@ use crate::wall_clock::get_unix_seconds;
 const KEY_PREFIX: &[u8] = b"event/";
 /// About 4 MB. A further event replaces the oldest one.
 const MAX_EVENT_COUNT: u64 = 10_000;
+/// The reservation costs one sync per this many events.
+const RESERVED_ID_COUNT: u64 = 1000;
 
 struct State {
     /// In order of their IDs.
@@ -24,7 +30,7 @@ struct State {
 
 impl State {
     fn get_last_id(&self) -> u64 {
-        self.events.back().map_or(0, |event| event.event_id)
+        self.events.back().map_or(self.durable_id, |event| event.event_id)
     }
 
     fn iter_events_after(&self, event_id: u64) -> impl Iterator<Item = &FileEvent> {
@@ -32,16 +38,40 @@ impl State {
     }
 }
 
-pub(crate) struct EventLog(watch::Sender<State>);
+pub(crate) struct EventLog {
+    state: watch::Sender<State>,
+    /// Stores `reserved_id` outside the database, so that a rebuilt one reuses no ID.
+    reservation_path: PathBuf,
+    /// No client has seen a higher ID.
+    reserved_id: tokio::sync::Mutex<u64>,
+}
 
 impl EventLog {
     /// An event that cannot be decoded counts as missed.
-    pub fn load(local_records: &[LocalRecord]) -> Self {
+    pub fn load(local_records: &[LocalRecord], directory: &DataDirectory) -> Self {
         let records = local_records.iter().filter(|(key, _)| key.starts_with(KEY_PREFIX));
         let mut events: Vec<FileEvent> = records.filter_map(|(_, value)| serde_json::from_slice(value).ok()).collect();
         events.sort_unstable_by_key(|event| event.event_id);
-        let durable_id = events.last().map_or(0, |event| event.event_id);
-        Self(watch::Sender::new(State { events: events.into(), durable_id }))
+        let reservation_path = directory.path().join("event-id");
+        let reserved_id = fs::read_to_string(&reservation_path).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
+        let durable_id = events.last().map_or(reserved_id, |event| event.event_id);
+        let state = watch::Sender::new(State { events: events.into(), durable_id });
+        Self { state, reservation_path, reserved_id: reserved_id.into() }
+    }
+
+    /// A failure is repeated with the next event, so that a full disk delays no event that the database has stored.
+    pub(super) async fn reserve_ids(&self, last_id: u64) {
+        let mut reserved_id = self.reserved_id.lock().await;
+        if last_id > *reserved_id {
+            let (path, next_id) = (self.reservation_path.clone(), last_id.next_multiple_of(RESERVED_ID_COUNT));
+            let write = move || {
+                replace_private_file(&path, next_id.to_string().as_bytes()).map_err(describe_io_error("write", &path))
+            };
+            match run_blocking(write).await {
+                Ok(()) => *reserved_id = next_id,
+                Err(error) => tracing::warn!(%error, "cannot reserve event IDs"),
+            }
+        }
     }
 
     pub fn append_event(
@@ -52,7 +82,7 @@ impl EventLog {
         path: Option<LocalPath>,
         reason: Option<String>,
     ) {
-        self.0.send_modify(|state| {
+        self.state.send_modify(|state| {
             let (event_id, recorded_at) = (state.get_last_id() + 1, get_unix_seconds());
             if state.events.len() as u64 >= MAX_EVENT_COUNT {
                 state.events.pop_front();
@@ -63,7 +93,7 @@ impl EventLog {
 
     /// Returns the durable events after `since`, which defaults to the latest of them.
     pub fn read_page(&self, since: Option<u64>) -> Result<EventPage, NodeError> {
-        let state = self.0.borrow();
+        let state = self.state.borrow();
         let (since, last_event_id) = (since.unwrap_or(state.durable_id), state.durable_id);
         if since > last_event_id {
             let message = format!("this device has no event {since}; the ID of its latest event is {last_event_id}");
@@ -75,16 +105,16 @@ impl EventLog {
     }
 
     pub async fn wait_for_event_after(&self, event_id: u64) {
-        drop(self.0.subscribe().wait_for(|state| state.durable_id > event_id).await);
+        drop(self.state.subscribe().wait_for(|state| state.durable_id > event_id).await);
     }
 
     pub(super) async fn wait_for_unwritten_event(&self) {
-        drop(self.0.subscribe().wait_for(|state| state.get_last_id() > state.durable_id).await);
+        drop(self.state.subscribe().wait_for(|state| state.get_last_id() > state.durable_id).await);
     }
 
     /// Returns the unwritten events, if there are any, and the ID for [`Self::confirm_write`].
     pub(super) fn build_batch(&self) -> Option<(DatabaseBatch, u64)> {
-        let state = self.0.borrow();
+        let state = self.state.borrow();
         let encode_event = |event: &FileEvent| {
             let key = [KEY_PREFIX, &(event.event_id % MAX_EVENT_COUNT).to_be_bytes()].concat();
             (key, Some(serde_json::to_vec(event).expect("an event has no map")))
@@ -95,7 +125,7 @@ impl EventLog {
     }
 
     pub(super) fn confirm_write(&self, last_id: u64) {
-        self.0.send_modify(|state| state.durable_id = state.durable_id.max(last_id));
+        self.state.send_modify(|state| state.durable_id = state.durable_id.max(last_id));
     }
 }
 
@@ -107,7 +137,9 @@ mod tests {
 
     #[test]
     fn only_written_events_are_visible_and_their_storage_is_bounded() {
-        let (log, mut records) = (EventLog::load(&[]), BTreeMap::new());
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::new(root.path());
+        let (log, mut records) = (EventLog::load(&[], &directory), BTreeMap::new());
         for previous_id in 0..MAX_EVENT_COUNT + 5 {
             log.append_event(EventKind::Saved, FileId::from_bytes([1; FileId::LENGTH]), None, None, None);
             assert!(log.read_page(Some(previous_id)).unwrap().events.is_empty());
@@ -115,7 +147,7 @@ mod tests {
             records.extend(batch.local_records.into_iter().map(|(key, value)| (key, value.unwrap())));
             log.confirm_write(last_id);
         }
-        for log in [log, EventLog::load(&Vec::from_iter(records))] {
+        for log in [log, EventLog::load(&Vec::from_iter(records), &directory)] {
             let page = log.read_page(Some(2)).unwrap();
             assert_eq!((page.missed_count, page.events[0].event_id, page.last_event_id), (3, 6, MAX_EVENT_COUNT + 5));
         }

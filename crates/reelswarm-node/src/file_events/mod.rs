@@ -67,9 +67,19 @@ pub(crate) async fn run_event_writer(control: Control) {
     }
 }
 
-pub(crate) async fn flush_events(control: &Control) -> Result<(), NodeError> {
+/// Writes the last audit records and events. The driver must have stopped, since its final writes cause both.
+pub(crate) async fn flush_final_records(control: &Control) {
+    control.share_monitor().poll_shares(control);
+    control.flush_audit_log().await;
+    if let Err(error) = flush_events(control).await {
+        tracing::warn!(%error, "cannot write the last events");
+    }
+}
+
+async fn flush_events(control: &Control) -> Result<(), NodeError> {
     if let Some((batch, last_id)) = control.file_events().build_batch() {
         control.commit_batch(batch).await?;
+        control.file_events().reserve_ids(last_id).await;
         control.file_events().confirm_write(last_id);
     }
     Ok(())

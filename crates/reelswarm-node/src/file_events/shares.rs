@@ -34,13 +34,24 @@ impl ShareMonitor {
         self.0.send_modify(|names| drop(names.insert(file_id, name)));
     }
 
+    /// Returns the number of shares that were pending before.
+    pub fn poll_shares(&self, control: &Control) -> usize {
+        let file_ids = Vec::from_iter(self.0.borrow().keys().copied());
+        file_ids.iter().for_each(|&file_id| self.poll_share(control, file_id));
+        file_ids.len()
+    }
+
     fn poll_share(&self, control: &Control, file_id: FileId) {
         let replica = control.lock_replica();
         // A retraction has its own event.
         let status =
             replica.get_share_status(file_id).filter(|_| !replica.log().get_file_state(file_id).is_retracted());
+        // A restored database can lack the `Share` that followed an offer of an earlier run.
+        let may_be_stale = !replica.has_reconciled()
+            && file_id.share_number().run_id != replica.get_run_id()
+            && replica.log().get_file_state(file_id) == FileState::Offered;
         drop(replica);
-        if status.as_ref().is_some_and(|status| status.state == ShareState::Pending) {
+        if may_be_stale || status.as_ref().is_some_and(|status| status.state == ShareState::Pending) {
             return;
         }
         let mut name = None;
@@ -56,12 +67,12 @@ pub(crate) async fn run_share_monitor(control: Control) {
     let (monitor, mut changes) = (control.share_monitor(), control.subscribe_changes());
     let mut names = monitor.0.subscribe();
     loop {
-        let file_ids: Vec<_> = names.borrow_and_update().keys().copied().collect();
-        file_ids.iter().for_each(|&file_id| monitor.poll_share(&control, file_id));
-        tokio::time::sleep(MIN_POLL_INTERVAL.max(POLL_DELAY_PER_SHARE * file_ids.len() as u32)).await;
+        names.mark_unchanged();
+        let share_count = monitor.poll_shares(&control);
+        tokio::time::sleep(MIN_POLL_INTERVAL.max(POLL_DELAY_PER_SHARE * share_count as u32)).await;
         tokio::select! {
             _ = names.changed() => {}
-            _ = changes.changed(), if !file_ids.is_empty() => {}
+            _ = changes.changed(), if share_count > 0 => {}
         }
     }
 }
