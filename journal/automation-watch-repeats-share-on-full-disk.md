@@ -1,0 +1,26 @@
+# A watch repeated a share on a full disk
+
+## Found
+
+By the tester of jobs, subscriptions and watches, with `automation_watch_repeats_share_on_full_disk.py`. While the
+volume of the data directory was full, one export was shared at each retry.
+
+## Cause
+
+The share started before the state was written.
+
+## Fix
+
+The intent is stored first. If the file ID cannot be stored, the next run finds it in the log.
+
+## Test
+
+`share_starts_only_once_its_intent_is_stored`.
+
+## Attempts and wrong guesses
+
+None.
+
+## Cost
+
+Further writes of the state for each share. A watch shares nothing while it cannot write its state.

@@ -1,0 +1,26 @@
+# A watch held a padded AIFF file for good
+
+## Found
+
+By a test of an earlier release, with `earlier_watch_holds_complete_aiff.py`. A complete file with ten zero bytes after
+its end was never shared.
+
+## Cause
+
+Bytes after the outer chunk had to be another chunk.
+
+## Fix
+
+Fewer than 4,096 zero bytes may follow it.
+
+## Test
+
+`placeholders_and_preallocated_files_are_incomplete`.
+
+## Attempts and wrong guesses
+
+None.
+
+## Cost
+
+None known.

@@ -1,0 +1,26 @@
+# A watch held a padded WAV file for good
+
+## Found
+
+By a test of an earlier release, with `earlier_watch_holds_complete_wav.py`. A complete file that was padded to a sector
+was never shared.
+
+## Cause
+
+Bytes after the outer chunk had to be another chunk.
+
+## Fix
+
+Fewer than 4,096 zero bytes may follow it.
+
+## Test
+
+`unusual_but_finished_forms_are_complete`.
+
+## Attempts and wrong guesses
+
+None.
+
+## Cost
+
+None known.

@@ -1,0 +1,26 @@
+# The third subscriber of a directory failed its job
+
+## Found
+
+By a tester who followed up another tester's lead, with `followup_three_subscribers_fail_job.py`. Three machines chose
+the same names, and the last job failed for good.
+
+## Cause
+
+A job had one alternative path.
+
+## Fix
+
+Each alternative yields the next suffix.
+
+## Test
+
+`job_takes_the_next_free_name_however_many_others_appear`.
+
+## Attempts and wrong guesses
+
+None.
+
+## Cost
+
+None known.
