@@ -19,6 +19,8 @@ pub enum StoreError {
     VolumeUnmounted { path: PathBuf },
     #[error("the staged output {path:?} was changed or deleted during its fetch; fetch it again")]
     StagingLost { path: PathBuf },
+    #[error("the volume of {path:?} does not return the bytes that were written to it; check it and fetch again")]
+    ReadBackMismatch { path: PathBuf },
     #[error("the content has digest {actual}, but its sharer signed {expected}; ask for it to be shared again")]
     DigestMismatch { expected: Digest, actual: Digest },
     #[error("{path:?} differs from the digest that its sharer signed; ask for it to be shared again")]

@@ -6,8 +6,9 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use reelswarm_crypto::ShareKind;
+use reelswarm_sys::allow_unsupported;
 use rustix::fs::{Mode, OFlags};
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
 
 use crate::error::{IoContext, Result};
 
@@ -26,6 +27,12 @@ pub fn open_for_reading(path: &Path) -> io::Result<File> {
     Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
 }
 
+/// Makes the next reads of the synced `file` come from its volume.
+pub(crate) fn bypass_page_cache(file: &File) {
+    // It fails only on macOS, for a file that cannot be mapped and therefore has no cached pages.
+    let _ = reelswarm_sys::evict_cached_pages(file);
+}
+
 /// Writes `path`, whether or not it exists. The umask applies to `mode`.
 pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     stage_file(path, content, mode)?.persist(path)?;
@@ -35,9 +42,8 @@ pub fn replace_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
 /// As [`replace_file`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists. On a volume
 /// without an atomic no-replace operation, a crash can leave it empty.
 pub fn create_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
-    // Closed first, because an SMB server may refuse to rename an open file.
-    let staged_path = stage_file(path, content, mode)?.into_temp_path();
-    if !move_without_replacing(ShareKind::File, &staged_path, path)? {
+    let staged_path = stage_file(path, content, mode)?;
+    if !move_without_replacing(ShareKind::File, &staged_path, path, || Ok(()))? {
         create_private_file(path)?;
         reelswarm_sys::rename(&staged_path, path).inspect_err(|_| drop(std::fs::remove_file(path)))?;
     }
@@ -45,12 +51,20 @@ pub fn create_file(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     sync_parent_directory(path)
 }
 
-/// Gives `source` the name `destination` atomically, or fails with `EEXIST`. A file may also keep its first name.
-/// Returns `false` if the volume has no such operation.
-pub(crate) fn move_without_replacing(kind: ShareKind, source: &Path, destination: &Path) -> io::Result<bool> {
-    Ok(reelswarm_sys::allow_unsupported(reelswarm_sys::rename_no_replace(source, destination))?.is_some()
-        || (kind == ShareKind::File
-            && reelswarm_sys::allow_unsupported(reelswarm_sys::create_hard_link(source, destination))?.is_some()))
+/// Gives `source` the name `destination` atomically, or fails with `EEXIST`. A file may also keep its first name, but
+/// only after `prepare_link` has succeeded. Returns `false` if the volume has no such operation.
+pub(crate) fn move_without_replacing(
+    kind: ShareKind,
+    source: &Path,
+    destination: &Path,
+    prepare_link: impl FnOnce() -> io::Result<()>,
+) -> io::Result<bool> {
+    let is_renamed = allow_unsupported(reelswarm_sys::rename_no_replace(source, destination))?.is_some();
+    if is_renamed || kind == ShareKind::Directory {
+        return Ok(is_renamed);
+    }
+    prepare_link()?;
+    Ok(allow_unsupported(reelswarm_sys::create_hard_link(source, destination))?.is_some())
 }
 
 pub fn delete_file(path: &Path) -> io::Result<()> {
@@ -74,12 +88,14 @@ pub fn read_volume_size(path: &Path) -> Result<(u64, u64)> {
     reelswarm_sys::read_volume_size(path).add_context("read the free space of", path)
 }
 
-fn stage_file(path: &Path, content: &[u8], mode: u32) -> io::Result<NamedTempFile> {
+/// Closes the file, because an SMB server may refuse to rename an open one.
+fn stage_file(path: &Path, content: &[u8], mode: u32) -> io::Result<TempPath> {
     let permissions = Permissions::from_mode(mode);
     let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(get_parent_directory(path))?;
     file.write_all(content)?;
     reelswarm_sys::sync_file(file.as_file())?;
-    Ok(file)
+    let (file, staged_path) = file.into_parts();
+    reelswarm_sys::close_file(file).map(|()| staged_path)
 }
 
 fn get_parent_directory(path: &Path) -> &Path {

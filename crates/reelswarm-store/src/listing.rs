@@ -225,6 +225,12 @@ impl PackedListing {
             digest_table: OnceLock::new(),
         })
     }
+
+    /// Returns those of the `length` bytes at stream offset `offset` that belong to the listing.
+    pub fn get_encoded_part(&self, offset: u64, length: usize) -> &[u8] {
+        let remainder = self.encoded.get(offset as usize..).unwrap_or_default();
+        &remainder[..remainder.len().min(length)]
+    }
 }
 
 impl Deref for PackedListing {

@@ -1,10 +1,12 @@
 //! Explains why a volume has refused a name. The volume decides: no name is refused that it would accept.
 
+use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 
 use reelswarm_sys::is_unsupported;
 use rustix::io::Errno;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::error::{IoContext, Result, StoreError};
 
@@ -36,6 +38,19 @@ pub(crate) fn explain_refusal<T>(result: io::Result<T>, operation: &'static str,
         Some(rule) => Err(StoreError::NameRefused { path: path.to_owned(), rule }),
         None => result.add_context(operation, path),
     }
+}
+
+/// Returns the error for an item that the volume has created without an error, but does not list under its name.
+pub(crate) fn describe_unlisted_name(path: &Path) -> StoreError {
+    let rule = path.file_name().and_then(OsStr::to_str).and_then(find_violated_rule);
+    let rule =
+        rule.map_or("the volume stores it as another name".into(), |rule| format!("Windows rules forbid {rule}"));
+    StoreError::NameRefused { path: path.to_owned(), rule }
+}
+
+/// HFS+ and SMB list a name in their own Unicode normalization, and FAT may list a short name in another case.
+pub(crate) fn fold_name(name: &OsStr) -> String {
+    name.to_string_lossy().nfd().flat_map(char::to_lowercase).collect()
 }
 
 fn find_violated_rule(name: &str) -> Option<String> {

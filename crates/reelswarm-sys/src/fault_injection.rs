@@ -9,6 +9,7 @@ use rustix::io::Errno;
 pub enum SystemCall {
     Write,
     Sync,
+    Close,
     SyncVolume,
     Rename,
     RenameNoReplace,

@@ -9,7 +9,7 @@ mod system;
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, IntoRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
@@ -18,8 +18,8 @@ use rustix::io::Errno;
 
 pub use mounts::{find_device_root, find_mount_point, is_mounted, may_store_zeros_as_holes, read_mount_table};
 pub use system::{
-    USER_ATTRIBUTE_PREFIX, advise_cache, evict_cached_pages, has_visible_writer, may_delay_frees, probe_lease,
-    protect_dirty_pages, start_mapping_search,
+    USER_ATTRIBUTE_PREFIX, advise_cache, evict_cached_pages, has_stable_inodes, has_visible_writer,
+    is_every_write_observable, may_delay_frees, probe_lease, protect_dirty_pages, start_mapping_search,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +68,14 @@ pub fn allow_unsupported<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 pub fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
     fail_if_injected!(Write);
     file.write_all_at(bytes, offset)
+}
+
+/// A network volume may report a failed write only here. Dropping a `File` discards that error.
+#[allow(unsafe_code)]
+pub fn close_file(file: File) -> io::Result<()> {
+    fail_if_injected!(Close);
+    // SAFETY: `into_raw_fd` has ended the ownership of the descriptor, so nothing else uses or closes it.
+    check_status(unsafe { libc::close(file.into_raw_fd()) })
 }
 
 /// Makes `file` survive power loss, including a flush of the drive's cache.

@@ -117,6 +117,19 @@ pub fn protect_dirty_pages(file: &File, offset: u64, length: usize) -> io::Resul
     crate::allow_unsupported(crate::check_status(status)).map(drop)
 }
 
+/// Whether the ctime, [`probe_lease`] and [`protect_dirty_pages`] together show each write to `file`. Other volumes may
+/// have writers on other machines, cache their attributes, or store no ctime. tmpfs has no write-back.
+pub fn is_every_write_observable(file: &File, lease: LeaseOutcome) -> bool {
+    get_file_system_type(file)
+        .is_ok_and(|actual| is_local_disk(actual) || (actual == TMPFS_MAGIC && lease != LeaseOutcome::Unavailable))
+}
+
+/// Whether an item on the volume of `path` is known to keep its inode number when the kernel evicts it from its cache.
+pub fn has_stable_inodes(path: &Path) -> bool {
+    let file_system_type = rustix::fs::statfs(path).map(|volume| volume.f_type as u32);
+    file_system_type.is_ok_and(|actual| is_local_disk(actual) || actual == TMPFS_MAGIC)
+}
+
 /// Finds nothing: [`probe_lease`] and [`protect_dirty_pages`] cover mappings.
 pub fn start_mapping_search(_paths: &[PathBuf]) -> Arc<OnceLock<bool>> {
     Arc::new(false.into())

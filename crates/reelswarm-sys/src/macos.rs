@@ -4,9 +4,11 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use rustix::fs::StatFs;
 use rustix::io::Errno;
 
 use crate::{CacheAdvice, LeaseOutcome};
@@ -36,7 +38,28 @@ pub fn may_delay_frees(_path: &Path) -> bool {
 
 /// HFS+ has no sparse files. It remembers unwritten ranges only until `F_FULLFSYNC` or the last `close`.
 pub(crate) fn fills_holes(path: &Path) -> bool {
-    rustix::fs::statfs(path).is_ok_and(|volume| volume.f_fstypename.map(|byte| byte as u8).starts_with(b"hfs\0"))
+    rustix::fs::statfs(path).is_ok_and(|volume| has_type(&volume, b"hfs\0"))
+}
+
+/// Whether the ctime and [`start_mapping_search`] together show each write to `file`. Other volumes may have writers on
+/// other machines, cache their attributes, or store no ctime. `lsof` does not list the mappings of other users.
+pub fn is_every_write_observable(file: &File, _lease: LeaseOutcome) -> bool {
+    let user_id = rustix::process::geteuid().as_raw();
+    rustix::fs::fstatfs(file).is_ok_and(|volume| is_local_disk(&volume))
+        && file.metadata().is_ok_and(|metadata| metadata.uid() == user_id && metadata.mode() & 0o022 == 0)
+}
+
+/// Whether an item on the volume of `path` is known to keep its inode number when the kernel evicts it from its cache.
+pub fn has_stable_inodes(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|volume| is_local_disk(&volume))
+}
+
+fn is_local_disk(volume: &StatFs) -> bool {
+    has_type(volume, b"apfs\0") || has_type(volume, b"hfs\0")
+}
+
+fn has_type(volume: &StatFs, terminated_name: &[u8]) -> bool {
+    volume.f_fstypename.map(|byte| byte as u8).starts_with(terminated_name)
 }
 
 /// `rustix::fs::fallocate` is `F_PREALLOCATE` followed by `ftruncate`.

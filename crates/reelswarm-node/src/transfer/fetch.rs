@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use reelswarm_crypto::{FileId, PieceLayout, SealedDigest};
+use reelswarm_crypto::{Digest, FileId, PieceLayout, SealedDigest};
 use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_proto::transfer::{FileUse, Step, StepFailure, Transfer, TransferKind};
 use reelswarm_store::PieceCopy;
@@ -108,10 +108,7 @@ impl<'a> Fetch<'a> {
                     (Step::Reserve, _) => self.reserve_space(&info).await.map_err(StepError::from),
                     (Step::Open, _) => self.open_session(&info).await,
                     (Step::Transfer, _) => self.download_pieces().await,
-                    (Step::Commit, Some((manifest_root, _))) => {
-                        let copy = self.get_guard().target.copy.clone();
-                        run_step(move || copy.commit(manifest_root)).await
-                    }
+                    (Step::Commit, Some((manifest_root, _))) => self.commit_copy(manifest_root).await,
                     (Step::Finish, Some((_, sealed_digest))) => return Ok(sealed_digest),
                     (Step::Commit | Step::Finish, None) => unreachable!("`poll_step` has waited for the manifest"),
                 };
@@ -142,6 +139,11 @@ impl<'a> Fetch<'a> {
 
     /// After a failed attempt, the new session also restarts the exchange with the pieces that remain.
     async fn open_session(&mut self, info: &FileInfo) -> Result<(), StepError> {
+        if let Some(output) = self.output.take_if(|output| !output.copy.is_valid()) {
+            self.guard = None;
+            output.discard_staging().await?;
+            self.reserve_space(info).await?;
+        }
         let (control, file_id) = (self.transfers.context.control.clone(), self.file_id);
         let layout = PieceLayout::new(info.size_bytes).map_err(NodeError::other)?;
         let staged_copy = self.output.as_ref().map(|output| PieceCopy::Plaintext(output.copy.clone()));
@@ -156,6 +158,15 @@ impl<'a> Fetch<'a> {
         let file_use = FileUse::Fetch(self.class);
         self.guard = Some(self.transfers.acquire_session(file_id, sources, Target::new(copy), file_use).await?);
         Ok(())
+    }
+
+    async fn commit_copy(&self, manifest_root: Digest) -> Result<(), StepError> {
+        let copy = self.get_guard().target.copy.clone();
+        run_step(move || copy.commit(manifest_root)).await?;
+        match &self.output {
+            Some(output) => output.verify_content().await,
+            None => Ok(()),
+        }
     }
 
     /// Waits until the swarm has every piece, and meanwhile copies those that only other local copies have.

@@ -7,6 +7,7 @@ use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
 use reelswarm_log::VerifiedEntry;
 use reelswarm_store::{FileMetadata, OutputAllocation, OutputRequest, PlaintextCopy, SelectionWriter};
 
+use super::error::{StepError, run_cancellable_step};
 use super::session::SessionGuard;
 use super::staging::StagingClaim;
 use super::{FetchOutcome, Transfers, run_blocking};
@@ -25,6 +26,12 @@ pub(super) struct LeasedOutput {
 }
 
 impl LeasedOutput {
+    /// Reads the complete output back from its volume.
+    pub async fn verify_content(&self) -> Result<(), StepError> {
+        let copy = self.copy.clone();
+        run_cancellable_step(move |cancellation| copy.verify_content(|| cancellation.is_cancelled())).await
+    }
+
     pub async fn discard_staging(mut self) -> Result<(), NodeError> {
         run_blocking(move || {
             self.claim.remove_staging(self.control.outputs());

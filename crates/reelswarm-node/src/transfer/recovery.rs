@@ -49,6 +49,7 @@ impl Transfers {
             );
             return Err(NodeError::new(ErrorKind::UnknownFile, message));
         }
+        output.verify_content().await?;
         PreparedOutput::new(output, None, &file.sealed_digest, share)?.publish().await
     }
 

@@ -12,7 +12,7 @@ use reelswarm_store::{
     EntryKind, ExpectedDigests, Selection, SelectionWriter, ShareListing, StoreError, sync_parent_directory,
 };
 
-use super::error::StepError;
+use super::error::{StepError, run_cancellable_step};
 use super::{FetchOutcome, PreparedOutput, RangeReader, Transfers, run_blocking};
 use crate::control::{FileInfo, FileLookup};
 use crate::data_directory::describe_io_error;
@@ -157,7 +157,9 @@ async fn write_selection(writer: &Arc<SelectionWriter>, reader: &mut RangeReader
     let handle = writer.clone();
     consume_ranges(reader, missing_ranges, move |offset, bytes| handle.write_chunk(offset, &bytes)).await?;
     let handle = writer.clone();
-    access_staging(move || handle.verify_digests()).await
+    access_staging(move || handle.verify_digests()).await?;
+    let handle = writer.clone();
+    run_cancellable_step(move |cancellation| handle.verify_content(|| cancellation.is_cancelled())).await
 }
 
 /// Runs `job` on a blocking thread. Power loss or a user may have changed what an earlier attempt has staged.

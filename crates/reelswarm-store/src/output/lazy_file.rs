@@ -26,7 +26,22 @@ impl LazyFile {
         Ok(file.insert(open_file).clone())
     }
 
-    pub fn close(&self) {
-        *self.file.lock() = None;
+    pub fn path(&self) -> &Path {
+        &self.path
     }
+
+    /// Also fails if [`Self::close`] has left the closing of the descriptor to this call, and that fails.
+    pub fn write_with(&self, write: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        let file = self.get_file()?;
+        write(&file).and(release_file(file))
+    }
+
+    pub fn close(&self) -> io::Result<()> {
+        let file = self.file.lock().take();
+        file.map_or(Ok(()), release_file)
+    }
+}
+
+fn release_file(file: Arc<File>) -> io::Result<()> {
+    Arc::into_inner(file).map_or(Ok(()), reelswarm_sys::close_file)
 }

@@ -1,19 +1,22 @@
 //! Stages the plaintext of a fetch on the destination volume and publishes it atomically.
 //!
-//! Invariant: no content appears at the output path until every byte is written and synced, and the operation that
-//! makes it appear fails if the path exists. The parent of the output path is never created.
+//! Invariant: no content appears at the output path until every byte is written, synced and read back, and the
+//! operation that makes it appear fails if the path exists. The parent of the output path is never created.
 
 mod cache_window;
 mod lazy_file;
 mod ranges;
+mod reservation;
 mod staging;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod verification;
 
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -56,6 +59,8 @@ pub(crate) struct StagedOutput {
     /// The kernel reports a writeback error once, so syncs are serialized and a failure is permanent.
     has_sync_failed: Mutex<bool>,
     writer: BulkWriter,
+    /// Covers the timestamps that the items had when they were last read back intact.
+    verified_stamp: Mutex<Option<blake3::Hash>>,
 }
 
 enum Content {
@@ -70,6 +75,7 @@ impl StagedOutput {
         // The staged content has another name, so the volume would otherwise refuse this one after the download.
         let probe_path = staging.0.join(path.file_name().unwrap_or_default());
         explain_refusal(File::create_new(&probe_path).map(drop), "stage", path)?;
+        verification::check_names(&staging.0, &[path])?;
         fs::remove_file(probe_path).add_context("stage", path)?;
         let content_path = staging.content_path();
         let content = match kind {
@@ -98,8 +104,10 @@ impl StagedOutput {
         let content_path = staging.content_path();
         let content = match listing {
             Some(listing) => StagedTree::open(&content_path, listing).map(Content::Tree),
+            // A write would also change the file under its other name, which belongs to the user.
+            None if staging.may_be_linked() => None,
             None => fs::symlink_metadata(&content_path)
-                .is_ok_and(|metadata| metadata.is_file() && metadata.len() <= size_bytes)
+                .is_ok_and(|metadata| metadata.is_file() && metadata.len() <= size_bytes && metadata.nlink() <= 1)
                 .then(|| Content::File(LazyFile::new(&content_path, OFlags::WRONLY))),
         };
         let output =
@@ -109,7 +117,7 @@ impl StagedOutput {
     }
 
     fn new(path: &Path, staging: StagingDirectory, content: Content, size_bytes: u64) -> Self {
-        let (written_ranges, has_sync_failed, writer) = Default::default();
+        let (written_ranges, has_sync_failed, writer, verified_stamp) = Default::default();
         let cache_window = reelswarm_sys::should_evict(&staging.0, size_bytes).then(|| Mutex::new(CacheWindow::new()));
         Self {
             path: path.to_owned(),
@@ -120,6 +128,7 @@ impl StagedOutput {
             cache_window,
             has_sync_failed,
             writer,
+            verified_stamp,
         }
     }
 
@@ -156,8 +165,7 @@ impl StagedOutput {
         check_range(offset, bytes.len(), self.size_bytes)?;
         match &self.content {
             Content::File(file) => {
-                let result = file.get_file().and_then(|file| self.writer.write_at(&file, offset, bytes));
-                result.add_context("write", &self.path)?;
+                file.write_with(|file| self.writer.write_at(file, offset, bytes)).add_context("write", &self.path)?;
             }
             Content::Tree(tree) => {
                 if tree.write_at(offset, bytes)? == WriteOutcome::Deferred {
@@ -172,6 +180,7 @@ impl StagedOutput {
     pub(crate) fn record_write(&self, range: Range<u64>) {
         self.cache_window.iter().for_each(|window| window.lock().record_write(range.clone()));
         self.written_ranges.lock().insert(range);
+        *self.verified_stamp.lock() = None;
     }
 
     /// Writes dirty pages to disk, and leaves no descriptor open. Runs concurrently with writes.
@@ -192,13 +201,13 @@ impl StagedOutput {
             }
             Content::Tree(tree) => tree.evict_range(range),
         });
-        self.close_descriptor();
+        let result = result.and(self.close_descriptor());
         *has_sync_failed = result.is_err();
         result.add_context("sync", &self.path)
     }
 
     /// The next write opens it again.
-    pub(crate) fn close_descriptor(&self) {
+    pub(crate) fn close_descriptor(&self) -> io::Result<()> {
         match &self.content {
             Content::File(file) => file.close(),
             Content::Tree(tree) => tree.close_descriptors(),
@@ -206,7 +215,7 @@ impl StagedOutput {
     }
 
     /// Sets the times and attributes, makes the content durable, and describes what it lacks. No write is in progress.
-    pub(crate) fn finish(&self, metadata: &FileMetadata) -> Result<Vec<String>> {
+    fn finish(&self, metadata: &FileMetadata) -> Result<Vec<String>> {
         let (written_bytes, size_bytes) = (self.written_ranges.lock().count_bytes(), self.size_bytes);
         if written_bytes != size_bytes {
             return Err(StoreError::IncompleteOutput { path: self.path.clone(), written_bytes, size_bytes });
@@ -227,7 +236,7 @@ impl StagedOutput {
         self.sync().map(|()| warnings.into_messages())
     }
 
-    /// Makes the output visible. The caller has verified the digest, and [`Self::finish`] has succeeded.
+    /// Makes the output visible. The caller has verified the digest, and [`Self::finish_verified`] has succeeded.
     pub(crate) fn publish(&self) -> Result<()> {
         let kind = if matches!(self.content, Content::File(_)) { ShareKind::File } else { ShareKind::Directory };
         match self.staging.publish_content(kind, &self.path) {

@@ -7,13 +7,16 @@ use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::ShareKind;
 
+use super::reservation::{Reservation, is_empty, remove_empty};
 use crate::error::allow_missing;
-use crate::file_io::{create_private_file, move_without_replacing};
+use crate::file_io::{move_without_replacing, sync_parent_directory};
 
 pub(crate) const STAGING_PREFIX: &str = ".reelswarm-staging-";
 const CONTENT_NAME: &str = "content";
 /// Exists while the output path may be a reservation of this staging.
 const RESERVATION_MARKER_NAME: &str = "reserving";
+/// Exists once the output may be a hard link of the content.
+const LINK_MARKER_NAME: &str = "linking";
 /// A reservation is created right after its marker. FAT rounds times to 2 s.
 const MAX_RESERVATION_DELAY_SECONDS: u64 = 4;
 
@@ -40,33 +43,34 @@ impl StagingDirectory {
         find_directory().map_or(self, Self)
     }
 
-    /// Fails with `EEXIST` if `output_path` exists.
-    pub fn publish_content(&self, kind: ShareKind, output_path: &Path) -> io::Result<()> {
-        if move_without_replacing(kind, &self.content_path(), output_path)? {
-            return Ok(());
-        }
-        self.rename_over_reservation(kind, output_path)
+    /// Whether the content may have a second name. Some volumes report a link count of 1 for every file.
+    pub fn may_be_linked(&self) -> bool {
+        !matches!(self.0.join(LINK_MARKER_NAME).try_exists(), Ok(false))
     }
 
-    /// The last resort of invariant I9, for a volume without an atomic no-replace operation.
-    fn rename_over_reservation(&self, kind: ShareKind, output_path: &Path) -> io::Result<()> {
+    /// Fails with `EEXIST` if `output_path` exists.
+    pub fn publish_content(&self, kind: ShareKind, output_path: &Path) -> io::Result<()> {
+        let prepare_link = || self.create_marker(LINK_MARKER_NAME, output_path);
+        if move_without_replacing(kind, &self.content_path(), output_path, prepare_link)? {
+            return Ok(());
+        }
+        allow_missing(fs::remove_file(self.0.join(LINK_MARKER_NAME)))?;
+        // The last resort of invariant I9.
+        self.create_marker(RESERVATION_MARKER_NAME, output_path)?;
+        let result = Reservation::create(kind, output_path)
+            .and_then(|reservation| reservation.replace_with(&self.content_path()));
+        let _ = fs::remove_file(self.0.join(RESERVATION_MARKER_NAME));
+        result
+    }
+
+    /// Records durably that `output_path` is about to be created. Fails with `EEXIST` if it exists.
+    fn create_marker(&self, name: &str, output_path: &Path) -> io::Result<()> {
         if allow_missing(fs::symlink_metadata(output_path))?.is_some() {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
-        let marker_path = self.0.join(RESERVATION_MARKER_NAME);
-        File::create(&marker_path).and_then(|marker| reelswarm_sys::sync_file(&marker))?;
-        let result = reserve_path(kind, output_path).and_then(|reservation| {
-            let is_own = || is_empty(output_path, |actual| actual.ino() == reservation.ino());
-            if !is_own() {
-                return Err(io::ErrorKind::AlreadyExists.into());
-            }
-            reelswarm_sys::rename(&self.content_path(), output_path).map_err(|error| match is_own() {
-                true => remove_empty(output_path).err().unwrap_or(error),
-                false => io::ErrorKind::AlreadyExists.into(),
-            })
-        });
-        let _ = fs::remove_file(marker_path);
-        result
+        let marker_path = self.0.join(name);
+        reelswarm_sys::sync_file(&File::create(&marker_path)?)?;
+        sync_parent_directory(&marker_path)
     }
 
     /// Removes the reservation that a crash has left at `output_path`. The volume's clock has set both times.
@@ -89,26 +93,4 @@ impl StagingDirectory {
         let _ = fs::rename(self.content_path(), self.0.join("discarded"));
         allow_missing(fs::remove_dir_all(&self.0)).map(drop)
     }
-}
-
-/// Creates an empty file or directory exclusively. Where the volume has modes, no other user's program can write to it.
-fn reserve_path(kind: ShareKind, path: &Path) -> io::Result<Metadata> {
-    match kind {
-        ShareKind::File => create_private_file(path)?.metadata(),
-        ShareKind::Directory => DirBuilder::new().mode(0o700).create(path).and_then(|()| fs::symlink_metadata(path)),
-    }
-}
-
-fn is_empty(path: &Path, is_own: impl Fn(&Metadata) -> bool) -> bool {
-    fs::symlink_metadata(path).is_ok_and(|metadata| {
-        is_own(&metadata)
-            && match metadata.is_dir() {
-                true => fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none()),
-                false => metadata.is_file() && metadata.len() == 0,
-            }
-    })
-}
-
-fn remove_empty(path: &Path) -> io::Result<()> {
-    if path.is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) }
 }

@@ -308,3 +308,73 @@ fn collision_error_names_both_paths() {
     let error = tree.create_entry(&build_entry("b.mov", EMPTY_FILE), &earlier_entries).unwrap_err();
     assert!(error.to_string().starts_with(r#""B.mov" and "b.mov" are the same name"#), "{error}");
 }
+
+#[test]
+fn error_of_close_fails_the_write_or_the_sync() {
+    let directory = tempfile::tempdir().unwrap();
+    let listing = encode_with_root(&[build_entry("a", EntryKind::File { size_bytes: 1, is_executable: false })]);
+    fail_calls(&[Close], Errno::NOSPC);
+    let path = directory.path().join("out");
+    assert_error!(stage_bytes(&path, ShareKind::Directory, &[&listing[..], b"x"].concat()), VolumeFull);
+    assert_error!(stage_file(&path, b"x").unwrap().publish(), VolumeFull);
+    assert!(list_names(directory.path()).is_empty());
+}
+
+#[test]
+fn tree_refuses_a_second_listing() {
+    let directory = tempfile::tempdir().unwrap();
+    let [first, second] = ["a", "b"].map(|name| encode_with_root(&[build_entry(name, EMPTY_FILE)]));
+    let output = stage_bytes(&directory.path().join("out"), ShareKind::Directory, &first).unwrap();
+    assert_error!(output.write_at(0, &second), InvalidListing);
+}
+
+#[test]
+fn content_that_may_have_a_second_name_is_not_resumed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("out");
+    let output = stage_file(&path, b"new").unwrap();
+    let resume_output = || StagedOutput::open(&path, output.0.staging.clone(), None, 3, std::iter::empty());
+    fs::hard_link(output.0.content_path(), &path).unwrap();
+    assert_error!(resume_output(), StagingLost);
+    fs::remove_file(&path).unwrap();
+    resume_output().unwrap();
+
+    fail_calls(&[RenameNoReplace], Errno::NOTSUP);
+    output.publish().unwrap();
+    // The link count is now 1, as sshfs always reports it.
+    fs::remove_file(&path).unwrap();
+    assert_error!(resume_output(), StagingLost);
+}
+
+#[test]
+fn write_to_the_reservation_just_before_the_rename_is_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("out");
+    let (output, mut user_path) = (stage_file(&path, b"new").unwrap(), Some(path.clone()));
+    set_interceptor(move |call| match call {
+        RenameNoReplace | HardLink => Err(Errno::NOTSUP),
+        Rename => user_path.take().map_or(Ok(()), |path| fs::write(path, b"user").map_err(|_| Errno::IO)),
+        _ => Ok(()),
+    });
+    assert_error!(output.publish(), OutputExists);
+    assert_eq!(fs::read(&path).unwrap(), b"user");
+}
+
+/// The program opens the reservation just before the rename, and writes only after the first copy has been made.
+#[cfg(target_os = "linux")]
+#[test]
+fn write_to_the_reservation_after_the_rename_is_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("out");
+    let (output, mut user_path, mut user_file) = (stage_file(&path, b"new").unwrap(), Some(path.clone()), None);
+    set_interceptor(move |call| {
+        if let Some(path) = user_path.take_if(|_| call == Rename) {
+            user_file = Some(File::create(path).unwrap());
+        } else if let Some(mut file) = user_file.take_if(|_| call == Sync) {
+            io::Write::write_all(&mut file, b"user").unwrap();
+        }
+        if matches!(call, RenameNoReplace | HardLink) { Err(Errno::NOTSUP) } else { Ok(()) }
+    });
+    assert_error!(output.publish(), OutputExists);
+    assert_eq!(fs::read(&path).unwrap(), b"user");
+}

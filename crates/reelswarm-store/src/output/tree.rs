@@ -18,6 +18,7 @@ use rustix::fs::{AtFlags, Mode, OFlags};
 
 use super::WriteOutcome;
 use super::lazy_file::LazyFile;
+use super::verification::check_tree_names;
 use crate::attributes::{apply_table, build_timestamps, report_losses};
 use crate::digests::DigestTable;
 use crate::error::{IoContext, Result, StoreError};
@@ -72,6 +73,15 @@ impl StagedTree {
         self.created.get().map(|created| &created.listing)
     }
 
+    /// As [`Self::get_listing`], after the last write.
+    pub fn require_listing(&self) -> Result<&PackedListing> {
+        self.require_entries().map(|created| &*created.listing)
+    }
+
+    fn require_entries(&self) -> Result<&CreatedEntries> {
+        self.created.get().ok_or_else(|| listing::build_error("the stream ends inside the listing"))
+    }
+
     /// Returns the length of the listing, or that of its header until the header has been written.
     pub fn get_listing_bytes(&self) -> usize {
         let header = self.stream_prefix.lock().first_chunk().map(listing::decode_header);
@@ -84,24 +94,33 @@ impl StagedTree {
         }
         // While the listing is incomplete, `bytes` lies entirely inside it.
         let Some(created) = self.created.get() else { return Ok(WriteOutcome::Written) };
+        if !bytes.starts_with(created.listing.get_encoded_part(offset, bytes.len())) {
+            return Err(listing::build_error(
+                "its sharer has signed two versions of it; ask for it to be shared again",
+            ));
+        }
         for segment in created.listing.split_range(offset, bytes.len()) {
             self.ensure_created(created, segment.entry_index)?;
             let entry = &created.listing.entries()[segment.entry_index];
             let file =
                 self.open_entry(entry, OFlags::WRONLY, Mode::empty()).add_context("write", entry.relative_path())?;
             reelswarm_sys::write_at(&file, segment.file_offset, &bytes[segment.buffer_range])
+                .and_then(|()| self.release_descriptor(segment.entry_index, file))
                 .add_context("write", entry.relative_path())?;
-            self.retain_descriptor(segment.entry_index, file);
             created.dirty_flags[segment.entry_index].store(true, Ordering::Release);
         }
         Ok(WriteOutcome::Written)
     }
 
-    fn retain_descriptor(&self, entry_index: usize, file: File) {
-        let Some(mut open_files) = self.open_files.as_ref().map(Mutex::lock) else { return };
+    fn release_descriptor(&self, entry_index: usize, file: File) -> io::Result<()> {
+        let Some(mut open_files) = self.open_files.as_ref().map(Mutex::lock) else {
+            return reelswarm_sys::close_file(file);
+        };
+        // Such a volume is local, and reports its errors to the sync.
         open_files.retain(|(other, _)| *other != entry_index);
         open_files.push_front((entry_index, file));
         open_files.truncate(MAX_OPEN_FILE_COUNT);
+        Ok(())
     }
 
     /// Evicts `range` of the packed stream from the page cache.
@@ -114,9 +133,9 @@ impl StagedTree {
         }
     }
 
-    pub fn close_descriptors(&self) {
+    pub fn close_descriptors(&self) -> io::Result<()> {
         self.open_files.iter().for_each(|open_files| open_files.lock().clear());
-        self.root.close();
+        self.root.close()
     }
 
     /// Keeps the tables in memory, and applies the attributes.
@@ -139,7 +158,7 @@ impl StagedTree {
 
     /// Must follow the last write. Also fails if an entry was removed from the staged tree.
     pub fn restore_modification_times(&self, warnings: &mut Warnings) -> Result<()> {
-        let created = self.created.get().ok_or_else(|| listing::build_error("the stream ends inside the listing"))?;
+        let created = self.require_entries()?;
         for (entry, is_dirty) in created.listing.entries().iter().zip(&created.dirty_flags) {
             let (path, times) =
                 (entry.staged_path(), build_timestamps(entry.modified_seconds, entry.modified_nanoseconds));
@@ -187,10 +206,11 @@ impl StagedTree {
             && let Some(encoded_listing) = prefix.get(..listing::decode_header(header)?.0)
         {
             let created = self.create_directories(Arc::new(PackedListing::decode(encoded_listing.to_vec())?))?;
-            self.created.get_or_init(|| created);
+            let created = self.created.get_or_init(|| created);
             *prefix = Vec::new();
             drop(prefix);
             self.create_missing_entries()?;
+            check_tree_names(self.root.path(), &created.listing)?;
         }
         Ok(WriteOutcome::Written)
     }

@@ -3,10 +3,11 @@
 
 use std::fs;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use reelswarm_crypto::Digest;
+use reelswarm_crypto::{Digest, PieceLayout};
 use rustix::io::Errno;
 
 use super::record::Publication;
@@ -21,9 +22,8 @@ pub(crate) fn read_content(
     buffer: &mut [u8],
 ) -> io::Result<()> {
     let Some(listing) = listing else { return open_for_reading(path)?.read_exact_at(buffer, offset) };
-    let listing_part = listing.encoded.get(offset as usize..).unwrap_or_default();
-    let part_bytes = listing_part.len().min(buffer.len());
-    buffer[..part_bytes].copy_from_slice(&listing_part[..part_bytes]);
+    let listing_part = listing.get_encoded_part(offset, buffer.len());
+    buffer[..listing_part.len()].copy_from_slice(listing_part);
     listing.split_range(offset, buffer.len()).try_for_each(|segment| {
         let (entry, buffer) = (&listing.entries()[segment.entry_index], &mut buffer[segment.buffer_range]);
         if let Some(table) = listing.digest_table.get().filter(|_| entry.is_digest_table()) {
@@ -35,6 +35,10 @@ pub(crate) fn read_content(
             None => open_for_reading(&path.join(entry.staged_path()))?.read_exact_at(buffer, segment.file_offset),
         }
     })
+}
+
+pub(super) fn get_piece_range(layout: PieceLayout, index: u32) -> Range<u64> {
+    layout.plaintext_offset(index)..layout.plaintext_offset(index) + layout.plaintext_len(index) as u64
 }
 
 /// The size and the mtime of a file. Players and file managers change its ctime and extended attributes.

@@ -13,7 +13,7 @@ use reelswarm_crypto::{
 };
 use reelswarm_sys::is_mounted;
 
-use super::content::{FileStamp, inspect_content, is_lasting_error, read_content, read_stamp};
+use super::content::{FileStamp, get_piece_range, inspect_content, is_lasting_error, read_content, read_stamp};
 use super::deferred::DeferredPieces;
 use super::record::{Header, RecordEncoder, RecordReader};
 use crate::attributes::FileMetadata;
@@ -327,7 +327,9 @@ impl PlaintextCopy {
     }
 
     /// Checks the signed hashes against `expected`. A mismatch discards every piece, so that a retry can succeed.
+    /// A directory then needs a new staging, because its tree may follow a false listing, and this copy becomes invalid.
     pub fn verify_manifest(&self, expected: Digest) -> Result<()> {
+        let is_directory = self.backing.read().header.kind == ShareKind::Directory;
         let mut pieces = self.pieces.lock();
         if let Some(index) = pieces.signed_hashes.iter().position(Option::is_none) {
             return Err(StoreError::MissingPiece { file_id: self.file_id, piece_index: index as u32 });
@@ -338,7 +340,29 @@ impl PlaintextCopy {
         }
         pieces.signed_hashes.fill(None);
         pieces.subtree_hashes.fill(None);
+        self.is_invalid.fetch_or(is_directory, Ordering::AcqRel);
         Err(StoreError::ManifestMismatch { expected, actual })
+    }
+
+    /// Reads the complete staged output back from its volume, and discards each piece that differs. [`Self::publish`]
+    /// cannot be cancelled, and repeats this read only after a change.
+    pub fn verify_content(&self, is_cancelled: impl Fn() -> bool) -> Result<()> {
+        self.access_staging(|output| {
+            self.write_deferred_pieces(output)?;
+            let chunks = (0..self.layout.piece_count()).map(|index| get_piece_range(self.layout, index));
+            output.read_back(chunks, |index, plaintext| {
+                if is_cancelled() {
+                    return Err(output.describe_loss());
+                }
+                let actual = plaintext.map(|plaintext| hash_plaintext_piece(self.layout, index as u32, plaintext));
+                let mut pieces = self.pieces.lock();
+                let is_expected = actual.is_some() && actual == pieces.subtree_hashes[index];
+                if !is_expected {
+                    (pieces.signed_hashes[index], pieces.subtree_hashes[index]) = (None, None);
+                }
+                Ok(is_expected)
+            })
+        })
     }
 
     /// Checks the digest and makes the output visible. [`Self::has_verified_piece`] holds for every piece.
@@ -347,18 +371,21 @@ impl PlaintextCopy {
         let output = self.get_staged_output().expect("an output is published once");
         self.check_valid()?;
         self.write_deferred_pieces(&output)?;
-        let warnings = output.finish(metadata)?;
-        let mut backing = self.backing.write();
         let subtree_hashes: Option<Vec<_>> = self.pieces.lock().subtree_hashes.iter().copied().collect();
-        let staging_lost = || StoreError::StagingLost { path: output.path().to_owned() };
-        let actual = combine_subtrees(self.layout, &subtree_hashes.ok_or_else(staging_lost)?);
+        let actual = combine_subtrees(self.layout, &subtree_hashes.ok_or_else(|| output.describe_loss())?);
         if actual != expected {
             return Err(StoreError::DigestMismatch { expected, actual });
+        }
+        let warnings = output.finish_verified(metadata, || self.verify_content(|| false))?;
+        let mut backing = self.backing.write();
+        // An upload may have found a changed piece since the read-back.
+        if self.pieces.lock().subtree_hashes.contains(&None) {
+            return Err(output.describe_loss());
         }
         let listing = output.get_listing().cloned();
         // Once the output is visible, its user may change it.
         let publication = inspect_content(&backing.header.get_content_path(), listing.as_deref());
-        let (publication, _) = publication.map_err(|_| staging_lost())?;
+        let (publication, _) = publication.map_err(|_| output.describe_loss())?;
         output.publish()?;
         (backing.header.publication, backing.content) = (Some(publication), Content::Published(listing));
         self.pieces.lock().subtree_hashes = Vec::new();
@@ -383,7 +410,8 @@ impl PlaintextCopy {
     pub fn close(&self) {
         if let Content::Staged(output) = &self.backing.write().content {
             self.is_invalid.store(true, Ordering::Release);
-            output.close_descriptor();
+            // The next handle reads each piece back before it uses it.
+            let _ = output.close_descriptor();
         }
     }
 

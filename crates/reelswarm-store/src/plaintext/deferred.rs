@@ -33,7 +33,9 @@ impl DeferredPieces {
     }
 
     pub fn insert_piece(&mut self, index: u32, ciphertext: &[u8], signed_hash: SignedHash) -> io::Result<()> {
-        reelswarm_sys::write_at(&open_private_file(&self.path, true)?, self.end_offset, ciphertext)?;
+        let file = open_private_file(&self.path, true)?;
+        reelswarm_sys::write_at(&file, self.end_offset, ciphertext)?;
+        reelswarm_sys::close_file(file)?;
         self.pieces.insert(index, (self.end_offset, signed_hash));
         self.indexes.push(index);
         self.end_offset += ciphertext.len() as u64;

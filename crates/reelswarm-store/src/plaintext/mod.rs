@@ -22,8 +22,8 @@ use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId, FileKey, PieceLayout, ShareKind, SignedHash};
 use reelswarm_sys::{find_mount_point, is_mounted};
 
-use self::content::inspect_content;
 pub(crate) use self::content::read_content;
+use self::content::{get_piece_range, inspect_content};
 pub use self::copy::PlaintextCopy;
 use self::copy::{Backing, Content};
 use self::record::{Header, RecordEncoder, RecordReader};
@@ -147,9 +147,7 @@ impl OutputStore {
         directory.release_reservation(path).add_context("remove the reservation", path)?;
         let result = self.load_copy(staging.file_id, file_key, &staging.record_path, |layout, listing, pieces| {
             let indexes = (0..).zip(pieces).filter_map(|(index, piece)| piece.and(Some(index)));
-            let ranges = indexes.map(|index| {
-                layout.plaintext_offset(index)..layout.plaintext_offset(index) + layout.plaintext_len(index) as u64
-            });
+            let ranges = indexes.map(|index| get_piece_range(layout, index));
             let open_output = || StagedOutput::open(path, directory.clone(), listing, layout.size_bytes(), ranges);
             self.pieces.allocate_output(&directory.0, open_output).map(Some)
         });

@@ -248,3 +248,54 @@ fn partial_output_on_hfs_is_not_extended_and_keeps_its_files_open_until_a_checkp
         copy.publish(fixture.digest, &Default::default()).unwrap();
     }
 }
+
+#[test]
+fn staging_that_differs_from_its_writes_is_published_only_after_its_repair() {
+    for fixture in iterate_fixtures() {
+        let last_index = fixture.layout.piece_count() - 1;
+        let (staging, copy) = fixture.create_staging(&fixture.open_store().0);
+        fixture.write_pieces(&copy, 0..=last_index);
+        let path = get_large_file(&staging.header.get_content_path(), fixture.kind);
+        flip_last_byte(&path);
+        assert_error!(copy.publish(fixture.digest, &Default::default()), ReadBackMismatch);
+        assert!(!copy.has_piece(last_index) && copy.has_piece(last_index - 1));
+        fixture.write_pieces(&copy, last_index..=last_index);
+        copy.verify_content(|| false).unwrap();
+
+        // A change between the read-back and the publication causes another read.
+        flip_last_byte(&path);
+        File::open(&path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        assert_error!(copy.publish(fixture.digest, &Default::default()), ReadBackMismatch);
+        assert!(!fixture.get_output_path().exists());
+        fixture.write_pieces(&copy, last_index..=last_index);
+        copy.publish(fixture.digest, &Default::default()).unwrap();
+        assert!(fs::read(get_large_file(&fixture.get_output_path(), fixture.kind)).unwrap() == generate_bytes(100_000));
+    }
+}
+
+#[test]
+fn staged_tree_with_another_size_or_name_is_not_published() {
+    let changes: [fn(&Path) -> std::io::Result<()>; 3] = [
+        |path| File::options().write(true).open(path)?.set_len(5),
+        |path| File::options().write(true).open(path)?.set_len(100_001),
+        |path| fs::write(path.with_extension("bak"), b"added"),
+    ];
+    let fixture = Fixture::new(ShareKind::Directory);
+    for change_file in changes {
+        let (staging, copy) = fixture.create_staging(&fixture.open_store().0);
+        fixture.write_pieces(&copy, 0..fixture.layout.piece_count());
+        change_file(&get_large_file(&staging.header.get_content_path(), fixture.kind)).unwrap();
+        assert_error!(copy.publish(fixture.digest, &Default::default()), StagingLost);
+        assert!(!fixture.get_output_path().exists());
+    }
+}
+
+#[test]
+fn manifest_mismatch_ends_the_staging_of_a_directory_but_not_of_a_file() {
+    for fixture in iterate_fixtures() {
+        let (_, copy) = fixture.create_staging(&fixture.open_store().0);
+        fixture.write_pieces(&copy, 0..fixture.layout.piece_count());
+        assert_error!(copy.verify_manifest(fixture.digest), ManifestMismatch);
+        assert_eq!(copy.is_valid(), fixture.kind == ShareKind::File);
+    }
+}

@@ -3,6 +3,7 @@
 //! Each file is written from its start, so its length tells a later attempt where to continue. The staged copy records no
 //! piece, and is therefore never served or cached.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -31,17 +32,20 @@ pub struct SelectionWriter {
     expected: ExpectedDigests,
     segment_hashes: Mutex<SegmentHashes>,
     stream_hasher: Mutex<blake3::Hasher>,
+    /// The offsets in the selection's stream and the hash of each staged segment, by its first offset.
+    staged_hashes: Mutex<BTreeMap<u64, (Range<u64>, blake3::Hash)>>,
 }
 
 impl SelectionWriter {
     /// `copy` is a staged directory with the size of `selection`. Fails with [`StoreError::StagingLost`] if it has other items.
     pub fn open(selection: Arc<Selection>, copy: Arc<PlaintextCopy>, expected: ExpectedDigests) -> Result<Self> {
         copy.access_staging(|output| match output.get_listing() {
-            Some(listing) if listing.encoded != selection.listing.encoded => Err(describe_loss(output)),
+            Some(listing) if listing.encoded != selection.listing.encoded => Err(output.describe_loss()),
             _ => output.write_at(0, &selection.listing.encoded).map(drop),
         })?;
         copy.checkpoint()?;
-        Ok(Self { selection, copy, expected, segment_hashes: Mutex::default(), stream_hasher: Mutex::default() })
+        let (segment_hashes, stream_hasher, staged_hashes) = Default::default();
+        Ok(Self { selection, copy, expected, segment_hashes, stream_hasher, staged_hashes })
     }
 
     /// Returns the offsets in the share for [`Self::reread_chunk`], and those for [`Self::write_chunk`].
@@ -68,7 +72,7 @@ impl SelectionWriter {
             for (offset, buffer_range) in self.locate_segments(offsets.start, bytes.len()) {
                 output.record_write(offset..offset + buffer_range.len() as u64);
                 read_content(&output.content_path(), Some(listing), offset, &mut bytes[buffer_range])
-                    .map_err(|_| describe_loss(output))?;
+                    .map_err(|_| output.describe_loss())?;
             }
             Ok(())
         })?;
@@ -102,15 +106,26 @@ impl SelectionWriter {
         }
     }
 
-    /// Checks the digests and makes the output visible. Returns warnings about the metadata that it lacks.
+    /// Reads the complete staged output back from its volume. [`Self::publish`] cannot be cancelled, and repeats this
+    /// read only after a change.
+    pub fn verify_content(&self, is_cancelled: impl Fn() -> bool) -> Result<()> {
+        self.copy.access_staging(|output| self.read_back(output, is_cancelled))
+    }
+
+    /// Verifies the content and makes the output visible. Returns warnings about the metadata that it lacks.
     pub fn publish(&self) -> Result<Vec<String>> {
         self.verify_digests()?;
         self.copy.access_staging(|output| {
-            let warnings = output.finish(&FileMetadata::default())?;
-            if !self.selection.has_items_at(&output.content_path()) {
-                return Err(describe_loss(output));
-            }
+            let warnings = output.finish_verified(&FileMetadata::default(), || self.read_back(output, || false))?;
             output.publish().map(|()| warnings)
+        })
+    }
+
+    fn read_back(&self, output: &StagedOutput, is_cancelled: impl Fn() -> bool) -> Result<()> {
+        let segments = Vec::from_iter(self.staged_hashes.lock().values().cloned());
+        output.read_back(segments.iter().map(|(offsets, _)| offsets.clone()), |index, bytes| match is_cancelled() {
+            true => Err(output.describe_loss()),
+            false => Ok(bytes.map(blake3::hash) == Some(segments[index].1)),
         })
     }
 
@@ -122,6 +137,10 @@ impl SelectionWriter {
     }
 
     fn hash_chunk(&self, offset: u64, bytes: &[u8]) {
+        for (start, range) in self.locate_segments(offset, bytes.len()) {
+            let segment = (start..start + range.len() as u64, blake3::hash(&bytes[range]));
+            self.staged_hashes.lock().insert(start, segment);
+        }
         if let ExpectedDigests::Stream(_) = self.expected {
             self.stream_hasher.lock().update(bytes);
             return;
@@ -134,8 +153,4 @@ impl SelectionWriter {
             self.segment_hashes.lock().insert_hash(segment.entry_index, piece_index, hash);
         }
     }
-}
-
-fn describe_loss(output: &StagedOutput) -> StoreError {
-    StoreError::StagingLost { path: output.path().to_owned() }
 }

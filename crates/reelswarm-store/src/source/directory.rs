@@ -123,10 +123,8 @@ impl PackedDirectory {
     }
 
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        if let Some(remainder) = self.listing.encoded.get(offset as usize..) {
-            let length = remainder.len().min(buffer.len());
-            buffer[..length].copy_from_slice(&remainder[..length]);
-        }
+        let listing_part = self.listing.get_encoded_part(offset, buffer.len());
+        buffer[..listing_part.len()].copy_from_slice(listing_part);
         self.listing.split_range(offset, buffer.len()).try_for_each(|segment| {
             let buffer = &mut buffer[segment.buffer_range];
             match &self.items[segment.entry_index] {
@@ -160,7 +158,7 @@ impl PackedDirectory {
         }
     }
 
-    /// Whether the range of the stream overlaps a file whose ctime no longer shows a write.
+    /// Whether the range of the stream overlaps a file whose ctime does not rule out a write.
     pub fn needs_second_read(&self, offset: u64, length: usize) -> bool {
         let mut segments = self.listing.split_range(offset, length);
         segments.any(|segment| self.items[segment.entry_index].version().is_some_and(ItemVersion::needs_second_read))

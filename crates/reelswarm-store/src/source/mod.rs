@@ -177,6 +177,7 @@ impl Source {
         for (index, expected) in (0..).zip(expected) {
             let (offset, plaintext) = (layout.plaintext_offset(index), &mut buffer[..layout.plaintext_len(index)]);
             if has_writer || self.needs_second_read(offset, plaintext.len()) {
+                self.advise_sequential_read(offset);
                 self.read_at(offset, plaintext)?;
                 if hash_plaintext_piece(layout, index, plaintext) != *expected {
                     return Err(StoreError::SourceChanged { path: self.path.clone() });

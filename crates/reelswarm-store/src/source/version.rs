@@ -11,6 +11,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
+use reelswarm_sys::has_stable_inodes;
+
 use crate::attributes::AttributeSnapshot;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::warnings::Warnings;
@@ -28,6 +30,7 @@ pub(super) struct ItemVersion {
     changed_time: (i64, i64),
     metadata_hash: u64,
     has_metadata_change: AtomicBool,
+    may_hide_writes: AtomicBool,
 }
 
 impl ItemVersion {
@@ -39,12 +42,17 @@ impl ItemVersion {
             changed_time: (metadata.ctime(), metadata.ctime_nsec()),
             metadata_hash: hash_metadata(metadata, attributes),
             has_metadata_change: AtomicBool::new(false),
+            may_hide_writes: AtomicBool::new(false),
         }
     }
 
-    /// Whether the ctime no longer shows a write.
+    /// Whether an unchanged ctime does not rule out a write.
     pub fn needs_second_read(&self) -> bool {
-        self.has_metadata_change.load(Ordering::Relaxed)
+        self.has_metadata_change.load(Ordering::Relaxed) || self.may_hide_writes.load(Ordering::Relaxed)
+    }
+
+    pub fn require_second_read(&self) {
+        self.may_hide_writes.store(true, Ordering::Relaxed);
     }
 
     /// Fails unless `metadata`, which is that of the file or link `path`, allows that its content is unchanged.
@@ -53,7 +61,10 @@ impl ItemVersion {
         if metadata.len() != self.size_bytes || (metadata.mtime(), metadata.mtime_nsec()) != self.modified_time {
             return Err(StoreError::SourceChanged { path: path.to_owned() });
         }
-        if (metadata.ctime(), metadata.ctime_nsec()) != self.changed_time && !self.needs_second_read() {
+        let changed_time = (metadata.ctime(), metadata.ctime_nsec());
+        // exFAT stores no ctime, so an inode that is loaded again reports its mtime.
+        let is_reloaded = metadata.ino() != self.identity.1 && changed_time == self.modified_time;
+        if changed_time != self.changed_time && !is_reloaded && !self.has_metadata_change.load(Ordering::Relaxed) {
             let attributes = AttributeSnapshot::read(path, &mut Warnings::default());
             if hash_metadata(&metadata, &attributes) == self.metadata_hash {
                 return Err(StoreError::SourceChanged { path: path.to_owned() });
@@ -67,13 +78,18 @@ impl ItemVersion {
     pub fn check_directory(&self, metadata: io::Result<Metadata>, path: &Path) -> Result<bool> {
         let metadata = self.check_identity(metadata, path)?;
         Ok((metadata.mtime(), metadata.mtime_nsec()) != self.modified_time
-            || (metadata.ctime(), metadata.ctime_nsec()) != self.changed_time)
+            || (metadata.ctime(), metadata.ctime_nsec()) != self.changed_time
+            || metadata.ino() != self.identity.1)
     }
 
+    /// On a volume without stable inode numbers, the second read detects a replaced file.
     fn check_identity(&self, metadata: io::Result<Metadata>, path: &Path) -> Result<Metadata> {
+        let (device, inode) = self.identity;
+        let is_same_item = |actual: &Metadata| {
+            actual.dev() == device && (actual.ino() == inode || !has_stable_inodes(path.parent().unwrap_or(path)))
+        };
         let metadata = allow_missing(metadata).add_context("inspect", path)?;
-        (metadata.filter(|metadata| (metadata.dev(), metadata.ino()) == self.identity))
-            .ok_or_else(|| StoreError::SourceChanged { path: path.to_owned() })
+        metadata.filter(is_same_item).ok_or_else(|| StoreError::SourceChanged { path: path.to_owned() })
     }
 }
 

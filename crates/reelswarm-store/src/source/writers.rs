@@ -1,5 +1,6 @@
-//! Covers the writes to a source that advance no timestamp: stores through a shared memory mapping, and a `write` call
-//! that began before the source was opened. `journal/sources-and-outputs.md` has the experiments.
+//! Covers the writes to a source that advance no timestamp: stores through a shared memory mapping, a `write` call
+//! that began before the source was opened, and the writes of another machine behind cached attributes.
+//! `journal/sources-and-outputs.md` has the experiments.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -11,7 +12,7 @@ use reelswarm_sys::LeaseOutcome;
 
 use super::version::ItemVersion;
 use crate::error::{IoContext, Result};
-use crate::file_io::open_for_reading;
+use crate::file_io::{bypass_page_cache, open_for_reading};
 
 pub(super) struct WriterDetector {
     /// The source, and the targets of the links that it follows.
@@ -47,13 +48,19 @@ impl SourceFile {
         }
         let (outcome, handle) = result.add_context("open", &path)?;
         writers.has_lease_conflict.fetch_or(outcome == LeaseOutcome::Refused, Ordering::Relaxed);
+        if !reelswarm_sys::is_every_write_observable(&handle, outcome) {
+            version.require_second_read();
+        }
         Ok(Self { handle, path, needs_write_back: outcome == LeaseOutcome::Unavailable })
     }
 
-    /// Finds a writer that appeared during sealing. An NFS client also caches attributes for up to a minute, which hides
-    /// the writes of other machines, and revalidates them when the file is opened.
+    /// Finds a writer that appeared during sealing. Also empties the page cache of a file that is read again,
+    /// because that cache lacks the writes of other machines.
     pub fn reopen(path: PathBuf, version: &ItemVersion, writers: &WriterDetector) -> Result<()> {
         let file = Self::open(path, version, writers)?;
+        if version.needs_second_read() {
+            bypass_page_cache(&file.handle);
+        }
         version.check_file(file.handle.metadata(), &file.path)
     }
 
@@ -132,6 +139,25 @@ mod tests {
             let _store_byte = map_file(&file_path);
             assert_error!(source.verify_content(layout, &[hash_plaintext_piece(layout, 0, &plaintext)]), SourceChanged);
         }
+    }
+
+    /// The thread becomes an ordinary user, who gets no lease on the file of root.
+    #[test]
+    fn store_through_a_mapping_is_detected_on_tmpfs_without_a_lease() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let path = directory.path().join("cut.mov");
+        let check_source = || {
+            let store_byte = create_mapped_file(&path);
+            if rustix::process::geteuid().is_root() {
+                rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65_534)).unwrap();
+            }
+            let (source, layout) = (Source::open(&path).unwrap(), PieceLayout::new(5).unwrap());
+            let hashes = [source.read_piece(layout, 0, &mut [0; 5]).unwrap()];
+            source.verify_content(layout, &hashes).unwrap();
+            store_byte(2);
+            assert_error!(source.verify_content(layout, &hashes), SourceChanged);
+        };
+        std::thread::scope(|scope| scope.spawn(check_source).join().unwrap());
     }
 
     /// The file is beside the test binary, because `/tmp` may be a tmpfs, which has no write-back.
