@@ -4,4 +4,6 @@ mod export;
 mod mhl;
 
 pub use export::{ExportState, FrameSequence, find_latest_sequence, has_temporary_name, inspect_export};
-pub use mhl::{compute_media_fingerprint, write_mhl_manifest};
+pub use mhl::{
+    MAX_HISTORY_BYTES, compute_media_fingerprint, split_history_path, verify_selected_files, write_mhl_manifest,
+};

@@ -121,19 +121,24 @@ pub fn compute_fingerprint(path: &Path, link_policy: LinkPolicy) -> Result<Finge
         }
         Ok(entries.into_iter().map(|(entry, (summary, _))| (entry, summary)).collect())
     };
-    let fingerprint = hash_files(path, scan_directory, |relative_path| !is_system_path(relative_path))?;
+    let fingerprint = hash_files(path, path, scan_directory, |relative_path| !is_system_path(relative_path))?;
     Ok(Fingerprint { mount_points, ..fingerprint })
 }
 
 /// Omits only `.DS_Store`, like the fingerprints that the watches of release 0.1.0 stored.
 pub fn compute_whole_fingerprint(path: &Path) -> Result<Fingerprint> {
-    compute_partial_fingerprint(path, |_| true)
+    compute_partial_fingerprint(path, path, |_| true)
 }
 
-/// As [`compute_whole_fingerprint`], but covers only the files whose relative path passes `filter`.
-pub fn compute_partial_fingerprint(path: &Path, filter: impl Fn(&Path) -> bool) -> Result<Fingerprint> {
+/// As [`compute_whole_fingerprint`], but covers only the files whose relative path passes `filter`. The result is
+/// the one that `path` has after a move to `final_path`.
+pub fn compute_partial_fingerprint(
+    path: &Path,
+    final_path: &Path,
+    filter: impl Fn(&Path) -> bool,
+) -> Result<Fingerprint> {
     let is_covered = |relative_path: &Path| !relative_path.ends_with(FINDER_METADATA_NAME) && filter(relative_path);
-    hash_files(path, || scan_whole_tree(path, summarize_file), is_covered)
+    hash_files(path, final_path, || scan_whole_tree(path, summarize_file), is_covered)
 }
 
 fn summarize_file(metadata: &Metadata) -> FileSummary {
@@ -143,6 +148,7 @@ fn summarize_file(metadata: &Metadata) -> FileSummary {
 
 fn hash_files(
     path: &Path,
+    final_path: &Path,
     scan_directory: impl FnOnce() -> Result<Vec<(Entry, FileSummary)>>,
     is_covered: impl Fn(&Path) -> bool,
 ) -> Result<Fingerprint> {
@@ -160,7 +166,7 @@ fn hash_files(
     });
     let (mut content, mut activity, mut total_bytes) = (blake3::Hasher::new(), blake3::Hasher::new(), 0u64);
     let mut layout = blake3::Hasher::new();
-    content.update(path.file_name().unwrap_or_default().as_encoded_bytes()).update(&[0]);
+    content.update(final_path.file_name().unwrap_or_default().as_encoded_bytes()).update(&[0]);
     for (relative_path, (size_bytes, [modified_time, changed_time])) in &files {
         content.update(relative_path).update(&[0]).update(&size_bytes.to_le_bytes());
         layout.update(relative_path).update(&[0]).update(&size_bytes.to_le_bytes());

@@ -3,6 +3,7 @@
 //! Invariant: in a [`Listing`], every path is relative and normalized, its parent is a directory entry, and every
 //! symbolic link resolves inside the tree. The sharer and the fetcher run the same validation.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::ops::{Deref, Range};
 use std::os::unix::ffi::OsStrExt;
@@ -213,6 +214,8 @@ pub(crate) struct PackedListing {
     pub attribute_table: OnceLock<Vec<u8>>,
     /// The same for the table of digests.
     pub digest_table: OnceLock<DigestTable>,
+    /// The shared content of the ASC MHL chain files by entry index. Each new generation replaces them in the output.
+    pub chain_files: OnceLock<BTreeMap<usize, Vec<u8>>>,
     listing: Listing,
 }
 
@@ -223,7 +226,12 @@ impl PackedListing {
             encoded,
             attribute_table: OnceLock::new(),
             digest_table: OnceLock::new(),
+            chain_files: OnceLock::new(),
         })
+    }
+
+    pub fn get_chain_file(&self, entry_index: usize) -> Option<&Vec<u8>> {
+        self.chain_files.get()?.get(&entry_index)
     }
 
     /// Returns those of the `length` bytes at stream offset `offset` that belong to the listing.

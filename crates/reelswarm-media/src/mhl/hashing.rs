@@ -1,9 +1,15 @@
 //! The hash formats of ASC MHL.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use aws_lc_rs::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA512};
 use md5::{Digest, Md5};
+use reelswarm_store::{IoContext, Result};
 use xxhash_rust::{xxh3::Xxh3, xxh64::Xxh64};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -64,6 +70,30 @@ impl HashFormat {
                 hex::encode(update_hasher(reader, Md5::new(), |hasher, bytes| hasher.update(bytes))?.finalize())
             }
         })
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct HashedFile {
+    pub size_bytes: u64,
+    pub modified_seconds: i64,
+    pub hash: String,
+}
+
+/// Reads each file once for each format, even if another writer makes the check of its history start again.
+#[derive(Default)]
+pub(super) struct HashCache(BTreeMap<(PathBuf, HashFormat), HashedFile>);
+
+impl HashCache {
+    pub fn hash_file(&mut self, path: &Path, format: HashFormat) -> Result<HashedFile> {
+        let entry = match self.0.entry((path.to_owned(), format)) {
+            Entry::Occupied(entry) => return Ok(entry.get().clone()),
+            Entry::Vacant(entry) => entry,
+        };
+        let file = File::open(path).add_context("open", path)?;
+        let metadata = file.metadata().add_context("inspect", path)?;
+        let hash = format.compute_hash(file).add_context("read", path)?;
+        Ok(entry.insert(HashedFile { size_bytes: metadata.len(), modified_seconds: metadata.mtime(), hash }).clone())
     }
 }
 

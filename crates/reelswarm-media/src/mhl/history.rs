@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use reelswarm_store::{IoContext, Result, open_for_reading};
+use reelswarm_store::{IoContext, Result, StoreError, open_for_reading};
 use roxmltree::{Document, Node, ParsingOptions};
 use unicode_normalization::UnicodeNormalization;
 
@@ -13,7 +13,7 @@ use super::xml::TOOL_NAME;
 use super::{CHAIN_FILE_NAME, HISTORY_DIRECTORY_NAME, MANIFEST_SUFFIX, build_error};
 
 /// Bounds the chain file and all manifests of one history together: about a million file records.
-const MAX_HISTORY_BYTES: u64 = 256 << 20;
+pub const MAX_HISTORY_BYTES: u64 = 256 << 20;
 /// Bounds the tree of one parsed document: about 250,000 file records.
 const MAX_XML_NODE_COUNT: u32 = 2_000_000;
 /// Each path is matched against each pattern.
@@ -26,6 +26,8 @@ pub(super) struct ManifestReference {
 }
 
 pub(super) struct History {
+    /// The content of the chain file.
+    chain: Option<String>,
     /// Keyed by sequence number.
     pub generations: BTreeMap<u64, ManifestReference>,
     /// The first hash recorded for each file.
@@ -42,6 +44,7 @@ impl Default for History {
     fn default() -> Self {
         let ignore_patterns = vec![".DS_Store".into(), HISTORY_DIRECTORY_NAME.into()];
         Self {
+            chain: None,
             generations: BTreeMap::new(),
             original_hashes: BTreeMap::new(),
             ignore_patterns,
@@ -52,28 +55,47 @@ impl Default for History {
 }
 
 impl History {
-    /// Checks each manifest against the chain file. Returns an empty history if there are neither.
+    /// Returns an empty history if there is neither a chain file nor a manifest.
     pub fn load(history_directory: &Path) -> Result<Self> {
-        let (mut history, mut remaining_bytes) = (Self::default(), MAX_HISTORY_BYTES);
-        let chain_path = history_directory.join(CHAIN_FILE_NAME);
-        if !chain_path.try_exists().add_context("inspect", &chain_path)? {
-            if !list_manifests(history_directory, "").is_empty() {
-                let reason = format!("it has manifests but no {CHAIN_FILE_NAME}; move it away to start a new history");
-                return Err(build_error(history_directory, reason));
-            }
-            return Ok(history);
+        // A concurrent writer creates the chain file first, so it is inspected last.
+        let has_manifests = !list_manifests(history_directory, "").is_empty();
+        let (chain_path, mut remaining_bytes) = (history_directory.join(CHAIN_FILE_NAME), MAX_HISTORY_BYTES);
+        if chain_path.try_exists().add_context("inspect", &chain_path)? {
+            Self::parse(history_directory, |path| read_document(path, &mut remaining_bytes))
+        } else if has_manifests {
+            let reason = format!("it has manifests but no {CHAIN_FILE_NAME}; move it away to start a new history");
+            Err(build_error(history_directory, reason))
+        } else {
+            Ok(Self::default())
         }
-        let chain = read_document(&chain_path, &mut remaining_bytes)?;
+    }
+
+    /// Checks each manifest against the chain file. `read_document` gets paths in `history_directory`.
+    pub fn parse(history_directory: &Path, mut read_document: impl FnMut(&Path) -> Result<String>) -> Result<Self> {
+        let (mut history, chain_path) = (Self::default(), history_directory.join(CHAIN_FILE_NAME));
+        let chain = read_document(&chain_path)?;
         for (sequence_number, reference) in parse_chain(&chain).map_err(|reason| build_error(&chain_path, reason))? {
             let path = history_directory.join(&reference.path);
-            let manifest = read_document(&path, &mut remaining_bytes)?;
-            if HashFormat::C4.compute_hash(manifest.as_bytes()).add_context("hash", &path)? != reference.c4_hash {
+            let manifest = read_document(&path)?;
+            if HashFormat::C4.hash_bytes(manifest.as_bytes()) != reference.c4_hash {
                 return Err(build_error(&path, "this manifest does not match its hash in the chain file"));
             }
             history.apply_manifest(&manifest).map_err(|reason| build_error(&path, reason))?;
             history.generations.insert(sequence_number, reference);
         }
-        Ok(history)
+        Ok(Self { chain: Some(chain), ..history })
+    }
+
+    /// Whether the chain file is still the one that was loaded.
+    pub fn is_current(&self, history_directory: &Path) -> Result<bool> {
+        Ok(read_optional_document(&history_directory.join(CHAIN_FILE_NAME))? == self.chain)
+    }
+
+    /// Does nothing at the limit, beyond which the history could not be read again.
+    pub fn add_ignore_pattern(&mut self, pattern: String) {
+        if self.ignore_patterns.len() < MAX_IGNORE_PATTERN_COUNT {
+            self.ignore_patterns.push(pattern);
+        }
     }
 
     pub fn get_next_sequence_number(&self) -> u64 {
@@ -83,10 +105,9 @@ impl History {
     /// Returns the manifests that already have the next sequence number. Fails unless this program wrote them.
     pub fn list_uncommitted_manifests(&self, history_directory: &Path) -> Result<Vec<PathBuf>> {
         let paths = list_manifests(history_directory, &format!("{:04}_", self.get_next_sequence_number()));
-        let mut remaining_bytes = MAX_HISTORY_BYTES;
         for path in &paths {
             // On exFAT, a crash can leave only the reservation of the name.
-            let text = read_document(path, &mut remaining_bytes)?;
+            let text = read_optional_document(path)?.unwrap_or_default();
             if !text.is_empty() && !text.contains(&format!(">{TOOL_NAME}</tool>")) {
                 return Err(build_error(path, "another tool wrote it, and the chain does not list it; move it away"));
             }
@@ -168,6 +189,14 @@ fn read_document(path: &Path, remaining_bytes: &mut u64) -> Result<String> {
         return Err(build_error(path, format!("the existing history exceeds {MAX_HISTORY_BYTES} bytes")));
     }
     Ok(text)
+}
+
+fn read_optional_document(path: &Path) -> Result<Option<String>> {
+    let mut remaining_bytes = MAX_HISTORY_BYTES;
+    match read_document(path, &mut remaining_bytes) {
+        Err(StoreError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 fn parse_document(text: &str) -> Result<Document<'_>, String> {

@@ -1,6 +1,7 @@
 //! Tests of ASC MHL output. The comparison with the reference implementation needs `pip install ascmhl`.
 
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use rand::{SeedableRng, rngs::StdRng};
 use reelswarm_store::test_support::{assert_error, list_names, mutate_bytes};
@@ -14,6 +15,14 @@ fn create_card() -> tempfile::TempDir {
         fs::write(card.path().join(path), content).unwrap();
     }
     card
+}
+
+fn write_mhl_manifest(path: &Path) -> Result<PathBuf> {
+    super::write_mhl_manifest(path, compute_media_fingerprint(path)?)
+}
+
+fn compute_media_fingerprint(path: &Path) -> Result<Digest> {
+    super::compute_media_fingerprint(path, path)
 }
 
 fn write_and_read_manifest(path: &Path) -> String {
@@ -212,4 +221,78 @@ fn history_is_written_on_a_volume_without_an_atomic_no_replace_operation() {
     fs::write(card.path().join("ascmhl/0002_card.mhl"), "").unwrap();
     assert!(fs::read_to_string(write_mhl_manifest(card.path()).unwrap()).unwrap().contains("verified"));
     assert_eq!(list_names(&card.path().join("ascmhl")).len(), 3);
+}
+
+#[test]
+fn file_below_a_later_nested_history_is_verified_against_the_root_history() {
+    let card = create_card();
+    write_mhl_manifest(card.path()).unwrap();
+    fs::write(card.path().join("clips/pickup.mov"), "pickup").unwrap();
+    write_mhl_manifest(&card.path().join("clips/pickup.mov")).unwrap();
+    fs::write(card.path().join("clips/a.mov"), "ho\n").unwrap();
+    assert_error!(write_mhl_manifest(card.path()), MhlFailed);
+    fs::write(card.path().join("clips/a.mov"), "hi\n").unwrap();
+    write_mhl_manifest(card.path()).unwrap();
+}
+
+/// A write lease on the clip blocks its `open`, so the edit falls between the two checks of the fingerprint.
+#[cfg(target_os = "linux")]
+#[test]
+fn edit_during_hashing_leaves_no_manifest() {
+    use std::io::Read;
+    let script = "
+import fcntl, os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+fcntl.fcntl(os.open('clips/a.mov', os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
+print(flush=True)
+assert signal.sigtimedwait([signal.SIGIO], 300)
+os.truncate('notes.tmp', 1)";
+    let card = create_card();
+    let mut command = Command::new("python3");
+    command.args(["-c", script]).current_dir(card.path()).stdout(std::process::Stdio::piped());
+    let mut editor = command.spawn().unwrap();
+    editor.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let result = write_mhl_manifest(card.path());
+    assert!(editor.wait().unwrap().success());
+    assert_error!(result, MhlFailed);
+    assert!(!card.path().join("ascmhl").exists());
+}
+
+#[test]
+fn generation_that_was_checked_against_an_outdated_chain_is_not_written() {
+    let card = create_card();
+    for expected_count in [1, 2] {
+        let generation =
+            check_files(card.path().into(), &["clips/a.mov"], Scope::SingleFile, &mut HashCache::default()).unwrap();
+        write_mhl_manifest(&card.path().join("notes.tmp")).unwrap();
+        assert!(append_manifest(generation).unwrap().is_none());
+        assert_eq!(History::load(&card.path().join("ascmhl")).unwrap().generations.len(), expected_count);
+    }
+}
+
+#[test]
+fn owner_of_a_broken_lock_cannot_replace_the_chain() {
+    let directory = tempfile::tempdir().unwrap();
+    let [mut first, mut second] =
+        [(); 2].map(|()| chain_lock::ChainLock::acquire(directory.path(), Duration::ZERO).unwrap());
+    second.replace_chain("second").unwrap();
+    assert!(first.is_broken() && first.replace_chain("first").is_err());
+    drop(first);
+    assert!(!second.is_broken());
+    drop(second);
+    assert_eq!(list_names(directory.path()), [CHAIN_FILE_NAME]);
+    assert_eq!(fs::read_to_string(directory.path().join(CHAIN_FILE_NAME)).unwrap(), "second");
+}
+
+#[test]
+fn manifest_has_a_date_before_1970_and_ignores_a_dangling_link() {
+    let card = create_card();
+    let file = fs::File::open(card.path().join("clips/a.mov")).unwrap();
+    file.set_modified(SystemTime::UNIX_EPOCH - Duration::from_secs(86_401)).unwrap();
+    std::os::unix::fs::symlink("offline.mov", card.path().join("clips/link")).unwrap();
+    for _ in 0..2 {
+        let manifest = write_and_read_manifest(card.path());
+        assert!(manifest.contains(r#"lastmodificationdate="1969-12-30T23:59:59Z">clips/a.mov<"#), "{manifest}");
+        assert_eq!(manifest.matches("<pattern>/clips/link</pattern>").count(), 1);
+    }
 }

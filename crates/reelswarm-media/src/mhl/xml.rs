@@ -1,7 +1,6 @@
 //! Formats ASC MHL 2.0 manifests and chain files.
 
 use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::time::{Duration, SystemTime};
 
 use quick_xml::escape::partial_escape;
@@ -14,6 +13,9 @@ pub(super) const TOOL_NAME: &str = "reelswarm";
 const XML_DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
 /// The end of the year 9999, the last that RFC 3339 can express.
 const MAX_UNIX_SECONDS: i64 = 253_402_300_799;
+/// The start of the year 1.
+const MIN_UNIX_SECONDS: i64 = -62_135_596_800;
+const CALENDAR_CYCLE_SECONDS: i64 = 146_097 * 86_400;
 
 pub(super) struct FileRecord<'a> {
     pub path: &'a str,
@@ -91,11 +93,12 @@ fn format_record(record: &FileRecord) -> String {
     let FileRecord { size_bytes, hash, .. } = record;
     let (path, date, element) =
         (partial_escape(record.path), format_date(record.modified_seconds), record.format.element_name());
+    let date = date.map(|date| format!(" lastmodificationdate=\"{date}\"")).unwrap_or_default();
     let action = if record.is_verified { "verified" } else { "original" };
     let previous_path =
         record.previous_path.as_ref().map(|path| format!("<previousPath>{}</previousPath>", partial_escape(path)));
     format!(
-        "<hash><path size=\"{size_bytes}\" lastmodificationdate=\"{date}\">{path}</path>\
+        "<hash><path size=\"{size_bytes}\"{date}>{path}</path>\
          <{element} action=\"{action}\">{hash}</{element}>{}</hash>",
         previous_path.unwrap_or_default()
     )
@@ -114,7 +117,15 @@ fn format_reference(reference: &ManifestReference) -> String {
     format!("<path>{}</path><c4>{}</c4>", partial_escape(&reference.path), reference.c4_hash)
 }
 
-fn format_date(unix_seconds: i64) -> impl Display {
-    let elapsed = Duration::from_secs(unix_seconds.clamp(0, MAX_UNIX_SECONDS) as u64);
-    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + elapsed)
+/// Returns `None` outside the years 1 to 9999.
+fn format_date(unix_seconds: i64) -> Option<String> {
+    if !(MIN_UNIX_SECONDS..=MAX_UNIX_SECONDS).contains(&unix_seconds) {
+        return None;
+    }
+    // `humantime` formats no time before 1970, but the calendar repeats after 400 years.
+    let cycle_count = unix_seconds.div_euclid(CALENDAR_CYCLE_SECONDS);
+    let elapsed = Duration::from_secs(unix_seconds.rem_euclid(CALENDAR_CYCLE_SECONDS) as u64);
+    let text = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + elapsed).to_string();
+    let (year, remainder) = text.split_once('-')?;
+    Some(format!("{:04}-{remainder}", year.parse::<i64>().ok()? + 400 * cycle_count))
 }

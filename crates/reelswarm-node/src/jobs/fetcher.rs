@@ -87,7 +87,14 @@ impl Fetcher for SwarmFetcher {
         let path = job.path.to_path_buf();
         let mut output = self
             .transfers
-            .prepare_publication(job.file_id, path, &job.include, freshness, job.accepts_unconfirmed)
+            .prepare_publication(
+                job.file_id,
+                path,
+                &job.include,
+                freshness,
+                job.accepts_unconfirmed,
+                job.should_write_mhl,
+            )
             .await?;
         // A later change of the mtime would end the seeding of the output.
         output.metadata.modified_time = get_modified_time(job);
@@ -167,7 +174,7 @@ pub(crate) fn get_expected_content(control: &Control, file_id: FileId) -> Result
     let Some((_, sealed_digest)) = &file.manifest else { return Ok(None) };
     let Some(file_key) = control.unwrap_file_key(file_id)? else { return Ok(None) };
     let digest = file_key.open_digest(sealed_digest).map_err(NodeError::other)?;
-    Ok(Some(FetchOutcome { size_bytes: file.size_bytes, digest, warnings: Vec::new() }))
+    Ok(Some(FetchOutcome { size_bytes: file.size_bytes, digest, warnings: Vec::new(), media_fingerprint: None }))
 }
 
 /// The step that an attempt has completed. A job records the first before it starts the second, because a manifest or
@@ -190,25 +197,21 @@ pub(super) async fn run_attempt(
         return Some(write_metadata(&job).await);
     }
     let result = fetch_output(fetcher, &job, is_retry, cancellation).await?;
-    let mut fingerprint = None;
-    if job.should_write_mhl && result.is_ok() {
-        // The next attempt verifies the output again.
-        match read_fingerprint(&job.path).await {
-            Ok(digest) => fingerprint = Some(digest),
-            Err(error) => return Some(Err(error)),
-        }
-    }
     let is_directory = tokio::fs::metadata(&*job.path).await.is_ok_and(|metadata| metadata.is_dir());
     let needs_metadata = job.should_write_mhl || (is_directory && job.modified_at_milliseconds.is_some());
     if result.is_ok() && !needs_metadata {
         set_output_time(&job).await;
     }
-    Some(result.map(|outcome| CompletedStep::Output { outcome, fingerprint, needs_metadata }))
+    Some(result.map(|outcome| CompletedStep::Output {
+        fingerprint: outcome.media_fingerprint,
+        outcome,
+        needs_metadata,
+    }))
 }
 
 async fn write_metadata(job: &Job) -> AttemptResult {
     let mhl_path = if job.should_write_mhl {
-        Some(write_job_manifest(job).await?)
+        Some(write_manifest(&job.path, job.output_fingerprint).await?)
     } else {
         // After a restart, the volume can be mounted later than the daemon starts.
         check_volume(get_output_directory(&job.path), job.mount_point.clone()).await?;
@@ -235,26 +238,20 @@ async fn set_output_time(job: &Job) {
     }
 }
 
-/// The user has had access to the output since its verification, for days if the daemon was stopped.
-async fn write_job_manifest(job: &Job) -> Result<LocalPath, NodeError> {
-    if Some(read_fingerprint(&job.path).await?) != job.output_fingerprint {
-        return Err(NodeError::other(format!(
-            "{:?} changed before its manifest was written; fetch it again",
-            &*job.path
-        )));
-    }
-    write_manifest(&job.path).await
-}
-
 async fn read_fingerprint(output_path: &LocalPath) -> Result<Digest, NodeError> {
     let path = output_path.clone();
-    run_blocking(move || compute_media_fingerprint(&path)).await
+    run_blocking(move || compute_media_fingerprint(&path, &path)).await
 }
 
-/// Adds an ASC MHL generation for the published `output_path`, and returns the path of its manifest.
-pub(crate) async fn write_manifest(output_path: &LocalPath) -> Result<LocalPath, NodeError> {
+/// Adds an ASC MHL generation for the published `output_path`, and returns the path of its manifest. Fails unless
+/// the output still has the `fingerprint` of its verification.
+pub(crate) async fn write_manifest(
+    output_path: &LocalPath,
+    fingerprint: Option<Digest>,
+) -> Result<LocalPath, NodeError> {
+    let fingerprint = fingerprint.ok_or_else(|| NodeError::other("the output has no fingerprint; fetch it again"))?;
     let path = output_path.clone();
-    let manifest_path = run_blocking(move || write_mhl_manifest(&path)).await.map_err(|error| {
+    let manifest_path = run_blocking(move || write_mhl_manifest(&path, fingerprint)).await.map_err(|error| {
         NodeError::new(error.kind, format!("{:?} was fetched and verified, but: {error}", &**output_path))
     })?;
     LocalPath::resolve(manifest_path).map_err(NodeError::other)
@@ -299,6 +296,14 @@ async fn fetch_output(
                     verify_output(&path, stream, &expected, &cancellation).map(|()| expected)
                 };
                 tokio::task::spawn_blocking(verify).await.map_err(NodeError::other)?.ok_or(error)
+            };
+            let verification = async {
+                // It comes first, because the user can edit a part of the output that has already been verified.
+                let media_fingerprint = match job.should_write_mhl {
+                    true => Some(read_fingerprint(&job.path).await?),
+                    false => None,
+                };
+                verification.await.map(|outcome| FetchOutcome { media_fingerprint, ..outcome })
             };
             // An interrupted verification is not a mismatch.
             cancellation.run_until_cancelled(verification).await.filter(|_| !cancellation.is_cancelled())

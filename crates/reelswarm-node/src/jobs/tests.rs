@@ -54,7 +54,8 @@ impl Fetcher for MockFetcher {
         let mut file = File::create_new(path).map_err(|_| NodeError::new(ErrorKind::OutputExists, "output exists"))?;
         file.write_all(CONTENT).unwrap();
         self.0.clone().wait_for(|mode| *mode == FetchMode::Completing).await.map_err(NodeError::other)?;
-        self.wait_for_expected_content(file_id).await
+        let media_fingerprint = reelswarm_media::compute_media_fingerprint(path, path).ok();
+        Ok(FetchOutcome { media_fingerprint, ..self.wait_for_expected_content(file_id).await? })
     }
 
     async fn wait_for_expected_content(&self, _: FileId) -> FetchResult {
@@ -62,6 +63,7 @@ impl Fetcher for MockFetcher {
             size_bytes: CONTENT.len() as u64,
             digest: Digest::from_bytes(blake3::hash(CONTENT).into()),
             warnings: Vec::new(),
+            media_fingerprint: None,
         })
     }
 

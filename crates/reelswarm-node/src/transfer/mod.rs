@@ -1,8 +1,8 @@
 //! Moves file content: sealing, fetching and serving.
 //!
 //! One task (`engine`) runs the swarm state machine for all files. Hashing, encryption and disk I/O
-//! run on blocking threads, one piece at a time, so that they overlap with the transfer and no pass
-//! over the file follows its last piece.
+//! run on blocking threads, one piece at a time, so that they overlap with the transfer. Only the
+//! read-back of an output follows its last piece.
 
 mod claimed_piece;
 mod delta;
@@ -25,6 +25,7 @@ mod seal;
 mod seal_order;
 mod seal_pacer;
 mod selection;
+mod selection_history;
 mod serving_slots;
 mod session;
 mod staging;
@@ -86,6 +87,8 @@ pub struct FetchOutcome {
     pub digest: Digest,
     /// The metadata that the output lacks.
     pub warnings: Vec<String>,
+    /// That of the output before it became visible, if it is to get an ASC MHL manifest.
+    pub media_fingerprint: Option<Digest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

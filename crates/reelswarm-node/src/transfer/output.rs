@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, SealedDigest};
 use reelswarm_log::VerifiedEntry;
+use reelswarm_media::compute_media_fingerprint;
 use reelswarm_store::{FileMetadata, OutputAllocation, OutputRequest, PlaintextCopy, SelectionWriter};
 
 use super::error::{StepError, run_cancellable_step};
@@ -79,6 +80,7 @@ pub struct PreparedOutput {
     selection: Option<Arc<SelectionWriter>>,
     expected_digest: Digest,
     pub metadata: FileMetadata,
+    pub(super) should_write_mhl: bool,
 }
 
 impl PreparedOutput {
@@ -96,11 +98,19 @@ impl PreparedOutput {
             selection: None,
             expected_digest,
             metadata: FileMetadata { record, modified_time: None },
+            should_write_mhl: false,
         })
     }
 
     pub(super) fn from_selection(output: LeasedOutput, writer: Arc<SelectionWriter>, expected_digest: Digest) -> Self {
-        Self { guard: None, output, selection: Some(writer), expected_digest, metadata: FileMetadata::default() }
+        Self {
+            guard: None,
+            output,
+            selection: Some(writer),
+            expected_digest,
+            metadata: FileMetadata::default(),
+            should_write_mhl: false,
+        }
     }
 
     /// Checks the digest and makes the output visible. Dropping the future does not stop the publication, so a caller
@@ -108,16 +118,27 @@ impl PreparedOutput {
     pub async fn publish(mut self) -> Result<FetchOutcome, NodeError> {
         run_blocking(move || {
             let LeasedOutput { copy, control, file_id, claim, .. } = &mut self.output;
+            let ((content_path, output_path), mut media_fingerprint) = (copy.get_paths(), None);
+            let read_fingerprint = || {
+                if self.should_write_mhl {
+                    media_fingerprint = Some(compute_media_fingerprint(&content_path, &output_path)?);
+                }
+                Ok(())
+            };
             let warnings = match &self.selection {
-                Some(writer) => writer.publish()?,
-                None => copy.publish(self.expected_digest, &self.metadata)?,
+                Some(writer) => writer.publish(read_fingerprint)?,
+                None => copy.publish(self.expected_digest, &self.metadata, read_fingerprint)?,
             };
             if self.guard.is_some() {
                 control.seed_output(*file_id, copy);
             }
             claim.remove_staging(control.outputs());
-            let outcome =
-                FetchOutcome { size_bytes: copy.layout().size_bytes(), digest: self.expected_digest, warnings };
+            let outcome = FetchOutcome {
+                size_bytes: copy.layout().size_bytes(),
+                digest: self.expected_digest,
+                warnings,
+                media_fingerprint,
+            };
             drop(self);
             Ok::<_, NodeError>(outcome)
         })

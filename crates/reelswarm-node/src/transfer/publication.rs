@@ -23,15 +23,17 @@ impl Transfers {
         patterns: &[NamePattern],
         freshness: Freshness,
         accepts_unconfirmed: bool,
+        should_write_mhl: bool,
     ) -> Result<PreparedOutput, NodeError> {
         let preparation = async {
-            let output = match patterns {
+            let mut output = match patterns {
                 [] => self.prepare_output(file_id, output_path).await?,
                 _ => {
-                    self.run_until_withdrawn(file_id, self.prepare_selection(file_id, output_path, patterns).boxed())
-                        .await?
+                    let preparation = self.prepare_selection(file_id, output_path, patterns, should_write_mhl);
+                    self.run_until_withdrawn(file_id, preparation.boxed()).await?
                 }
             };
+            output.should_write_mhl = should_write_mhl;
             self.run_until_withdrawn(file_id, self.context.control.wait_until_fresh(freshness).map(Ok)).await?;
             // The retraction and the end of the catch-up can both arrive between the two polls of the call above.
             self.run_until_withdrawn(file_id, ready(Ok(output))).await

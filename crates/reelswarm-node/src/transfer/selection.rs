@@ -13,6 +13,7 @@ use reelswarm_store::{
 };
 
 use super::error::{StepError, run_cancellable_step};
+use super::selection_history::verify_histories;
 use super::{FetchOutcome, PreparedOutput, RangeReader, Transfers, run_blocking};
 use crate::control::{FileInfo, FileLookup};
 use crate::data_directory::describe_io_error;
@@ -49,6 +50,7 @@ impl Transfers {
         file_id: FileId,
         path: PathBuf,
         patterns: &[NamePattern],
+        should_write_mhl: bool,
     ) -> Result<PreparedOutput, NodeError> {
         let (selection, mut reader) = self.select_items(file_id, patterns).await?;
         let (digest, record) = self.wait_for_share(file_id).await?;
@@ -61,13 +63,18 @@ impl Transfers {
             let (info, file_key) = self.wait_until_readable(file_id).await?;
             let info = FileInfo { size_bytes: selection.size_bytes(), kind: ShareKind::Directory, ..info };
             let output = self.stage_output(file_id, &info, file_key, path.clone()).await?;
-            let (selection, copy, expected) = (selection.clone(), output.copy.clone(), expected.clone());
+            let (items, copy, expected) = (selection.clone(), output.copy.clone(), expected.clone());
             let attempt = async {
-                let writer = Arc::new(access_staging(move || SelectionWriter::open(selection, copy, expected)).await?);
+                let writer = Arc::new(access_staging(move || SelectionWriter::open(items, copy, expected)).await?);
                 write_selection(&writer, &mut reader).await.map(|()| writer)
             };
             match attempt.await {
-                Ok(writer) => return Ok(PreparedOutput::from_selection(output, writer, digest)),
+                Ok(writer) => {
+                    if should_write_mhl {
+                        verify_histories(selection, &mut reader, output.copy.get_paths()).await?;
+                    }
+                    return Ok(PreparedOutput::from_selection(output, writer, digest));
+                }
                 Err(StepError { failure: StepFailure::LostPieces, .. }) if std::mem::take(&mut may_restart) => {
                     output.discard_staging().await?
                 }
@@ -96,7 +103,7 @@ impl Transfers {
         let (items, path) = (selection.clone(), path.to_owned());
         let compare_chunk = move |offset, bytes: Bytes| require(items.has_content_at(&path, offset, &bytes), &path);
         consume_ranges(&mut reader, selection.list_content_ranges(), compare_chunk).await?;
-        Ok(FetchOutcome { size_bytes: selection.size_bytes(), digest, warnings: Vec::new() })
+        Ok(FetchOutcome { size_bytes: selection.size_bytes(), digest, warnings: Vec::new(), media_fingerprint: None })
     }
 
     /// Fails unless every pattern matches an item.

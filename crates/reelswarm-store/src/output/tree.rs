@@ -4,7 +4,7 @@
 //! another fails early. Directories come first, so no path can traverse a symbolic link. Writes do not wait for the
 //! creation of other files, and on most volumes a file is open only during a write.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::ops::Range;
@@ -28,6 +28,9 @@ use crate::warnings::Warnings;
 
 /// Covers the oldest and the newest missing pieces, between which the swarm alternates.
 const MAX_OPEN_FILE_COUNT: usize = 32;
+const CHAIN_FILE_SUFFIX: &str = "ascmhl/ascmhl_chain.xml";
+/// For all chain files of a directory together: about 20,000 generations.
+const MAX_CHAIN_FILE_BYTES: u64 = 4 << 20;
 
 pub(super) struct StagedTree {
     root: LazyFile,
@@ -138,16 +141,29 @@ impl StagedTree {
         self.root.close()
     }
 
-    /// Keeps the tables in memory, and applies the attributes.
+    /// Keeps the tables and the chain files in memory, and applies the attributes.
     /// Must follow the last write, and precede [`Self::restore_modification_times`]: a resource fork changes the mtime.
     pub fn load_tables(&self, warnings: &mut Warnings) -> Result<()> {
         let Some(listing) = self.get_listing() else { return Ok(()) };
         let open_entry = |entry: &Entry| self.open_entry(entry, OFlags::RDONLY, Mode::empty());
+        let read_entry = |entry: &Entry| {
+            let mut content = Vec::new();
+            let result = open_entry(entry).and_then(|mut file| file.read_to_end(&mut content));
+            result.map(|_| content).add_context("read", entry.relative_path())
+        };
+        let (mut chain_files, mut remaining_bytes) = (BTreeMap::new(), MAX_CHAIN_FILE_BYTES);
+        for (index, entry) in listing.entries().iter().enumerate() {
+            if let EntryKind::File { size_bytes, .. } = entry.kind
+                && size_bytes <= remaining_bytes
+                && entry.relative_path().ends_with(CHAIN_FILE_SUFFIX)
+            {
+                remaining_bytes -= size_bytes;
+                chain_files.insert(index, read_entry(entry)?);
+            }
+        }
+        listing.chain_files.get_or_init(|| chain_files);
         for entry in listing.entries().iter().filter(|entry| entry.is_table()) {
-            let mut table = Vec::new();
-            open_entry(entry)
-                .and_then(|mut file| file.read_to_end(&mut table))
-                .add_context("read", entry.relative_path())?;
+            let table = read_entry(entry)?;
             match entry.is_attribute_table() {
                 true => apply_table(listing.attribute_table.get_or_init(|| table), listing, open_entry, warnings),
                 false => _ = listing.digest_table.set(DigestTable::from_content(&table)),

@@ -30,8 +30,9 @@ pub(crate) fn read_content(
             table.read_at(segment.file_offset, buffer);
             return Ok(());
         }
-        match listing.attribute_table.get().filter(|_| entry.is_attribute_table()) {
-            Some(table) => table.get(segment.file_offset as usize..).unwrap_or_default().read_exact(buffer),
+        let attribute_table = listing.attribute_table.get().filter(|_| entry.is_attribute_table());
+        match attribute_table.or(listing.get_chain_file(segment.entry_index)) {
+            Some(content) => content.get(segment.file_offset as usize..).unwrap_or_default().read_exact(buffer),
             None => open_for_reading(&path.join(entry.staged_path()))?.read_exact_at(buffer, segment.file_offset),
         }
     })
@@ -44,7 +45,7 @@ pub(super) fn get_piece_range(layout: PieceLayout, index: u32) -> Range<u64> {
 /// The size and the mtime of a file. Players and file managers change its ctime and extended attributes.
 pub(super) type FileStamp = [i64; 3];
 
-/// Returns `None` for an entry that is not a file of the output. A single file has `entry_index` 0.
+/// Returns `None` for an entry that is not read from the output. A single file has `entry_index` 0.
 pub(super) fn read_stamp(
     path: &Path,
     listing: Option<&PackedListing>,
@@ -52,6 +53,7 @@ pub(super) fn read_stamp(
 ) -> io::Result<Option<FileStamp>> {
     let metadata = match listing.map(|listing| &listing.entries()[entry_index]) {
         Some(entry) if entry.is_table() || !matches!(entry.kind, EntryKind::File { .. }) => return Ok(None),
+        Some(_) if listing.and_then(|listing| listing.get_chain_file(entry_index)).is_some() => return Ok(None),
         Some(entry) => fs::symlink_metadata(path.join(entry.relative_path()))?,
         None => fs::symlink_metadata(path)?,
     };

@@ -129,6 +129,12 @@ impl PlaintextCopy {
         self.allocation.lock().take()
     }
 
+    /// Returns the path that has the plaintext now, and the path of the output.
+    pub fn get_paths(&self) -> (PathBuf, PathBuf) {
+        let header = &self.backing.read().header;
+        (header.get_content_path(), header.output_path().to_owned())
+    }
+
     /// Returns `None` once the output is published.
     fn get_staged_output(&self) -> Option<Arc<StagedOutput>> {
         let Content::Staged(output) = &self.backing.read().content else { return None };
@@ -366,8 +372,13 @@ impl PlaintextCopy {
     }
 
     /// Checks the digest and makes the output visible. [`Self::has_verified_piece`] holds for every piece.
-    /// Returns warnings about the metadata that the output lacks.
-    pub fn publish(&self, expected: Digest, metadata: &FileMetadata) -> Result<Vec<String>> {
+    /// Returns warnings about the metadata that the output lacks. `inspect_staging` runs once the staged content is final.
+    pub fn publish(
+        &self,
+        expected: Digest,
+        metadata: &FileMetadata,
+        inspect_staging: impl FnOnce() -> Result<()>,
+    ) -> Result<Vec<String>> {
         let output = self.get_staged_output().expect("an output is published once");
         self.check_valid()?;
         self.write_deferred_pieces(&output)?;
@@ -377,6 +388,7 @@ impl PlaintextCopy {
             return Err(StoreError::DigestMismatch { expected, actual });
         }
         let warnings = output.finish_verified(metadata, || self.verify_content(|| false))?;
+        inspect_staging()?;
         let mut backing = self.backing.write();
         // An upload may have found a changed piece since the read-back.
         if self.pieces.lock().subtree_hashes.contains(&None) {

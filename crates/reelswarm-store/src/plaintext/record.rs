@@ -13,6 +13,7 @@ use reelswarm_crypto::{Digest, FileId, PieceLayout, ShareKind, SignedHash};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::digests::DigestTable;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::frame::{MAX_PAYLOAD_BYTES, encode_frame, read_frame};
 use crate::listing::{Entry, PackedListing, decode_header};
@@ -91,7 +92,9 @@ impl RecordEncoder {
 
     pub fn push_listing(&mut self, listing: &PackedListing) {
         let table = listing.attribute_table.get().map_or(&[][..], Vec::as_slice);
-        let digests = listing.digest_table.get().and_then(|table| postcard::to_stdvec(table).ok()).unwrap_or_default();
+        let (empty_table, chain_files) = (DigestTable::default(), listing.chain_files.get());
+        let digest_table = listing.digest_table.get().or(chain_files.and(Some(&empty_table)));
+        let digests = digest_table.map(|table| encode_value(&(table, chain_files))).unwrap_or_default();
         for part in
             [&listing.encoded, table, &digests].into_iter().flat_map(|bytes| bytes.chunks(MAX_LISTING_PART_BYTES))
         {
@@ -104,9 +107,13 @@ impl RecordEncoder {
     }
 
     fn push_frame(&mut self, value: &impl Serialize) {
-        let payload = postcard::to_stdvec(value).expect("encoding into a Vec cannot fail");
+        let payload = encode_value(value);
         self.bytes.extend(encode_frame(self.file_id, self.start_offset + self.bytes.len() as u64, &payload));
     }
+}
+
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("encoding into a Vec cannot fail")
 }
 
 /// Reads a record from its start up to its first invalid frame.
@@ -151,7 +158,10 @@ impl RecordReader {
             let offsets = index.map_or(0..0, |index| listing.get_content_range(index));
             let (attributes, digests) = tables.split_at(tables.len().min((offsets.end - offsets.start) as usize));
             listing.attribute_table.get_or_init(|| attributes.to_vec());
-            listing.digest_table.get_or_init(|| postcard::from_bytes(digests).unwrap_or_default());
+            let (digest_table, remainder) = postcard::take_from_bytes::<DigestTable>(digests).unwrap_or_default();
+            listing.digest_table.get_or_init(|| digest_table);
+            let chain_files: Option<_> = postcard::from_bytes(remainder).unwrap_or_default();
+            listing.chain_files.get_or_init(|| chain_files.unwrap_or_default());
         }
         Ok(listing.filter(|listing| listing.stream_bytes() == self.header.size_bytes).map(Arc::new))
     }

@@ -79,7 +79,7 @@ impl Fixture {
         self.write_pieces(&copy, (0..self.layout.piece_count()).rev());
         let hashes = self.pieces.iter().map(|(_, signed_hash)| signed_hash.hash);
         copy.verify_manifest(compute_manifest_root(self.layout, hashes)).unwrap();
-        copy.publish(self.digest, &Default::default()).unwrap();
+        copy.publish(self.digest, &Default::default(), || Ok(())).unwrap();
         store.record_output(FILE_ID, &copy).unwrap();
         store.remove_staging(&staging).unwrap();
     }
@@ -165,13 +165,13 @@ fn resumed_staging_publishes_only_pieces_that_were_read_back_intact() {
         flip_last_byte(&get_large_file(&stagings[0].header.get_content_path(), fixture.kind));
 
         let copy = store.resume_staging(&stagings[0], &fixture.file_key).unwrap().unwrap();
-        assert_error!(copy.publish(fixture.digest, &Default::default()), StagingLost);
+        assert_error!(copy.publish(fixture.digest, &Default::default(), || Ok(())), StagingLost);
         assert!((0..last_index).all(|index| copy.read_piece(index).is_ok() && copy.has_verified_piece(index)));
         assert_error!(copy.read_piece(last_index), CorruptPiece);
         fixture.write_pieces(&copy, last_index..=last_index);
-        assert_error!(copy.publish(blake3::hash(b"").into(), &Default::default()), DigestMismatch);
+        assert_error!(copy.publish(blake3::hash(b"").into(), &Default::default(), || Ok(())), DigestMismatch);
         assert!(!fixture.get_output_path().exists());
-        copy.publish(fixture.digest, &Default::default()).unwrap();
+        copy.publish(fixture.digest, &Default::default(), || Ok(())).unwrap();
         assert!(fs::read(get_large_file(&fixture.get_output_path(), fixture.kind)).unwrap() == generate_bytes(100_000));
     }
 }
@@ -245,7 +245,7 @@ fn partial_output_on_hfs_is_not_extended_and_keeps_its_files_open_until_a_checkp
         copy.checkpoint().unwrap();
         assert!(!reelswarm_sys::has_visible_writer(&path).unwrap());
         fixture.write_pieces(&copy, last_index..=last_index);
-        copy.publish(fixture.digest, &Default::default()).unwrap();
+        copy.publish(fixture.digest, &Default::default(), || Ok(())).unwrap();
     }
 }
 
@@ -257,7 +257,7 @@ fn staging_that_differs_from_its_writes_is_published_only_after_its_repair() {
         fixture.write_pieces(&copy, 0..=last_index);
         let path = get_large_file(&staging.header.get_content_path(), fixture.kind);
         flip_last_byte(&path);
-        assert_error!(copy.publish(fixture.digest, &Default::default()), ReadBackMismatch);
+        assert_error!(copy.publish(fixture.digest, &Default::default(), || Ok(())), ReadBackMismatch);
         assert!(!copy.has_piece(last_index) && copy.has_piece(last_index - 1));
         fixture.write_pieces(&copy, last_index..=last_index);
         copy.verify_content(|| false).unwrap();
@@ -265,10 +265,10 @@ fn staging_that_differs_from_its_writes_is_published_only_after_its_repair() {
         // A change between the read-back and the publication causes another read.
         flip_last_byte(&path);
         File::open(&path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
-        assert_error!(copy.publish(fixture.digest, &Default::default()), ReadBackMismatch);
+        assert_error!(copy.publish(fixture.digest, &Default::default(), || Ok(())), ReadBackMismatch);
         assert!(!fixture.get_output_path().exists());
         fixture.write_pieces(&copy, last_index..=last_index);
-        copy.publish(fixture.digest, &Default::default()).unwrap();
+        copy.publish(fixture.digest, &Default::default(), || Ok(())).unwrap();
         assert!(fs::read(get_large_file(&fixture.get_output_path(), fixture.kind)).unwrap() == generate_bytes(100_000));
     }
 }
@@ -285,7 +285,7 @@ fn staged_tree_with_another_size_or_name_is_not_published() {
         let (staging, copy) = fixture.create_staging(&fixture.open_store().0);
         fixture.write_pieces(&copy, 0..fixture.layout.piece_count());
         change_file(&get_large_file(&staging.header.get_content_path(), fixture.kind)).unwrap();
-        assert_error!(copy.publish(fixture.digest, &Default::default()), StagingLost);
+        assert_error!(copy.publish(fixture.digest, &Default::default(), || Ok(())), StagingLost);
         assert!(!fixture.get_output_path().exists());
     }
 }

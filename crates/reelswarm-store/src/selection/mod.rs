@@ -76,6 +76,13 @@ impl Selection {
         self.listing.stream_bytes()
     }
 
+    /// Returns each entry of the whole share, with the offsets of its content and whether it is selected.
+    pub fn iter_share_entries(&self) -> impl Iterator<Item = (&Entry, Range<u64>, bool)> {
+        self.share.listing.entries().iter().enumerate().map(|(index, entry)| {
+            (entry, self.share.listing.get_content_range(index), self.share_indexes.binary_search(&index).is_ok())
+        })
+    }
+
     pub fn list_content_ranges(&self) -> Vec<Range<u64>> {
         merge_ranges(self.iter_entries().map(|(_, offsets)| offsets))
     }

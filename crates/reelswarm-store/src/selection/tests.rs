@@ -93,12 +93,12 @@ fn later_attempt_writes_only_the_missing_chunks_of_the_same_selection() {
         |selection: &Arc<Selection>| SelectionWriter::open(selection.clone(), copy.clone(), expected.clone());
     let writer = open_writer(&selection).unwrap();
     assert_eq!(fixture.write_chunks(&writer, 5), 5);
-    assert_error!(writer.publish(), ItemDigestMismatch);
+    assert_error!(writer.publish(|| Ok(())), ItemDigestMismatch);
     assert_error!(open_writer(&fixture.select_item("b").unwrap().0), StagingLost);
 
     let (writer, path) = (open_writer(&selection).unwrap(), fixture.get_output_path());
     assert_eq!(fixture.write_chunks(&writer, usize::MAX), 3);
-    assert_eq!(writer.publish().unwrap(), [""; 0]);
+    assert_eq!(writer.publish(|| Ok(())).unwrap(), [""; 0]);
     assert_eq!([list_names(&path), list_names(&path.join("a"))].concat(), ["a", "clip", "empty"]);
     assert!(fs::read(path.join("a/clip")).unwrap() == generate_bytes(100_000));
 }
@@ -119,7 +119,7 @@ fn changed_byte_of_a_selected_file_publishes_nothing() {
                     SelectionWriter::open(selection.clone(), fixture.create_staging(&selection), expected.clone())
                         .unwrap();
                 fixture.write_chunks(&writer, usize::MAX);
-                assert_eq!([writer.publish().is_ok(), fixture.get_output_path().exists()], [is_intact; 2]);
+                assert_eq!([writer.publish(|| Ok(())).is_ok(), fixture.get_output_path().exists()], [is_intact; 2]);
             }
         }
     }

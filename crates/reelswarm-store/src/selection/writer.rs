@@ -113,10 +113,12 @@ impl SelectionWriter {
     }
 
     /// Verifies the content and makes the output visible. Returns warnings about the metadata that it lacks.
-    pub fn publish(&self) -> Result<Vec<String>> {
+    /// `inspect_staging` runs once the staged content is final.
+    pub fn publish(&self, inspect_staging: impl FnOnce() -> Result<()>) -> Result<Vec<String>> {
         self.verify_digests()?;
         self.copy.access_staging(|output| {
             let warnings = output.finish_verified(&FileMetadata::default(), || self.read_back(output, || false))?;
+            inspect_staging()?;
             output.publish().map(|()| warnings)
         })
     }

@@ -204,3 +204,20 @@ fn drive_is_ejected_while_it_is_seeded_or_awaited_and_is_cleaned_when_it_returns
         (workspace.list_directory("drive") == ["seeded"]).then_some(()).ok_or("a staging remains".to_owned())
     });
 }
+
+#[test]
+fn output_is_served_as_it_was_shared_after_its_history_has_gained_a_generation() {
+    let workspace = Workspace::new();
+    let [mut sharer, mut fetcher, mut latecomer] = start_group(&workspace);
+    workspace.create_directory("card");
+    workspace.write_source("card/clip.mov", 50_000);
+    sharer.run_json(&["fetch", &sharer.publish_file(&["card"]), "--mhl", "--output", "offload"]);
+    let file_id = sharer.publish_file(&["offload"]);
+    fetcher.run_json(&["fetch", &file_id, "--mhl", "--output", "outputs/card"]);
+    sharer.wait_for_seeders(&file_id, &["fetcher", "sharer"]);
+    sharer.stop_daemon();
+    fetcher.kill_daemon();
+    [&mut fetcher, &mut latecomer].into_iter().for_each(Node::start_daemon);
+    latecomer.wait_for_json(&["fetch", &file_id, "--offline", "--output", "late"], |_| true);
+    workspace.assert_equal_files("late/ascmhl/ascmhl_chain.xml", "offload/ascmhl/ascmhl_chain.xml");
+}

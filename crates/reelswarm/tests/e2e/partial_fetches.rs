@@ -165,3 +165,17 @@ fn job_recognizes_a_whole_directory_that_was_published_without_its_record() {
     [&mut ana, &mut ben].into_iter().for_each(Node::start_daemon);
     ben.wait_for_json(&["jobs"], |reply| reply["jobs"][0]["state"] == "completed");
 }
+
+#[test]
+fn selection_with_a_manifest_is_verified_against_the_history_of_the_share() {
+    let workspace = Workspace::new();
+    let (ana, ben, file_id) = share_card(&workspace);
+    ana.run_json(&["fetch", &file_id, "--mhl", "-o", "offload"]);
+    fs::write(workspace.get_path("offload/clips/a.mov"), "corrupt").unwrap();
+    let file_id = ana.start_share(&["offload"]);
+    let fetch_clip = |path| ben.run_command(&["fetch", &file_id, "--include", path, "--mhl", "-o", "outputs/clip"]);
+    fetch_clip("clips/a.mov").expect_failure(1, "the existing manifest has");
+    assert_eq!(workspace.list_published_names("outputs"), [""; 0]);
+    fetch_clip("clips/c.mov").expect_json();
+    assert_eq!(workspace.list_directory("outputs/clip"), ["ascmhl", "clips"]);
+}

@@ -65,6 +65,7 @@ async fn write_output(
         &request.include,
         services.freshness,
         accepts_unconfirmed,
+        request.should_write_mhl,
     );
     let preparation = services.transfers.stagings().run_command(preparation);
     let advice = if request.include.is_empty() {
@@ -80,7 +81,11 @@ async fn write_output(
     // A stopping daemon closes the connection at the next await point, and the client then reports a failure.
     let mut outcome =
         block_in_place(|| Handle::current().block_on(fetcher.publish_output(file_id, &request.path, output)))?;
-    let mhl_path = if request.should_write_mhl { Some(write_manifest(&request.path).await?) } else { None };
+    let mhl_path = if request.should_write_mhl {
+        Some(write_manifest(&request.path, outcome.media_fingerprint).await?)
+    } else {
+        None
+    };
     outcome.warnings.extend(FileVersions(&services.control).check_latest(file_id));
     Ok(FetchedFile {
         file_id,

@@ -97,7 +97,7 @@ impl EarlierState {
     async fn is_handled(&self, rule: &Watch, path: &Path, fingerprint: &Fingerprint, saved_at: SystemTime) -> bool {
         let is_listed = |fingerprint: &Fingerprint| self.handled_versions.contains(&fingerprint.content);
         let include_tables = |path: &Path, _| {
-            compute_partial_fingerprint(path, |file| {
+            compute_partial_fingerprint(path, path, |file| {
                 !is_system_path(file) || file.file_name().is_some_and(is_table_name)
             })
         };
