@@ -15,6 +15,11 @@ pub enum StoreError {
     OutputNamesDirectory { path: PathBuf },
     #[error("cannot {operation} {path:?}: the volume is full or over its quota; free some space and retry")]
     VolumeFull { operation: &'static str, path: PathBuf },
+    #[error(
+        "the directory needs {needed_bytes} bytes in blocks of {block_bytes} bytes, but the volume of {path:?} has \
+         {available_bytes}; free some space and retry"
+    )]
+    TooFewBlocks { path: PathBuf, needed_bytes: u64, block_bytes: u64, available_bytes: u64 },
     #[error("the volume of {path:?} is not mounted; connect it")]
     VolumeUnmounted { path: PathBuf },
     #[error("the staged output {path:?} was changed or deleted during its fetch; fetch it again")]
@@ -76,7 +81,7 @@ pub enum StoreError {
 
 impl StoreError {
     pub fn is_out_of_space(&self) -> bool {
-        matches!(self, Self::VolumeFull { .. })
+        matches!(self, Self::VolumeFull { .. } | Self::TooFewBlocks { .. })
     }
 
     /// Whether a stored copy lost data and needs repair.

@@ -7,7 +7,7 @@ use reelswarm_store::Result;
 
 use super::hashing::HashCache;
 use super::history::History;
-use super::{CHAIN_FILE_NAME, HISTORY_DIRECTORY_NAME, build_error, verify_original_hash};
+use super::{HISTORY_DIRECTORY_NAME, build_error, verify_original_hash};
 
 /// `documents` has the content of each file of the history directory by its name. `file_paths` are relative to `root`.
 /// Stops without an error once `is_cancelled` returns `true`.

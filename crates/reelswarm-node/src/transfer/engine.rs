@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout, TAG_BYTES};
@@ -325,6 +326,10 @@ impl Engine {
                 self.update_result(session);
                 self.request_listing(swarm_id);
             }
+            // Each target has reported the error to its own fetch. The readers get the piece once those have ended.
+            SessionEvent::Received { index, result: Err(_), .. } if file.windows.has_reader() => {
+                self.swarm.handle_unusable_piece(swarm_id, index, now)
+            }
             SessionEvent::Received { result: Err(error), .. } => self.close_file(swarm_id, error),
             SessionEvent::Checkpointed => file.checkpoint_time = Some(now),
             SessionEvent::Filled => file.unsynced_bytes += 1,
@@ -337,6 +342,7 @@ impl Engine {
                 self.swarm.handle_piece_sent(swarm_id, peer, index, now);
             }
             SessionEvent::Damaged => {
+                session.is_damage_reported.swap(false, Ordering::AcqRel);
                 let control = &self.transfers.context.control;
                 // A copy is rarely damaged, and the report has to precede that of its repair.
                 if session.storage.take_sealed_damage() {

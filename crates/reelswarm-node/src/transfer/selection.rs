@@ -117,10 +117,7 @@ impl Transfers {
         run_blocking(move || {
             let selection = listing.select_items(|entry| {
                 let path = String::from_utf8_lossy(&entry.path);
-                let is_match = |pattern: &NamePattern| {
-                    pattern.is_match(&path)
-                        || (entry.kind == EntryKind::Directory && pattern.is_match(&format!("{path}/")))
-                };
+                let is_match = |pattern: &NamePattern| pattern.is_item_match(&path, entry.kind == EntryKind::Directory);
                 patterns.iter_mut().filter(|(pattern, _)| is_match(pattern)).fold(false, |_, (_, has_match)| {
                     *has_match = true;
                     true

@@ -1,6 +1,7 @@
 //! One file while it is being sealed, fetched, read or served.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -37,6 +38,8 @@ pub struct Session {
     pub seal_order: Mutex<SealOrder>,
     /// Wakes the readers after a change of the pieces or of `result`.
     pub change: Notify,
+    /// Whether [`SessionEvent::Damaged`] is queued. Each one costs the engine a pass over all pieces.
+    pub is_damage_reported: AtomicBool,
     engine: EngineSender,
 }
 
@@ -90,6 +93,7 @@ impl Session {
             seal_pacer,
             seal_order,
             change,
+            is_damage_reported: AtomicBool::new(false),
             engine,
         })
     }
@@ -102,7 +106,7 @@ impl Session {
     /// Blocks, and reports the damage that it finds.
     pub fn read_piece(self: &Arc<Self>, index: u32) -> Result<(PooledBuffer, SignedHash), StoreError> {
         let (result, has_lost_piece) = self.storage.read_piece(index);
-        if has_lost_piece {
+        if has_lost_piece && !self.is_damage_reported.swap(true, Ordering::AcqRel) {
             self.report_event(SessionEvent::Damaged);
         }
         result
@@ -135,5 +139,18 @@ impl Transfers {
         let availability = FileAvailability::new(&self.context.control.lock_replica(), file_id);
         let _ = self.engine.send(EngineEvent::Acquire { availability, sources, target, file_use, reply });
         guard.await.map_err(NodeError::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_reads_queue_one_event_until_the_engine_handles_it() {
+        let (engine, events) = tokio::sync::mpsc::unbounded_channel();
+        let session = Session::new(FileId::from_bytes([1; _]), PieceLayout::new(1 << 20).unwrap(), engine);
+        assert!((0..session.storage.layout().piece_count()).all(|index| session.read_piece(index).is_err()));
+        assert_eq!(events.len(), 1);
     }
 }

@@ -23,6 +23,8 @@ use crate::error::NodeError;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A failed command waits this long for the removal of its plaintext. Sealing a large staging takes longer.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A stopping daemon seals stagings for this long, and then removes them with whatever is not cached yet.
+const FINAL_SEALING_TIMEOUT: Duration = Duration::from_secs(2);
 
 type StagingKey = (FileId, PathBuf);
 
@@ -137,12 +139,12 @@ impl StagingTable {
         let _ = timeout(CLEANUP_TIMEOUT, self.wait_until(is_settled)).await;
     }
 
-    /// Ends the fetches that are no jobs, and waits for their cleanup. The next start finishes one that takes too long.
+    /// Ends the fetches that are no jobs, and waits for their cleanup. The next start finishes one whose volume hangs.
     pub async fn stop_commands(&self) {
         self.table.send_modify(|table| table.is_stopping = true);
         let is_settled =
             |table: &Table| table.entries.iter().all(|(key, entry)| entry.is_delayed || table.is_kept(key));
-        let _ = timeout(CLEANUP_TIMEOUT, self.wait_until(is_settled)).await;
+        let _ = timeout(FINAL_SEALING_TIMEOUT + CLEANUP_TIMEOUT, self.wait_until(is_settled)).await;
     }
 
     /// Cancels `command` when the daemon stops.
@@ -191,6 +193,7 @@ impl StagingTable {
                 biased;
                 _ = claim_count.changed() => continue,
                 result = self.seal_unused_staging(&key, &slot) => result,
+                () = self.wait_for_sealing_timeout(&key) => Err(NodeError::daemon_stopping()),
             };
             if let Err(error) = sealing {
                 tracing::debug!(file_id = %key.0, %error, "the pieces of an ended fetch are not cached");
@@ -214,6 +217,11 @@ impl StagingTable {
                 sleep(RETRY_DELAY).await;
             }
         }
+    }
+
+    async fn wait_for_sealing_timeout(&self, key: &StagingKey) {
+        self.wait_until(|table| table.is_stopping && !table.is_kept(key)).await;
+        sleep(FINAL_SEALING_TIMEOUT).await;
     }
 
     /// Waits until no job needs the staging, or the file is withdrawn. In the first case it caches the staged pieces.

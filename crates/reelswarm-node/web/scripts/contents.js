@@ -48,7 +48,7 @@ export function openContentsDialog(file) {
   function fetchSelection() {
     if (selectedPaths.size === 0) throw new Error("select at least one item");
     const size_bytes = entries.reduce((sum, entry) => sum + (isIncluded(entry.path) ? entry.size_bytes : 0), 0);
-    openFetchDialog({ ...file, size_bytes }, [...selectedPaths].map(escapePattern));
+    openFetchDialog({ ...file, size_bytes }, [...selectedPaths].map(buildExactPattern));
   }
 
   const content = [createField("Filter", filterInput), list];
@@ -68,7 +68,7 @@ export function openContentsDialog(file) {
   );
 }
 
-/** The daemon trims a pattern, so white space at its ends needs brackets too. */
-function escapePattern(path) {
-  return path.replace(/[*?[\]]|^\s|\s$/g, "[$&]");
+/** After a leading slash, a pattern is an exact path. */
+function buildExactPattern(path) {
+  return `/${path}`;
 }

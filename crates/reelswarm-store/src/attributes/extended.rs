@@ -16,14 +16,14 @@ const MAX_VALUE_BYTES: usize = 16 << 20;
 /// `XATTR_NAME_MAX` of Linux.
 const MAX_NAME_BYTES: usize = 255;
 
+/// The namespaces of Linux. A user's own attribute with such a portable name is refused with a warning.
+const RESERVED_NAMES: &[&str] = &["security.*", "system.*", "trusted.*"];
+
 /// Portable names that are neither shared nor applied. A final `*` matches any suffix.
 const LOCAL_NAMES: &[&str] = &[
     // Access control lists, capabilities and labels
     "com.apple.acl.*",
     "com.apple.system.*",
-    "security.*",
-    "system.*",
-    "trusted.*",
     // Gatekeeper, code signatures, the sandbox and System Integrity Protection
     "com.apple.cs.*",
     "com.apple.macl",
@@ -80,10 +80,14 @@ impl AttributeSnapshot {
         for name in names {
             let value = reelswarm_sys::read_attribute(path, &name, MAX_VALUE_BYTES);
             hasher.update(&name).update(&[0]).update(value.as_deref().unwrap_or_default());
-            let Some(name) = name.strip_prefix(USER_ATTRIBUTE_PREFIX).filter(|name| is_shared_name(name)) else {
+            let Some(name) = name.strip_prefix(USER_ATTRIBUTE_PREFIX).filter(|name| !is_local_name(name)) else {
                 continue;
             };
             match value {
+                _ if !is_shared_name(name) => warnings.add_message(format!(
+                    "{} is not shared: its name is not permitted",
+                    describe_attribute(name, path)
+                )),
                 Ok(value) => shared.push(Attribute { name: name.to_vec(), value }),
                 Err(error) => {
                     warnings.add_message(format!("{} is not shared: {error}", describe_attribute(name, path)))
@@ -117,5 +121,10 @@ pub(super) fn describe_attribute(name: &[u8], path: &Path) -> String {
 fn is_shared_name(name: &[u8]) -> bool {
     (1..=MAX_NAME_BYTES).contains(&name.len())
         && !name.iter().any(|byte| matches!(byte, 0 | b'/' | b'\\'))
-        && !matches_any_pattern(name, LOCAL_NAMES)
+        && !matches_any_pattern(name, RESERVED_NAMES)
+        && !is_local_name(name)
+}
+
+fn is_local_name(name: &[u8]) -> bool {
+    matches_any_pattern(name, LOCAL_NAMES)
 }

@@ -140,3 +140,12 @@ fn encodings_match_the_specification() {
         assert!(specification.contains(&expected), "{expected}");
     }
 }
+
+#[test]
+fn attribute_of_the_user_with_a_refused_name_is_reported() {
+    for (name, expected_count) in [("scene/take", 1), ("system.camera", 1), ("com.apple.quarantine", 0)] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        set_attribute(file.path(), name, b"12A/3");
+        assert_eq!(Source::open(file.path()).unwrap().warnings().len(), expected_count, "{name}");
+    }
+}

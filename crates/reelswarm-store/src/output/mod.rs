@@ -3,6 +3,7 @@
 //! Invariant: no content appears at the output path until every byte is written, synced and read back, and the
 //! operation that makes it appear fails if the path exists. The parent of the output path is never created.
 
+mod block_usage;
 mod cache_window;
 mod lazy_file;
 mod ranges;

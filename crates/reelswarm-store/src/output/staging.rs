@@ -32,15 +32,23 @@ impl StagingDirectory {
         self.0.join(CONTENT_NAME)
     }
 
-    /// If the user has renamed an ancestor of this directory, returns its present path.
-    pub fn follow_rename(self) -> Self {
-        let find_directory = || {
-            let missing_path = self.0.parent()?.ancestors().take_while(|path| !path.exists()).last()?;
-            let (siblings, remainder) =
-                (fs::read_dir(missing_path.parent()?).ok()?, self.0.strip_prefix(missing_path).ok()?);
-            siblings.map_while(Result::ok).map(|sibling| sibling.path().join(remainder)).find(|path| path.is_dir())
+    /// If the user has renamed an ancestor of this directory below `mount_point`, returns its present path. Another
+    /// directory may have taken the name of that ancestor.
+    pub fn follow_rename(self, mount_point: &Path) -> Self {
+        if self.0.exists() {
+            return self;
+        }
+        // Another volume cannot have it, and might not answer.
+        let mounted_paths = reelswarm_sys::read_mount_table("/proc/self/mounts");
+        let search_siblings = |ancestor: &Path| {
+            let (siblings, remainder) = (fs::read_dir(ancestor.parent()?).ok()?, self.0.strip_prefix(ancestor).ok()?);
+            let directories =
+                siblings.map_while(Result::ok).filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
+            let paths = directories.map(|entry| entry.path()).filter(|path| !mounted_paths.contains(path));
+            paths.map(|path| path.join(remainder)).find(|path| path.is_dir())
         };
-        find_directory().map_or(self, Self)
+        let mut ancestors = self.0.ancestors().skip(1).take_while(|ancestor| *ancestor != mount_point);
+        ancestors.find_map(search_siblings).map_or(self, Self)
     }
 
     /// Whether the content may have a second name. Some volumes report a link count of 1 for every file.

@@ -313,9 +313,12 @@ fn collision_error_names_both_paths() {
 fn error_of_close_fails_the_write_or_the_sync() {
     let directory = tempfile::tempdir().unwrap();
     let listing = encode_with_root(&[build_entry("a", EntryKind::File { size_bytes: 1, is_executable: false })]);
+    let (path, offset) = (directory.path().join("out"), listing.len() as u64);
+    let output = TestOutput::create(&path, ShareKind::Directory, offset + 1).unwrap();
+    output.write_at(0, &listing).unwrap();
     fail_calls(&[Close], Errno::NOSPC);
-    let path = directory.path().join("out");
-    assert_error!(stage_bytes(&path, ShareKind::Directory, &[&listing[..], b"x"].concat()), VolumeFull);
+    assert_error!(output.write_at(offset, b"x"), VolumeFull);
+    drop(output);
     assert_error!(stage_file(&path, b"x").unwrap().publish(), VolumeFull);
     assert!(list_names(directory.path()).is_empty());
 }
@@ -377,4 +380,17 @@ fn write_to_the_reservation_after_the_rename_is_kept() {
     });
     assert_error!(output.publish(), OutputExists);
     assert_eq!(fs::read(&path).unwrap(), b"user");
+}
+
+#[test]
+fn tree_whose_blocks_do_not_fit_creates_no_entry() {
+    let directory = tempfile::tempdir().unwrap();
+    let kind = EntryKind::File { size_bytes: 1, is_executable: false };
+    let listing =
+        encode_with_root(&Vec::from_iter((100..200).map(|name| build_entry(&name.to_string(), kind.clone()))));
+    let (root, size_bytes) = (directory.path().join("tree"), listing.len() as u64 + 100);
+    let mut tree = StagedTree::create(&root, size_bytes).unwrap();
+    tree.available_bytes = 10 * size_bytes;
+    assert_error!(tree.write_at(0, &listing), TooFewBlocks);
+    assert!(list_names(&root).is_empty());
 }

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags};
 
 use super::WriteOutcome;
+use super::block_usage::{check_block_usage, measure_available_bytes};
 use super::lazy_file::LazyFile;
 use super::verification::check_tree_names;
 use crate::attributes::{apply_table, build_timestamps, report_losses};
@@ -37,6 +38,8 @@ pub(super) struct StagedTree {
     /// The files of the latest writes by entry index, on a volume that would fill their holes when they are closed.
     open_files: Option<Mutex<VecDeque<(usize, File)>>>,
     size_bytes: u64,
+    /// Measured before any piece is deferred. A resumed tree has been checked already.
+    pub(super) available_bytes: u64,
     /// The start of the stream, until it contains the whole listing.
     stream_prefix: Mutex<Vec<u8>>,
     created: OnceLock<CreatedEntries>,
@@ -52,7 +55,8 @@ struct CreatedEntries {
 
 impl StagedTree {
     pub fn create(path: &Path, size_bytes: u64) -> io::Result<Self> {
-        fs::create_dir(path).map(|()| Self::new(path, size_bytes))
+        fs::create_dir(path)?;
+        Ok(Self { available_bytes: measure_available_bytes(path)?, ..Self::new(path, size_bytes) })
     }
 
     /// Returns `None` unless the tree at `path` has every entry of `listing`, and no file is longer than it should be.
@@ -69,7 +73,14 @@ impl StagedTree {
     fn new(path: &Path, size_bytes: u64) -> Self {
         let root = LazyFile::new(path, OFlags::RDONLY | OFlags::DIRECTORY);
         let open_files = reelswarm_sys::fills_holes(path).then(Mutex::default);
-        Self { root, open_files, size_bytes, stream_prefix: Mutex::default(), created: OnceLock::new() }
+        Self {
+            root,
+            open_files,
+            size_bytes,
+            available_bytes: u64::MAX,
+            stream_prefix: Mutex::default(),
+            created: OnceLock::new(),
+        }
     }
 
     pub fn get_listing(&self) -> Option<&Arc<PackedListing>> {
@@ -233,6 +244,8 @@ impl StagedTree {
 
     fn create_directories(&self, listing: Arc<PackedListing>) -> Result<CreatedEntries> {
         listing.check_stream_size(self.size_bytes)?;
+        let staging_directory = self.root.path().parent().expect("a tree is inside its staging directory");
+        check_block_usage(staging_directory, listing.entries(), self.available_bytes)?;
         let (entries, is_directory) = (listing.entries(), |entry: &Entry| entry.kind == EntryKind::Directory);
         for entry in entries[1..].iter().filter(|entry| is_directory(entry)) {
             self.create_entry(entry, entries)?;

@@ -76,9 +76,9 @@ pub(super) fn inspect_content(
     Ok((Publication { fingerprint: Digest::from_bytes(hasher.finalize().into()), file_count }, stamps))
 }
 
-/// Whether `error` says that the output has changed or is unreadable, and not that this process or a server is overloaded.
+/// Whether `error` says that the output has changed. A drive that is pulled out stays mounted, and reports `EIO`.
 pub(super) fn is_lasting_error(error: &io::Error) -> bool {
     use io::ErrorKind::{IsADirectory, NotADirectory, NotFound, PermissionDenied, UnexpectedEof};
     matches!(error.kind(), IsADirectory | NotADirectory | NotFound | PermissionDenied | UnexpectedEof)
-        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::LOOP | Errno::SPIPE))
+        || matches!(Errno::from_io_error(error), Some(Errno::LOOP | Errno::SPIPE))
 }

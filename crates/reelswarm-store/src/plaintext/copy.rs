@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -16,10 +16,11 @@ use reelswarm_sys::is_mounted;
 use super::content::{FileStamp, get_piece_range, inspect_content, is_lasting_error, read_content, read_stamp};
 use super::deferred::DeferredPieces;
 use super::record::{Header, RecordEncoder, RecordReader};
+use super::volume_access::VolumeAccess;
 use crate::attributes::FileMetadata;
 use crate::buffer::PooledBuffer;
 use crate::error::{IoContext, Result, StoreError};
-use crate::file_io::{open_private_file, replace_file};
+use crate::file_io::{open_for_reading, open_private_file, replace_file};
 use crate::listing::PackedListing;
 use crate::output::StagedOutput;
 use crate::pieces::OutputAllocation;
@@ -41,13 +42,29 @@ pub struct PlaintextCopy {
     /// The length of the record of a staged output, and whether it has the listing.
     record_end: Mutex<(u64, bool)>,
     /// By entry index, or `None` if the output had changed before they were first needed.
-    published_stamps: OnceLock<Option<Vec<Option<FileStamp>>>>,
+    published_stamps: Arc<OnceLock<Option<Vec<Option<FileStamp>>>>>,
 }
 
 pub(super) struct Backing {
     pub header: Header,
     pub record_path: PathBuf,
     pub content: Content,
+    pub volume_access: Arc<VolumeAccess>,
+}
+
+impl Backing {
+    /// Calls `read` with the path and the listing of the content. For a published output, that has a timeout.
+    fn access_content<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Path, Option<&PackedListing>) -> std::io::Result<T> + Send + 'static,
+    ) -> std::io::Result<T> {
+        let (path, listing) = (self.header.get_content_path(), self.content.get_listing().cloned());
+        let job = move || read(&path, listing.as_deref());
+        match self.content {
+            Content::Staged(_) => job(),
+            Content::Published(_) => self.volume_access.run_job(&self.header, job),
+        }
+    }
 }
 
 pub(super) enum Content {
@@ -103,7 +120,7 @@ impl PlaintextCopy {
                 ..PieceTable::default()
             }),
             write_finished: Condvar::new(),
-            published_stamps: OnceLock::new(),
+            published_stamps: Arc::default(),
             deferred_pieces: Mutex::new(DeferredPieces::new(deferred_path, layout)),
         }
     }
@@ -241,12 +258,15 @@ impl PlaintextCopy {
             return result.map_err(|_| corrupt_piece);
         }
         let mut buffer = PooledBuffer::new(self.layout.ciphertext_len(index));
-        let (plaintext, listing) = (&mut buffer[..self.layout.plaintext_len(index)], backing.content.get_listing());
-        let offset = self.layout.plaintext_offset(index);
-        let result = read_content(&backing.header.get_content_path(), listing.map(Arc::as_ref), offset, plaintext);
-        let subtree_hash = needs_subtree.then(|| hash_plaintext_piece(self.layout, index, plaintext));
+        let (offset, length) = (self.layout.plaintext_offset(index), self.layout.plaintext_len(index));
+        let result = backing.access_content(move |path, listing| {
+            read_content(path, listing, offset, &mut buffer[..length]).map(|()| buffer)
+        });
+        let unhashed_buffer = result.as_ref().ok().filter(|_| needs_subtree);
+        let subtree_hash = unhashed_buffer.map(|buffer| hash_plaintext_piece(self.layout, index, &buffer[..length]));
         let is_lasting = result.as_ref().err().is_none_or(is_lasting_error);
-        let Some(piece) = result.ok().and_then(|()| self.cipher.reseal_piece(index, buffer, signed_hash.hash)) else {
+        let Some(piece) = result.ok().and_then(|buffer| self.cipher.reseal_piece(index, buffer, signed_hash.hash))
+        else {
             self.discard_piece(&backing, index, is_lasting);
             return Err(corrupt_piece);
         };
@@ -259,30 +279,44 @@ impl PlaintextCopy {
     /// Fills `buffer` from `offset` of the published output without hashing it. Fails if a file that it reads has a new size
     /// or mtime, because a sharer could otherwise test guesses about the user's own edits.
     pub fn read_unverified(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
-        let backing = self.backing.read();
-        let (path, listing) = (backing.header.get_content_path(), backing.content.get_listing().map(Arc::as_ref));
-        let stamps = self.published_stamps.get_or_init(|| {
-            let (actual, stamps) = inspect_content(&path, listing).ok()?;
-            (actual.fingerprint == backing.header.publication?.fingerprint).then_some(stamps)
-        });
-        read_content(&path, listing, offset, buffer)?;
-        let is_unchanged =
-            |index| stamps.as_ref().is_some_and(|stamps| read_stamp(&path, listing, index).ok() == Some(stamps[index]));
-        let is_unchanged = match listing {
-            Some(listing) => listing.split_range(offset, buffer.len()).all(|segment| is_unchanged(segment.entry_index)),
-            None => is_unchanged(0),
-        };
-        is_unchanged.then_some(()).ok_or_else(|| std::io::Error::other("the output has changed"))
+        let (backing, mut bytes) = (self.backing.read(), PooledBuffer::new(buffer.len()));
+        let (stamps, publication) = (self.published_stamps.clone(), backing.header.publication);
+        let bytes = backing.access_content(move |path, listing| {
+            let stamps = stamps.get_or_init(|| {
+                let (actual, stamps) = inspect_content(path, listing).ok()?;
+                (actual.fingerprint == publication?.fingerprint).then_some(stamps)
+            });
+            read_content(path, listing, offset, &mut bytes)?;
+            let is_unchanged = |index| {
+                stamps.as_ref().is_some_and(|stamps| read_stamp(path, listing, index).ok() == Some(stamps[index]))
+            };
+            let is_unchanged = match listing {
+                Some(listing) => {
+                    listing.split_range(offset, bytes.len()).all(|segment| is_unchanged(segment.entry_index))
+                }
+                None => is_unchanged(0),
+            };
+            is_unchanged.then_some(bytes).ok_or_else(|| std::io::Error::other("the output has changed"))
+        })?;
+        buffer.copy_from_slice(&bytes);
+        Ok(())
     }
 
     /// Drops `range` of a single file from the page cache.
     pub(crate) fn evict_range(&self, range: std::ops::Range<u64>) {
-        let path = self.backing.read().header.get_content_path();
-        if reelswarm_sys::should_evict(&path, self.layout.size_bytes())
-            && let Ok(file) = crate::file_io::open_for_reading(&path)
-        {
-            reelswarm_sys::advise_cache(&file, range, reelswarm_sys::CacheAdvice::Evict);
-        }
+        let size_bytes = self.layout.size_bytes();
+        let _ = self.backing.read().access_content(move |path, _| {
+            if reelswarm_sys::should_evict(path, size_bytes) {
+                reelswarm_sys::advise_cache(&open_for_reading(path)?, range, reelswarm_sys::CacheAdvice::Evict);
+            }
+            Ok(())
+        });
+    }
+
+    /// Returns `false` while a read that has ended an earlier handle of the published output still fails.
+    pub(super) fn is_readable(&self) -> bool {
+        let backing = self.backing.read();
+        backing.volume_access.retry_failed_read(&backing.header, backing.content.get_listing().cloned()).is_ok()
     }
 
     fn discard_piece(&self, backing: &Backing, index: u32, is_lasting: bool) {
@@ -299,6 +333,8 @@ impl PlaintextCopy {
             && is_mounted(backing.header.mount_point())
         {
             let _ = fs::remove_file(&backing.record_path);
+        } else {
+            backing.volume_access.record_read_failure(&backing.header, get_piece_range(self.layout, index));
         }
     }
 

@@ -9,6 +9,7 @@ mod deferred;
 mod record;
 #[cfg(test)]
 mod tests;
+mod volume_access;
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
@@ -27,6 +28,7 @@ use self::content::{get_piece_range, inspect_content};
 pub use self::copy::PlaintextCopy;
 use self::copy::{Backing, Content};
 use self::record::{Header, RecordEncoder, RecordReader};
+use self::volume_access::VolumeAccess;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::{create_file, sync_parent_directory};
 use crate::listing::PackedListing;
@@ -78,7 +80,7 @@ pub struct OutputSummary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OutputCondition {
     Unchanged,
-    /// Its volume, or that of its record, is not mounted or does not answer.
+    /// Its volume, or that of its record, is not mounted, does not answer or reports I/O errors.
     Unmounted,
     /// It was edited, moved or deleted.
     Lost,
@@ -92,13 +94,15 @@ pub struct OutputStore {
     staging_prefix: String,
     /// Any other directory with `staging_prefix` has lost its record, together with the store.
     staging_names: Mutex<HashSet<String>>,
+    volume_access: Arc<VolumeAccess>,
 }
 
 impl OutputStore {
     /// Also returns the stagings that an earlier process has left.
     pub fn open(pieces: Arc<PieceStore>, device_id: DeviceId) -> Result<(Self, Vec<Staging>)> {
         let staging_prefix = format!("{STAGING_PREFIX}{}-", hex::encode(&device_id.as_bytes()[..8]));
-        let (store, mut stagings) = (Self { pieces, staging_prefix, staging_names: Mutex::default() }, Vec::new());
+        let (staging_names, volume_access) = Default::default();
+        let (store, mut stagings) = (Self { pieces, staging_prefix, staging_names, volume_access }, Vec::new());
         for (file_id, record_path) in store.list_records(STAGING_EXTENSION)? {
             match RecordReader::open(&record_path, file_id) {
                 Ok(Some(RecordReader { header, .. })) => stagings.push(Staging { file_id, header, record_path }),
@@ -134,7 +138,8 @@ impl OutputStore {
         let create_output = || StagedOutput::create(&path, header.get_staging_directory(), kind, size_bytes);
         let output = self.pieces.allocate_output(&directory, create_output);
         let allocation = output.inspect_err(|_| drop(self.remove_staging(&staging)))?;
-        let backing = Backing { header, record_path, content: Content::Staged(allocation.0.clone()) };
+        let (content, volume_access) = (Content::Staged(allocation.0.clone()), self.volume_access.clone());
+        let backing = Backing { header, record_path, content, volume_access };
         let (pieces, record_bytes) = (vec![None; layout.piece_count() as usize], record.len() as u64);
         let copy = PlaintextCopy::new(file_id, layout, file_key, backing, pieces, record_bytes, Some(allocation));
         Ok((staging, Arc::new(copy)))
@@ -161,7 +166,7 @@ impl OutputStore {
     /// Deletes whatever a closed or published staging has left. Fails while its volume is not mounted.
     pub fn remove_staging(&self, staging: &Staging) -> Result<()> {
         staging.check_mounted()?;
-        let directory = staging.header.get_staging_directory().follow_rename();
+        let directory = staging.header.get_staging_directory().follow_rename(staging.header.mount_point());
         let result = directory.release_reservation(staging.output_path()).and_then(|()| directory.remove());
         result.add_context("remove", &directory.0)?;
         // Power loss must not bring the directory back without its record.
@@ -186,7 +191,7 @@ impl OutputStore {
         if let Ok(None) | Err(StoreError::CopyLost { .. }) = result {
             return self.forget_output(file_id).map(|()| None);
         }
-        result
+        Ok(result?.filter(|copy| copy.is_readable()))
     }
 
     /// Deletes the record of the published output of `file_id`. The output itself belongs to the user.
@@ -229,8 +234,10 @@ impl OutputStore {
     pub fn check_output(&self, file_id: FileId) -> OutputCondition {
         let Ok(record_path) = self.get_output_record_path(file_id) else { return OutputCondition::Unmounted };
         let Ok(Some(mut record)) = RecordReader::open(&record_path, file_id) else { return OutputCondition::Lost };
-        let actual =
-            record.read_listing().and_then(|list| inspect_content(record.header.output_path(), list.as_deref()));
+        let actual = record.read_listing().and_then(|listing| {
+            self.volume_access.retry_failed_read(&record.header, listing.clone())?;
+            inspect_content(record.header.output_path(), listing.as_deref())
+        });
         if actual.as_ref().is_err_and(|error| !content::is_lasting_error(error)) {
             return OutputCondition::Unmounted;
         }
@@ -263,7 +270,8 @@ impl OutputStore {
         let allocation = open_staging(layout, listing.clone(), &pieces)?;
         let content =
             allocation.as_ref().map_or(Content::Published(listing), |output| Content::Staged(output.0.clone()));
-        let backing = Backing { header, record_path: record_path.to_owned(), content };
+        let backing =
+            Backing { header, record_path: record_path.to_owned(), content, volume_access: self.volume_access.clone() };
         Ok(Some(Arc::new(PlaintextCopy::new(file_id, layout, file_key, backing, pieces, offset, allocation))))
     }
 

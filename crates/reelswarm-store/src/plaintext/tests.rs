@@ -299,3 +299,14 @@ fn manifest_mismatch_ends_the_staging_of_a_directory_but_not_of_a_file() {
         assert_eq!(copy.is_valid(), fixture.kind == ShareKind::File);
     }
 }
+
+#[test]
+fn staging_is_removed_after_its_directory_was_renamed_and_created_again() {
+    let fixture = Fixture::new(ShareKind::File);
+    let (store, _) = fixture.open_store();
+    let (staging, _) = fixture.create_staging(&store);
+    let [directory, renamed_directory] = ["outputs", "renamed"].map(|name| fixture.root.path().join(name));
+    fs::rename(&directory, &renamed_directory).and_then(|()| fs::create_dir(&directory)).unwrap();
+    store.remove_staging(&staging).unwrap();
+    assert!(list_names(&renamed_directory).is_empty());
+}

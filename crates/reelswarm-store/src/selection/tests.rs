@@ -147,3 +147,17 @@ fn table_in_memory_reads_like_its_content() {
         }
     }
 }
+
+#[test]
+fn selection_that_was_changed_in_its_staging_is_not_published() {
+    let fixture = Fixture::new();
+    let (selection, expected) = fixture.select_item("a/clip").unwrap();
+    for expected in [expected, ExpectedDigests::Stream(blake3::hash(&fixture.stream).into())] {
+        let copy = fixture.create_staging(&selection);
+        let writer = SelectionWriter::open(selection.clone(), copy.clone(), expected).unwrap();
+        fixture.write_chunks(&writer, usize::MAX);
+        fs::write(copy.get_paths().0.join("a/clip"), [0; 100_000]).unwrap();
+        assert_error!(writer.publish(|| Ok(())), ReadBackMismatch);
+        assert!(!fixture.get_output_path().exists());
+    }
+}

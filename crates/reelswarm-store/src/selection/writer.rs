@@ -13,7 +13,7 @@ use reelswarm_crypto::{Digest, hash_plaintext_piece};
 use super::{Selection, merge_ranges};
 use crate::attributes::FileMetadata;
 use crate::digests::{SegmentHashes, hash_segment};
-use crate::error::{Result, StoreError};
+use crate::error::{IoContext, Result, StoreError};
 use crate::output::{StagedOutput, measure_item};
 use crate::plaintext::{PlaintextCopy, read_content};
 
@@ -85,7 +85,9 @@ impl SelectionWriter {
         self.hash_chunk(offset, bytes);
         let mut segments = self.locate_segments(offset, bytes.len());
         self.copy.access_staging(|output| {
-            segments.try_for_each(|(offset, range)| output.write_at(offset, &bytes[range]).map(drop))
+            segments.try_for_each(|(offset, range)| output.write_at(offset, &bytes[range]).map(drop))?;
+            // The next chunk may take indefinitely long, and an open descriptor would block an unmount.
+            output.close_descriptor().add_context("write", output.path())
         })
     }
 
