@@ -1,9 +1,10 @@
 """A clean stop during the foreground fetch of a large file leaves its plaintext on the output's volume.
 
-Steps: a shares 2 GiB. b, whose quota admits no pin at that time, restarts without a quota and runs `fetch`. At 85%, b's
-daemon gets SIGTERM. Promise F12, and docs/commands.md, "Interrupted fetches": the end of a command's daemon removes the
+Steps: a shares 16 MiB. b, whose quota admits no pin at that time, restarts without a quota and runs `fetch`. The
+output's volume (bindfs) reads 1 MiB/s, so sealing the staging takes as long as for a large file. At 85%, b's daemon
+gets SIGTERM. Promise F12, and docs/commands.md, "Interrupted fetches": the end of a command's daemon removes the
 staging; only a crash defers that to the next start. Expected: no staged plaintext 10 s after the daemon has exited 0.
---control uses 32 MiB.
+--control does not limit the reads.
 """
 
 import glob
@@ -15,7 +16,7 @@ import sys
 from lib import MB, run, wait
 
 IS_CONTROL = "--control" in sys.argv
-SIZE_BYTES = (32 if IS_CONTROL else 2048) * MB
+SIZE_BYTES = 16 * MB
 
 
 def count_staged_bytes(directory):
@@ -33,8 +34,12 @@ def run_scenario(world):
     assert sharer.get("share", file=file_id, should_wait=True, timeout_seconds=120, limit=150)["state"] == "saved"
     fetcher.stop()
     del fetcher.settings["quota"]
-    fetcher.configure(**({"lan_rate_limit": "40 Mbit/s"} if IS_CONTROL else {}))
+    fetcher.configure(lan_rate_limit="20 Mbit/s")
     assert fetcher.start()
+    rate_options = [] if IS_CONTROL else ["--read-rate=1M"]
+    os.mkdir(world.dir + "/disk")
+    subprocess.run(["bindfs", "-o", "direct_io", *rate_options, world.dir + "/disk", fetcher.out], check=True)
+    world.mounts.append(fetcher.out)
     command = subprocess.Popen(fetcher.command("fetch", file_id, "--output", fetcher.out + "/cut.mov"))
 
     def get_completed_bytes():

@@ -1,0 +1,24 @@
+# A dead network volume blocked an unrelated share
+
+Found by the tester of fetches and outputs.
+
+## How it showed
+
+A local file was still being sealed after 90 s.
+
+## Cause
+
+The selection of a base read an earlier output on that volume without a timeout.
+
+## Fix
+
+Reads of a published output run on a worker thread with a timeout of 10 s (`plaintext/volume_access.rs`). While one is
+overdue, further reads of that volume fail at once. The record stays, so the output returns with its volume.
+
+## Test
+
+`blocked_access_fails_only_its_own_volume_and_only_until_it_returns`, and the script.
+
+## Cost
+
+One thread switch for each read of a published output, and one copy for each read of a base.
