@@ -57,6 +57,11 @@ pub enum StoreError {
 
     #[error("piece store {path:?} is unavailable; reconnect its volume")]
     StoreUnavailable { path: PathBuf },
+    #[error(
+        "piece store {path:?} belongs to another device; give each device its own store_directory, \
+         or delete {owner_path:?} if that device no longer uses it"
+    )]
+    StoreOfOtherDevice { path: PathBuf, owner_path: PathBuf },
     #[error("{path:?} has format version {version}, which this release cannot read; upgrade reelswarm")]
     UnsupportedVersion { path: PathBuf, version: u32 },
     #[error("stored piece {piece_index} of file {file_id:.12} is corrupt or was deleted")]

@@ -16,6 +16,8 @@ use crate::record::Record;
 /// Followed by the file ID.
 const KEY_PREFIX: &[u8] = b"verified/";
 const WRITE_INTERVAL: Duration = Duration::from_secs(10);
+/// No file has this ctime, because its nanoseconds are negative.
+const INVALID_TIME: ChangeTime = ChangeTime((0, -1));
 
 /// Seconds and nanoseconds.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,13 @@ impl ChangeTimes {
     pub fn set_time(&mut self, file_id: FileId, time: ChangeTime) {
         self.times.insert(file_id, time);
         self.dirty_ids.insert(file_id);
+    }
+
+    /// Makes the copy count as changed until its next verification, also after a restart.
+    pub fn invalidate_time(&mut self, file_id: FileId) {
+        if self.times.contains_key(&file_id) {
+            self.set_time(file_id, INVALID_TIME);
+        }
     }
 
     pub fn remove_time(&mut self, file_id: FileId) {

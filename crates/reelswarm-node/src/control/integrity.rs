@@ -33,6 +33,7 @@ impl Control {
         // The requester cannot rely on an unreadable copy, so it is withdrawn like a damaged one.
         let result = result.inspect_err(|error| tracing::warn!(%file_id, %error, "cannot verify a copy"));
         let (Ok(CopyCondition::Intact), Some(change_time)) = (result, change_time) else {
+            self.0.verified_change_times.lock().invalidate_time(file_id);
             return Event::CopyDamaged(file_id);
         };
         self.0.verified_change_times.lock().set_time(file_id, change_time);
@@ -61,6 +62,7 @@ impl Control {
 
     /// Returns `None` unless the store has the committed copy.
     async fn read_change_time(&self, file_id: FileId) -> Option<ChangeTime> {
+        self.wait_for_responsive_store().await;
         let store = self.store().clone();
         let result = run_blocking(move || store.get_copy_summary(file_id)).await;
         let summary = result.inspect_err(|error| tracing::warn!(%file_id, %error, "cannot inspect a copy")).ok()??;

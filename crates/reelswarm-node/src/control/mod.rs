@@ -140,6 +140,8 @@ struct Shared {
     failed_shares: Mutex<FailedShareTable>,
     /// Why the piece store was unusable at its last check.
     store_error: Mutex<Option<String>>,
+    /// A read of the store's volume has timed out and has not returned yet. Each further call would block a thread.
+    is_store_hung: watch::Sender<bool>,
     served_ids: Mutex<BTreeSet<FileId>>,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reelswarm_crypto::SigningKey;
+use reelswarm_crypto::{DeviceId, SigningKey};
 use reelswarm_log::{EntryId, GroupId, InsertOutcome, Log, VerifiedEntry};
 use reelswarm_proto::replica::{Command, Identity, Replica, Settings, StoredCopyInfo, StoredState};
 use reelswarm_store::{CopySummary, DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord, OutputStore, PieceStore};
@@ -43,7 +43,7 @@ impl Control {
         config: &Config,
     ) -> Result<(Self, ScrubProgress), NodeError> {
         let device_info = config.build_device_info()?;
-        let store = Arc::new(open_store(directory, config)?);
+        let store = Arc::new(open_store(directory, config, identity.to_signing_key().device_id())?);
         let LoadedDatabase { database, mut log, local_records } = recover_database(directory, identity.group_id)?;
         let is_database_empty = log.iter_entries().next().is_none();
         let mut known_entries = identity.admission_chain.verify(identity.group_id).map_err(NodeError::other)?;
@@ -103,6 +103,7 @@ impl Control {
             admission_lock: tokio::sync::Mutex::default(),
             failed_shares: Mutex::new(failed_shares),
             store_error: Mutex::default(),
+            is_store_hung: watch::Sender::default(),
             has_log_backlog: false.into(),
             served_ids: Mutex::default(),
         }));
@@ -128,10 +129,14 @@ fn build_settings(config: &Config, machine: &MachineIdentity) -> Settings {
     }
 }
 
-fn open_store(directory: &DataDirectory, config: &Config) -> Result<PieceStore, NodeError> {
+fn open_store(directory: &DataDirectory, config: &Config, device_id: DeviceId) -> Result<PieceStore, NodeError> {
     config.check_store_directory(directory)?;
     let store_path = config.resolve_store_path(directory);
-    let store = PieceStore::open(&store_path)?;
+    // A link leads out of the data directory, like a configured path.
+    let store = match config.store_directory.is_some() || store_path.is_symlink() {
+        true => PieceStore::open_configured(&store_path, device_id)?,
+        false => PieceStore::open(&store_path)?,
+    };
     record_store_volume(directory, &store_path)?;
     Ok(store)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use reelswarm_crypto::FileId;
 use reelswarm_proto::replica::{Command, CommandOutput, Event, ReplicaError, SpaceLease, SpacePurpose, VolumeSpace};
 use reelswarm_proto::transfer::TransferKind;
-use reelswarm_store::{PieceStore, VolumeUsage};
+use reelswarm_store::{PieceStore, StoreError, VolumeUsage};
 use tokio::time::sleep;
 
 use super::{Control, DrainStatus};
@@ -18,6 +18,7 @@ use crate::error::NodeError;
 /// Bounds of the pause between the attempts of a reservation that waits for the file system to free blocks.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+const HUNG_STORE_MESSAGE: &str = "the volume of the piece store does not respond; reconnect it";
 
 /// Releases its [`SpaceLease`] when it is dropped.
 pub struct CopyLease {
@@ -95,7 +96,18 @@ impl Control {
         if self.lock_replica().get_local_copy(file_id).is_some() {
             tracing::warn!(%file_id, "a stored copy is damaged");
         }
+        self.0.verified_change_times.lock().invalidate_time(file_id);
         self.report_event(Event::CopyDamaged(file_id));
+    }
+
+    pub(super) fn set_store_hung(&self, is_hung: bool) {
+        self.0.is_store_hung.send_replace(is_hung);
+        *self.0.store_error.lock() = is_hung.then(|| HUNG_STORE_MESSAGE.to_owned());
+    }
+
+    pub(super) async fn wait_for_responsive_store(&self) {
+        let mut is_hung = self.0.is_store_hung.subscribe();
+        is_hung.wait_for(|is_hung| !is_hung).await.expect("`self` owns the sender");
     }
 
     /// Does not wait for the replica, which gets `file_ids` with the next measurement of the volume.
@@ -104,6 +116,9 @@ impl Control {
     }
 
     pub(crate) async fn report_free_space(&self) -> Result<(), NodeError> {
+        if *self.0.is_store_hung.borrow() {
+            return Err(StoreError::StoreUnavailable { path: self.store().directory().to_owned() }.into());
+        }
         let store = self.store().clone();
         let result = run_blocking(move || store.measure_volume()).await;
         *self.0.store_error.lock() = result.as_ref().err().map(NodeError::to_string);

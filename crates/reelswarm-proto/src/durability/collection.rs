@@ -44,6 +44,7 @@ pub(super) struct Tally {
     pub pinning_members: BTreeSet<MemberId>,
     /// The members that have the entry on disk, possibly including the requester's own.
     pub entry_members: BTreeSet<MemberId>,
+    /// A device on another machine than the requester's has the file key.
     pub has_key: bool,
     pub has_takeover: bool,
 }
@@ -53,7 +54,8 @@ impl Tally {
         let mut tally = Self::default();
         for &(device_id, claim) in claims.iter().filter(|(device_id, _)| context.log.is_current(*device_id)) {
             tally.entry_members.extend(context.log.get_member_id(device_id));
-            tally.has_key |= claim.has_key;
+            tally.has_key |=
+                claim.has_key && context.planner.rank_location(device_id, &[context.device_id]).adds_machine;
             tally.has_takeover |= claim.is_takeover;
             if claim.pin_id.is_some() {
                 tally.pinning_devices.push(device_id);

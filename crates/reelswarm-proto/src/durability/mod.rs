@@ -475,6 +475,7 @@ impl Durability {
         let state = context.log.get_file_state(file_id);
         self.prune_share_record(file_id, context.log);
         self.copies.apply_file_state(file_id, state, context);
+        self.copies.reallocate_copy(file_id, state, context);
         self.review_declined_file(file_id, context.log);
         self.accept_requests(file_id, state, context);
         self.prune_unannounced_pins(file_id, context);

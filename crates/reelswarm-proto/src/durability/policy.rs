@@ -140,10 +140,12 @@ impl Durability {
     pub(super) fn advance_plan(&mut self, file_id: FileId, state: FileState, context: Context) {
         let mut plan = self.plans.remove(&file_id).unwrap_or_default();
         let is_connected = context.is_connected();
-        if self.review_standby(file_id, state, &mut plan.standby, context)
-            && !self.copies.pin_cached_copy(file_id, context.now)
-        {
-            self.timers.schedule_timer(file_id, context.now + super::standby::RECHECK_INTERVAL);
+        if self.review_standby(file_id, state, &mut plan.standby, context) {
+            let lacks_room = !self.copies.pin_cached_copy(file_id, context.now);
+            plan.standby.record_pin_attempt(lacks_room);
+            if lacks_room {
+                self.timers.schedule_timer(file_id, context.now + super::standby::RECHECK_INTERVAL);
+            }
         }
         let is_available =
             (state == FileState::Offered || is_replicated(state)) && context.log.is_current(self.device_id);
@@ -178,6 +180,13 @@ impl Durability {
         let get_required_count = || Some(get_required_copy_count(&context.log.get_file(file_id)?.description));
         if self.is_unsaved_share(file_id, state) {
             return Some(Step::new(Purpose::Save, Risk::MissingCopy, get_required_count()?));
+        }
+        if plan.standby.needs_remote_pin() && self.may_serve(file_id, context.log) {
+            // The new holder places the further pins.
+            let pin_count = context.planner.count_machines(&self.list_present_pinners(file_id, context));
+            let step = Step::new(Purpose::Repair, Risk::SingleCopy, pin_count + 1);
+            plan.step = Some((step, now));
+            return Some(step);
         }
         let Some(copy) = self.copies.get_copy(file_id).filter(|copy| is_replicated(state) && copy.is_pinned()) else {
             plan.reset_backoff();
@@ -407,7 +416,9 @@ impl Durability {
         let mut holders = self.list_present_pinners(collection.file_id, context);
         self.reachability.refresh_devices(&holders, context.now.saturating_sub(BACKOFF_START_AGE), context.now);
         holders.extend(collection.tally_receipts(context).pinning_devices);
-        holders.push(self.device_id);
+        let has_pin =
+            self.copies.get_copy(collection.file_id).is_some_and(|copy| copy.is_pinned() && copy.is_allocated());
+        holders.extend(has_pin.then_some(self.device_id));
         holders.sort();
         holders.dedup();
         let replica_count = collection.required_copy_count.saturating_sub(context.planner.count_machines(&holders));

@@ -64,9 +64,11 @@ impl Durability {
             ));
         }
         if shortfall.lacks_key_receipt && !tally.entry_members.is_empty() {
-            causes.push(
-                "no other device that answers has the file key (run `reelswarm reshare` if they joined later)".into(),
-            );
+            let has_local_key = collection.round.list_latest_claims().iter().any(|(_, claim)| claim.has_key);
+            let exception = if has_local_key { ", except on this machine" } else { "" };
+            causes.push(format!(
+                "no other device that answers has the file key{exception} (run `reelswarm reshare` if they joined later)"
+            ));
         }
         causes
     }

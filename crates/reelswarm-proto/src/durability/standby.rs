@@ -1,6 +1,7 @@
 //! Turns a cached copy into a pin if its file lacks pins and no pin holder answers. Repair then restores the others.
 //!
 //! The seeders of a file act one after another, so the first one that is running pins its copy and the others see that.
+//! One that has no room for the pin runs the repair without it.
 
 use std::time::Duration;
 
@@ -26,10 +27,26 @@ pub(super) struct Standby {
     shortage: Option<Shortage>,
 }
 
+impl Standby {
+    /// Records that [`Durability::review_standby`] has asked for a pin, and whether the store had no room for it.
+    pub fn record_pin_attempt(&mut self, lacks_room: bool) {
+        if let Some(shortage) = &mut self.shortage {
+            shortage.lacks_room = lacks_room;
+        }
+    }
+
+    /// Whether this device has to place a pin on another device, because it cannot take one itself.
+    pub fn needs_remote_pin(&self) -> bool {
+        self.shortage.as_ref().is_some_and(|shortage| shortage.lacks_room)
+    }
+}
+
 struct Shortage {
     pinners: Vec<DeviceId>,
     /// When the first seeder is due to ping `pinners`.
     start_time: Duration,
+    /// None of `pinners` has answered, and this device has no room for a pin.
+    lacks_room: bool,
 }
 
 impl Durability {
@@ -42,10 +59,13 @@ impl Durability {
         context: Context,
     ) -> bool {
         let (now, log) = (context.now, context.log);
-        let copy = self.copies.get_copy(file_id).filter(|copy| copy.has_every_piece() && !copy.is_pinned());
-        let Some(copy) = copy.filter(|_| is_replicated(state) && log.is_current(self.device_id)) else {
+        let copy = self.copies.get_copy(file_id).filter(|copy| !(copy.is_pinned() && copy.is_allocated()));
+        let copy = copy.filter(|_| is_replicated(state) && log.is_current(self.device_id));
+        let Some(copy) = copy.filter(|copy| copy.has_every_piece()) else {
+            let is_repair_source = copy.is_some_and(|copy| copy.has_unmounted_output())
+                && self.list_present_pinners(file_id, context).is_empty();
             standby.shortage = None;
-            self.copies.set_repair_source(file_id, false);
+            self.copies.set_repair_source(file_id, is_repair_source);
             return false;
         };
         if now < standby.next_review_time {
@@ -70,9 +90,11 @@ impl Durability {
         if !(lacks_pins && context.is_connected()) {
             return false;
         }
-        let shortage = standby.shortage.insert(previous.unwrap_or(Shortage { pinners, start_time: now }));
+        let shortage =
+            standby.shortage.insert(previous.unwrap_or(Shortage { pinners, start_time: now, lacks_room: false }));
         let deadline = self.ping_pinners(shortage, STAGGER_DELAY * rank as u32, context);
         if let Some(deadline) = deadline {
+            shortage.lacks_room = false;
             self.timers.schedule_timer(file_id, deadline);
         }
         deadline.is_none()

@@ -4,6 +4,7 @@
 //!
 //! Invariants:
 //! - An entry of this device enters the log only after it is durable, so no peer or query sees one that a crash loses.
+//!   The one exception is the withdrawal of lost copies while the database is unwritable.
 //! - Holdings and receipts wait for a reconciliation after each start and suspension, because the log may be old.
 
 mod api;
@@ -40,7 +41,7 @@ pub use crate::durability::{
 use crate::durability::{Context, Durability, Output, PlacementPlanner, Refusal};
 pub use crate::error::{ErrorClass, ReplicaError};
 use crate::rate_limit::{Rate, RateLimiter};
-use crate::sync::{EntryOrigin, SyncAction, SyncState, Synchronizer};
+use crate::sync::{EntryOrigin, SyncAction, SyncMessage, SyncState, Synchronizer};
 
 /// Durability messages from one peer. The excess is dropped, and its sender repeats it.
 const DURABILITY_MESSAGE_RATE: Rate = Rate { burst_tokens: 2048, tokens_per_second: 512 };
@@ -274,6 +275,7 @@ impl Replica {
     fn advance_state(&mut self) {
         for action in self.core.synchronizer.poll_actions(&self.core.log, self.core.sync_time) {
             match action {
+                SyncAction::Send { peer, message: SyncMessage::Push { entries } } => self.push_entries(peer, entries),
                 SyncAction::Send { peer, message } => self.send_message(peer, &ControlMessage::Sync(message)),
                 SyncAction::Disconnect { peer } => self.actions.push_back(Action::Disconnect(peer)),
                 SyncAction::Verify { batch_id, entries } => {
@@ -287,6 +289,7 @@ impl Replica {
         while self.is_write_due() {
             self.start_write();
         }
+        self.withdraw_lost_copies();
         if self.durability.take_visible_change() {
             self.is_notification_pending = true;
         }

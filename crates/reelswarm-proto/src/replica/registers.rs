@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use reelswarm_crypto::FileId;
-use reelswarm_log::{DeviceInfo, MachineId, Payload, VerifiedEntry};
+use reelswarm_log::{DeviceInfo, Holding, MachineId, Payload, VerifiedEntry};
 
 use super::Core;
 use crate::durability::Durability;
@@ -155,10 +155,25 @@ impl RegisterPublisher {
     }
 
     pub fn is_due(&self, core: &Core) -> bool {
-        core.has_reconciled
-            && !core.synchronizer.is_resuming()
-            && !self.is_suspended
-            && self.publication_time.is_some_and(|time| core.now >= time)
+        self.may_publish(core) && self.publication_time.is_some_and(|time| core.now >= time)
+    }
+
+    fn may_publish(&self, core: &Core) -> bool {
+        core.has_reconciled && !core.synchronizer.is_resuming() && !self.is_suspended
+    }
+
+    /// Returns the entries that remove the announced holdings whose content is gone. They depend on no local record.
+    pub fn author_withdrawals(&self, core: &Core, durability: &Durability) -> Vec<VerifiedEntry> {
+        if !self.may_publish(core) {
+            return Vec::new();
+        }
+        let holdings = core.log.list_holdings(core.device_id).into_iter().map(|(file_id, announced)| {
+            let (is_complete, has_output) =
+                durability.get_local_copy(file_id).map_or((false, false), |copy| (copy.is_complete, copy.has_output));
+            let is_seeded = announced.is_seeded && (is_complete || has_output);
+            (file_id, Holding { is_seeded, is_pinned: announced.is_pinned && is_complete })
+        });
+        core.get_author().update_holdings(holdings).unwrap_or_default()
     }
 
     pub fn author_entries(&mut self, core: &Core, durability: &Durability) -> Vec<VerifiedEntry> {

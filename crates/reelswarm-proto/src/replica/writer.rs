@@ -8,11 +8,13 @@ use reelswarm_log::{EntryId, EntryKind, VerifiedEntry};
 
 use super::commands::Rollback;
 use super::{Action, CommandId, CommandOutput, ControlMessage, Replica, ReplicaError, WriteBatch};
-use crate::sync::EntryOrigin;
+use crate::sync::{EntryOrigin, PushedEntry, ShortId, SyncMessage};
 
 /// Changes that nothing waits for, such as received entries, share one sync per this interval.
 const LAZY_WRITE_DELAY: Duration = Duration::from_millis(500);
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A write that has been outstanding for this long no longer delays the withdrawal of lost copies.
+const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Receipts that wait for the disk. Further ones are dropped, and their requesters ask again.
 const MAX_DEFERRED_MESSAGES: usize = 4096;
 
@@ -26,6 +28,19 @@ struct Transaction {
     command: Option<(CommandId, CommandOutput)>,
     /// Undoes `command` if the write fails.
     rollback: Option<Rollback>,
+    start_time: Duration,
+}
+
+impl Transaction {
+    /// Whether this transaction stores a received entry of `author` whose ID begins with `short_id`.
+    fn has_received_entry(&self, short_id: ShortId, author: DeviceId) -> bool {
+        let mut min_id = [0; 32];
+        min_id[..short_id.0.len()].copy_from_slice(&short_id.0);
+        self.entry_changes
+            .range(EntryId::from_bytes(min_id)..)
+            .take_while(|(entry_id, _)| ShortId::from(**entry_id) == short_id)
+            .any(|(_, entry)| entry.as_ref().is_some_and(|entry| entry.author() == author))
+    }
 }
 
 #[derive(Default)]
@@ -35,6 +50,7 @@ pub(super) struct Writer {
     write_time: Option<Duration>,
     /// The cause of the last write's failure, and the time of the next attempt.
     failure: Option<(String, Duration)>,
+    next_withdrawal_time: Duration,
 }
 
 impl Writer {
@@ -68,6 +84,38 @@ fn is_propagation_reported(kind: EntryKind) -> bool {
 }
 
 impl Replica {
+    /// An author takes the return of its entry as proof of storage, so such an entry waits for its commit.
+    pub(super) fn push_entries(&mut self, peer: DeviceId, entries: Vec<PushedEntry>) {
+        let (unwritten_entries, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| {
+            let mut transactions = self.writer.outstanding.iter().chain([&self.writer.next]);
+            transactions.any(|transaction| transaction.has_received_entry(entry.short_id, peer))
+        });
+        if !unwritten_entries.is_empty() {
+            self.writer.defer_message(peer, ControlMessage::Sync(SyncMessage::Push { entries: unwritten_entries }));
+        }
+        if !entries.is_empty() {
+            self.send_message(peer, &ControlMessage::Sync(SyncMessage::Push { entries }));
+        }
+    }
+
+    /// Publishes the loss of announced copies without a commit, while writes fail or stall. A daemon that outlives its
+    /// disk answers pings, so nothing else would start their repair. If a crash loses these entries, the next process
+    /// receives them and publishes its true holdings above them, as after a restore.
+    pub(super) fn withdraw_lost_copies(&mut self) {
+        let (writer, now) = (&mut self.writer, self.core.now);
+        let is_stalled = writer.outstanding.as_ref().is_some_and(|write| now >= write.start_time + WRITE_STALL_TIMEOUT);
+        if !(is_stalled || writer.failure.is_some()) || now < writer.next_withdrawal_time {
+            return;
+        }
+        writer.next_withdrawal_time = now + WRITE_RETRY_DELAY;
+        for entry in self.registers.author_withdrawals(&self.core, &self.durability) {
+            self.writer.insert_entry(entry.clone());
+            self.insert_entry(entry, EntryOrigin::Local);
+            // The outstanding write may have an entry of the same version that still lists the copies.
+            self.registers.schedule_full_publication(now);
+        }
+    }
+
     pub(super) fn is_write_due(&mut self) -> bool {
         let (writer, now) = (&mut self.writer, self.core.now);
         if !writer.next.entry_changes.is_empty() || self.durability.has_dirty_records() {
@@ -105,7 +153,8 @@ impl Replica {
         // Holdings are committed together with the records that they announce.
         authored_entries.extend(self.registers.author_entries(&self.core, &self.durability));
 
-        let mut transaction = Transaction { authored_entries, ..std::mem::take(&mut self.writer.next) };
+        let mut transaction =
+            Transaction { authored_entries, start_time: self.core.now, ..std::mem::take(&mut self.writer.next) };
         let mut batch =
             WriteBatch { local_records: self.durability.start_write(self.core.now), ..WriteBatch::default() };
         for entry in &transaction.authored_entries {

@@ -200,12 +200,14 @@ impl Cluster {
     }
 
     fn advance_fetch(&mut self, index: usize, file_id: FileId) {
-        let source = self.nodes.iter().find(|node| {
-            node.partition == self.nodes[index].partition
-                && node.disk.has_intact_copy(file_id)
-                && node.process.as_ref().is_some_and(|process| process.replica.may_serve(file_id))
+        let source_bytes = self.nodes.iter().find_map(|node| {
+            let replica = &node.process.as_ref()?.replica;
+            let copy = node.disk.copies.get(&file_id).filter(|_| node.disk.has_intact_copy(file_id));
+            let output = replica.get_local_copy(file_id).filter(|copy| copy.has_output);
+            let size_bytes = copy.map(|copy| copy.size_bytes).or(output.map(|output| output.size_bytes));
+            size_bytes.filter(|_| node.partition == self.nodes[index].partition && replica.may_serve(file_id))
         });
-        let Some(size_bytes) = source.map(|node| node.disk.copies[&file_id].size_bytes) else { return };
+        let Some(size_bytes) = source_bytes else { return };
         let node = &mut self.nodes[index];
         let process = node.process.as_mut().unwrap();
         let copy = node.disk.copies.entry(file_id).or_insert(StoredCopy { size_bytes, ..StoredCopy::default() });

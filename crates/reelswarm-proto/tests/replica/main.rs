@@ -9,6 +9,7 @@ mod flood;
 mod fuzz;
 mod handover;
 mod log;
+mod lost_copies;
 mod node;
 mod rebalancing;
 mod removal;

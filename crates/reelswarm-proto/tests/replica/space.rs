@@ -181,7 +181,7 @@ fn retracted_pin_survives_a_full_volume_for_an_hour() {
     assert_eq!(list_presence(&cluster, replica, [file_id]), [false]);
 }
 
-fn publish_output(cluster: &mut Cluster, index: usize, file_id: FileId) {
+pub fn publish_output(cluster: &mut Cluster, index: usize, file_id: FileId) {
     let lease = cluster.reserve_space(index, file_id, FILE_BYTES, SpacePurpose::Fetch).unwrap();
     cluster.nodes[index].disk.outputs.insert(file_id, FILE_BYTES);
     cluster.send_event(index, Event::OutputPublished(file_id));

@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use reelswarm_crypto::{Digest, FileId, PieceLayout, RangeDecryptor, SignedHash, hash_piece};
 
 use super::format::{self, PieceMetadata, Record};
-use super::state::CopyState;
+use super::state::{CopyState, ReplayedLog};
 use crate::buffer::PooledBuffer;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
@@ -28,6 +28,8 @@ pub struct StoredCopy {
     /// The device and inode numbers of `file`.
     identity: (u64, u64),
     is_invalid: AtomicBool,
+    /// The file has unreadable or corrupt records after `log_end`. The first append removes them.
+    has_damaged_log: AtomicBool,
     state: Mutex<CopyState>,
     write_finished: Condvar,
     writer: BulkWriter,
@@ -36,11 +38,15 @@ pub struct StoredCopy {
 }
 
 impl StoredCopy {
-    /// Replays the log of `file` and removes whatever follows its last marker.
+    /// Replays the log of `file` and removes the unfinished transaction after its last marker. A damaged log is kept
+    /// until a repair has pieces to record: the error may be transient, and this copy the last one.
     pub(super) fn load(file: File, path: PathBuf, file_id: FileId, layout: PieceLayout) -> Result<Self> {
-        let (state, log_end) = CopyState::replay_log(&file, file_id, layout).add_context("read", &path)?;
+        let ReplayedLog { state, log_end, has_read_error } = CopyState::replay_log(&file, file_id, layout);
         let metadata = file.metadata().add_context("inspect", &path)?;
-        if metadata.len() != log_end {
+        let has_damaged_log = !state.is_committed
+            && metadata.len() > log_end
+            && (has_read_error || format::ends_with_commit_marker(&file, file_id, metadata.len()).unwrap_or(true));
+        if metadata.len() != log_end && !has_damaged_log {
             // Without the sync, power loss could bring back an old marker behind new, unsynced records.
             file.set_len(log_end).and_then(|()| reelswarm_sys::sync_file(&file)).add_context("resize", &path)?;
         }
@@ -52,6 +58,7 @@ impl StoredCopy {
             file,
             identity: (metadata.dev(), metadata.ino()),
             is_invalid: AtomicBool::new(false),
+            has_damaged_log: AtomicBool::new(has_damaged_log),
             state: Mutex::new(state),
             write_finished: Condvar::new(),
             writer: BulkWriter::default(),
@@ -98,6 +105,10 @@ impl StoredCopy {
     /// If this is false, replace the handle by calling `PieceStore::create_copy`.
     pub(crate) fn has_costly_sync(&self) -> bool {
         self.has_costly_sync
+    }
+
+    pub(super) fn has_damaged_log(&self) -> bool {
+        self.has_damaged_log.load(Ordering::Acquire)
     }
 
     pub fn is_valid(&self) -> bool {
@@ -220,8 +231,7 @@ impl StoredCopy {
     pub fn verify_metadata(&self) -> Result<()> {
         let log_end = self.log_end.lock();
         self.check_file(*log_end)?;
-        let (_, replayed_end) =
-            CopyState::replay_log(&self.file, self.file_id, self.layout).add_context("read", &self.path)?;
+        let replayed_end = CopyState::replay_log(&self.file, self.file_id, self.layout).log_end;
         if replayed_end != *log_end || format::read_header(&self.file, self.file_id, &self.path)? != Some(self.layout) {
             self.mark_invalid();
         }
@@ -258,11 +268,15 @@ impl StoredCopy {
         self.check_valid()
     }
 
-    /// Whether the file was neither deleted, replaced nor truncated. Never waits for a running checkpoint, which checks
-    /// the log length itself.
+    /// Whether the file was neither deleted, replaced nor truncated, and a damaged log has not become readable. Never
+    /// waits for a running checkpoint, which checks the log length itself.
     pub(super) fn is_file_intact(&self) -> bool {
-        let log_end = self.log_end.try_lock().map(|log_end| *log_end);
-        self.check_file(log_end.unwrap_or(format::get_log_offset(self.layout))).is_ok()
+        let Some(log_end) = self.log_end.try_lock() else {
+            return self.check_file(format::get_log_offset(self.layout)).is_ok();
+        };
+        self.check_file(*log_end).is_ok()
+            && !(self.has_damaged_log()
+                && CopyState::replay_log(&self.file, self.file_id, self.layout).log_end > *log_end)
     }
 
     fn require_piece(&self, state: &CopyState, piece_index: u32) -> Result<PieceMetadata> {
@@ -337,6 +351,11 @@ impl StoredCopy {
 
     /// Returns the end offset of `marker`.
     fn append_transaction(&self, offset: u64, records: &[Record], marker: &Record) -> Result<u64> {
+        if self.has_damaged_log() {
+            self.file.set_len(offset).add_context("resize", &self.path)?;
+            self.sync_file()?;
+            self.has_damaged_log.store(false, Ordering::Release);
+        }
         let marker_offset = records.iter().try_fold(offset, |offset, record| self.append_record(offset, record))?;
         // The disk may reorder writes: without this sync the marker could survive power loss and the pieces not.
         self.sync_file()?;

@@ -10,7 +10,7 @@ use std::path::Path;
 use reelswarm_crypto::{FileId, PieceLayout, SignedHash, TAG_BYTES};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{IoContext, Result, StoreError};
+use crate::error::{Result, StoreError};
 use crate::frame::{FRAME_OVERHEAD_BYTES, encode_frame, read_frame};
 
 const MAGIC: &[u8; 8] = b"RSWMCOPY";
@@ -49,9 +49,9 @@ pub(super) fn encode_header(file_id: FileId, layout: PieceLayout) -> Vec<u8> {
     encode_frame(file_id, 0, &[MAGIC, &FORMAT_VERSION.to_le_bytes()[..], &layout.size_bytes().to_le_bytes()].concat())
 }
 
-/// Returns `None` if the header is torn or corrupt.
+/// Returns `None` if the header is torn, corrupt or unreadable.
 pub(super) fn read_header(file: &File, file_id: FileId, path: &Path) -> Result<Option<PieceLayout>> {
-    let Some((payload, _)) = read_frame(file, file_id, 0).add_context("read", path)? else { return Ok(None) };
+    let Ok(Some((payload, _))) = read_frame(file, file_id, 0) else { return Ok(None) };
     let Some((version, size)) = payload.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk) else {
         return Ok(None);
     };

@@ -1,10 +1,8 @@
 //! The piece store: a directory with one file for each stored share.
-//!
-//! A store that was deleted is created again, empty, so that its copies are repaired. A store on an unplugged volume
-//! is unavailable, and nothing is written to its mount point.
 
 mod copy;
 mod format;
+mod location;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -12,27 +10,28 @@ mod usage;
 #[cfg(test)]
 mod vector_tests;
 
-use std::collections::HashMap;
-use std::fs::{self, DirBuilder, File};
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use reelswarm_crypto::{FileId, PieceLayout};
+use reelswarm_crypto::{DeviceId, FileId, MIN_PIECE_BYTES, PieceLayout};
 use rustix::io::Errno;
 
 pub use self::copy::StoredCopy;
+use self::location::{StoreLocation, read_device_number};
+use self::state::CopyState;
 use self::usage::Allocations;
 pub use self::usage::{OutputAllocation, VolumeUsage};
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::{open_private_file, sync_directory};
 use crate::output::{self, StagedOutput};
 
-const MARKER_FILE_NAME: &str = "reelswarm-store";
 const COPY_SUFFIX: &str = ".copy";
 /// Loading a copy holds the lock of its shard, so it delays the lookup of only 1 in 64 other copies.
 const SHARD_COUNT: usize = 64;
@@ -40,15 +39,16 @@ const SHARD_COUNT: usize = 64;
 const LOW_INODE_COUNT: u64 = 16;
 const HANDLE_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDLE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The largest unit of the page cache, which is evicted only as a whole.
+const MAX_FOLIO_BYTES: u64 = 2 << 20;
 
-/// The device and inode numbers.
-type FileIdentity = (u64, u64);
 type OpenCopies = HashMap<FileId, Weak<StoredCopy>>;
 
 pub struct PieceStore {
     directory: PathBuf,
-    /// The parent of `directory`, or `directory` if that is a mount point, with its identity when the store opened.
-    volume_directory: (PathBuf, FileIdentity),
+    location: StoreLocation,
+    /// The copies whose log was damaged at its last replay, so that its last marker proves nothing.
+    damaged_log_ids: Mutex<HashSet<FileId>>,
     shards: [Mutex<OpenCopies>; SHARD_COUNT],
     /// The store's volume. Its lock is acquired after that of a shard.
     allocations: Mutex<Allocations>,
@@ -68,29 +68,21 @@ pub struct CopySummary {
 }
 
 impl PieceStore {
-    /// Opens the store in `directory`, or creates it if its parent exists.
+    /// Opens the store in `directory`, which is inside a data directory, or creates it if its parent exists.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
-        if !directory.as_ref().join(MARKER_FILE_NAME).exists() {
-            initialize_store(directory.as_ref())?;
-        }
-        Self::open_existing(directory)
+        Self::open_location(StoreLocation::open(directory.as_ref(), None)?)
     }
 
-    /// Opens the store in `directory`. Returns [`StoreError::StoreUnavailable`] if there is none.
-    fn open_existing(directory: impl AsRef<Path>) -> Result<Self> {
-        let directory = directory.as_ref();
-        if !directory.join(MARKER_FILE_NAME).exists() {
-            return Err(StoreError::StoreUnavailable { path: directory.to_owned() });
-        }
-        check_store_version(&directory.join(MARKER_FILE_NAME))?;
-        let directory = fs::canonicalize(directory).add_context("resolve", directory)?;
-        let parent = directory.parent().unwrap_or(&directory);
-        let is_mount_point = read_identity(parent)?.0 != read_identity(&directory)?.0;
-        let volume_path = if is_mount_point { &directory } else { parent };
-        let volume_directory = (volume_path.to_owned(), read_identity(volume_path)?);
+    /// Opens or creates the store of `owner_id` in the existing `directory`. Fails if it is another device's store.
+    pub fn open_configured(directory: &Path, owner_id: DeviceId) -> Result<Self> {
+        Self::open_location(StoreLocation::open(directory, Some(owner_id))?)
+    }
+
+    fn open_location(location: StoreLocation) -> Result<Self> {
         let store = Self {
-            directory,
-            volume_directory,
+            directory: location.directory.clone(),
+            location,
+            damaged_log_ids: Mutex::default(),
             shards: std::array::from_fn(|_| Mutex::default()),
             allocations: Mutex::default(),
             output_allocations: Mutex::default(),
@@ -107,6 +99,10 @@ impl PieceStore {
         Ok(store)
     }
 
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
     /// Opens the copy of `file_id`, or creates it. The caller has reserved its space.
     pub fn create_copy(&self, file_id: FileId, layout: PieceLayout) -> Result<Arc<StoredCopy>> {
         let mut shard = self.lock_shard(file_id);
@@ -120,17 +116,21 @@ impl PieceStore {
         if let Some(copy) = existing_copy {
             return Ok(copy);
         }
-        // An existing file has a torn or corrupt header. Writing it again recovers the pieces that its log lists.
+        // An existing file has a damaged header. Writing it again recovers the pieces that its log lists.
         let path = self.get_copy_path(file_id);
         let file = open_private_file(&path, true).add_context("create", &path)?;
-        if file.metadata().add_context("inspect", &path)?.len() == 0 {
+        let mut header = format::encode_header(file_id, layout);
+        if file.metadata().add_context("inspect", &path)?.len() > 0 {
+            // A write of less than a page would first read the block, which may be unreadable.
+            header.resize(MIN_PIECE_BYTES, 0);
+        } else {
             reelswarm_sys::allocate_file(&file, format::get_log_offset(layout))
                 .inspect_err(|_| drop(fs::remove_file(&path)))
                 .add_context("allocate", &path)?;
         }
         drop(allocations);
-        reelswarm_sys::write_at(&file, 0, &format::encode_header(file_id, layout)).add_context("write", &path)?;
-        Ok(register_copy(&mut shard, StoredCopy::load(file, path, file_id, layout)?))
+        reelswarm_sys::write_at(&file, 0, &header).add_context("write", &path)?;
+        Ok(self.register_copy(&mut shard, StoredCopy::load(file, path, file_id, layout)?))
     }
 
     /// Returns the same handle while one is alive and valid. A copy holds one descriptor until its last handle drops.
@@ -164,14 +164,11 @@ impl PieceStore {
             self.allocations.lock().remove_copy(file_id);
             return Ok(None);
         };
-        let layout = match file.as_ref().map(|file| format::read_header(file, file_id, &path)) {
-            None | Some(Err(StoreError::Io { .. })) => None,
-            Some(result) => result?,
-        };
+        let layout = file.as_ref().map_or(Ok(None), |file| format::read_header(file, file_id, &path))?;
         // During a commit the marker is readable before it is durable, so an open handle has to agree.
-        let is_committed = layout.is_some()
-            && file
-                .is_some_and(|file| format::ends_with_commit_marker(&file, file_id, metadata.len()).unwrap_or(false))
+        let is_committed = file
+            .zip(layout)
+            .is_some_and(|(file, layout)| self.has_committed_log(&file, file_id, layout, metadata.len()))
             && open_copy.is_none_or(|copy| copy.is_committed());
         let size_bytes = layout.map_or(metadata.len(), |layout| layout.size_bytes());
         let change_time = (metadata.ctime(), metadata.ctime_nsec());
@@ -202,6 +199,16 @@ impl PieceStore {
             thread::sleep(HANDLE_POLL_INTERVAL);
         }
         sync_directory(&self.directory)
+    }
+
+    /// Reads the first byte of the copy of `file_id` from the drive, if there is one. It takes no lock, so it blocks
+    /// only if the volume does.
+    pub fn check_readable(&self, file_id: Option<FileId>) -> Result<()> {
+        self.check_available()?;
+        let Some(path) = file_id.map(|file_id| self.get_copy_path(file_id)) else { return Ok(()) };
+        let Some(file) = allow_missing(File::open(&path)).add_context("open", &path)? else { return Ok(()) };
+        reelswarm_sys::advise_cache(&file, 0..MAX_FOLIO_BYTES, reelswarm_sys::CacheAdvice::Evict);
+        file.read_at(&mut [0], 0).map(drop).add_context("read", &path)
     }
 
     /// Creates an unnamed file, because the mode and the mount flags do not show every volume that refuses writes.
@@ -256,9 +263,9 @@ impl PieceStore {
 
     fn find_other_volume(&self, directory: &Path) -> Result<Option<(u64, Arc<Mutex<Allocations>>)>> {
         self.check_available()?;
-        let device_number = read_identity(directory)?.0;
+        let device_number = read_device_number(directory)?;
         let find_volume = || (device_number, self.output_allocations.lock().entry(device_number).or_default().clone());
-        Ok((device_number != read_identity(&self.directory)?.0).then(find_volume))
+        Ok((device_number != read_device_number(&self.directory)?).then(find_volume))
     }
 
     fn find_copy(&self, shard: &mut OpenCopies, file_id: FileId) -> Result<Option<Arc<StoredCopy>>> {
@@ -270,7 +277,28 @@ impl PieceStore {
         }
         let Some((file, path)) = self.open_copy_file(file_id)? else { return Ok(None) };
         let Some(layout) = format::read_header(&file, file_id, &path)? else { return Ok(None) };
-        Ok(Some(register_copy(shard, StoredCopy::load(file, path, file_id, layout)?)))
+        Ok(Some(self.register_copy(shard, StoredCopy::load(file, path, file_id, layout)?)))
+    }
+
+    fn register_copy(&self, shard: &mut OpenCopies, copy: StoredCopy) -> Arc<StoredCopy> {
+        if copy.has_damaged_log() {
+            self.damaged_log_ids.lock().insert(copy.file_id());
+        }
+        let copy = Arc::new(copy);
+        shard.retain(|_, handle| handle.strong_count() > 0);
+        shard.insert(copy.file_id(), Arc::downgrade(&copy));
+        copy
+    }
+
+    /// Reads only the last marker, unless the log is known to be damaged.
+    fn has_committed_log(&self, file: &File, file_id: FileId, layout: PieceLayout, file_bytes: u64) -> bool {
+        if self.damaged_log_ids.lock().contains(&file_id) {
+            if !CopyState::replay_log(file, file_id, layout).state.is_committed {
+                return false;
+            }
+            self.damaged_log_ids.lock().remove(&file_id);
+        }
+        format::ends_with_commit_marker(file, file_id, file_bytes).unwrap_or(false)
     }
 
     fn open_copy_file(&self, file_id: FileId) -> Result<Option<(File, PathBuf)>> {
@@ -290,16 +318,8 @@ impl PieceStore {
         Ok(file_ids)
     }
 
-    /// After an unmount the path is missing, or is an empty mount point on another device.
     fn check_available(&self) -> Result<()> {
-        if self.directory.join(MARKER_FILE_NAME).exists() {
-            return Ok(());
-        }
-        let (volume_path, expected) = &self.volume_directory;
-        if read_identity(volume_path).is_ok_and(|identity| identity == *expected) {
-            return initialize_store(&self.directory);
-        }
-        Err(StoreError::StoreUnavailable { path: self.directory.clone() })
+        self.location.check_available()
     }
 
     fn get_copy_path(&self, file_id: FileId) -> PathBuf {
@@ -311,38 +331,7 @@ impl PieceStore {
     }
 }
 
-/// Creates `directory` and its marker file, but never its parent.
-fn initialize_store(directory: &Path) -> Result<()> {
-    match allow_missing(DirBuilder::new().mode(0o700).create(directory)) {
-        Ok(None) => return Err(StoreError::StoreUnavailable { path: directory.to_owned() }),
-        Ok(Some(())) => sync_directory(&directory.join(".."))?,
-        Err(_) if directory.is_dir() => {}
-        Err(error) => return Err(error).add_context("create", directory),
-    }
-    let marker_path = directory.join(MARKER_FILE_NAME);
-    open_private_file(&marker_path, true).map(drop).add_context("create", &marker_path)
-}
-
-/// The marker of version 1 is empty. That of a later layout has its decimal version, and other content is damage.
-fn check_store_version(marker_path: &Path) -> Result<()> {
-    match String::from_utf8_lossy(&fs::read(marker_path).add_context("read", marker_path)?).trim().parse() {
-        Ok(version @ 2..) => Err(StoreError::UnsupportedVersion { path: marker_path.to_owned(), version }),
-        _ => Ok(()),
-    }
-}
-
 /// Whether `error`, from opening a file, concerns that file and not the resources of this process.
 fn is_unreadable(error: &io::Error) -> bool {
     !matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
-}
-
-fn read_identity(path: &Path) -> Result<FileIdentity> {
-    fs::metadata(path).map(|metadata| (metadata.dev(), metadata.ino())).add_context("inspect", path)
-}
-
-fn register_copy(shard: &mut OpenCopies, copy: StoredCopy) -> Arc<StoredCopy> {
-    let copy = Arc::new(copy);
-    shard.retain(|_, handle| handle.strong_count() > 0);
-    shard.insert(copy.file_id(), Arc::downgrade(&copy));
-    copy
 }

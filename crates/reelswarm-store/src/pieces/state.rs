@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
-use std::io;
 
 use reelswarm_crypto::{Digest, FileId, PieceLayout, compute_manifest_root};
 
@@ -22,14 +21,24 @@ pub(super) struct CopyState {
     pub discarded_pieces: BTreeMap<u32, PieceMetadata>,
 }
 
+pub(super) struct ReplayedLog {
+    /// The state at the last marker that follows only valid, readable records.
+    pub state: CopyState,
+    /// The end offset of that marker.
+    pub log_end: u64,
+    pub has_read_error: bool,
+}
+
 impl CopyState {
-    /// Returns the state at the last marker that follows only valid records, and the end offset of that marker.
-    pub fn replay_log(file: &File, file_id: FileId, layout: PieceLayout) -> io::Result<(Self, u64)> {
+    pub fn replay_log(file: &File, file_id: FileId, layout: PieceLayout) -> ReplayedLog {
         let mut state = Self { pieces: vec![None; layout.piece_count() as usize], ..Self::default() };
         let mut offset = format::get_log_offset(layout);
         let mut log_end = offset;
         let mut pending_pieces = Vec::new();
-        while let Some((record, end)) = format::read_record(file, file_id, offset)? {
+        let mut has_read_error = false;
+        while let Ok(Some((record, end))) =
+            format::read_record(file, file_id, offset).inspect_err(|_| has_read_error = true)
+        {
             offset = end;
             match record {
                 Record::Pieces(pieces) if pieces.iter().any(|(index, _)| *index >= layout.piece_count()) => break,
@@ -43,7 +52,7 @@ impl CopyState {
                 }
             }
         }
-        Ok((state, log_end))
+        ReplayedLog { state, log_end, has_read_error }
     }
 
     pub fn get_piece(&self, piece_index: u32) -> Option<&PieceMetadata> {

@@ -13,6 +13,7 @@ use super::*;
 use crate::test_support::{assert_error, generate_bytes, list_names, mutate_bytes};
 
 const FILE_ID: FileId = FileId::from_bytes([1; FileId::LENGTH]);
+const OWNER_ID: DeviceId = DeviceId::from_bytes([7; 32]);
 const THREE_PIECE_BYTES: usize = 2 * MIN_PIECE_BYTES + 100;
 
 /// The store keeps signatures but does not verify them.
@@ -307,8 +308,78 @@ fn unplugged_volume_is_not_recreated() {
     // Linux leaves an empty mount point.
     fs::create_dir(&mount_point).unwrap();
     assert_error!(store.create_copy(FILE_ID, fixture.layout), StoreUnavailable);
-    assert_error!(PieceStore::open_existing(mount_point.join("pieces")), StoreUnavailable);
+    assert!(PieceStore::open_configured(&mount_point.join("pieces"), OWNER_ID).is_err());
     assert!(list_names(&mount_point).is_empty());
+}
+
+#[test]
+fn configured_store_has_one_owner() {
+    // A store without an owner file is that of an earlier release.
+    let fixture = Fixture::new(1);
+    fixture.create_committed_copy();
+    let (directory, other_id) = (fixture.copy_path.parent().unwrap(), DeviceId::from_bytes([8; 32]));
+    let store = PieceStore::open_configured(directory, OWNER_ID).unwrap();
+    let Err(StoreError::StoreOfOtherDevice { owner_path, .. }) = PieceStore::open_configured(directory, other_id)
+    else {
+        panic!("two devices opened {directory:?}");
+    };
+    assert!(PieceStore::open_configured(directory, OWNER_ID).unwrap().list_copies().unwrap()[0].is_committed);
+
+    fs::remove_file(owner_path).unwrap();
+    PieceStore::open_configured(directory, other_id).unwrap();
+    assert_error!(store.delete_copy(FILE_ID), StoreOfOtherDevice);
+    assert!(fixture.copy_path.exists());
+}
+
+#[test]
+fn configured_store_is_recreated_only_in_its_own_emptied_directory() {
+    let fixture = Fixture::new(1);
+    let [directory, renamed_directory] = ["store", "old"].map(|name| fixture.directory.path().join(name));
+    fs::create_dir(&directory).unwrap();
+    let store = PieceStore::open_configured(&directory, OWNER_ID).unwrap();
+    fs::rename(&directory, &renamed_directory).unwrap();
+    assert_error!(store.measure_volume(), StoreUnavailable);
+    fs::create_dir(&directory).unwrap();
+    assert_error!(store.create_copy(FILE_ID, fixture.layout), StoreUnavailable);
+    fs::remove_dir(&directory).unwrap();
+
+    fs::rename(&renamed_directory, &directory).unwrap();
+    fs::read_dir(&directory).unwrap().for_each(|entry| fs::remove_file(entry.unwrap().path()).unwrap());
+    store.create_copy(FILE_ID, fixture.layout).unwrap();
+    assert_eq!(list_names(&directory).len(), 3);
+}
+
+#[test]
+fn damaged_log_is_uncommitted_but_kept_until_a_repair_writes() {
+    let fixture = Fixture::new(THREE_PIECE_BYTES);
+    drop(fixture.create_committed_copy());
+    let (content, offset) = (fs::read(&fixture.copy_path).unwrap(), format::get_log_offset(fixture.layout) + 9);
+    let intact_byte = content[offset as usize];
+    fixture.overwrite_bytes(offset, &[intact_byte ^ 1]);
+    assert_eq!(fixture.verify_copy(), (0, false));
+    assert!(!fixture.is_listed_as_committed());
+
+    let waiting_fetch = fixture.create_copy();
+    fixture.overwrite_bytes(offset, &[intact_byte]);
+    assert_eq!(fixture.verify_copy(), (3, true));
+    assert!(!waiting_fetch.is_valid());
+
+    fixture.overwrite_bytes(offset, &[intact_byte ^ 1]);
+    drop(fixture.create_committed_copy());
+    assert!(fixture.is_listed_as_committed());
+    assert_eq!(fixture.verify_copy(), (3, true));
+}
+
+#[test]
+fn unreadable_log_is_damage_and_is_not_truncated() {
+    let fixture = Fixture::new(THREE_PIECE_BYTES);
+    drop(fixture.create_committed_copy());
+    // Every read of this descriptor fails.
+    let file = File::options().write(true).open(&fixture.copy_path).unwrap();
+    assert!(format::read_header(&file, FILE_ID, &fixture.copy_path).unwrap().is_none());
+    let copy = StoredCopy::load(file, fixture.copy_path.clone(), FILE_ID, fixture.layout).unwrap();
+    assert!(!copy.is_committed() && copy.read_piece(0).is_err_and(|error| error.is_damage()));
+    assert_eq!(fixture.verify_copy(), (3, true));
 }
 
 #[test]

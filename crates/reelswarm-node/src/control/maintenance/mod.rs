@@ -1,6 +1,9 @@
 //! Periodic work that compares the replica's state with the disk.
 
 mod scrub;
+mod store_monitor;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -38,7 +41,11 @@ pub(crate) fn start_maintenance(
     tokio::spawn(run_free_space_reports(control.clone()));
     tokio::spawn(run_change_time_writes(control.clone()));
     tokio::spawn(run_output_checks(control.clone(), config.scrub_interval.min(MAX_CHECK_INTERVAL)));
-    tokio::spawn(run_presence_checks(control.clone(), config.clone()));
+    let interval = config.scrub_interval.min(MAX_PRESENCE_CHECK_INTERVAL);
+    let max_outage_duration = config.repair_delay.min(config.storage_repair_delay);
+    tokio::spawn(run_presence_checks(control.clone(), interval, max_outage_duration));
+    tokio::spawn(store_monitor::run_store_monitor(control.clone(), interval, max_outage_duration));
+    tokio::spawn(scrub::run_startup_verification(control.clone()));
     tokio::spawn(scrub::run_background_scrub(control.clone(), config.clone(), scrub_progress));
     tokio::spawn(run_contact_updates(control.clone(), directory.clone()));
 }
@@ -54,11 +61,10 @@ async fn run_free_space_reports(control: Control) {
 /// Finds deleted, truncated and inaccessible copies without reading their pieces.
 ///
 /// A device whose store is disconnected still answers pings, so only its own withdrawal makes the others repair.
-async fn run_presence_checks(control: Control, config: Config) {
-    let max_outage_duration = config.repair_delay.min(config.storage_repair_delay);
+async fn run_presence_checks(control: Control, interval: Duration, max_outage_duration: Duration) {
     let mut outage_start_times = HashMap::new();
     loop {
-        sleep(config.scrub_interval.min(MAX_PRESENCE_CHECK_INTERVAL)).await;
+        sleep(interval).await;
         let previous_start_times = std::mem::take(&mut outage_start_times);
         for (file_id, is_inaccessible) in list_absent_copies(&control).await {
             let start_time = previous_start_times.get(&file_id).copied().unwrap_or_else(Instant::now);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
+use reelswarm_proto::replica::Event;
 use reelswarm_store::{DatabaseBatch, LocalRecord};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -17,6 +18,8 @@ use crate::wall_clock::get_unix_seconds;
 
 /// The second attempt covers the copy that was being read when the store became unavailable.
 const MAX_ATTEMPT_COUNT: usize = 2;
+/// Leaves the disk to the catch-up after a start.
+const STARTUP_VERIFICATION_DELAY: Duration = Duration::from_secs(10);
 const PROGRESS_KEY: &[u8] = b"scrub/progress";
 /// A restart repeats at most this much scrubbing, plus the copy that was being read.
 const PROGRESS_WRITE_INTERVAL: Duration = Duration::from_secs(60);
@@ -55,13 +58,42 @@ impl ScrubProgress {
 }
 
 impl Control {
-    /// Checks every complete copy now, without a rate limit.
+    /// Checks every complete copy now, without a rate limit. An error at one copy is returned after the last copy.
     pub async fn scrub_store(&self) -> Result<ScrubReport, NodeError> {
-        let mut report = ScrubReport::default();
+        let (mut report, mut result) = (ScrubReport::default(), Ok(()));
         for file_id in list_complete_copies(self) {
-            scrub_copy(self, file_id, None, &mut report).await?;
+            result = result.and(scrub_copy(self, file_id, None, &mut report).await);
         }
-        Ok(report)
+        result.map(|()| report)
+    }
+}
+
+pub(super) async fn run_startup_verification(control: Control) {
+    sleep(STARTUP_VERIFICATION_DELAY).await;
+    verify_changed_copies(&control).await;
+}
+
+/// Rereads each copy that another program has written since its last verification, pins first. Its commit marker proves
+/// nothing: a backup of a running daemon can have the marker without the pieces.
+async fn verify_changed_copies(control: &Control) {
+    let mut copies = control.lock_replica().list_local_copies();
+    // A copy without a recorded ctime was completed just before, or during, the backup.
+    let has_record = |file_id| control.0.verified_change_times.lock().get_time(file_id).is_some();
+    copies.sort_by_cached_key(|copy| (!copy.is_pinned, has_record(copy.file_id)));
+    for file_id in copies.into_iter().filter(|copy| copy.is_complete).map(|copy| copy.file_id) {
+        if matches!(control.check_copy_presence(file_id).await, Event::CopyPresent(_)) {
+            continue;
+        }
+        wait_for_store(control).await;
+        if matches!(control.check_copy_content(file_id).await, Event::CopyDamaged(_)) {
+            report_unexpected_damage(control, file_id);
+        }
+    }
+}
+
+async fn wait_for_store(control: &Control) {
+    while control.report_free_space().await.is_err() {
+        sleep(FREE_SPACE_INTERVAL).await;
     }
 }
 
@@ -98,9 +130,7 @@ async fn run_pass(control: &Control, last_file_id: Option<FileId>, bytes_per_sec
             let Err(error) = scrub_copy(control, file_id, bytes_per_second, &mut report).await else { break };
             tracing::warn!(%file_id, %error, "cannot scrub a copy");
             // During an outage every remaining copy would fail at once, and stay unread until the next pass.
-            while control.report_free_space().await.is_err() {
-                sleep(FREE_SPACE_INTERVAL).await;
-            }
+            wait_for_store(control).await;
         }
         if last_write_time.elapsed() >= PROGRESS_WRITE_INTERVAL {
             ScrubProgress::Running { last_file_id: Some(file_id) }.save(control).await;
@@ -128,32 +158,37 @@ async fn scrub_copy(
 
 #[cfg(test)]
 mod tests {
-    use reelswarm_crypto::{PieceLayout, Signature, SignedHash, hash_piece};
-    use reelswarm_proto::replica::SpacePurpose;
+    use std::os::unix::fs::FileExt;
 
     use super::*;
-    use crate::control::tests::{Admin, start_transfers};
+    use crate::control::maintenance::tests::StoreFixture;
+
+    #[tokio::test]
+    async fn copy_that_has_changed_since_its_verification_is_reread() {
+        // The verification of this copy is current, so it is not read and its damage is not found.
+        let unchanged = StoreFixture::new(false).await;
+        verify_changed_copies(&unchanged.control).await;
+        assert_eq!(list_complete_copies(&unchanged.control), [unchanged.file_id]);
+
+        let restored = StoreFixture::new(true).await;
+        let path = restored.root.path().join(format!("store/{}.copy", restored.file_id));
+        // Longer than the resolution of the ctime.
+        sleep(Duration::from_millis(50)).await;
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[0], reelswarm_crypto::MIN_PIECE_BYTES as u64).unwrap();
+        verify_changed_copies(&restored.control).await;
+        assert_eq!(list_complete_copies(&restored.control), []);
+    }
 
     #[tokio::test]
     async fn pass_waits_for_an_unavailable_store() {
-        let mut admin = Admin::new();
-        let (root, control) = admin.admit_member();
-        let (_driver, file_id) = (start_transfers(&control).await, admin.deliver_offers(&control, 1)[0]);
-        let (_lease, layout) =
-            (control.reserve_space(file_id, 1, SpacePurpose::Store).await.unwrap(), PieceLayout::new(1).unwrap());
-        let copy = control.store().create_copy(file_id, layout).unwrap();
-        let wrong_hash = SignedHash { hash: hash_piece(b"other"), signature: Signature::from_bytes([0; 64]) };
-        copy.write_piece(0, &vec![7; layout.ciphertext_len(0)], wrong_hash).unwrap();
-        copy.commit(copy.compute_manifest_root()).unwrap();
-        drop(copy);
-        control.report_completion(file_id, reelswarm_proto::transfer::TransferKind::Rescue).await;
-        assert_eq!(list_complete_copies(&control), [file_id]);
-
+        let fixture = StoreFixture::new(false).await;
+        let (root, control) = (&fixture.root, fixture.control.clone());
         let unmounted_path = root.path().with_extension("unmounted");
-        std::fs::rename(&root, &unmounted_path).unwrap();
+        std::fs::rename(root, &unmounted_path).unwrap();
         let mount_store = async {
             sleep(Duration::from_millis(500)).await;
-            std::fs::rename(&unmounted_path, &root).unwrap();
+            std::fs::rename(&unmounted_path, root).unwrap();
         };
         tokio::join!(run_pass(&control, None, None), mount_store);
         assert_eq!(list_complete_copies(&control), []);

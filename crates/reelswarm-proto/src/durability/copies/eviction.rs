@@ -59,7 +59,7 @@ impl CopyTable {
             _ => (self.ledger.get_admission_limit(), self.ledger.get_copy_limit()),
         };
         let is_within = |limit, bytes| self.used_bytes() <= limit || self.totals.pinned_bytes() + bytes <= limit;
-        match self.get_copy(file_id).filter(|copy| copy.is_sealed()) {
+        match self.get_copy(file_id).filter(|copy| copy.is_allocated()) {
             // The limit is that of an existing copy, so that allocating the copy cannot reverse the answer.
             None => {
                 is_within(admission_limit, size_bytes)
@@ -120,8 +120,10 @@ impl CopyTable {
         if excess_bytes == 0 {
             return excess_pins;
         }
-        let mut pins: Vec<_> =
-            self.iter_copies().filter(|(_, copy)| copy.is_pinned() && copy.retention().is_none()).collect();
+        let mut pins: Vec<_> = self
+            .iter_copies()
+            .filter(|(_, copy)| copy.is_pinned() && copy.is_allocated() && copy.retention().is_none())
+            .collect();
         pins.sort_by_key(|(file_id, copy)| {
             (!copy.is_given_up(), file_id.device() == self.device_id, copy.is_seeded(), copy.record.last_use_uptime)
         });

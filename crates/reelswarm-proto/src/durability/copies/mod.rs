@@ -27,10 +27,12 @@ pub(crate) use self::verification::Requirement;
 use self::verification::{Verification, compute_max_fetch_duration};
 use self::verification_queue::VerificationQueue;
 use super::timers::{TimerSet, UptimeClock};
-use super::{Context, Nonce, Output, PinId, Settings, StoredState};
+use super::{Context, Nonce, Output, PinId, Settings, StoredState, is_replicated};
 use crate::error::ReplicaError;
 
 const FETCH_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// Separates the attempts to find room for a copy that the store has lost.
+const ALLOCATION_RETRY_DELAY: Duration = Duration::from_mins(1);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 /// No lack of space ends a grace period this soon. A partition may still hide the removal of the retraction's author, and
 /// all holders' volumes may be full for a moment.
@@ -75,18 +77,23 @@ impl CopyTable {
         rng: StdRng,
     ) -> Self {
         let mut copies: BTreeMap<_, _> = records.into_iter().map(|(id, record)| (id, CopyState::new(record))).collect();
+        copies.values_mut().for_each(|copy| copy.is_unallocated = copy.is_sealed());
         // Only the piece store decides whether a copy is complete, since it may be older or newer than the records.
         for info in &stored.copies {
             let create_copy = || CopyState { is_unrecorded: true, ..CopyState::with_size(info.size_bytes) };
             let copy = copies.entry(info.file_id).or_insert_with(create_copy);
-            (copy.is_complete, copy.record.is_output_only) = (info.is_committed, false);
+            (copy.is_complete, copy.is_unallocated, copy.record.is_output_only) = (info.is_committed, false, false);
+            if info.is_committed {
+                // An earlier release may have recorded the size of a selection of the directory.
+                copy.record.size_bytes = info.size_bytes;
+            }
         }
         for &(file_id, size_bytes) in &stored.outputs {
             let record = CopyRecord { size_bytes, is_output_only: true, ..CopyRecord::default() };
             let create_copy = || CopyState { is_unrecorded: true, ..CopyState::new(record) };
             copies.entry(file_id).or_insert_with(create_copy).output = OutputState::Available;
         }
-        let copy_bytes = copies.values().filter(|copy| copy.is_sealed()).map(CopyState::size_bytes).sum();
+        let copy_bytes = copies.values().filter(|copy| copy.is_allocated()).map(CopyState::size_bytes).sum();
         let mut totals = CopyTotals::default();
         copies.iter().for_each(|(&file_id, copy)| totals.update_copy(file_id, Some(copy)));
         Self {
@@ -164,7 +171,7 @@ impl CopyTable {
     }
 
     pub(super) fn has_sealed_copy(&self, file_id: FileId) -> bool {
-        self.get_copy(file_id).is_some_and(CopyState::is_sealed)
+        self.get_copy(file_id).is_some_and(CopyState::is_allocated)
     }
 
     pub(super) fn iter_copies(&self) -> impl Iterator<Item = (FileId, &CopyState)> + Clone {
@@ -236,6 +243,11 @@ impl CopyTable {
             let size_bytes = copy.size_bytes();
             copy.first_fetch_deadline = Some(now + compute_max_fetch_duration(size_bytes));
             self.ledger.add_copy(size_bytes);
+        } else if std::mem::take(&mut copy.is_unallocated) {
+            copy.record.size_bytes = copy.record.size_bytes.max(size_bytes);
+            let size_bytes = copy.size_bytes();
+            self.ledger.add_copy(size_bytes);
+            self.mark_file(file_id);
         }
         self.copies.get_mut(&file_id).expect("`register_use` has created it")
     }
@@ -419,8 +431,12 @@ impl CopyTable {
     }
 
     pub(super) fn get_size(&self, file_id: FileId, log: &Log) -> Option<u64> {
-        let stored_size = self.copies.get(&file_id).map(|copy| copy.record.size_bytes);
-        stored_size.or_else(|| Some(log.get_file(file_id)?.description.size_bytes))
+        let copy = self.get_copy(file_id);
+        // Without ciphertext, the record may have the size of only some items of the directory.
+        let allocated_size = copy.filter(|copy| copy.is_allocated()).map(CopyState::size_bytes);
+        allocated_size
+            .or_else(|| Some(log.get_file(file_id)?.description.size_bytes))
+            .or(copy.map(CopyState::size_bytes))
     }
 
     /// Returns whether the copy meets `requirement` and is in the store now. If not, requests the missing check.
@@ -572,6 +588,21 @@ impl CopyTable {
         self.grace_period.saturating_sub(self.clock.get_uptime(now).saturating_sub(retention.start_uptime))
     }
 
+    /// Admits a pinned or seeded copy that the store has lost like a new replica, so that it is fetched only if it fits.
+    pub(super) fn reallocate_copy(&mut self, file_id: FileId, state: FileState, context: Context) {
+        let is_needed = |copy: &CopyState| copy.is_unallocated && (copy.is_pinned() || copy.is_seeded_from_store());
+        // Only reconciliation shows which of the copies that it would evict are pinned.
+        if !(self.get_copy(file_id).is_some_and(is_needed) && is_replicated(state) && context.has_reconciled) {
+            return;
+        }
+        let size_bytes = self.get_size(file_id, context.log).expect("the copy has a record");
+        if !self.has_replica_space(file_id, size_bytes, SpacePurpose::Store)
+            || self.allocate_copy(file_id, size_bytes, SpacePurpose::Store, context.now).is_err()
+        {
+            self.timers.schedule_timer(file_id, context.now + ALLOCATION_RETRY_DELAY);
+        }
+    }
+
     /// Runs a fetch exactly while an incomplete copy is seeded, pinned or requested.
     pub(super) fn update_fetch(&mut self, file_id: FileId, state: FileState, is_requested: bool, now: Duration) {
         let Some(copy) = self.copies.get_mut(&file_id) else { return };
@@ -582,7 +613,7 @@ impl CopyTable {
         }
         let is_needed = !copy.is_complete
             && (matches!(state, FileState::Offered | FileState::Live) || state.is_restorable())
-            && copy.is_sealed()
+            && copy.is_allocated()
             && (copy.is_seeded_from_store() || copy.is_pinned() || may_resume || is_requested);
         if !is_needed {
             if copy.fetched_bytes.take().is_some() {
@@ -609,7 +640,7 @@ impl CopyTable {
             || (state == FileState::Abandoned && !copy.has_every_piece())
             || (!copy.is_sealed() && copy.output == OutputState::Missing);
         let is_ciphertext_unused = copy.is_sealed()
-            && (copy.is_provisional || (!copy.is_complete && copy.has_output()))
+            && (copy.is_provisional || copy.is_unallocated || (!copy.is_complete && copy.has_output()))
             && !copy.is_seeded_from_store();
         if is_obsolete && copy.is_evictable() {
             self.delete_copy(file_id);
@@ -629,8 +660,11 @@ impl CopyTable {
         if !copy.is_sealed() {
             return 0;
         }
-        self.ledger.remove_copy(copy.size_bytes());
         self.outputs.push(Output::DeleteCopy(file_id));
+        if copy.is_unallocated {
+            return 0;
+        }
+        self.ledger.remove_copy(copy.size_bytes());
         copy.size_bytes()
     }
 

@@ -105,6 +105,8 @@ pub struct CopyState {
     pub(super) record: CopyRecord,
     /// The piece store has the committed ciphertext.
     pub(super) is_complete: bool,
+    /// The store lacked the recorded ciphertext at the start, and the ledger has not admitted it again.
+    pub(super) is_unallocated: bool,
     pub(super) output: OutputState,
     /// The completed bytes of the outstanding `Output::FetchCopy`.
     pub(super) fetched_bytes: Option<u64>,
@@ -172,9 +174,18 @@ impl CopyState {
         self.is_complete
     }
 
-    /// Whether the piece store has ciphertext of the file, or space is reserved for it.
+    /// Whether the record stands for ciphertext, and not only for an output.
     pub fn is_sealed(&self) -> bool {
         !self.record.is_output_only
+    }
+
+    /// Whether the piece store has ciphertext of the file, or space is reserved for it.
+    pub fn is_allocated(&self) -> bool {
+        self.is_sealed() && !self.is_unallocated
+    }
+
+    pub fn has_unmounted_output(&self) -> bool {
+        self.output == OutputState::Unmounted
     }
 
     pub fn has_output(&self) -> bool {
@@ -233,7 +244,7 @@ impl CopyState {
     pub(super) fn get_eviction_class(&self, uptime: Duration) -> Option<EvictionClass> {
         let is_recent = uptime.saturating_sub(self.record.last_use_uptime) < RESUMPTION_PERIOD;
         match self.record {
-            _ if self.is_in_use() || !self.is_sealed() => None,
+            _ if self.is_in_use() || !self.is_allocated() => None,
             CopyRecord { pin: Some(_), .. } => self.may_end_early.then_some(EvictionClass::Retained),
             CopyRecord { is_kept: false, .. } if self.has_output() => Some(EvictionClass::Redundant),
             _ if self.is_in_grace_period => Some(EvictionClass::Retracted),

@@ -19,7 +19,7 @@ impl CopyTotals {
         self.pinned_bytes -= self.pinned_sizes.remove(&file_id).unwrap_or(0);
         self.transferring_ids.remove(&file_id);
         let Some(copy) = copy else { return };
-        if copy.is_pinned() || copy.is_requested {
+        if (copy.is_pinned() || copy.is_requested) && !copy.is_unallocated {
             self.pinned_sizes.insert(file_id, copy.size_bytes());
             self.pinned_bytes += copy.size_bytes();
         }
