@@ -1,6 +1,6 @@
 //! Paths in JSON documents.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::ops::Deref;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{self, Path, PathBuf};
@@ -22,9 +22,24 @@ enum EncodedPath {
 }
 
 impl LocalPath {
-    /// Resolves `path` against the working directory, without following symbolic links.
+    /// Resolves `path` against the working directory, without following symbolic links. A leading `..` is removed, so
+    /// that the result does not depend on the name of that directory.
     pub fn resolve(path: impl AsRef<Path>) -> std::io::Result<Self> {
-        path::absolute(path).map(Self)
+        let mut remainder = path.as_ref().as_os_str().as_bytes();
+        if !path.as_ref().starts_with("..") {
+            return path::absolute(path).map(Self);
+        }
+        let mut base = std::env::current_dir()?;
+        // `Path::components` would drop a final slash, which makes an output path denote a directory.
+        while let [b'.', b'.', rest @ ..] | [b'/', rest @ ..] = remainder
+            && (remainder[0] == b'/' || matches!(rest, [] | [b'/', ..]))
+        {
+            if remainder[0] == b'.' {
+                base.pop();
+            }
+            remainder = rest;
+        }
+        path::absolute(base.join(OsStr::from_bytes(remainder))).map(Self)
     }
 }
 
@@ -86,6 +101,15 @@ mod tests {
         for json in [r#""/a/é""#, "[47,255]"] {
             let path: LocalPath = serde_json::from_str(json).unwrap();
             assert_eq!(serde_json::to_string(&path).unwrap(), json);
+        }
+    }
+
+    #[test]
+    fn leading_parent_components_are_resolved() {
+        let directory = std::env::current_dir().unwrap();
+        for (path, parent_count, suffix) in [("../a/", 1, "a/"), ("..//../..a/../b", 2, "..a/../b"), ("..", 1, "")] {
+            let expected = directory.ancestors().nth(parent_count).unwrap().join(suffix);
+            assert_eq!(LocalPath::resolve(path).unwrap().as_os_str(), expected.as_os_str());
         }
     }
 

@@ -1,10 +1,13 @@
-//! Tells a directory on a mounted volume from the bare mount point, which has the same path on the enclosing volume.
+//! Tells a directory on a mounted volume from the bare mount point, which has the same path on the enclosing volume,
+//! and from another volume at that path.
 
-use std::fs;
+use std::fs::{self, Metadata};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use reelswarm_sys::{find_mount_point, is_mounted, read_mount_table};
+use serde::{Deserialize, Serialize};
 
 use crate::blocking::run_blocking;
 use crate::data_directory::describe_io_error;
@@ -13,6 +16,62 @@ use crate::local_path::{LocalPath, check_directory};
 
 /// Rules and running jobs notice an unmount within this time.
 pub(crate) const VOLUME_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A volume without creation times reports the epoch of Unix or of FAT, which is before 1981.
+const MIN_CREATION_TIME: Duration = Duration::from_hours(11 * 365 * 24);
+
+/// What a directory's volume keeps when it is mounted again. A volume may have none of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeIdentity {
+    /// `f_fsid`, unless it is small enough to be a device number.
+    pub(crate) volume_id: Option<u64>,
+    pub(crate) created_at: Option<SystemTime>,
+    pub(crate) directory_created_at: Option<SystemTime>,
+}
+
+impl VolumeIdentity {
+    pub(crate) fn read(directory: &Path, mount_point: &Path) -> io::Result<Self> {
+        let volume_id = rustix::fs::statvfs(directory).ok().map(|volume| volume.f_fsid);
+        Ok(Self {
+            volume_id: volume_id.filter(|id| *id > u64::from(u32::MAX)),
+            created_at: get_creation_time(&fs::metadata(mount_point)?),
+            directory_created_at: get_creation_time(&fs::metadata(directory)?),
+        })
+    }
+
+    /// An update of the system can change the values of a volume, but not the exact creation time of a directory.
+    fn is_other_volume(self, expected: Self) -> bool {
+        let is_exact =
+            |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).is_ok_and(|age| age.subsec_nanos() != 0);
+        (self.volume_id, self.created_at) != (expected.volume_id, expected.created_at)
+            && !(self.directory_created_at == expected.directory_created_at
+                && self.directory_created_at.is_some_and(is_exact))
+    }
+}
+
+fn get_creation_time(metadata: &Metadata) -> Option<SystemTime> {
+    metadata.created().ok().filter(|time| *time >= SystemTime::UNIX_EPOCH + MIN_CREATION_TIME)
+}
+
+/// As [`check_volume`], and also fails if the volume at `mount_point` is not the `expected` one.
+pub(crate) async fn check_same_volume(
+    directory: &Path,
+    mount_point: Option<LocalPath>,
+    expected: Option<VolumeIdentity>,
+) -> Result<(LocalPath, VolumeIdentity), NodeError> {
+    let (actual_path, directory) = (check_volume(directory, mount_point.clone()).await?, directory.to_owned());
+    run_blocking(move || {
+        let actual =
+            VolumeIdentity::read(&directory, &actual_path).map_err(describe_io_error("inspect", &directory))?;
+        if mount_point.as_ref() == Some(&actual_path)
+            && expected.is_some_and(|expected| actual.is_other_volume(expected))
+        {
+            let message = format!("the volume of {directory:?} is not mounted; another one is at {:?}", &*actual_path);
+            return Err(NodeError::other(message).into_transient());
+        }
+        Ok((actual_path, actual))
+    })
+    .await
+}
 
 /// Returns the mount point of the volume of `directory`. Fails if the directory is missing, or lies below an unmounted
 /// mount point: `expected`, or one that the system declares.

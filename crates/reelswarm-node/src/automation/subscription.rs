@@ -1,17 +1,17 @@
 //! Turns each matching offer or share into one job of the queue.
 //!
-//! Each record of the state file lists IDs of handled files. A handled file never gets a second job, whatever
-//! becomes of its job or its output.
+//! Each record of the state file lists IDs of handled files. A handled file gets a second job only if
+//! it was withdrawn before the first had delivered it.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::fs::{self, File as StateFile};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use parking_lot::MutexGuard;
-use reelswarm_crypto::FileId;
-use reelswarm_log::{File, FileState, MemberId};
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{File, FileState, MemberId, ShareRange, ShareRanges};
 use serde::{Deserialize, Serialize};
 
 use super::output_name::NameAllocator;
@@ -36,6 +36,28 @@ pub(crate) struct SubscriptionState {
     /// `None` if the rule has no `sharer`, or until that denotes exactly one member.
     sharer_id: Option<MemberId>,
     handled_ids: BTreeSet<FileId>,
+    /// The handled files that their sharers have retracted, in less space. An admin can still restore them.
+    #[serde(default)]
+    retracted_numbers: BTreeMap<DeviceId, ShareRanges>,
+}
+
+impl SubscriptionState {
+    fn is_handled(&self, file_id: FileId) -> bool {
+        let numbers = self.retracted_numbers.get(&file_id.device());
+        self.handled_ids.contains(&file_id)
+            || numbers.is_some_and(|numbers| numbers.contains_range(file_id.share_number().into()))
+    }
+
+    fn compact_ids(&mut self, is_retracted: impl FnMut(&FileId) -> bool) {
+        let mut ranges = BTreeMap::<DeviceId, Vec<ShareRange>>::new();
+        for file_id in self.handled_ids.extract_if(.., is_retracted) {
+            ranges.entry(file_id.device()).or_default().push(file_id.share_number().into());
+        }
+        for (device_id, ranges) in ranges {
+            let numbers = self.retracted_numbers.entry(device_id).or_default();
+            *numbers = numbers.union(&ShareRanges::from_iter(ranges));
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -48,6 +70,7 @@ enum StateRecord {
 
 impl Rule for Subscription {
     const PLURAL_NAME: &'static str = "subscriptions";
+    const IS_BOUND_TO_VOLUME: bool = true;
     type State = SubscriptionState;
 
     fn directory(&self) -> &Path {
@@ -89,14 +112,21 @@ impl Rule for Subscription {
             // A catch-up delivers shares in any order. As one batch, they get their names in the order of sharing.
             control.wait_until_synced().await;
             let (mut file_ids, mut needs_scan, mut should_check_keyless) = (BTreeSet::new(), false, false);
+            let mut has_retraction = false;
             while let Some(event) = next_event {
                 match event {
                     IndexEvent::File(file_id) => drop(file_ids.insert(file_id)),
                     IndexEvent::Epoch => should_check_keyless = true,
-                    IndexEvent::Retraction => subscriber.forget_retracted_files().await,
+                    IndexEvent::Retraction => has_retraction = true,
                     IndexEvent::Unspecified => needs_scan = true,
                 }
                 next_event = (!events.is_empty()).then(|| events.try_recv().unwrap_or(IndexEvent::Unspecified));
+            }
+            if has_retraction {
+                subscriber.forget_retracted_files().await;
+            }
+            if has_retraction || needs_scan {
+                forget_undelivered_files(self, context, &mut subscriber.state).await?;
             }
             if needs_scan {
                 let filter = self.build_filter(subscriber.state.sharer_id);
@@ -105,12 +135,31 @@ impl Rule for Subscription {
             if needs_scan || should_check_keyless {
                 file_ids.extend(subscriber.iter_waiting_files());
             }
+            subscriber.deliver_files(&file_ids).await?;
             subscriber.resume_restored_jobs(&file_ids).await?;
-            subscriber.deliver_files(file_ids).await?;
             subscriber.report_status();
             next_event = Some(events.recv().await.unwrap_or(IndexEvent::Unspecified));
         }
     }
+}
+
+/// A retraction fails an unfinished job, which may be pruned before an admin restores the file. It then needs a new one.
+async fn forget_undelivered_files(
+    rule: &Subscription,
+    context: &RuleContext,
+    state: &mut SubscriptionState,
+) -> Result<(), NodeError> {
+    let (control, handled_count) = (&context.environment.control, state.handled_ids.len());
+    for job in rule.list_jobs(&context.environment.jobs).await? {
+        if job.should_retry
+            && job.digest.is_none()
+            && job.state != JobState::Cancelled
+            && !is_fetchable(control.lock_replica().log().get_file_state(job.file_id))
+        {
+            state.handled_ids.remove(&job.file_id);
+        }
+    }
+    if state.handled_ids.len() < handled_count { context.write_state(&*state).await } else { Ok(()) }
 }
 
 fn is_fetchable(state: FileState) -> bool {
@@ -118,6 +167,12 @@ fn is_fetchable(state: FileState) -> bool {
 }
 
 impl Subscription {
+    async fn list_jobs(&self, queue: &JobQueue) -> Result<Vec<Job>, NodeError> {
+        let mut jobs = queue.list_jobs().await?;
+        jobs.retain(|job| job.path.parent() == Some(&*self.directory));
+        Ok(jobs)
+    }
+
     fn build_filter(&self, sharer_id: Option<MemberId>) -> impl Fn(&File) -> bool + Send + Sync + use<> {
         let (tags, pattern) = (self.tag.as_ref().map(|list| TagFilter::new(list.as_str())), self.pattern.clone());
         move |file: &File| {
@@ -127,7 +182,7 @@ impl Subscription {
         }
     }
 
-    /// Binds the sharer, migrates a state of release 0.1.0, and omits permanently retracted files. Rewrites the state
+    /// Binds the sharer, migrates a state of release 0.1.0, and compacts permanently retracted files. Rewrites the state
     /// file after the first two, or once those files are the majority of it.
     async fn load_state(&self, context: &RuleContext) -> Result<SubscriptionState, NodeError> {
         let control = context.environment.control.clone();
@@ -155,9 +210,10 @@ impl Subscription {
             };
             state.handled_ids.extend(scan_index(&control, is_added_match).await?);
         }
+        forget_undelivered_files(self, context, &mut state).await?;
         let stored_count = state.handled_ids.len();
         let state = run_blocking(move || {
-            state.handled_ids.retain(|file_id| !control.lock_replica().log().is_permanently_retracted(*file_id));
+            state.compact_ids(|file_id| control.lock_replica().log().is_permanently_retracted(*file_id));
             Ok::<_, NodeError>(state)
         })
         .await?;
@@ -257,7 +313,7 @@ impl Subscriber<'_> {
             return Ok(());
         }
         let queue = &self.context.environment.jobs;
-        for job in self.list_directory_jobs(queue).await? {
+        for job in self.rule.list_jobs(queue).await? {
             if job.should_retry
                 && job.is_failing()
                 && matches!(job.error_kind, Some(ErrorKind::UnknownFile | ErrorKind::NotPermitted))
@@ -272,39 +328,41 @@ impl Subscriber<'_> {
         Ok(())
     }
 
-    async fn list_directory_jobs(&self, queue: &JobQueue) -> Result<Vec<Job>, NodeError> {
-        let mut jobs = queue.list_jobs().await?;
-        jobs.retain(|job| job.path.parent() == Some(&*self.rule.directory));
-        Ok(jobs)
-    }
-
-    async fn deliver_files(&mut self, file_ids: BTreeSet<FileId>) -> Result<(), NodeError> {
+    async fn deliver_files(&mut self, file_ids: &BTreeSet<FileId>) -> Result<(), NodeError> {
         let (filter, mut files) = (self.rule.build_filter(self.state.sharer_id), Vec::new());
-        for file_id in file_ids {
+        for &file_id in file_ids {
             files.extend(self.select_file(file_id, &filter));
             tokio::task::consume_budget().await;
         }
         if files.is_empty() {
             return Ok(());
         }
-        let mount_point = self.context.wait_for_volume().await;
+        let (mount_point, volume) = self.context.wait_for_volume().await;
         // Of several shares with one name, the oldest gets that name, as if each had arrived at once.
         files.sort_by_key(|file| (file.description.shared_at_unix_seconds, file.file_id.share_number().counter));
         let _guard = self.context.environment.lock_directory(&self.rule.directory).await;
         let queue = &self.context.environment.jobs;
-        let mut jobs = self.list_directory_jobs(queue).await?;
+        let mut jobs = self.rule.list_jobs(queue).await?;
         // Another rule may have queued the file, or this one just before a crash.
-        let queued_ids: HashSet<_> = jobs.iter().filter(|job| is_delivery(job)).map(|job| job.file_id).collect();
+        let deliveries: HashMap<_, _> =
+            jobs.iter().filter(|job| is_delivery(job)).map(|job| (job.file_id, job.clone())).collect();
         let mut job_paths: HashSet<_> = jobs.iter().map(|job| job.path.to_path_buf()).collect();
         jobs.retain(|job| matches!(job.state, JobState::Queued | JobState::Running | JobState::Paused));
         let mut taken_names = list_directory_names(self.rule.directory.clone()).await?;
         taken_names.extend(jobs.iter().filter_map(|job| Some(job.path.file_name()?.to_str()?.to_owned())));
         let mut names = NameAllocator::new(taken_names);
         for file in files {
-            if !queued_ids.contains(&file.file_id) {
+            if let Some(job) = deliveries.get(&file.file_id) {
+                if job.should_retry && job.priority < self.rule.priority {
+                    // The queue refuses this for a finished job.
+                    let _ = queue.update_job(job.job_id, JobAction::SetPriority(self.rule.priority)).await;
+                }
+            } else {
                 let request = self.build_request(&file, &mut names, &job_paths).await?;
                 // This fails if a file has taken the name since the listing. The rule's next run chooses another.
-                let job = queue.create_job(JobRequest { mount_point: Some(mount_point.clone()), ..request }).await?;
+                let job = queue
+                    .create_job(JobRequest { mount_point: Some(mount_point.clone()), volume: Some(volume), ..request })
+                    .await?;
                 job_paths.insert(job.path.to_path_buf());
             }
             append_handled_id(&self.context.state_path, file.file_id).await?;
@@ -316,7 +374,7 @@ impl Subscriber<'_> {
     fn select_file(&mut self, file_id: FileId, filter: &impl Fn(&File) -> bool) -> Option<File> {
         self.forget_waiting_file(file_id);
         let control = &self.context.environment.control;
-        if self.state.handled_ids.contains(&file_id) || file_id.device() == control.device_id() {
+        if self.state.is_handled(file_id) || file_id.device() == control.device_id() {
             return None;
         }
         let replica = control.lock_replica();
@@ -418,6 +476,19 @@ async fn append_handled_id(path: &Path, file_id: FileId) -> Result<(), NodeError
 mod tests {
     use super::*;
     use crate::control::tests::Admin;
+
+    #[tokio::test]
+    async fn compacted_ids_stay_handled() {
+        let mut admin = Admin::new();
+        let (_root, control) = admin.admit_member();
+        let file_ids = admin.deliver_offers(&control, 3);
+        let mut state = SubscriptionState { handled_ids: [file_ids[0], file_ids[2]].into(), ..Default::default() };
+        state.compact_ids(|_| true);
+        let record = serde_json::from_slice(&serde_json::to_vec(&state).unwrap()).unwrap();
+        let StateRecord::Snapshot(state) = record else { panic!("expected a snapshot") };
+        assert!(state.handled_ids.is_empty());
+        assert_eq!(Vec::from_iter(file_ids.into_iter().map(|file_id| state.is_handled(file_id))), [true, false, true]);
+    }
 
     #[tokio::test]
     async fn scan_covers_every_batch_and_applies_the_filters() {

@@ -15,8 +15,8 @@ use futures_util::FutureExt;
 use futures_util::future::join;
 use parking_lot::Mutex;
 use reelswarm_store::{allow_missing, delete_file, sync_parent_directory};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,13 +26,14 @@ use crate::data_directory::{create_private_directory, describe_io_error, replace
 use crate::error::{ErrorKind, NodeError};
 use crate::json_record::{decode_json_records, decode_line, encode_json_record, list_record_paths, load_json_record};
 use crate::local_path::LocalPath;
-use crate::volume::{VOLUME_POLL_INTERVAL, check_volume};
+use crate::volume::{VOLUME_POLL_INTERVAL, VolumeIdentity, check_same_volume};
 
 /// Rules of one kind beyond which a command adds none. Each subscription scans the index once per start.
 const MAX_RULE_COUNT: usize = 64;
 /// The delay before a failed rule runs again doubles between these bounds.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+pub(super) const MARKER_EXTENSION: &str = "marker";
 pub(super) const REMOVED_EXTENSION: &str = "removed";
 
 pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -41,6 +42,9 @@ pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send +
 
     /// Whether a later rule reads the state of a removed one.
     const KEEPS_REMOVED_STATE: bool = false;
+
+    /// Whether the rule waits while another volume is mounted in place of its own.
+    const IS_BOUND_TO_VOLUME: bool = false;
 
     /// A record of the state file.
     type State: Serialize + Send + Sync;
@@ -58,6 +62,14 @@ pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send +
     fn run_until_failure(&self, context: &RuleContext) -> impl Future<Output = Result<Infallible, NodeError>> + Send;
 }
 
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum VolumeRecord {
+    Current(LocalPath, VolumeIdentity),
+    /// Of an earlier release.
+    MountPoint(LocalPath),
+}
+
 pub(crate) struct RuleContext {
     pub environment: Arc<Environment>,
     pub state_path: PathBuf,
@@ -68,6 +80,7 @@ pub(crate) struct RuleContext {
     volume_error: Mutex<Option<String>>,
     /// Serializes the updates of `volume_error` and of the volume record.
     volume_lock: tokio::sync::Mutex<()>,
+    is_bound_to_volume: bool,
     outage_count: AtomicU64,
     /// False while the command that adds the rule can still refuse it.
     pub is_running: bool,
@@ -104,15 +117,15 @@ impl RuleContext {
         *self.details.lock() = details;
     }
 
-    /// Returns the mount point of the rule's directory, once that directory exists on its volume.
-    pub async fn wait_for_volume(&self) -> LocalPath {
+    /// Returns the mount point and the identity of the rule's volume, once its directory exists there.
+    pub async fn wait_for_volume(&self) -> (LocalPath, VolumeIdentity) {
         loop {
             let guard = self.volume_lock.lock().await;
             let result = self.update_volume_record().await;
             replace_error(&self.volume_error, result.as_ref().err().map(NodeError::to_string), &self.state_path);
             drop(guard);
             match result {
-                Ok(mount_point) => return mount_point,
+                Ok(volume) => return volume,
                 Err(_) => self.outage_count.fetch_add(1, Ordering::Relaxed),
             };
             sleep(VOLUME_POLL_INTERVAL).await;
@@ -120,12 +133,17 @@ impl RuleContext {
     }
 
     /// Reads the record each time, so that deleting it accepts a directory that has left its volume for good.
-    async fn update_volume_record(&self) -> Result<LocalPath, NodeError> {
+    async fn update_volume_record(&self) -> Result<(LocalPath, VolumeIdentity), NodeError> {
         let (environment, path) = (self.environment.clone(), self.state_path.with_extension("volume"));
-        let expected: Option<LocalPath> =
-            run_blocking(move || load_json_record(&environment.data_directory, &path)).await?;
-        let actual = check_volume(&self.directory, expected.clone()).await?;
-        if expected.as_ref() != Some(&actual) {
+        let (mount_point, identity) =
+            match run_blocking(move || load_json_record(&environment.data_directory, &path)).await? {
+                Some(VolumeRecord::Current(mount_point, identity)) => (Some(mount_point), Some(identity)),
+                Some(VolumeRecord::MountPoint(mount_point)) => (Some(mount_point), None),
+                None => (None, None),
+            };
+        let expected = identity.filter(|_| self.is_bound_to_volume);
+        let actual = check_same_volume(&self.directory, mount_point.clone(), expected).await?;
+        if mount_point.zip(identity).as_ref() != Some(&actual) {
             self.write_record("volume", &actual).await?;
         }
         Ok(actual)
@@ -182,7 +200,11 @@ impl<R: Rule> RuleTable<R> {
         configured_rules.iter().for_each(|rule| table.start_rule(rule.clone(), true));
         for path in list_record_paths(&table.directory)? {
             if path.extension().is_some_and(|extension| extension == "json") {
-                if let Some(rule) = load_json_record(&table.environment.data_directory, &path)? {
+                let Some(rule) = load_json_record::<R>(&table.environment.data_directory, &path)? else { continue };
+                if configured_rules.iter().any(|other| compute_rule_id(other) == compute_rule_id(&rule)) {
+                    // The configured rule replaces it. Otherwise it would run again once that rule is deleted.
+                    delete_file(&path).map_err(describe_io_error("delete", &path))?;
+                } else {
                     table.start_rule(rule, false);
                 }
             } else if path.extension().is_some_and(|extension| extension == "state" || extension == "volume")
@@ -239,9 +261,9 @@ impl<R: Rule> RuleTable<R> {
             return Err(NodeError::refusal(format!("the limit is {MAX_RULE_COUNT} {}; remove one", R::PLURAL_NAME)));
         }
         let context = self.build_context(&rule_id, &rule);
-        let mount_point = check_volume(rule.directory(), None).await?;
+        let volume = check_same_volume(rule.directory(), None, None).await?;
         context.write_state(&rule.build_initial_state(&context).await?).await?;
-        context.write_record("volume", &mount_point).await?;
+        context.write_record("volume", &volume).await?;
         context.write_record("json", &rule).await?;
         self.start_rule(rule, false);
         self.get_status(&rule_id)
@@ -282,6 +304,7 @@ impl<R: Rule> RuleTable<R> {
             details: Mutex::default(),
             volume_error: Mutex::default(),
             volume_lock: tokio::sync::Mutex::default(),
+            is_bound_to_volume: R::IS_BOUND_TO_VOLUME,
             outage_count: AtomicU64::default(),
             is_running: false,
             is_removed: Arc::default(),
@@ -306,7 +329,9 @@ fn retire_state<R: Rule>(state_path: &Path) -> io::Result<()> {
     } else {
         allow_missing(fs::remove_file(state_path))?;
     }
-    allow_missing(fs::remove_file(state_path.with_extension("volume")))?;
+    for extension in ["volume", MARKER_EXTENSION] {
+        allow_missing(fs::remove_file(state_path.with_extension(extension)))?;
+    }
     let mut paths = list_record_paths(&state_path.with_file_name("")).unwrap_or_default();
     paths.retain(|path| path.extension().is_some_and(|extension| extension == REMOVED_EXTENSION));
     paths.sort_by_cached_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());

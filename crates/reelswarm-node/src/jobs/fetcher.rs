@@ -20,7 +20,7 @@ use crate::error::{ErrorKind, NodeError};
 use crate::file_events::record_fetch;
 use crate::local_path::LocalPath;
 use crate::transfer::{FetchOutcome, JobClasses, PreparedOutput, Transfers};
-use crate::volume::{VOLUME_POLL_INTERVAL, check_volume};
+use crate::volume::{VOLUME_POLL_INTERVAL, check_same_volume};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
 
@@ -214,7 +214,7 @@ async fn write_metadata(job: &Job) -> AttemptResult {
         Some(write_manifest(&job.path, job.output_fingerprint).await?)
     } else {
         // After a restart, the volume can be mounted later than the daemon starts.
-        check_volume(get_output_directory(&job.path), job.mount_point.clone()).await?;
+        check_same_volume(get_output_directory(&job.path), job.mount_point.clone(), job.volume).await?;
         None
     };
     set_output_time(job).await;
@@ -325,7 +325,7 @@ pub(crate) fn has_output_time(metadata: &Metadata, milliseconds: u64) -> bool {
 
 /// Prepares the output of `job`, and fails if its volume is unmounted before, during or at the end of that.
 async fn prepare_on_volume<F: Fetcher>(fetcher: &F, job: &Job) -> Result<F::Output, NodeError> {
-    let check_job_volume = || check_volume(get_output_directory(&job.path), job.mount_point.clone());
+    let check_job_volume = || check_same_volume(get_output_directory(&job.path), job.mount_point.clone(), job.volume);
     check_job_volume().await?;
     let wait_for_unmount = async {
         loop {

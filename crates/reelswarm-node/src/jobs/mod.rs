@@ -24,7 +24,7 @@ use crate::data_directory::DataDirectory;
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::{LocalPath, check_output_path};
 use crate::name_pattern::NamePattern;
-use crate::volume::check_volume;
+use crate::volume::{VolumeIdentity, check_same_volume};
 
 /// Callers wait while this many commands are outstanding.
 const COMMAND_QUEUE_CAPACITY: usize = 64;
@@ -106,6 +106,8 @@ pub struct Job {
     pub alternative_path: Option<LocalPath>,
     /// The job writes nothing while no volume is mounted here. Absent in a job of release 0.1.0.
     pub mount_point: Option<LocalPath>,
+    /// Nor does it write to another volume at `mount_point`.
+    pub volume: Option<VolumeIdentity>,
     /// The mtime that the output gets, since the Unix epoch.
     pub modified_at_milliseconds: Option<u64>,
 }
@@ -155,6 +157,7 @@ pub(crate) struct JobRequest {
     pub alternative_path: Option<LocalPath>,
     /// Defaults to the present mount point of the directory of `path`.
     pub mount_point: Option<LocalPath>,
+    pub volume: Option<VolumeIdentity>,
     pub modified_at_milliseconds: Option<u64>,
 }
 
@@ -172,6 +175,7 @@ impl JobRequest {
             may_exist: false,
             alternative_path: None,
             mount_point: None,
+            volume: None,
             modified_at_milliseconds: None,
         }
     }
@@ -189,6 +193,7 @@ impl JobRequest {
             may_exist: _,
             alternative_path,
             mount_point,
+            volume,
             modified_at_milliseconds,
         } = self;
         Job {
@@ -212,6 +217,7 @@ impl JobRequest {
             should_retry,
             alternative_path,
             mount_point,
+            volume,
             modified_at_milliseconds,
         }
     }
@@ -234,9 +240,10 @@ impl JobQueue {
         if !request.may_exist {
             check_output_path(&request.path).await?;
         }
-        request.mount_point =
-            Some(check_volume(get_output_directory(&request.path), request.mount_point.take()).await?);
-        self.send_command(|reply| Command::Create { request, reply }).await?
+        let (mount_point, volume) =
+            check_same_volume(get_output_directory(&request.path), request.mount_point.take(), request.volume).await?;
+        (request.mount_point, request.volume) = (Some(mount_point), Some(volume));
+        self.send_command(|reply| Command::Create { request: Box::new(request), reply }).await?
     }
 
     pub(crate) async fn update_job(&self, job_id: JobId, action: JobAction) -> Result<Job, NodeError> {

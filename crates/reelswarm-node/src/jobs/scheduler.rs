@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::fetcher::{AttemptResult, CompletedStep, Fetcher, run_attempt};
-use super::selection::{Activity, Candidate, JobSelector};
+use super::selection::{Activity, Candidate, JobSelector, MAX_ACTIVE_JOBS};
 use super::storage::JobStorage;
 use super::{Job, JobAction, JobId, JobRequest, JobState};
 use crate::automation::derive_next_name;
@@ -25,13 +25,13 @@ use crate::transfer::JobClasses;
 const MAX_JOBS: usize = 10_000;
 /// The oldest finished jobs beyond this count are deleted, except failed ones that wait for `jobs resume`.
 pub(super) const MAX_FINISHED_JOBS: usize = 200;
-/// Progress is sampled only while some job is waiting to start.
+/// Progress is sampled only while some job is waiting to start, or may have to stop.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest that the queue waits for a call on the volume of one job.
 const VOLUME_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) enum Command {
-    Create { request: JobRequest, reply: oneshot::Sender<Result<Job, NodeError>> },
+    Create { request: Box<JobRequest>, reply: oneshot::Sender<Result<Job, NodeError>> },
     Update { job_id: JobId, action: JobAction, reply: oneshot::Sender<Result<Job, NodeError>> },
     List { reply: oneshot::Sender<Vec<Job>> },
 }
@@ -88,7 +88,7 @@ impl<F: Fetcher> Scheduler<F> {
     pub(crate) async fn run(mut self) {
         loop {
             self.schedule_jobs().await;
-            let has_waiting_jobs = list_runnable_jobs(&self.jobs).count() > self.attempts.len();
+            let has_waiting_jobs = list_runnable_jobs(&self.jobs).count() > self.attempts.len().min(MAX_ACTIVE_JOBS);
             tokio::select! {
                 command = self.commands.recv() => match command {
                     Some(command) => self.handle_command(command).await,
@@ -104,7 +104,7 @@ impl<F: Fetcher> Scheduler<F> {
 
     async fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Create { request, reply } => drop(reply.send(self.create_job(request).await)),
+            Command::Create { request, reply } => drop(reply.send(self.create_job(*request).await)),
             Command::Update { job_id, action, reply } => {
                 if matches!(action, JobAction::Pause | JobAction::Cancel) {
                     self.stop_attempt(job_id).await;

@@ -38,6 +38,8 @@ pub(super) struct Activity {
     last_start_time: Instant,
     /// Outlasts the attempt, so that the next one does not preempt a job that makes progress.
     is_stalled: bool,
+    /// The attempt has stalled and still needs its peers, so other jobs may have taken its slot.
+    has_lost_slot: bool,
     failure_count: u32,
     retry_time: Instant,
 }
@@ -49,6 +51,7 @@ impl Activity {
             last_progress_time: now,
             last_start_time: now,
             is_stalled: false,
+            has_lost_slot: false,
             failure_count: 0,
             retry_time: now,
         }
@@ -56,6 +59,7 @@ impl Activity {
 
     pub fn record_start(&mut self, now: Instant) {
         (self.last_start_time, self.last_progress_time) = (now, now);
+        self.has_lost_slot = self.is_stalled;
     }
 
     /// `completed_bytes` is `None` if the attempt needs no peer, and 0 until its transfer has opened the stored copy.
@@ -65,6 +69,7 @@ impl Activity {
             (self.last_progress_time, self.is_stalled) = (now, false);
         }
         self.is_stalled |= now - self.last_progress_time >= STALL_TIMEOUT;
+        self.has_lost_slot = completed_bytes.is_some() && (self.has_lost_slot || self.is_stalled);
     }
 
     /// Whether the delay of the last retry has passed.
@@ -121,7 +126,9 @@ impl JobSelector {
         let mut min_running_priority = i32::MIN;
         let (mut selected_jobs, mut waiting_jobs) = (Vec::new(), Vec::new());
         for job in ready_jobs {
-            if job.is_running && job.priority >= min_running_priority && selected_jobs.len() < MAX_STARTED_JOBS {
+            let has_lost_slot = job.activity.is_some_and(|activity| activity.has_lost_slot);
+            let max_job_count = if has_lost_slot { MAX_ACTIVE_JOBS } else { MAX_STARTED_JOBS };
+            if job.is_running && job.priority >= min_running_priority && selected_jobs.len() < max_job_count {
                 selected_jobs.push(job);
             } else if job.priority == top_priority && selected_jobs.len() < MAX_ACTIVE_JOBS {
                 selected_jobs.push(job);
@@ -241,6 +248,16 @@ mod tests {
                 started_ids.extend(&queue.running_ids);
             }
             assert_eq!(started_ids.len(), 201);
+        }
+    }
+
+    #[test]
+    fn jobs_that_resume_after_an_outage_are_limited() {
+        let (mut queue, job_ids) = (SimulatedQueue::new(vec![0; 12]), Vec::from_iter((0..12).map(JobId)));
+        (0..20).for_each(|_| _ = queue.advance_one_second(&[]));
+        assert_eq!(queue.running_ids.len(), job_ids.len());
+        for _ in 0..10 {
+            assert_eq!(Vec::from_iter(queue.advance_one_second(&job_ids).into_keys()), job_ids[..MAX_ACTIVE_JOBS]);
         }
     }
 

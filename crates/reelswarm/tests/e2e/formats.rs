@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use crate::harness::{Node, Workspace, collect_field, get_string, list_files_recursively};
 
 /// Each has an archive.
-const RELEASES: [&str; 2] = ["0.1.0", "3583b36"];
+const RELEASES: [&str; 3] = ["0.1.0", "3583b36", "62e5c46"];
 
 fn replace_text(path: &Path, old_text: &str, new_text: &str) {
     let text = fs::read_to_string(path).unwrap();
@@ -48,7 +48,9 @@ fn check_directory(release: &str) {
     for action in ["invite", "admit", "share", "reshare", "retract", "fetch", "remove"] {
         assert!(collect_field(&audit["records"], "action").contains(&action), "{action}");
     }
-    ana.fetch_file("dailies.mov", "local.mov").expect_json();
+    // Release 62e5c46 keeps a fetched file only as its output, which the archive lacks.
+    let stored_path = if release == "62e5c46" { "exports/export.mov" } else { "dailies.mov" };
+    ana.fetch_file(stored_path.trim_start_matches("exports/"), "local.mov").expect_json();
     ana.run_json(&["recover", "retracted.mov", "--output", "recovered.mov"]);
     ana.run_json(&["jobs", "resume", "2"]);
     ana.wait_for_json(&["jobs"], |reply| collect_field(&reply["jobs"], "state") == ["completed"; 2]);
@@ -60,7 +62,7 @@ fn check_directory(release: &str) {
     laptop.fetch_file("card", "remote").expect_json();
     dev.fetch_file("cut.mov", "refused.mov").expect_failure(5, "reshare");
     for (actual, expected) in [
-        ("local.mov", "dailies.mov"),
+        ("local.mov", stored_path),
         ("recovered.mov", "retracted.mov"),
         ("remote.mov", "cut.mov"),
         ("remote/clip.r3d", "card/clip.r3d"),

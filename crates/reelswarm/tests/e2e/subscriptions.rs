@@ -404,3 +404,69 @@ fn restored_subscription_recognizes_its_outputs() {
     wait_for_completed_jobs(&ben, 3);
     assert_eq!(workspace.list_published_names("incoming"), expected);
 }
+
+#[test]
+fn job_gets_the_highest_priority_of_its_subscriptions() {
+    let workspace = Workspace::new();
+    let transfer = SlowTransfer::new(&workspace);
+    for (pattern, priority) in [("*", 0), ("cut*", 10)] {
+        let priority_option = format!("--priority={priority}");
+        transfer.fetcher.run_json(&[
+            "subscribe",
+            "outputs",
+            "--include-existing",
+            "--pattern",
+            pattern,
+            &priority_option,
+        ]);
+        transfer.fetcher.wait_for_json(&["jobs"], |reply| reply["jobs"][0]["priority"] == priority);
+    }
+}
+
+#[test]
+fn restored_file_is_delivered_after_its_failed_job_is_pruned() {
+    let workspace = Workspace::new();
+    let mut transfer = SlowTransfer::new(&workspace);
+    let thief = workspace.add_node("thief", &transfer.sharer, &["--device"]);
+    thief.wait_until_listed(&transfer.file_id);
+    let node = &mut transfer.fetcher;
+    let rule_id = get_string(&node.run_json(&["subscribe", "outputs", "--include-existing"]), "rule_id");
+    let state_path = node.data_directory.join(format!("subscriptions/{rule_id}.state"));
+    let wait_until_handled = |expected| {
+        wait_until(|| {
+            let state = fs::read_to_string(&state_path).unwrap();
+            (state.contains(&transfer.file_id) == expected).then_some(()).ok_or(state)
+        })
+    };
+    wait_until_handled(true);
+    node.run_json(&["jobs", "pause", "1"]);
+    thief.run_json(&["retract", &transfer.file_id]);
+    wait_until_handled(false);
+    node.stop_daemon();
+    fs::remove_file(node.data_directory.join("jobs/1.json")).unwrap();
+    let thief_id = get_string(&thief.run_json(&["status"]), "device_id");
+    crate::harness::wait_for_equal_indexes(&[&transfer.sharer, &thief]);
+    transfer.sharer.run_json(&["remove", "--device", &thief_id, "--force", "--undo", &transfer.file_id]);
+    node.start_daemon();
+    transfer.remove_rate_limit();
+    wait_for_completed_jobs(&transfer.fetcher, 1);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn subscription_and_job_wait_while_another_volume_is_at_their_mount_point() {
+    let workspace = Workspace::new();
+    let mut transfer = SlowTransfer::new(&workspace);
+    let (node, script) = (&mut transfer.fetcher, format!("mount -t tmpfs drive {:?}", workspace.get_path("outputs")));
+    let mount_new_volume = |node: &mut Node| {
+        node.stop_daemon();
+        node.start_daemon_after(crate::harness::MOUNT_NAMESPACE_LAUNCHER, &script);
+    };
+    mount_new_volume(node);
+    node.run_json(&["subscribe", "outputs", "--include-existing"]);
+    node.wait_for_json(&["jobs"], |reply| reply["jobs"][0]["state"] == "running");
+    mount_new_volume(node);
+    for command in ["subscriptions", "jobs"] {
+        node.wait_for_json(&[command], |reply| reply.to_string().contains("another one is at"));
+    }
+}

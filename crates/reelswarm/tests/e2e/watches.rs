@@ -539,3 +539,29 @@ fn item_waits_for_a_volume_inside_it_and_a_second_mount_is_no_separate_directory
     wait_for_rule_text(&node, "error", "no volume is mounted");
     assert_shared_names(&workspace, &node, &["day"]);
 }
+
+#[test]
+fn watch_that_a_restore_revives_holds_what_its_directory_has_received() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    let rule_id = add_watch(&node);
+    node.back_up_device();
+    node.run_json(&["unwatch", &rule_id]);
+    write_export(&workspace, "private", "secret", 1000);
+    node.stop_daemon();
+    node.restore_device();
+    wait_for_rule_text(&node, "waiting_reason", "private");
+    assert_shared_names(&workspace, &node, &[]);
+}
+
+#[test]
+fn configured_watch_replaces_an_added_one() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    add_watch(&node);
+    node.set_config(&format!("[[watch]]\ndirectory = {:?}", workspace.get_path("exports")));
+    node.set_config("");
+    assert_eq!(node.run_text(&["watches"]), "No watches.\n");
+}

@@ -1,7 +1,6 @@
 //! Tells whether a path still denotes the directory that a watch has listed. Device numbers cannot: two drives get the
 //! same number in turn, and one drive gets different ones.
 
-use std::fs::{self, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
@@ -13,9 +12,8 @@ use crate::blocking::run_blocking;
 use crate::data_directory::describe_io_error;
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
+use crate::volume::VolumeIdentity;
 
-/// A volume without creation times reports the epoch of Unix or of FAT, which is before 1981.
-const MIN_CREATION_TIME: Duration = Duration::from_hours(11 * 365 * 24);
 /// The timestamps of a file system lag behind the clock by up to a kernel tick.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
 
@@ -24,7 +22,6 @@ pub(super) struct DirectoryIdentity {
     /// Canonical.
     pub path: LocalPath,
     pub mount_point: LocalPath,
-    /// `f_fsid`, unless it is small enough to be a device number.
     volume_id: Option<u64>,
     volume_created_at: Option<SystemTime>,
     inode: u64,
@@ -49,17 +46,15 @@ impl DirectoryIdentity {
 
     fn read_blocking(directory: &LocalPath) -> io::Result<Self> {
         let path = directory.canonicalize()?;
-        let (mount_point, metadata) = (find_mount_point(&path)?, fs::metadata(&path)?);
+        let mount_point = find_mount_point(&path)?;
+        let volume = VolumeIdentity::read(&path, mount_point)?;
         Ok(Self {
             path: LocalPath::resolve(&path)?,
             mount_point: LocalPath::resolve(mount_point)?,
-            volume_id: rustix::fs::statvfs(&path)
-                .ok()
-                .map(|volume| volume.f_fsid)
-                .filter(|id| *id > u64::from(u32::MAX)),
-            volume_created_at: get_creation_time(&fs::metadata(mount_point)?),
-            inode: metadata.ino(),
-            created_at: get_creation_time(&metadata),
+            volume_id: volume.volume_id,
+            volume_created_at: volume.created_at,
+            inode: path.metadata()?.ino(),
+            created_at: volume.directory_created_at,
         })
     }
 
@@ -84,10 +79,6 @@ impl DirectoryIdentity {
             DirectoryMatch::Different
         }
     }
-}
-
-fn get_creation_time(metadata: &Metadata) -> Option<SystemTime> {
-    metadata.created().ok().filter(|time| *time >= SystemTime::UNIX_EPOCH + MIN_CREATION_TIME)
 }
 
 #[cfg(test)]

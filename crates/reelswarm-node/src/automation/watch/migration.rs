@@ -11,6 +11,7 @@ use reelswarm_store::{
 use serde::Deserialize;
 
 use super::directory::DirectoryIdentity;
+use super::marker::read_marker_time;
 use super::poll_sealing;
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, WatchState};
 use crate::automation::Watch;
@@ -68,7 +69,8 @@ async fn migrate_state(
         earlier.handled_versions.insert(version);
         earlier.shares.add_share(control, file_id, false);
     }
-    let mut state = WatchState::new(DirectoryIdentity::read(&rule.directory).await?, control);
+    let mut state =
+        WatchState::new(DirectoryIdentity::read(&rule.directory).await?, read_marker_time(state_path).await?, control);
     let is_other_volume = earlier.mount_point.as_ref().is_some_and(|path| *path != state.directory.mount_point);
     for path in rule.list_items().await? {
         let fingerprint = rule.inspect_item(&path).await.ok();

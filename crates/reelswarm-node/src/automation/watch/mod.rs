@@ -3,6 +3,7 @@
 //! It polls, because network volumes deliver no reliable change events. The interval grows with the number of files.
 
 mod directory;
+mod marker;
 mod migration;
 mod observation;
 mod recognition;
@@ -28,6 +29,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::directory::DirectoryIdentity;
+use self::marker::read_marker_time;
 use self::observation::{Observation, compute_sequence_delay};
 use self::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, ShareIntent, WatchState};
 use super::table::{Rule, RuleContext};
@@ -69,7 +71,9 @@ impl Rule for Watch {
     async fn build_initial_state(&self, context: &RuleContext) -> Result<WatchState, NodeError> {
         check_volume(&self.directory, None).await?;
         self.check_subscriptions(context).await?;
-        let mut state = WatchState::new(DirectoryIdentity::read(&self.directory).await?, &context.environment.control);
+        let (directory, marker_time) =
+            (DirectoryIdentity::read(&self.directory).await?, read_marker_time(&context.state_path).await?);
+        let mut state = WatchState::new(directory, marker_time, &context.environment.control);
         state.stacks = VersionStacks::load_inherited(&context.state_path, &state.directory.path).await?;
         let paths = self.list_items().await?;
         if !self.include_existing {
@@ -89,7 +93,9 @@ impl Rule for Watch {
 
     async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
         self.check_subscriptions(context).await?;
-        let state = migration::load_state(self, context).await?;
+        let mut state = migration::load_state(self, context).await?;
+        let marker_time = read_marker_time(&context.state_path).await?;
+        state.unknown_shares.has_unnamed_share |= std::mem::replace(&mut state.marker_time, marker_time) != marker_time;
         let mut watcher =
             Watcher { rule: self, context, state, is_dirty: false, outage_count: None, observations: BTreeMap::new() };
         watcher.reconcile_with_log().await?;

@@ -14,6 +14,7 @@ use crate::automation::versions::ShareVersions;
 use crate::control::{Control, FileLookup};
 use crate::jobs::get_expected_content;
 use crate::local_path::LocalPath;
+use crate::token_marker::ChangeTime;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WatchState {
@@ -26,6 +27,7 @@ pub(crate) struct WatchState {
     pub(super) intent: Option<ShareIntent>,
     /// The share numbers of this device that `items` and `unknown_shares` account for.
     pub(super) known_numbers: ShareRanges,
+    pub(super) marker_time: ChangeTime,
     pub(super) unknown_shares: UnknownShares,
     pub(super) shares: ShareVersions,
     pub(super) stacks: VersionStacks,
@@ -88,7 +90,7 @@ pub(super) struct ShareIntent {
 pub(super) struct UnknownShares {
     /// The latest share of each name.
     pub file_ids: BTreeMap<String, FileId>,
-    /// A retraction has erased the name of one.
+    /// A retraction has erased the name of one, or the state is known to be restored.
     pub has_unnamed_share: bool,
 }
 
@@ -121,7 +123,7 @@ impl HoldReason {
     pub fn get_description(self) -> &'static str {
         match self {
             Self::OtherVolume => "it appeared with a change of the volume or the directory",
-            Self::StaleState => "this device may have shared it before a restore or an upgrade",
+            Self::StaleState => "it predates a restore or an upgrade of this device",
             Self::Unreadable => "it was unreadable when the watch began",
             Self::PossibleCopy => "only its times are known to have changed",
             Self::RepeatedContent => "it equals a share that was retracted or replaced",
@@ -131,12 +133,13 @@ impl HoldReason {
 }
 
 impl WatchState {
-    pub(super) fn new(directory: DirectoryIdentity, control: &Control) -> Self {
+    pub(super) fn new(directory: DirectoryIdentity, marker_time: ChangeTime, control: &Control) -> Self {
         Self {
             directory,
             listed_at: SystemTime::now(),
             items: BTreeMap::new(),
             intent: None,
+            marker_time,
             known_numbers: control
                 .lock_replica()
                 .log()
