@@ -1,0 +1,29 @@
+# A restore revived a removed watch
+
+## Found
+
+By the tester of the operator's tools, with `operator_restore_revives_removed_watch.py`. After a backup, `unwatch` and a
+restore, the private files that the directory had received since were shared.
+
+## Cause
+
+The device had shared nothing since the backup, so the log did not show the restore.
+
+## Fix
+
+The state has the ctime of an empty file, which `unwatch` deletes and no restore can reproduce. If it differs, every
+unrecognized item is held. The rule itself still returns, and shares what arrives after the restore: nothing outside the
+data directory records its removal. A snapshot of a whole volume keeps ctimes, and a state of an earlier release has no
+marker.
+
+## Test
+
+`watch_that_a_restore_revives_holds_what_its_directory_has_received`.
+
+## Attempts and wrong guesses
+
+I had assumed that share numbers show every restore that matters.
+
+## Cost
+
+Exports that wait at a restore, a move or a `chown -R` of the data directory need `touch`.
