@@ -75,6 +75,14 @@ pub(crate) struct Revocation {
     ranges: ShareRanges,
 }
 
+/// One `RevokeRetractions`.
+#[derive(Clone)]
+struct RangeRevocation {
+    is_valid: bool,
+    /// Includes the guard numbers.
+    retract: Retract,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct DecisionTable {
     removals: HashMap<RemovalTarget, Vec<Removal>>,
@@ -84,6 +92,7 @@ pub(crate) struct DecisionTable {
     rejections: HashMap<(EntryId, DeviceId), Rejection>,
     unconfirmed_rejections: HashSet<(EntryId, DeviceId)>,
     revocations: HashMap<(EntryId, DeviceId), Vec<Revocation>>,
+    range_revocations: HashMap<(EntryId, DeviceId), Vec<RangeRevocation>>,
     confirmed_ranges: HashMap<(EntryId, DeviceId), ShareRanges>,
 }
 
@@ -114,6 +123,39 @@ impl DecisionTable {
         let revocation =
             Revocation { entry: entry.clone(), is_valid, entry_ids: entry_ids.into_iter().collect(), ranges };
         self.revocations.entry((removal_id, device_id)).or_default().push(revocation);
+    }
+
+    pub fn revoke_retractions(
+        &mut self,
+        removal_id: EntryId,
+        device_id: DeviceId,
+        mut retract: Retract,
+        is_valid: bool,
+    ) {
+        retract.ranges = retract.ranges.union(&retract.ranges.get_guard_ranges());
+        self.range_revocations.entry((removal_id, device_id)).or_default().push(RangeRevocation { is_valid, retract });
+    }
+
+    pub fn has_range_revocations(&self) -> bool {
+        !self.range_revocations.is_empty()
+    }
+
+    /// Returns the share numbers of `device_id` for which the retractions by its sibling `author` count less than
+    /// `validity`. `removals` are those of `author`.
+    pub fn list_revoked_ranges<'a>(
+        &self,
+        removals: impl Iterator<Item = &'a Removal> + Clone,
+        author: DeviceId,
+        device_id: DeviceId,
+        validity: Validity,
+    ) -> ShareRanges {
+        let is_removed = removals.clone().any(|removal| removal.is_valid);
+        let revocations = removals.filter_map(|removal| self.range_revocations.get(&(removal.entry.id(), author)));
+        (revocations.flatten())
+            .filter(|revocation| revocation.retract.device_id == device_id)
+            .filter(|revocation| validity == Validity::Valid || (revocation.is_valid && is_removed))
+            .flat_map(|revocation| revocation.retract.ranges.as_slice().iter().copied())
+            .collect()
     }
 
     pub fn confirm_retractions(&mut self, removal_id: EntryId, retract: &Retract) {

@@ -56,6 +56,7 @@ pub enum EntryKind {
     PersistentRetract,
     Revoke,
     Withhold,
+    RevokeRetractions,
     /// An entry of a later release.
     Unknown,
 }
@@ -84,6 +85,7 @@ impl EntryKind {
             PersistentRetract,
             Revoke,
             Withhold,
+            RevokeRetractions,
         ];
         kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
     }
@@ -93,7 +95,8 @@ impl EntryKind {
     }
 
     pub fn is_membership(self) -> bool {
-        self <= Self::Rekey || matches!(self, Self::ConfirmRetractions | Self::Reject | Self::Revoke)
+        self <= Self::Rekey
+            || matches!(self, Self::ConfirmRetractions | Self::Reject | Self::Revoke | Self::RevokeRetractions)
     }
 }
 

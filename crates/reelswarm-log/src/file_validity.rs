@@ -2,11 +2,11 @@
 
 use reelswarm_crypto::{DeviceId, FileId};
 
-use crate::decisions::Validity;
+use crate::decisions::{TrustLevel, Validity};
 use crate::{EntryKind, FileState, Keyring, Log, RemovalTarget, VerifiedEntry};
 
 impl Log {
-    /// Whether an unconfirmed `Share` lists `file_id`, or an unconfirmed retraction or decision hides it.
+    /// Whether an unconfirmed or restricted entry lists or offers `file_id`, or an unconfirmed retraction or decision hides it.
     pub fn is_file_unconfirmed(&self, file_id: FileId) -> bool {
         let (state, entry) = self.files.get_state(file_id, &self.membership);
         entry.is_some_and(|entry| self.is_state_unconfirmed(state, entry))
@@ -14,9 +14,20 @@ impl Log {
 
     /// `entry` describes the file that has `state`.
     pub(crate) fn is_state_unconfirmed(&self, state: FileState, entry: &VerifiedEntry) -> bool {
-        state == FileState::Withdrawn
-            || (state == FileState::Voided && entry.file_id().is_some_and(|file_id| self.is_share_disputed(file_id)))
-            || (state.is_listed() && self.membership.get_validity(entry) != Validity::Valid)
+        let (membership, author) = (&self.membership, entry.author());
+        match state {
+            // No decision covers the retractions of a device whose admission is void, and none would list its void shares.
+            FileState::Withdrawn => {
+                membership.get_admission_validity(author) != Validity::Void
+                    || membership.get_validity(entry) != Validity::Void
+            }
+            FileState::Voided => entry.file_id().is_some_and(|file_id| self.is_share_disputed(file_id)),
+            // A restriction may be an honest removal, so what it does not name resolves no name and is no latest version.
+            FileState::Live | FileState::Conflicted | FileState::Offered => {
+                !self.may_receive_keys(author) && membership.get_trust_level(entry) != TrustLevel::Valid
+            }
+            FileState::Unknown | FileState::Abandoned | FileState::Retracted => false,
+        }
     }
 
     /// Whether the retraction of `file_id` is not valid, or the log has a `Share` of it and none that is valid.

@@ -20,7 +20,7 @@ use crate::register::{Register, WriteOutcome, write_register};
 use crate::shards::ShardCache;
 use crate::usage::{Account, Charge, UsageTable};
 use crate::withholding::WithholdingTable;
-use crate::{EntryId, EntryKind, FileRef, GroupId, MachineId, MemberId, VerifiedEntry};
+use crate::{EntryId, EntryKind, FileChange, FileRef, GroupId, MachineId, MemberId, VerifiedEntry};
 
 #[derive(Clone, Debug)]
 pub enum InsertOutcome {
@@ -47,6 +47,8 @@ pub struct LogChange {
     pub dropped: Vec<VerifiedEntry>,
     /// Files whose state, key wraps or holders may have changed, sorted.
     pub changed_files: Vec<FileId>,
+    /// The retractions of files whose IDs the log knows. Each is reported once, when both it and its file have arrived.
+    pub retractions: Vec<FileChange>,
     /// Devices that became current, ceased to be current or published a `DeviceInfo` or `Machine`.
     pub changed_devices: Vec<DeviceId>,
     /// Whether devices, their `DeviceInfo` or the key epochs may have changed.
@@ -216,6 +218,7 @@ impl Log {
             self.needs_upgrade = true;
             return true;
         };
+        change.retractions.extend(self.list_arriving_retractions(entry, &payload));
         match payload {
             Payload::Genesis(genesis) => {
                 self.group_name = Some(genesis.group_name);
@@ -232,9 +235,11 @@ impl Log {
                     worklist.extend(self.postponed.take_entries(device_id));
                 }
             }
-            Payload::Remove(_) | Payload::ConfirmRetractions { .. } | Payload::Reject { .. } | Payload::Revoke(_) => {
-                change.is_validity_changed |= self.membership.add_decision(entry)
-            }
+            Payload::Remove(_)
+            | Payload::ConfirmRetractions { .. }
+            | Payload::Reject { .. }
+            | Payload::Revoke(_)
+            | Payload::RevokeRetractions { .. } => change.is_validity_changed |= self.membership.add_decision(entry),
             Payload::Rekey(epoch) => self.epochs.add_epoch(entry, entry.author(), &epoch),
             Payload::Invite(invite) => return record_write(self.invites.write_invite(entry, invite), change),
             Payload::DeviceInfo { version, info } => {

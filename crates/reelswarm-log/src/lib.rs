@@ -11,6 +11,7 @@ mod decisions;
 mod entry;
 mod epochs;
 mod error;
+mod file_changes;
 mod file_record;
 mod file_validity;
 mod files;
@@ -44,6 +45,7 @@ pub use entry::{
     ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,
 };
 pub use error::{AuthorError, EntryError, ResolveError, VersionError};
+pub use file_changes::FileChange;
 pub use file_record::MAX_FILE_RECORD_BYTES;
 pub use files::FileState;
 pub use fold::{InsertOutcome, Log, LogChange};
@@ -58,7 +60,7 @@ pub use payload::{
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};
 pub use snapshot::{FileMatch, FileSnapshot};
-pub use unconfirmed::{Effect, FileChange, UnconfirmedEffect};
+pub use unconfirmed::{Effect, UnconfirmedEffect};
 pub use usage::{Account, Charge};
 pub use version_link::LINKED_ANCESTOR_COUNT;
 pub use versions::{Version, VersionStack};

@@ -13,7 +13,7 @@ use reelswarm_crypto::{AgreementPublicKey, DeviceId, ShareNumber};
 
 use crate::decisions::{DecisionTable, Removal, TrustLevel, Validity};
 use crate::payload::{Invitation, JoinRequest, Payload, RemovalTarget, Remove, Role};
-use crate::{EntryId, EntryKind, MemberId, VerifiedEntry};
+use crate::{EntryId, EntryKind, MemberId, ShareRanges, VerifiedEntry};
 
 /// Follows the name of a member whose admission is unconfirmed, since a removed admin can choose any name.
 const UNCONFIRMED_SUFFIX: &str = " (unconfirmed)";
@@ -59,7 +59,7 @@ pub(crate) struct Membership {
     current_devices: HashSet<DeviceId>,
     /// The current devices that get no keys.
     restricted_devices: HashSet<DeviceId>,
-    /// Every `Remove`, `ConfirmRetractions`, `Reject` and `Revoke`, with or without authority.
+    /// Every `Remove` and every entry that cites one, with or without authority.
     decision_entries: Vec<VerifiedEntry>,
     decisions: DecisionTable,
     /// The `Finalize` with the lowest ID that names each finalized entry, which may not have arrived.
@@ -120,7 +120,7 @@ impl Membership {
         new_devices
     }
 
-    /// Adds a `Remove`, `ConfirmRetractions`, `Reject` or `Revoke`, and returns whether it is in effect. Any member can sign one
+    /// Adds a `Remove` or an entry that cites one, and returns whether it is in effect. Any member can sign one
     /// that is not, so that must cost little.
     ///
     /// The usual removal, which names all of its target's admissions as survivors, needs no revalidation.
@@ -235,6 +235,11 @@ impl Membership {
             }
             Some(Payload::Revoke(revoke)) if may_remove(RemovalTarget::Device(revoke.device_id)) => {
                 self.decisions.add_revocation(revoke, entry, is_valid)
+            }
+            Some(Payload::RevokeRetractions { removal_id, device_id, retract })
+                if may_remove(RemovalTarget::Device(device_id)) =>
+            {
+                self.decisions.revoke_retractions(removal_id, device_id, retract, is_valid)
             }
             _ => return false,
         }
@@ -391,6 +396,11 @@ impl Membership {
             return Validity::Valid;
         }
         self.decisions.evaluate_own_retraction(self.iter_removals(number.device), number)
+    }
+
+    /// Returns the share numbers of `device_id` for which the retractions by its sibling `author` count less than `validity`.
+    pub fn list_revoked_ranges(&self, author: DeviceId, device_id: DeviceId, validity: Validity) -> ShareRanges {
+        self.decisions.list_revoked_ranges(self.iter_removals(author), author, device_id, validity)
     }
 
     /// Unlike a comparison of `get_member_id`, this only ever becomes true.

@@ -73,6 +73,13 @@ pub enum Payload {
     PersistentRetract(Retract),
     Revoke(Revoke),
     Withhold(Withhold),
+    /// Voids the retractions that the removed `device_id` has signed for a sibling, but only for the share numbers in
+    /// `retract`. A `Revoke` voids such an entry for all of its files.
+    RevokeRetractions {
+        removal_id: EntryId,
+        device_id: DeviceId,
+        retract: Retract,
+    },
 }
 
 impl Payload {

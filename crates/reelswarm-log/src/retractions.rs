@@ -20,6 +20,14 @@ impl Retraction {
         self.ranges.is_superset(ranges) && self.ranges != *ranges
     }
 
+    /// Returns the share numbers of `device_id` for which this retraction by a sibling has at least `validity`.
+    pub fn list_ranges(&self, validity: Validity, device_id: DeviceId, membership: &Membership) -> ShareRanges {
+        if membership.get_sharer_validity(&self.entry, device_id) < validity {
+            return ShareRanges::default();
+        }
+        self.ranges.subtract(&membership.list_revoked_ranges(self.entry.author(), device_id, validity))
+    }
+
     /// Compares two retractions by the sharing device.
     fn supersedes(&self, other: &Self) -> bool {
         self.ranges.is_superset(&other.ranges) && (self.ranges != other.ranges || self.entry.id() < other.entry.id())
@@ -30,7 +38,7 @@ impl Retraction {
 #[derive(Clone, Default)]
 pub(crate) struct SiblingRetractions {
     pub retractions: Vec<Retraction>,
-    /// The unions of the valid and of the unconfirmed ones. Any member can sign many, so no query of a file scans them.
+    /// The unions of the valid ranges and of those that are not void. Any member can sign many, so no query of a file scans them.
     unions: OnceLock<[(Validity, ShareRanges); 2]>,
 }
 
@@ -45,9 +53,10 @@ impl SiblingRetractions {
     fn get_unions(&self, device_id: DeviceId, membership: &Membership) -> &[(Validity, ShareRanges); 2] {
         self.unions.get_or_init(|| {
             [Validity::Valid, Validity::Unconfirmed].map(|validity| {
-                let retractions = (self.retractions.iter())
-                    .filter(|other| membership.get_sharer_validity(&other.entry, device_id) == validity);
-                (validity, unite_ranges(retractions))
+                let retractions = self.retractions.iter();
+                let ranges =
+                    Vec::from_iter(retractions.map(|other| other.list_ranges(validity, device_id, membership)));
+                (validity, ranges.iter().flat_map(ShareRanges::as_slice).copied().collect())
             })
         })
     }

@@ -44,8 +44,7 @@ impl FileSnapshot {
         let (mut named_files, mut prefixed_files) = (Vec::new(), Vec::new());
         let files =
             self.iter_file_views(|state| state.is_listed() || state.is_restorable() || state == FileState::Offered);
-        for file in files.filter(|file| file.state != FileState::Voided || self.is_file_unconfirmed(file.view.file_id))
-        {
+        for file in files.filter(|file| !file.state.is_restorable() || self.is_file_unconfirmed(file.view.file_id)) {
             if file.view.name == query {
                 named_files.push((file.view.file_id, file.state));
             } else if has_hex_prefix(&file.view.file_id, query) {

@@ -7,7 +7,6 @@ use reelswarm_crypto::{DeviceId, FileId};
 use crate::decisions::{TrustLevel, Validity};
 use crate::files::have_equal_content;
 use crate::payload::{Payload, RemovalTarget, Remove};
-use crate::ranges::get_guard_number;
 use crate::{EntryKind, FileState, Log, VerifiedEntry};
 
 /// What an unconfirmed entry does to the index.
@@ -23,6 +22,10 @@ pub enum Effect {
     Rejection(DeviceId),
     /// The share is hidden, although a removal may keep it.
     Revocation(FileId),
+    /// The devices that have the key only through this entry cannot fetch the file by name.
+    Reshare(FileId),
+    /// The retracted file keeps its copies, and would be listed if the entry were confirmed.
+    Restoration(FileId),
 }
 
 /// Identifies an effect across changes of the log. Several entries can have the same one.
@@ -30,14 +33,6 @@ pub enum Effect {
 pub struct UnconfirmedEffect {
     pub author: DeviceId,
     pub effect: Effect,
-}
-
-/// A share or a retraction of one file by one device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct FileChange {
-    pub author: DeviceId,
-    pub file_id: FileId,
-    pub is_retraction: bool,
 }
 
 impl Log {
@@ -93,10 +88,16 @@ impl Log {
     /// Returns the unconfirmed entries of `device_ids` that have effects, with those. The order is unspecified.
     pub(crate) fn list_effective_entries(&self, device_ids: &BTreeSet<DeviceId>) -> Vec<(&VerifiedEntry, Vec<Effect>)> {
         let entries = self.entries.iter().filter(|entry| device_ids.contains(&entry.author()));
-        // Only the file table has the shares inside `Preserve`s.
-        let file_ids = device_ids.iter().flat_map(|&device_id| self.files.list_device_files(device_id));
-        let shares = file_ids.filter_map(|file_id| self.files.get_state(file_id, &self.membership).1);
-        (entries.filter(|entry| entry.kind() != EntryKind::Share).chain(shares))
+        // Only the file table has the shares and grants inside `Preserve`s. A grant can be for a sibling's file.
+        let member_ids = BTreeSet::from_iter(device_ids.iter().filter_map(|&device_id| self.get_member_id(device_id)));
+        let sharers = self.membership.iter_devices().filter(|(admission, _)| member_ids.contains(&admission.member_id));
+        let file_ids = sharers.flat_map(|(admission, _)| self.files.list_device_files(admission.device_id));
+        let file_entries = file_ids.flat_map(|file_id| {
+            let grants = self.files.get_entries(file_id).iter().filter(|entry| entry.kind() == EntryKind::Grant);
+            grants.chain(self.files.get_state(file_id, &self.membership).1)
+        });
+        (entries.filter(|entry| !matches!(entry.kind(), EntryKind::Share | EntryKind::Grant)))
+            .chain(file_entries.filter(|entry| device_ids.contains(&entry.author())))
             .map(|entry| (entry, self.list_entry_effects(entry)))
             .filter(|(_, effects)| !effects.is_empty())
             .collect()
@@ -125,6 +126,16 @@ impl Log {
             }
             Some(Payload::Share { file_id, .. }) => {
                 self.get_file_state(file_id).is_listed().then_some(Effect::Share(file_id))
+            }
+            Some(Payload::Grant { file_id, .. }) => (self.get_file_state(file_id).is_listed()
+                && self.get_member_id(entry.author()) == self.get_member_id(file_id.device()))
+            .then_some(Effect::Reshare(file_id)),
+            Some(Payload::RevokeRetractions { removal_id, device_id, retract })
+                if is_decision() && is_cited(device_id, removal_id) =>
+            {
+                let mut file_ids = self.files.list_files_in_ranges(retract.device_id, &retract.ranges);
+                file_ids.retain(|&file_id| self.get_file_state(file_id) == FileState::Withdrawn);
+                return file_ids.into_iter().map(Effect::Restoration).collect();
             }
             Some(Payload::Retract(retract) | Payload::PersistentRetract(retract))
                 if self.get_member_id(entry.author()) == self.get_member_id(retract.device_id) =>
@@ -155,39 +166,6 @@ impl Log {
             _ => None,
         };
         Vec::from_iter(effect)
-    }
-
-    /// Whether the entries of `change` are valid, so that a removal of its author keeps or has kept it.
-    pub fn is_change_valid(&self, change: FileChange) -> bool {
-        let (membership, number) = (&self.membership, change.file_id.share_number());
-        let is_valid = |entry: &VerifiedEntry| membership.get_sharer_validity(entry, number.device) == Validity::Valid;
-        (self.is_own_retraction(change) && membership.get_own_retraction_validity(number) == Validity::Valid)
-            || self.list_change_entries(change).into_iter().any(is_valid)
-    }
-
-    /// Whether `change` is a retraction that the sharing device has signed.
-    pub(crate) fn is_own_retraction(&self, change: FileChange) -> bool {
-        let retractions = self.files.get_retractions(change.author);
-        change.is_retraction
-            && change.author == change.file_id.device()
-            && retractions.is_some_and(|retractions| retractions.has_own(change.file_id.share_number()))
-    }
-
-    /// Returns the `Share`s or the sibling's retractions that make up `change`.
-    pub(crate) fn list_change_entries(&self, change: FileChange) -> Vec<&VerifiedEntry> {
-        let number = change.file_id.share_number();
-        let mut entries: Vec<_> = if change.is_retraction {
-            let retractions = self.files.get_retractions(number.device).into_iter().flat_map(|all| all.iter_voidable());
-            let numbers = [number, get_guard_number(number)];
-            retractions
-                .filter(|retraction| numbers.iter().any(|&number| retraction.ranges.contains_range(number.into())))
-                .map(|retraction| &retraction.entry)
-                .collect()
-        } else {
-            self.files.get_entries(change.file_id).iter().filter(|entry| entry.kind() == EntryKind::Share).collect()
-        };
-        entries.retain(|entry| entry.author() == change.author);
-        entries
     }
 
     /// Whether a valid `Reject` of `device_id` cites one of its valid or unconfirmed removals.
@@ -224,6 +202,17 @@ impl Log {
             shares = list_shares(&|id| !self.membership.have_common_member(id, file_id.device()));
         }
         shares.first().copied().filter(|first| shares.iter().all(|other| have_equal_content(first, other)))
+    }
+
+    /// Returns the `Grant`s of `file_id` by removed devices of its sharer that are not valid.
+    pub fn list_restorable_grants(&self, file_id: FileId) -> Vec<&VerifiedEntry> {
+        let is_restorable = |entry: &&VerifiedEntry| {
+            entry.kind() == EntryKind::Grant
+                && self.get_member_id(entry.author()) == self.get_member_id(file_id.device())
+                && self.has_valid_removal(entry.author())
+                && self.membership.get_validity(entry) != Validity::Valid
+        };
+        self.files.get_entries(file_id).iter().filter(is_restorable).collect()
     }
 
     /// Unlike [`Log::is_removed`], this is false for a device that is only suspended or lacks a valid admission.

@@ -54,7 +54,9 @@ impl Payload {
             Self::Retract(retract) | Self::PersistentRetract(retract) => {
                 check_ranges(&retract.ranges, 1..=MAX_RETRACT_RANGES)
             }
-            Self::ConfirmRetractions { retract, .. } => check_ranges(&retract.ranges, 1..=MAX_CONFIRMED_RANGES),
+            Self::ConfirmRetractions { retract, .. } | Self::RevokeRetractions { retract, .. } => {
+                check_ranges(&retract.ranges, 1..=MAX_CONFIRMED_RANGES)
+            }
             Self::Revoke(revoke) => {
                 check_length("revoked entry list", revoke.entry_ids.len(), 0..=MAX_SURVIVORS)?;
                 check_ranges(&revoke.ranges, 0..=MAX_CONFIRMED_RANGES)

@@ -6,7 +6,8 @@ use reelswarm_crypto::{DeviceId, FileId, SigningKey};
 
 use super::{Author, AuthorResult};
 use crate::decisions::Validity;
-use crate::payload::{Payload, RemovalTarget, Revoke};
+use crate::limits::MAX_CONFIRMED_RANGES;
+use crate::payload::{Payload, RemovalTarget, Retract, Revoke};
 use crate::{AuthorError, Effect, EntryId, FileChange, FileState, ShareRanges, UnconfirmedEffect, VerifiedEntry};
 
 /// The changes in one `Revoke`, which leaves room for several entries of each.
@@ -35,6 +36,11 @@ impl Author<'_> {
                     Effect::Rejection(device_id) => _ = rejected_ids.insert(device_id),
                     Effect::Revocation(file_id) => {
                         undone.push(FileChange { author: file_id.device(), file_id, is_retraction: false })
+                    }
+                    Effect::Restoration(file_id) => {
+                        if let Some(Payload::RevokeRetractions { device_id, .. }) = entry.decode_payload() {
+                            undone.push(FileChange { author: device_id, file_id, is_retraction: true })
+                        }
                     }
                     Effect::Withdrawal(file_id) if entry.is_own_retraction() => {
                         confirmations.entry(author).or_default().1.push(file_id.share_number().into())
@@ -114,9 +120,23 @@ impl Author<'_> {
     ) -> AuthorResult {
         // A restoration overrides an earlier `Revoke` for good, so listing those gives a repetition a new ID.
         let earlier_ids = self.list_revocation_ids(RemovalTarget::Device(device_id));
+        let exclusive_ids = self.log.list_exclusive_entries(changes);
+        let mut shared_ranges = BTreeMap::<DeviceId, Vec<_>>::new();
+        for &change in changes {
+            if self.log.list_change_entries(change).iter().any(|entry| !exclusive_ids.contains(&entry.id())) {
+                shared_ranges.entry(change.file_id.device()).or_default().push(change.file_id.share_number().into());
+            }
+        }
+        let range_payloads = shared_ranges.iter().flat_map(|(&sharer_id, ranges)| {
+            ranges.chunks(MAX_CONFIRMED_RANGES).map(move |chunk| Payload::RevokeRetractions {
+                removal_id,
+                device_id,
+                retract: Retract { device_id: sharer_id, ranges: chunk.iter().copied().collect() },
+            })
+        });
         let payloads = changes.chunks(MAX_REVOKED_CHANGES).filter_map(|changes| {
             let entries = changes.iter().flat_map(|change| self.log.list_change_entries(*change));
-            let entry_ids = BTreeSet::from_iter(entries.map(VerifiedEntry::id));
+            let entry_ids = BTreeSet::from_iter(entries.map(VerifiedEntry::id).filter(|id| exclusive_ids.contains(id)));
             let own_retractions = changes.iter().filter(|change| self.log.is_own_retraction(**change));
             let ranges: ShareRanges = own_retractions.map(|change| change.file_id.share_number().into()).collect();
             (!entry_ids.is_empty() || !ranges.as_slice().is_empty()).then(|| {
@@ -124,28 +144,40 @@ impl Author<'_> {
                 Payload::Revoke(Revoke { removal_id, device_id, entry_ids, ranges })
             })
         });
-        self.sign_decisions(signing_key, payloads)
+        self.sign_decisions(signing_key, payloads.chain(range_payloads))
     }
 
-    /// Makes the void or unconfirmed share of `file_id` valid, with a further removal of its device that names it.
+    /// Makes the void or unconfirmed share and grants of `file_id` valid, with further removals of their authors that name them.
     pub fn restore_share(&self, file_id: FileId) -> AuthorResult {
         let (log, target) = (self.log, RemovalTarget::Device(file_id.device()));
-        let signing_key = self.select_removal_key(target)?;
+        self.check_removal(target)?;
         let (actual, share) = (log.get_file_state(file_id), log.find_restorable_share(file_id));
         let is_unconfirmed = |share| {
             log.has_valid_removal(file_id.device()) && log.membership.get_validity(share) == Validity::Unconfirmed
         };
+        let mut survivors = log.list_restorable_grants(file_id);
         match share {
             // Restoring the share of a suspended device would remove that device.
             _ if actual == FileState::Voided && log.is_suspended(file_id.device()) => {
-                Err(AuthorError::TargetNotRemoved(target))
+                return Err(AuthorError::TargetNotRemoved(target));
             }
             Some(share) if actual == FileState::Voided || (actual == FileState::Live && is_unconfirmed(share)) => {
-                self.sign_removals(signing_key, target, vec![share])
+                survivors.push(share)
             }
-            None if actual == FileState::Voided => Err(AuthorError::NoRestorableShare(file_id)),
-            _ => Err(AuthorError::UnexpectedFileState { file_id, actual, expected: FileState::Voided }),
+            None if actual == FileState::Voided => return Err(AuthorError::NoRestorableShare(file_id)),
+            _ if actual == FileState::Live && !survivors.is_empty() => {}
+            _ => return Err(AuthorError::UnexpectedFileState { file_id, actual, expected: FileState::Voided }),
         }
+        survivors.sort_by_key(|entry| entry.author());
+        let mut entries = Vec::new();
+        for survivors in survivors.chunk_by(|left, right| left.author() == right.author()) {
+            let target = RemovalTarget::Device(survivors[0].author());
+            // Without the root key, only the grants of a sibling that was an admin are left out.
+            if let Ok(signing_key) = self.select_removal_key(target) {
+                entries.extend(self.sign_removals(signing_key, target, survivors.to_vec())?);
+            }
+        }
+        Ok(entries)
     }
 
     /// Prefers a valid removal of `device_id` to a suspension.

@@ -8,7 +8,7 @@ use super::{Author, AuthorResult};
 use crate::decisions::{TrustLevel, Validity};
 use crate::limits::{MAX_CONFIRMED_RANGES, MAX_FINALIZED_IDS, MAX_SURVIVORS};
 use crate::payload::{Finalize, Payload, RemovalTarget, Remove, Retract};
-use crate::retractions::unite_ranges;
+use crate::retractions::{Retraction, unite_ranges};
 use crate::{AuthorError, EntryId, EntryKind, FileChange, Log, ShareRange, ShareRanges, VerifiedEntry, sign_entry};
 
 /// The admissions that each part of a split removal repeats. It exceeds what a member's quota permits.
@@ -40,9 +40,7 @@ impl<'a> Author<'a> {
         if devices.is_empty() || self.log.is_target_removed(target) {
             return Err(AuthorError::UnknownTarget(target));
         }
-        let undone_ids = BTreeSet::from_iter(
-            undone.iter().flat_map(|change| self.log.list_change_entries(*change)).map(VerifiedEntry::id),
-        );
+        let undone_ids = self.log.list_exclusive_entries(undone);
         // What a restriction does not name becomes unconfirmed, as it would have been under a suspension.
         let is_kept = |entry: &VerifiedEntry| {
             can_survive(entry)
@@ -96,8 +94,13 @@ impl<'a> Author<'a> {
     /// Makes the valid removals permanent, so that every log can drop the holdings of the removed devices, and their
     /// shares that a sibling has validly retracted. Returns no entry without the group's root key.
     ///
-    /// It leaves out the retractions of rejected devices and of `pending_targets`, which an admin may still undo.
-    pub fn finalize_removals(&self, pending_targets: &[RemovalTarget]) -> AuthorResult {
+    /// It leaves out what an admin may still undo: the retractions of rejected devices and of `pending_targets`, and all but
+    /// the `expired_retractions`, whose grace period has ended.
+    pub fn finalize_removals(
+        &self,
+        pending_targets: &[RemovalTarget],
+        expired_retractions: &BTreeSet<FileChange>,
+    ) -> AuthorResult {
         let Ok(root_key) = self.select_admin_key(true) else { return Ok(Vec::new()) };
         let Log { membership, files, .. } = self.log;
         let (mut device_ids, mut entry_ids) = (Vec::new(), BTreeSet::new());
@@ -109,10 +112,16 @@ impl<'a> Author<'a> {
             let removal_ids = removals.filter(|entry| entry.author() != root_key.device_id()).map(VerifiedEntry::id);
             entry_ids.extend(removal_ids.filter(|entry_id| !membership.is_finalized(*entry_id)));
             let retractions = files.get_retractions(device_id).into_iter().flat_map(|all| &all.voidable.retractions);
-            let entries = (retractions.map(|retraction| &retraction.entry))
-                .filter(|entry| !pending_ids.contains(&entry.author()) && !membership.is_rejected(entry.author()));
-            let is_valid = |entry: &&VerifiedEntry| membership.get_sharer_validity(entry, device_id) == Validity::Valid;
-            entry_ids.extend(entries.filter(is_valid).map(VerifiedEntry::id));
+            let is_final = |retraction: &&Retraction| {
+                let author = retraction.entry.author();
+                let is_expired =
+                    |file_id| expired_retractions.contains(&FileChange { author, file_id, is_retraction: true });
+                !pending_ids.contains(&author)
+                    && !membership.is_rejected(author)
+                    && retraction.list_ranges(Validity::Valid, device_id, membership) == retraction.ranges
+                    && files.list_files_in_ranges(device_id, &retraction.ranges).into_iter().all(is_expired)
+            };
+            entry_ids.extend(retractions.filter(is_final).map(|retraction| retraction.entry.id()));
         }
         let (mut device_ids, mut entry_ids) = (device_ids.into_iter(), entry_ids.into_iter());
         let payloads = std::iter::repeat_with(|| Finalize {
@@ -250,6 +259,7 @@ fn can_survive(entry: &VerifiedEntry) -> bool {
             | PersistentRetract
             | Revoke
             | Withhold
+            | RevokeRetractions
             | Unknown
     )
 }

@@ -291,10 +291,10 @@ fn finalization_leaves_the_retractions_of_a_device_that_is_being_removed_or_is_r
     let (mut group, [_, file_id, _], changes) = act_before_removal(10);
     let target = get_target(&group, 1);
     group.remove_device(ADMIN, 4).unwrap();
-    group.publish(ADMIN, |author, _| author.finalize_removals(&[target])).unwrap();
+    group.finalize_removals(&[target]).unwrap();
     group.remove_device(ADMIN, 1).unwrap();
     reject_device(&mut group, 1);
-    group.publish(ADMIN, |author, _| author.finalize_removals(&[])).unwrap();
+    group.finalize_removals(&[]).unwrap();
     group.publish(ADMIN, |author, _| author.undo_changes(&changes)).unwrap();
     assert_eq!(get_states(&mut group, [file_id]), [FileState::Live]);
 }

@@ -213,7 +213,11 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
             entry_ids: vec![entries[EntryKind::Share as usize].id()],
             ranges: retract.ranges.clone(),
         }),
-        Payload::Withhold(Withhold { ranges: retract.ranges, member_ids: vec![MemberId::from_founder(device_id)] }),
+        Payload::Withhold(Withhold {
+            ranges: retract.ranges.clone(),
+            member_ids: vec![MemberId::from_founder(device_id)],
+        }),
+        Payload::RevokeRetractions { removal_id, device_id, retract },
     ];
     entries.extend(payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap()));
     entries

@@ -26,10 +26,10 @@ fn replaced_device_leaves_no_holdings_no_retracted_share_and_one_retraction() {
         group.retract_file(successor, file_ids[index]).unwrap();
         group.sync_all();
         let expected = group.capture_index(&group.nodes[ADMIN].log);
-        assert_eq!(group.publish(ADMIN, |author, _| author.finalize_removals(&[])).unwrap().len(), 1);
+        assert_eq!(group.finalize_removals(&[]).unwrap().len(), 1);
         assert_eq!(group.capture_index(&group.nodes[ADMIN].log), expected);
     }
-    assert_eq!(group.publish(ADMIN, |author, _| author.finalize_removals(&[])), Ok(Vec::new()));
+    assert_eq!(group.finalize_removals(&[]), Ok(Vec::new()));
     let log = group.fold_history();
     let kinds = [EntryKind::Holdings, EntryKind::Share, EntryKind::Retract];
     assert_eq!(kinds.map(|kind| count_entries(&log, kind)), [0, 3, 1]);
@@ -58,7 +58,7 @@ fn only_the_root_key_finalizes_and_only_a_retraction_of_the_sharer() {
 
     group.sync_all();
     group.remove_device(ADMIN, 1).unwrap();
-    group.publish(ADMIN, |author, _| author.finalize_removals(&[])).unwrap();
+    group.finalize_removals(&[]).unwrap();
     assert_eq!(group.fold_history().get_file_state(file_id), FileState::Live);
 }
 
@@ -83,7 +83,7 @@ fn finalized_removal_outlives_a_concurrent_removal_of_its_author() {
     // Caches a key cover that includes `removed`.
     node.keyring.count_uncovered_devices(&node.log);
 
-    group.publish(ADMIN, |author, _| author.finalize_removals(&[])).unwrap();
+    group.finalize_removals(&[]).unwrap();
     group.sync_all();
     let later_id = group.share_file(sharer);
     assert_recipients(&mut group, later_id, &[removed, second_admin]);
@@ -112,7 +112,7 @@ fn finalized_histories_equal_the_naive_fold_in_any_order() {
             let entry_ids =
                 group.history.iter().map(VerifiedEntry::id).filter(|_| group.rng.random_bool(0.5)).collect();
             finalize_unchecked(&mut group, Finalize { device_ids, entry_ids });
-            group.publish(ADMIN, |author, _| author.finalize_removals(&[])).unwrap();
+            group.finalize_removals(&[]).unwrap();
             dropped_share_count +=
                 share_count - count_entries(&insert_each(group.group_id, &group.history), EntryKind::Share);
             for _ in 0..15 {

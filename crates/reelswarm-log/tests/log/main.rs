@@ -3,6 +3,7 @@
 mod compaction;
 mod decisions;
 mod encoding;
+mod file_changes;
 mod file_validity;
 mod finalization;
 mod fold_properties;

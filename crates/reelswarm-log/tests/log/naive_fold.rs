@@ -172,6 +172,25 @@ impl NaiveFold {
         strongest
     }
 
+    /// Returns the highest validity that the `RevokeRetractions` leave to a retraction of `number` by the sibling `author`.
+    fn limit_retraction(&self, author: DeviceId, number: ShareNumber) -> Validity {
+        let [valid, unconfirmed] =
+            [Validity::Valid, Validity::Unconfirmed].map(|validity| self.list_removals(author, validity));
+        let limits = self.entries.iter().filter_map(|(entry_id, admin, payload)| {
+            let Payload::RevokeRetractions { removal_id, device_id, retract } = payload else { return None };
+            let is_applicable = *device_id == author
+                && is_covered(retract, number)
+                && valid.iter().chain(&unconfirmed).any(|(id, _)| id == removal_id)
+                && (!self.is_admin(author) || *admin == self.root_id);
+            is_applicable.then(|| match self.get_decision_validity(*entry_id, *admin) {
+                Validity::Void => Validity::Valid,
+                Validity::Valid if !valid.is_empty() => Validity::Void,
+                _ => Validity::Unconfirmed,
+            })
+        });
+        limits.min().unwrap_or(Validity::Valid)
+    }
+
     /// Applies the rules that concern only shares and retractions.
     fn get_file_entry_validity(&self, entry_id: EntryId, author: DeviceId) -> Validity {
         let validity = self.get_validity(entry_id, author);
@@ -323,6 +342,8 @@ impl NaiveFold {
             let is_sharer = self.get_member_id(author) == self.get_member_id(number.device);
             if is_sharer { self.get_file_entry_validity(entry_id, author) } else { Validity::Void }
         };
+        let get_sibling_validity =
+            |entry_id, author| get_sharer_validity(entry_id, author).min(self.limit_retraction(author, number));
         let guard_number = ShareNumber { run_id: !number.run_id, ..number };
         let [has_own_retraction, has_own_guard] = [number, guard_number].map(|number| {
             self.entries.iter().any(|(_, author, payload)| {
@@ -340,13 +361,13 @@ impl NaiveFold {
                 (Payload::Retract(retract), false) | (Payload::PersistentRetract(retract), true)
                     if is_covered(retract, number) =>
                 {
-                    get_sharer_validity(entry_id, author)
+                    get_sibling_validity(entry_id, author)
                 }
                 (Payload::Retract(retract), true) if !has_own_guard && is_covered(retract, guard_number) => {
                     if is_finalized() {
                         Validity::Valid
                     } else {
-                        get_sharer_validity(entry_id, author)
+                        get_sibling_validity(entry_id, author)
                     }
                 }
                 _ => Validity::Void,

@@ -101,7 +101,7 @@ fn rejection_reinstates_suspended_members_except_kept_ones_and_its_proof_shows_t
     [1, 2].into_iter().for_each(|index| _ = group.remove_member(stolen_admin, index).unwrap());
     group.sync_all();
     let (target, kept_target) = (get_target(&group, stolen_admin), get_target(&group, 2));
-    group.publish(ADMIN, |author, _| author.finalize_removals(&[])).unwrap();
+    group.finalize_removals(&[]).unwrap();
     group.reject_target(ADMIN, target, &[kept_target]).unwrap();
     let log = group.fold_history();
     for (index, expected) in [(1, true), (2, false)] {

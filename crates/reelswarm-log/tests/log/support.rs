@@ -172,6 +172,12 @@ impl Group {
         self.publish(admin, |author, _| author.reject_entries(target, &effects, kept_targets))
     }
 
+    /// Acts as if the grace period of every retraction had ended.
+    pub fn finalize_removals(&mut self, pending_targets: &[RemovalTarget]) -> AuthorResult {
+        let retractions = self.nodes[ADMIN].log.list_finalizable_retractions();
+        self.publish(ADMIN, |author, _| author.finalize_removals(pending_targets, &retractions))
+    }
+
     pub fn allocate_file(&mut self, index: usize) -> (FileId, FileKey) {
         let node = &mut self.nodes[index];
         let file_key = FileKey::generate(&mut self.rng);

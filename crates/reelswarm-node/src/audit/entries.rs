@@ -33,18 +33,6 @@ pub(super) fn describe_change(log: &Log, change: &LogChange, recorded_at: u64) -
             Some(Payload::Grant { file_id, .. }) if is_from_sharer(log, entry, file_id) => {
                 add_record(AuditAction::Reshare, Some((file_id, find_name(log, change, file_id))), String::new());
             }
-            Some(Payload::Retract(retract)) => {
-                for &file_id in &change.changed_files {
-                    if file_id.device() == retract.device_id
-                        && retract.ranges.contains_range(file_id.share_number().into())
-                        && is_from_sharer(log, entry, file_id)
-                        && log.get_file_state(file_id).is_retracted()
-                    {
-                        let file = (file_id, find_name(log, change, file_id));
-                        add_record(AuditAction::Retract, Some(file), String::new());
-                    }
-                }
-            }
             Some(Payload::Admit(admit)) => {
                 if let Some(detail) = describe_device(log, admit.request.device_id) {
                     add_record(AuditAction::Admit, None, detail);
@@ -59,6 +47,13 @@ pub(super) fn describe_change(log: &Log, change: &LogChange, recorded_at: u64) -
             }
             _ => {}
         }
+    }
+    for retraction in &change.retractions {
+        let record = build_record(log, recorded_at, AuditAction::Retract, retraction.author, Some(retraction.file_id));
+        let is_retracted = log.get_file_state(retraction.file_id).is_retracted();
+        records.extend(
+            is_retracted.then(|| AuditRecord { file_name: find_name(log, change, retraction.file_id), ..record }),
+        );
     }
     records
 }

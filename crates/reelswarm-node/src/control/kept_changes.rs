@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
-use reelswarm_log::{FileChange, Log};
+use reelswarm_log::{FileChange, Log, RemovalTarget};
 use reelswarm_proto::replica::Command;
 use tokio::time::timeout;
 
@@ -43,7 +43,9 @@ pub struct ChangeSelector<'a> {
 pub(super) struct KeptChange {
     pub change: FileChange,
     pub name: String,
+    /// For a retraction that the audit record lacks, this is the time of its share, which is a lower bound.
     received_at: u64,
+    is_time_exact: bool,
     /// Whether the file is listed. Otherwise a kept retraction hides it.
     is_listed: bool,
 }
@@ -53,16 +55,17 @@ impl ChangeSelector<'_> {
         self.max_age.is_none() && self.files.is_empty()
     }
 
+    /// Also returns a warning for each retraction that stays, although it may be within `max_age`.
     pub(super) async fn select_changes(
         self,
         control: &Control,
         author_ids: &BTreeSet<DeviceId>,
-    ) -> Result<Vec<KeptChange>, NodeError> {
+    ) -> Result<(Vec<KeptChange>, Vec<String>), NodeError> {
         if self.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
         let changes = self.list_candidates(control, author_ids).await?;
-        let min_time = self.max_age.map_or(u64::MAX, |age| get_unix_seconds().saturating_sub(age.as_secs()));
+        let min_time = self.max_age.map_or(u64::MAX, |age| get_unix_seconds().saturating_sub(age.as_secs()).max(1));
         let mut selection =
             BTreeSet::from_iter(changes.iter().filter(|kept| kept.received_at >= min_time).map(|kept| kept.change));
         for selector in self.files {
@@ -77,7 +80,16 @@ impl ChangeSelector<'_> {
             }
             selection.extend(matches.iter().map(|kept| kept.change));
         }
-        Ok(changes.into_iter().filter(|kept| selection.contains(&kept.change)).collect())
+        let (selected, others): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|kept| selection.contains(&kept.change));
+        let warnings = others.iter().filter(|kept| self.max_age.is_some() && !kept.is_time_exact).map(|kept| {
+            format!(
+                "file {:?} stays retracted, because this device has no record of when that happened; `reelswarm restore \
+                 {}` lists it again",
+                kept.name, kept.change.file_id
+            )
+        });
+        Ok((selected, warnings.collect()))
     }
 
     /// Returns the valid retractions by `author_ids` within the grace period, and their valid shares of listed files and of
@@ -87,25 +99,44 @@ impl ChangeSelector<'_> {
         control: &Control,
         author_ids: &BTreeSet<DeviceId>,
     ) -> Result<Vec<KeptChange>, NodeError> {
-        let mut receipts = read_receipts(control, author_ids).await?;
+        let sibling_ids = {
+            let replica = control.lock_replica();
+            let member_ids = BTreeSet::from_iter(author_ids.iter().filter_map(|&id| replica.log().get_member_id(id)));
+            member_ids
+                .into_iter()
+                .flat_map(|id| replica.log().list_covered_devices(RemovalTarget::Member(id)))
+                .collect()
+        };
+        let mut receipts = read_receipts(control, &sibling_ids).await?;
         let (replica, now) = (control.lock_replica(), get_unix_seconds());
         let log = replica.log();
         let min_retraction_time = now.saturating_sub(self.grace_period.as_secs());
         let named_ids = BTreeSet::from_iter(self.files.iter().filter_map(|selector| selector.parse::<FileId>().ok()));
-        // The audit record can have gaps, and lacks a file that was retracted before its share arrived.
+        // The audit record can have gaps.
         for &author in author_ids {
             for file in log.list_device_files(author).into_iter().filter_map(|file_id| log.get_file(file_id)) {
                 let change = FileChange { author, file_id: file.file_id, is_retraction: false };
                 receipts.entry(change).or_insert((file.description.name, file.description.shared_at_unix_seconds));
             }
+        }
+        let mut undated_changes = correct_reissue_times(log, &mut receipts, min_retraction_time);
+        for change in log.list_sibling_retractions(sibling_ids) {
+            if let (false, Some(file)) = (receipts.contains_key(&change), log.get_file(change.file_id)) {
+                receipts.insert(change, (file.description.name, file.description.shared_at_unix_seconds));
+                undated_changes.insert(change);
+            }
+        }
+        for &author in author_ids {
             for &file_id in &named_ids {
                 receipts.entry(FileChange { author, file_id, is_retraction: true }).or_default();
             }
         }
         receipts.retain(|change, (_, received_at)| {
-            !change.is_retraction
-                || ((*received_at >= min_retraction_time || named_ids.contains(&change.file_id))
-                    && log.is_change_valid(*change))
+            let is_selectable = *received_at >= min_retraction_time
+                || undated_changes.contains(change)
+                || named_ids.contains(&change.file_id);
+            author_ids.contains(&change.author)
+                && (!change.is_retraction || (is_selectable && log.is_change_valid(*change)))
         });
         let retracted_ids =
             BTreeSet::from_iter(receipts.keys().filter(|change| change.is_retraction).map(|change| change.file_id));
@@ -113,6 +144,7 @@ impl ChangeSelector<'_> {
             change,
             name,
             received_at,
+            is_time_exact: !undated_changes.contains(&change),
             is_listed: log.get_file_state(change.file_id).is_listed(),
         });
         let is_candidate = |kept: &KeptChange| {
@@ -122,11 +154,37 @@ impl ChangeSelector<'_> {
     }
 }
 
-/// Returns the file name and the time of arrival of each recorded change by `author_ids`.
-async fn read_receipts(
+/// The file name and the time of arrival of each change.
+type Receipts = BTreeMap<FileChange, (String, u64)>;
+
+/// A sharing device repeats a sibling's retraction by itself, so no age selects that. Returns the repetitions since
+/// `min_time` whose original this device has not recorded.
+fn correct_reissue_times(log: &Log, receipts: &mut Receipts, min_time: u64) -> BTreeSet<FileChange> {
+    let originals = receipts.keys().filter(|change| change.is_retraction && change.author != change.file_id.device());
+    let (original_ids, mut undated_changes) =
+        (BTreeSet::from_iter(originals.map(|change| change.file_id)), BTreeSet::new());
+    for (change, (_, received_at)) in receipts.iter_mut().filter(|(change, _)| log.is_reissued_retraction(**change)) {
+        if std::mem::take(received_at) >= min_time && !original_ids.contains(&change.file_id) {
+            undated_changes.insert(*change);
+        }
+    }
+    undated_changes
+}
+
+/// Returns the finalizable retractions that this device received more than `grace_period` ago.
+pub(super) async fn list_expired_retractions(
     control: &Control,
-    author_ids: &BTreeSet<DeviceId>,
-) -> Result<BTreeMap<FileChange, (String, u64)>, NodeError> {
+    grace_period: Duration,
+) -> Result<BTreeSet<FileChange>, NodeError> {
+    let mut changes = control.lock_replica().log().list_finalizable_retractions();
+    let author_ids = changes.iter().map(|change| change.author).collect();
+    let receipts = read_receipts(control, &author_ids).await?;
+    let max_time = get_unix_seconds().saturating_sub(grace_period.as_secs());
+    changes.retain(|change| receipts.get(change).is_some_and(|(_, received_at)| *received_at < max_time));
+    Ok(changes)
+}
+
+async fn read_receipts(control: &Control, author_ids: &BTreeSet<DeviceId>) -> Result<Receipts, NodeError> {
     let (mut receipts, mut next_cursor) = (BTreeMap::new(), Some(0).filter(|_| !author_ids.is_empty()));
     while let Some(cursor) = next_cursor {
         let records;
@@ -181,9 +239,9 @@ pub(super) async fn run_undoing_command(
         let needs_restoration = {
             let replica = control.lock_replica();
             let share = FileChange { author: file_id.device(), file_id, is_retraction: false };
-            !is_awaited(replica.log(), file_id)
-                && !replica.log().get_file_state(file_id).is_retracted()
-                && !replica.log().is_change_valid(share)
+            let log = replica.log();
+            let is_complete = log.is_change_valid(share) && log.list_restorable_grants(file_id).is_empty();
+            !is_awaited(log, file_id) && !log.get_file_state(file_id).is_retracted() && !is_complete
         };
         if needs_restoration {
             control.run_command(Command::RestoreShare { file_id, root_key: root_key.clone() }).await?;

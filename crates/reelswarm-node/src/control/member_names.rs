@@ -83,7 +83,12 @@ pub(super) fn check_new_name(log: &Log, name: &str) -> Result<(), NodeError> {
         return Err(NodeError::new(ErrorKind::Usage, format!("the member name {name:?} has no visible character")));
     }
     let mut devices = iter_named_devices(log, name).filter_map(|device_id| log.get_device(device_id));
-    match devices.find(|device| device.is_current) {
+    // A rejection makes a suspended member current again.
+    match devices.find(|device| device.is_current || log.is_suspended(device.device_id)) {
+        Some(device) if !device.is_current => Err(NodeError::refusal(format!(
+            "the member named {:?} is suspended; run `reelswarm unconfirmed`, and confirm or reject its removal first",
+            device.member_name
+        ))),
         Some(device) => Err(AuthorError::DuplicateMemberName(device.member_name.to_owned()).into()),
         None => Ok(()),
     }

@@ -1,5 +1,7 @@
 //! Queries about members and their devices.
 
+use std::collections::BTreeSet;
+
 use reelswarm_log::{Device, DeviceInfo, Member, Role};
 
 use super::{Control, DeviceSummary, MemberSummary};
@@ -15,6 +17,22 @@ impl Control {
             MemberSummary { name: member.name, member_id: member.member_id.to_string(), is_admin, devices }
         };
         replica.log().list_members().into_iter().map(summarize_member).collect()
+    }
+
+    /// Returns a warning if members are listed although a rejected admin has removed them or their devices.
+    pub fn describe_restrictions(&self) -> Option<String> {
+        let replica = self.lock_replica();
+        let log = replica.log();
+        let device_ids = log.iter_current_device_ids().filter(|&device_id| log.is_restricted(device_id));
+        let names =
+            BTreeSet::from_iter(device_ids.filter_map(|id| Some(format!("{:?}", log.get_device(id)?.member_name))));
+        (!names.is_empty()).then(|| {
+            format!(
+                "a rejected admin has removed devices of {}, which stay in the group without new keys until an admin \
+                 decides; review that with `reelswarm unconfirmed`",
+                Vec::from_iter(names).join(", ")
+            )
+        })
     }
 }
 

@@ -31,6 +31,7 @@ mod readiness;
 mod reinstatement;
 mod removal;
 mod removal_check;
+mod removal_losses;
 mod root_key;
 mod selector;
 mod startup;

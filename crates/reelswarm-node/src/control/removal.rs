@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::{Log, MemberId, RemovalTarget};
+use reelswarm_log::{FileChange, Log, MemberId, RemovalTarget};
 use reelswarm_proto::replica::Command;
 use serde::{Deserialize, Serialize};
 
 use super::Control;
-use super::kept_changes::{ChangeSelector, KeptChange, run_undoing_command};
+use super::kept_changes::{ChangeSelector, KeptChange, list_expired_retractions, run_undoing_command};
 use super::member_names::select_member;
+use super::removal_losses::{LostFile, list_lost_files};
 use super::root_key::list_root_key_warnings;
 use super::selector::{CandidateKind, select_candidate};
 use super::unconfirmed::{EffectSummary, summarize_changes};
@@ -45,10 +46,15 @@ pub struct RemovalPlan {
     pub ended_member: Option<String>,
     /// The shares and retractions that the removal does not keep.
     pub undone_effects: Vec<EffectSummary>,
+    /// The files whose last listed copy or key holder is removed. Only a preview has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_files: Vec<LostFile>,
     pub warnings: Vec<String>,
     /// Present if the removal also rejects its targets.
     #[serde(skip)]
     undone_changes: Option<Vec<KeptChange>>,
+    #[serde(skip)]
+    expired_retractions: BTreeSet<FileChange>,
     #[serde(skip)]
     targets: Vec<RemovalTarget>,
     #[serde(skip)]
@@ -101,8 +107,10 @@ pub async fn plan_removal(
     kept: KeptDevices<'_>,
     undone: ChangeSelector<'_>,
 ) -> Result<RemovalPlan, NodeError> {
-    let plan = select_devices(control, selector, kept)?;
-    let changes = undone.select_changes(control, &plan.device_ids).await?;
+    let mut plan = select_devices(control, selector, kept)?;
+    let (changes, warnings) = undone.select_changes(control, &plan.device_ids).await?;
+    plan.warnings.extend(warnings);
+    plan.expired_retractions = list_expired_retractions(control, undone.grace_period).await?;
     let undone_effects = summarize_changes(control, &changes);
     Ok(RemovalPlan { undone_effects, undone_changes: (!undone.is_empty()).then_some(changes), ..plan })
 }
@@ -144,7 +152,9 @@ fn select_devices(control: &Control, selector: TargetSelector, kept: KeptDevices
     Ok(RemovalPlan {
         ended_member: ended_member.map(|device| device.member_name.to_owned()),
         undone_effects: Vec::new(),
+        lost_files: Vec::new(),
         undone_changes: None,
+        expired_retractions: BTreeSet::new(),
         admitted_devices: admitted_ids.iter().map(describe_device).collect(),
         admitted_members: admitted_members.map(|member| member.name).collect(),
         warnings: list_root_key_warnings(log, device_ids.iter().copied()),
@@ -174,13 +184,18 @@ pub async fn execute_removal(
         let command = Command::RemoveAndReject { targets, undone, root_key: root_key.clone() };
         plan.warnings.extend(run_undoing_command(control, command, changes, root_key).await?);
     } else {
-        control.run_command(Command::Remove { targets, root_key }).await?;
+        let expired_retractions = plan.expired_retractions.clone();
+        control.run_command(Command::Remove { targets, expired_retractions, root_key }).await?;
     }
     plan.targets.iter().for_each(|target| tracing::info!(%target, "removed from the group"));
     Ok(())
 }
 
 impl RemovalPlan {
+    pub async fn predict_losses(&mut self, control: &Control) {
+        self.lost_files = list_lost_files(control, &self.device_ids).await;
+    }
+
     /// A member without devices cannot return, and nobody can retract or reshare its files. `is_forced` states that the named
     /// device is lost, which leaves no choice if it is the only one.
     fn check_member_end(&self, is_forced: bool) -> Result<(), NodeError> {

@@ -30,6 +30,8 @@ pub enum EffectKind {
     Retraction,
     Rejection,
     Revocation,
+    Reshare,
+    Restoration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub struct EffectSummary {
     pub subject_id: String,
     /// The name of that member or file, or of the device's member.
     pub subject_name: String,
+    /// A member has the ID of its first device, so `subject_id` does not tell them apart.
+    pub is_subject_device: bool,
     /// The entry is valid, because a removal keeps it or its author is not removed.
     pub is_kept: bool,
 }
@@ -148,20 +152,19 @@ impl EffectReview {
         if request.effect_ids.is_none() && !device_ids.iter().any(|id| self.reviewed_ids.lock().contains(id)) {
             shown_effects.extend(effects.iter().map(|(effect, _)| *effect));
         }
-        let changes = undone.select_changes(control, &device_ids).await?;
+        let (changes, mut warnings) = undone.select_changes(control, &device_ids).await?;
         let undone = changes.iter().map(|kept| kept.change).collect();
         let effects_to_end = shown_effects.into_iter().collect();
         let command =
             Command::Reject { target, effects: effects_to_end, kept_targets, undone, root_key: root_key.clone() };
-        let warnings = run_undoing_command(control, command, &changes, root_key).await?;
+        warnings.extend(run_undoing_command(control, command, &changes, root_key).await?);
 
         let mut outcome = DecisionOutcome { warnings, ..compare_effects(control, target, effects) };
         outcome.effects.extend(summarize_changes(control, &changes));
         if outcome.effects.is_empty() && was_rejected {
-            return Err(NodeError::refusal(
-                "nothing was rejected; the target is already rejected. `reelswarm unconfirmed --since AGE` shows what its \
-                 removal has kept, and --undo FILE or --undo-since AGE undoes that",
-            ));
+            let message = "nothing was rejected; the target is already rejected. `reelswarm unconfirmed --since AGE` shows \
+                           what its removal has kept, and --undo FILE or --undo-since AGE undoes that";
+            return Err(NodeError::refusal([vec![message.to_owned()], outcome.warnings].concat().join("; ")));
         }
         Ok(outcome)
     }
@@ -205,7 +208,7 @@ pub async fn review_effects(
         };
         (Vec::from_iter(effects.iter().map(|effect| summarize_effect(log, effect))), device_ids)
     };
-    let changes = kept.select_changes(control, &device_ids).await?;
+    let (changes, _) = kept.select_changes(control, &device_ids).await?;
     Ok(([effects, summarize_changes(control, &changes)].concat(), device_ids))
 }
 
@@ -280,6 +283,8 @@ fn summarize_effect(log: &Log, effect: &UnconfirmedEffect) -> EffectSummary {
         Effect::Withdrawal(id) => (EffectKind::Retraction, describe_file(id)),
         Effect::Rejection(id) => (EffectKind::Rejection, describe_device(id)),
         Effect::Revocation(id) => (EffectKind::Revocation, describe_file(id)),
+        Effect::Reshare(id) => (EffectKind::Reshare, describe_file(id)),
+        Effect::Restoration(id) => (EffectKind::Restoration, describe_file(id)),
     };
     build_summary(log, effect, kind, subject_id, subject_name)
 }
@@ -302,6 +307,10 @@ fn build_summary(
         kind,
         subject_id,
         subject_name,
+        is_subject_device: matches!(
+            effect.effect,
+            Effect::Suspension(RemovalTarget::Device(_)) | Effect::Admission(_) | Effect::Rejection(_)
+        ),
         is_kept: false,
     }
 }

@@ -69,6 +69,8 @@ pub enum Command {
     /// `root_key` is required to remove an admin.
     Remove {
         targets: Vec<RemovalTarget>,
+        /// The retractions whose grace period has ended. `root_key` finalizes only these.
+        expired_retractions: BTreeSet<FileChange>,
         root_key: Option<Arc<SigningKey>>,
     },
     /// Like `Remove`, but the removals omit the `undone` changes, and the targets are rejected too.

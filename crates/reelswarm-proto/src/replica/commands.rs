@@ -118,11 +118,14 @@ impl Replica {
             Command::Admit { request, .. } if log.is_current(request.device_id) => Vec::new(),
             Command::Admit { request, token_id, root_key } => attach_root_key(author, root_key.as_deref())
                 .admit_device_with_token(request, token_id, &mut self.rng)?,
-            Command::Remove { targets, root_key } => {
+            Command::Remove { targets, expired_retractions, root_key } => {
                 let author = attach_root_key(author, root_key.as_deref());
                 // Only removals leave entries to finalize, so doing it for the earlier ones at each bounds them.
                 let results = targets.iter().map(|&target| author.remove_target(target));
-                results.chain([author.finalize_removals(&targets)]).collect::<Result<Vec<_>, _>>()?.concat()
+                results
+                    .chain([author.finalize_removals(&targets, &expired_retractions)])
+                    .collect::<Result<Vec<_>, _>>()?
+                    .concat()
             }
             Command::RemoveAndReject { targets, undone, root_key } => {
                 let author = attach_root_key(author, root_key.as_deref());

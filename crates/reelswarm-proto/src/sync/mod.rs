@@ -97,6 +97,7 @@ impl From<EntryKind> for EntryClass {
             | EntryKind::Preserve
             | EntryKind::PersistentRetract
             | EntryKind::Revoke
+            | EntryKind::RevokeRetractions
             | EntryKind::Withhold => EntryClass::Urgent,
             EntryKind::Holdings | EntryKind::Unknown => EntryClass::Background,
         }

@@ -271,7 +271,8 @@ impl Cluster {
 
     pub fn remove_device(&mut self, index: usize) {
         let target = RemovalTarget::Device(self.get_device_id(index));
-        self.run_command(0, Command::Remove { targets: vec![target], root_key: None }).unwrap();
+        self.run_command(0, Command::Remove { targets: vec![target], expired_retractions: [].into(), root_key: None })
+            .unwrap();
     }
 
     pub fn begin_share(&mut self, index: usize, size_bytes: u64, copy_count: u8) -> FileId {

@@ -64,7 +64,12 @@ fn retraction_after_the_removal_frees_no_pin_and_is_undone_by_a_rejection() {
 /// Makes node 0 remove `admin` with the root key, and reject it.
 fn expel_admin(cluster: &mut Cluster, admin: usize) {
     let (target, root_key) = (RemovalTarget::Device(cluster.get_device_id(admin)), cluster.root_key.clone().into());
-    cluster.run_command(0, Command::Remove { targets: vec![target], root_key: Some(root_key) }).unwrap();
+    cluster
+        .run_command(
+            0,
+            Command::Remove { targets: vec![target], expired_retractions: [].into(), root_key: Some(root_key) },
+        )
+        .unwrap();
     reject_device(cluster, admin);
 }
 
@@ -77,7 +82,11 @@ fn late_removal_by_a_rejected_admin_keeps_links_and_pins_and_the_keys_follow_the
     [stolen_admin, 3].into_iter().for_each(|index| cluster.nodes[index].partition = 1);
     expel_admin(&mut cluster, stolen_admin);
     let victim_id = cluster.get_device_id(1);
-    let command = Command::Remove { targets: vec![RemovalTarget::Device(victim_id)], root_key: None };
+    let command = Command::Remove {
+        targets: vec![RemovalTarget::Device(victim_id)],
+        expired_retractions: [].into(),
+        root_key: None,
+    };
     cluster.run_command(stolen_admin, command).unwrap();
     // Node 3 regards the removal as valid while it shares.
     cluster.wait_until(|cluster| cluster.get_replica(3).log().is_removed(victim_id));

@@ -201,7 +201,11 @@ impl World {
             self.oracle.removal_targets.insert(target);
         }
         let root_key = self.get_root_key(machine_index);
-        self.submit_simple_command(machine_index, Command::Remove { targets: vec![target], root_key });
+        let expired_retractions = self.machines[machine_index].get_replica().log().list_finalizable_retractions();
+        self.submit_simple_command(
+            machine_index,
+            Command::Remove { targets: vec![target], expired_retractions, root_key },
+        );
     }
 
     /// Confirms or rejects an unconfirmed entry, or else restores a voided share.

@@ -362,9 +362,11 @@ impl<'a> Generator<'a> {
         let old_device = std::mem::replace(&mut self.index.devices[device_index], new_device);
         let target = RemovalTarget::Device(old_device.signing_key.device_id());
         // As `remove` does on the device that has the root key.
+        let retractions = self.index.log.list_finalizable_retractions();
         let admin = self.create_author(ADMIN_INDEX);
         self.insert_entries(
-            if self.has_root_key { admin.with_root_key(&self.index.root_key) } else { admin }.finalize_removals(&[]),
+            if self.has_root_key { admin.with_root_key(&self.index.root_key) } else { admin }
+                .finalize_removals(&[], &retractions),
         );
         self.publish(ADMIN_INDEX, |author, _| author.remove_target(target));
         self.publish(ADMIN_INDEX, |author, rng| author.rotate_epoch(rng));

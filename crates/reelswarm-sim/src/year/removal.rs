@@ -67,7 +67,9 @@ impl World {
     pub fn request_removal(&mut self, admin_index: usize, mut removal: Removal) {
         let target_indexes = self.list_targets(removal.target);
         if removal.is_forced() || self.is_removal_safe(admin_index, &target_indexes) {
-            let command = Command::Remove { targets: vec![removal.target], root_key: self.get_root_key(admin_index) };
+            let expired_retractions = self.machines[admin_index].get_replica().log().list_finalizable_retractions();
+            let root_key = self.get_root_key(admin_index);
+            let command = Command::Remove { targets: vec![removal.target], expired_retractions, root_key };
             return self.submit_command(admin_index, command, Continuation::Remove(removal));
         }
         self.count_event("removal.Refused");

@@ -95,6 +95,8 @@ fn render_effects(effects: &[EffectSummary], empty_text: &str) -> String {
             EffectKind::Retraction => "retracted",
             EffectKind::Rejection => "rejected",
             EffectKind::Revocation => "hid",
+            EffectKind::Reshare => "reshared",
+            EffectKind::Restoration => "restored",
         };
         let action = if effect.is_kept { format!("{action} (before removal)") } else { action.to_owned() };
         let (name, subject_id) = (effect.subject_name.clone(), abbreviate_id(&effect.subject_id));

@@ -46,6 +46,7 @@ mod storage;
 mod subscriptions;
 mod tokens;
 mod unconfirmed;
+mod undoing;
 mod versions;
 mod watches;
 mod web_page;

@@ -60,6 +60,7 @@ fn member_stays_removed_although_its_remover_is_removed_until_an_admin_rejects_t
     wait_for_effects(&founder, &["suspension"; 2]);
     wait_for_equal_indexes(&[&founder, &carol]);
     assert_eq!(list_member_names(&carol), "carol founder");
+    founder.run_command(&["invite", "bob"]).expect_failure(1, "suspended");
     workspace.write_source("later.mov", 1000);
     let later_id = carol.publish_file(&["later.mov"]);
     bob.fetch_file(&later_id, "output").expect_failure(5, "removed");
@@ -90,6 +91,20 @@ fn rejection_keeps_a_suspension_that_arrived_after_an_empty_review() {
     founder.wait_for_json(&["status"], |status| status["state"] == "ready" && status["device_count"] == 2);
     let reply = founder.run_json(&["reject", "admin"]);
     assert_eq!(collect_field(&reply["remaining_effects"], "kind"), ["suspension"]);
+
+    // The removed member is listed again, but gets no key and resolves no name, and the admin is asked to decide.
+    assert!(founder.run_json(&["status"])["warnings"].to_string().contains("dave"));
+    dave.start_daemon();
+    wait_for_equal_indexes(&[&founder, &carol, &dave]);
+    ["cut.mov", "fake.mov"].into_iter().for_each(|name| workspace.write_source(name, 1000));
+    let [file_id, fake_id] = [carol.publish_file(&["cut.mov"]), dave.publish_file(&["fake.mov"])];
+    dave.wait_until_listed(&file_id);
+    dave.fetch_file(&file_id, "output").expect_failure(5, "key");
+    carol.wait_until_listed(&fake_id);
+    carol.fetch_file("fake.mov", "output").expect_failure(6, "unconfirmed");
+    founder.run_json(&["unconfirmed"]);
+    founder.run_json(&["confirm", "admin"]);
+    assert_eq!(list_member_names(&founder), "carol founder");
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub fn list_fleet_checks(status: &FleetStatus) -> Vec<Check> {
     check_current_devices(status).into_iter().chain(check_removed_devices(&status.removed_devices)).collect()
 }
 
-fn describe_incompatible_devices<'a>(devices: impl ExactSizeIterator<Item = &'a NamedDevice>) -> String {
+pub(super) fn describe_incompatible_devices<'a>(devices: impl ExactSizeIterator<Item = &'a NamedDevice>) -> String {
     format!(
         "devices that run release 0.1.0 receive no shares and no removals from upgraded ones, so a removed member can \
          read what they share; upgrade or remove {}",

@@ -2,7 +2,7 @@
 
 use reelswarm_proto::version::STABLE_WIRE_VERSION;
 
-use super::fleet::report_removal;
+use super::fleet::{describe_incompatible_devices, report_removal};
 use crate::api::Services;
 use crate::api::messages::{
     Change, ConfirmEntries, CreateInvitation, EffectList, FileList, FileReference, InvitationList, ListInvitations,
@@ -33,8 +33,19 @@ pub async fn revoke_invitation(services: &Services, request: RevokeInvitation) -
 }
 
 pub async fn preview_removal(services: &Services, request: PreviewRemoval) -> Result<RemovalPlan, NodeError> {
+    let mut plan = build_removal_plan(services, &request.0).await?;
+    plan.predict_losses(&services.control).await;
+    let mut devices = services.fleet.list_outdated_devices();
+    devices.retain(|outdated| !outdated.is_compatible);
+    let warning =
+        (!devices.is_empty()).then(|| describe_incompatible_devices(devices.iter().map(|other| &other.device)));
+    plan.warnings.extend(warning);
+    Ok(plan)
+}
+
+async fn build_removal_plan(services: &Services, request: &RemoveMember) -> Result<RemovalPlan, NodeError> {
     let RemoveMember { member, device, kept_devices, should_keep_admitted, undone_files, undo_since_seconds, .. } =
-        &request.0;
+        request;
     let kept = if *should_keep_admitted { KeptDevices::All } else { KeptDevices::Selected(kept_devices) };
     let target = TargetSelector { member: member.as_deref(), device: device.as_deref() };
     plan_removal(&services.control, target, kept, build_change_selector(services, *undo_since_seconds, undone_files))
@@ -46,7 +57,7 @@ fn build_change_selector<'a>(services: &Services, max_age: Option<Seconds>, file
 }
 
 pub async fn remove_member(services: &Services, request: RemoveMember) -> Result<Change<RemovalPlan>, NodeError> {
-    let mut plan = preview_removal(services, PreviewRemoval(request.clone())).await?;
+    let mut plan = build_removal_plan(services, &request).await?;
     execute_removal(&services.control, &mut plan, request.is_forced, request.root_key_path.as_deref()).await?;
     Ok(report_removal(services, plan).await)
 }
@@ -88,10 +99,11 @@ pub async fn reject_entries(services: &Services, request: RejectEntries) -> Resu
     Ok(report_decision(services, outcome, has_revocation).await)
 }
 
-/// Names the devices whose release ignores a `Revoke`, and so still lists the undone shares.
+/// Names the devices whose release ignores a `Revoke` or `RevokeRetractions`, and so keeps the undone changes.
 async fn report_decision<T>(services: &Services, result: T, has_revocation: bool) -> Change<T> {
     let mut devices = if has_revocation { services.fleet.list_outdated_devices() } else { Vec::new() };
-    devices.retain(|outdated| outdated.wire_version <= STABLE_WIRE_VERSION);
+    let has_range_revocations = services.control.lock_replica().log().has_range_revocations();
+    devices.retain(|outdated| has_range_revocations || outdated.wire_version <= STABLE_WIRE_VERSION);
     let unreached_devices = devices.into_iter().map(|outdated| outdated.device).collect();
     Change { unreached_devices, ..services.report_change(result).await }
 }
