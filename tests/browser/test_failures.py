@@ -97,6 +97,7 @@ def test_isolated_device_gives_no_repair_advice_and_can_force_a_removal(group: G
 
     press_keys(page, "4")
     click_button(page.get_by_role("group", name="bob"), "Remove…")
+    expect(page.get_by_role("dialog")).to_contain_text("cut.mov")
     click_button(page, "Remove")
     expect(page.get_by_role("alert")).to_contain_text("select “Stolen or gone for good”")
     page.get_by_label("Stolen or gone for good").check()

@@ -302,6 +302,7 @@ def test_removal_of_a_stolen_device_undoes_its_recent_shares(group: Group, page:
     alice, bob, _ = (group.start_node(name) for name in ("alice", "bob", "carol"))
     group.share_file(bob, "fake.mov")
     wait_until(lambda: alice.list_file_names() == ["fake.mov"])
+    wait_until(lambda: alice.run_json("status", "fake.mov")["copies_by_site"] == {"london": 2})
     bob.kill_daemon()
     open_page(page, alice)
     press_keys(page, "4")
@@ -309,6 +310,8 @@ def test_removal_of_a_stolen_device_undoes_its_recent_shares(group: Group, page:
     expect(page.get_by_role("dialog")).to_contain_text("keeps 1 file of this member: “fake.mov”")
     page.get_by_label("Stolen or gone for good").check()
     page.get_by_label("After a theft").select_option(label="Of the last hour")
+    expect(page.get_by_role("dialog")).to_contain_text("voids 1 file: “fake.mov”")
+    expect(page.get_by_role("dialog")).not_to_contain_text("The group keeps")
     click_button(page, "Remove")
     expect(page.get_by_role("dialog")).to_contain_text("Undone: Shared fake.mov")
     assert [file["name"] for file in alice.run_json("voided")["files"]] == ["fake.mov"]

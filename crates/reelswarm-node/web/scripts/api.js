@@ -28,14 +28,14 @@ export function storeToken() {
 }
 
 /** Omits the `parameters` that are undefined or empty. Asks for the local view only while a banner says so. */
-export function getJson(route, parameters = {}) {
+export function getJson(route, parameters = {}, signal) {
   const entries = Object.entries(parameters).filter(([, value]) => value !== undefined && value !== "");
-  return sendRequest(`${route}?${new URLSearchParams(entries)}`, { method: "GET" }, deviceState !== "ready");
+  return sendRequest(`${route}?${new URLSearchParams(entries)}`, { method: "GET", signal }, deviceState !== "ready");
 }
 
 /** A command waits for a running catch-up. */
-export function postJson(route, body) {
-  return sendRequest(route, { method: "POST", body: JSON.stringify(body) }, deviceState === "isolated");
+export function postJson(route, body, signal) {
+  return sendRequest(route, { method: "POST", body: JSON.stringify(body), signal }, deviceState === "isolated");
 }
 
 async function sendRequest(route, options, isOffline) {
@@ -54,6 +54,10 @@ async function sendRequest(route, options, isOffline) {
 function throwConnectionError() {
   const message = "the daemon does not answer; start it, then run `reelswarm ui` to open this page again";
   throw new ApiError({ kind: "daemon_not_running", message });
+}
+
+export async function isFileRetracted(fileId) {
+  return (await getJson("page/file-access", { file_id: fileId })).is_retracted;
 }
 
 export function ignoreUnknownFile(error) {

@@ -45,6 +45,13 @@ export function openDialog({ title, content, submitLabel, onSubmit, isDestructiv
   return dialog;
 }
 
+/** Returns a signal that aborts a request when `dialog` closes. A waiting one takes one of six connections. */
+export function createCloseSignal(dialog) {
+  const controller = new AbortController();
+  dialog.addEventListener("close", () => controller.abort());
+  return controller.signal;
+}
+
 export function openConfirmation({ explanation, fields = [], ...options }) {
   openDialog({ content: [createHint(explanation), ...fields], isDestructive: true, ...options });
 }

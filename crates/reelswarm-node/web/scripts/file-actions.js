@@ -1,14 +1,57 @@
 // The commands on files, with their dialogs.
 
-import { postJson } from "./api.js";
+import { getJson, postJson } from "./api.js";
 import { formatMessage } from "./daemon-messages.js";
 import { openConfirmation, openDialog } from "./dialog.js";
 import { createElement, replaceControlCharacters } from "./dom.js";
-import { formatBaseName, formatSize } from "./format.js";
+import { formatBaseName, formatId, formatSize, formatTime } from "./format.js";
 import { showChange, showError, showNotification } from "./notifications.js";
 import { createFileNameInput, createPathPicker, joinPath } from "./path-picker.js";
 import { followTransfer, invalidateIndex, state, trackShare, untrackShare, waitForCatchUp } from "./state.js";
 import { createField, createHint, createInput } from "./widgets.js";
+
+const CANCELLATIONS_STORAGE_KEY = "cancellations";
+
+/** The shares, as `{ name }`, that were cancelled after their requests were sent and are not retracted yet. */
+const cancellations = new Set();
+let isUnloading = false;
+addEventListener("beforeunload", () => (isUnloading = true));
+
+function storeCancellations() {
+  sessionStorage.setItem(CANCELLATIONS_STORAGE_KEY, JSON.stringify([...cancellations]));
+}
+
+/** Reports the cancellations that a reload has interrupted. */
+export function reportLostCancellations() {
+  JSON.parse(sessionStorage.getItem(CANCELLATIONS_STORAGE_KEY) ?? "[]").forEach(reportLostCancellation);
+  storeCancellations();
+}
+
+function reportLostCancellation({ name }) {
+  showError(`Sharing “${name}” could not be cancelled. If it appears in Files or Transfers, retract it there.`);
+}
+
+/** Retracts the share that `pendingReply` will announce. */
+async function cancelShare(pendingReply, name) {
+  const cancellation = { name };
+  const notice = showError(`Sharing “${name}” is not cancelled until the daemon answers. Keep this page open.`);
+  cancellations.add(cancellation);
+  storeCancellations();
+  await pendingReply.then(
+    ({ file_id }) => retractFile({ file_id, name }).catch(() => reportLostCancellation(cancellation)),
+    (error) => error.kind === "daemon_not_running" && reportLostCancellation(cancellation),
+  );
+  notice.remove();
+  // A reload also fails the request, and the next page has to report that.
+  if (isUnloading) return;
+  cancellations.delete(cancellation);
+  storeCancellations();
+}
+
+/** Tells `file` from others with the same name. */
+function describeFile({ size_bytes, sharer, shared_at, file_id }) {
+  return [formatSize(size_bytes), sharer, formatTime(shared_at), formatId(file_id)].filter(Boolean).join(" · ");
+}
 
 export function parseTags(text) {
   return [...new Set(text.split(",").map((tag) => tag.trim()))].filter(Boolean);
@@ -41,8 +84,9 @@ function openShareForm({ title, tags, replaces }) {
   ];
 
   async function shareFile(path, dialog) {
-    // The daemon would wait too, but a request that it has received cannot be withdrawn.
+    // A request cannot be withdrawn, so it is not sent to a daemon that is catching up or suspended.
     await waitForCatchUp();
+    await getJson("status");
     if (!dialog.open) return;
     const name = nameInput.value.trim() || undefined;
     const request = {
@@ -52,12 +96,16 @@ function openShareForm({ title, tags, replaces }) {
       tags: parseTags(tagsInput.value),
       copy_count: copyCountInput.valueAsNumber,
     };
-    const { file_id, warnings = [] } = await postJson("share", { ...request, follow_links: followLinksInput.checked });
+    const pendingReply = postJson("share", { ...request, follow_links: followLinksInput.checked });
     const displayName = name ?? formatBaseName(path);
-    if (!dialog.open) return retractFile({ file_id, name: displayName });
-    showNotification(`Sharing “${displayName}”. Keep the original until it is saved. You can stop it in Transfers.`);
+    const onClose = () => cancelShare(pendingReply, displayName);
+    dialog.addEventListener("close", onClose);
+    const reply = await pendingReply.finally(() => dialog.open && dialog.removeEventListener("close", onClose));
+    if (!dialog.open) return;
+    const { file_id, warnings = [] } = reply;
+    const message = `Sharing “${displayName}”. Keep the original until it is saved. You can stop it in Transfers.`;
+    trackShare(file_id, displayName, showNotification(message));
     if (warnings.length > 0) showError(warnings.map(formatMessage).join(". "));
-    trackShare(file_id, displayName);
     followTransfer();
   }
 
@@ -84,9 +132,7 @@ export function openFetchDialog(file, include = []) {
     followTransfer();
   }
 
-  const hint = createHint(
-    `${formatSize(file.size_bytes)}. It appears once it is verified, and never overwrites a file.`,
-  );
+  const hint = createHint(`${describeFile(file)}. It appears once it is verified, and never overwrites a file.`);
   const manifestField = createElement("label.inline", {}, manifestInput, "Also write an ASC MHL manifest");
   const content = [hint, picker.element, createField("Save as", nameInput), manifestField];
   openDialog({

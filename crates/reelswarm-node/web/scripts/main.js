@@ -5,7 +5,7 @@
 
 import { storeToken } from "./api.js";
 import { createElement, patchChildren } from "./dom.js";
-import { openShareDialog } from "./file-actions.js";
+import { openShareDialog, reportLostCancellations } from "./file-actions.js";
 import { capitalizeText } from "./format.js";
 import { createIcon } from "./icons.js";
 import { showError } from "./notifications.js";
@@ -20,6 +20,8 @@ import { transfersView } from "./views/transfers.js";
 import { refreshEffects } from "./views/unconfirmed.js";
 
 const VIEWS = [filesView, transfersView, subscriptionsView, membersView];
+
+let pressedList;
 
 function getCurrentView() {
   return VIEWS.find(({ name }) => location.hash === `#${name}`) ?? filesView;
@@ -40,6 +42,7 @@ function renderPage() {
   const currentView = getCurrentView();
   const wasHidden = currentView.element.hidden;
   for (const view of VIEWS) view.element.hidden = view !== currentView;
+  if (wasHidden || !state.error) currentView.element.toggleAttribute("data-stale", Boolean(state.error));
   if (wasHidden) currentView.element.querySelector("h1").focus();
   document.title = `${capitalizeText(currentView.name)} · reelswarm`;
   patchChildren(document.getElementById("navigation"), VIEWS.map(createNavigationLink));
@@ -53,6 +56,22 @@ function renderPage() {
 /** The first click of a double click can move another row's button, or a dialog's, under the pointer. */
 function ignoreRepeatedClick(event) {
   if (event.detail < 2 || !event.target.closest("button:not([data-repeatable])")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+
+/** The first click of a double click can also close a dialog above a list. */
+function ignoreSplitDoubleClick(event) {
+  if (event.target.closest("[role=listbox]") !== pressedList) event.stopPropagation();
+}
+
+function recordFirstPress(event) {
+  if (event.detail === 1) pressedList = event.target.closest("[role=listbox]");
+}
+
+/** A held Enter would submit the dialog that it has opened. */
+function ignoreRepeatedEnter(event) {
+  if (!event.repeat || event.key !== "Enter") return;
   event.preventDefault();
   event.stopPropagation();
 }
@@ -75,6 +94,9 @@ function handleLocation() {
 addEventListener("error", (event) => showError(event.error?.message ?? event.message));
 addEventListener("unhandledrejection", (event) => showError(event.reason.message));
 addEventListener("click", ignoreRepeatedClick, { capture: true });
+addEventListener("mousedown", recordFirstPress, { capture: true });
+addEventListener("dblclick", ignoreSplitDoubleClick, { capture: true });
+addEventListener("keydown", ignoreRepeatedEnter, { capture: true });
 addEventListener("hashchange", handleLocation);
 document.getElementById("main").append(...VIEWS.map((view) => view.element));
 installShortcuts([
@@ -87,4 +109,5 @@ installShortcuts([
   })),
 ]);
 handleLocation();
+reportLostCancellations();
 startPolling(renderPage);

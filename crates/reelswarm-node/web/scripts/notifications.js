@@ -1,7 +1,7 @@
-// Transient messages. An error stays until it is dismissed.
+// Transient messages. An error stays until it is dismissed, or its caller removes the returned element.
 
 import { createElement, recoverFocus } from "./dom.js";
-import { capitalizeText } from "./format.js";
+import { capitalizeText, formatId } from "./format.js";
 
 const NOTIFICATION_DURATION_MS = 6000;
 const MAX_TRANSIENT_COUNT = 3;
@@ -13,12 +13,18 @@ export function showNotification(message) {
   const transientElements = container.querySelectorAll(":scope > :not(.failure)");
   if (transientElements.length > MAX_TRANSIENT_COUNT) transientElements[0].remove();
   setTimeout(() => element.remove(), NOTIFICATION_DURATION_MS);
+  return element;
 }
 
-/** Reports the `reply` to a retraction, reshare or removal. If no other device has it, the message stays. */
+/** Reports the `reply` to a retraction, reshare or removal. If devices lack it, the message stays. */
 export function showChange(reply, message) {
-  if (reply.is_propagated) showNotification(message);
-  else showError(`${message} This applies only on this device so far: the group does not know yet.`);
+  const devices = reply.unreached_devices?.map(({ member, device_id }) => `${member} · ${formatId(device_id)}`) ?? [];
+  const caveats = [
+    !reply.is_propagated && "This applies only on this device so far: the group does not know yet.",
+    devices.length > 0 && `It has no effect on these devices until they are upgraded: ${devices.join(", ")}.`,
+  ].filter(Boolean);
+  if (caveats.length === 0) showNotification(message);
+  else showError([message, ...caveats].join(" "));
 }
 
 export function showError(message) {
@@ -27,7 +33,7 @@ export function showError(message) {
     recoverFocus();
   };
   const button = createElement("button.quiet", { onclick: dismissError }, "Dismiss");
-  appendNotification(createElement("div.notification.failure", {}, capitalizeText(message), button));
+  return appendNotification(createElement("div.notification.failure", {}, capitalizeText(message), button));
 }
 
 function appendNotification(element) {

@@ -11,7 +11,9 @@ const RULE_NOUNS = { subscriptions: "subscription", watches: "watch" };
 
 /** The result of `getOutcome` by job ID; undefined before the first reply. */
 let jobOutcomes;
-let ruleFailures = new Set();
+/** The notices by message, and the IDs of the jobs by notice. Each notice ends with its cause. */
+const ruleNotices = new Map();
+const jobNotices = new Map();
 let nextJobPollTimeMs = 0;
 
 export const reportOutcomes = coalesceCalls(() => Promise.all([reportJobs(), reportRules()]));
@@ -23,9 +25,19 @@ async function reportJobs() {
   const changedJobs = jobs.filter((job) => getOutcome(job) !== jobOutcomes?.get(job.job_id));
   const { completed, failed, retrying } = Object.groupBy(changedJobs, getOutcome);
   if (completed && jobOutcomes) showNotification(`Fetched and verified ${describeJobs(completed)}.`);
-  if (failed) showError(`Could not fetch ${describeJobs(failed)}: ${rewordMessage(failed[0].reason)}`);
-  if (retrying) showError(`Cannot fetch ${describeJobs(retrying)} yet: ${rewordMessage(retrying[0].reason)}`);
+  const showFailure = (failedJobs, summary) =>
+    jobNotices.set(
+      showError(`${summary}: ${rewordMessage(failedJobs[0].reason)}`),
+      failedJobs.map((job) => job.job_id),
+    );
+  if (failed) showFailure(failed, `Could not fetch ${describeJobs(failed)}`);
+  if (retrying) showFailure(retrying, `Cannot fetch ${describeJobs(retrying)} yet`);
   jobOutcomes = new Map(jobs.map((job) => [job.job_id, getOutcome(job)]));
+  for (const [notice, jobIds] of jobNotices) {
+    if (jobIds.some((jobId) => ["failed", "retrying"].includes(jobOutcomes.get(jobId)))) continue;
+    notice.remove();
+    jobNotices.delete(notice);
+  }
 }
 
 /** A job stays "retrying" during its automatic attempts, so that a dismissed failure does not return after each. */
@@ -40,8 +52,13 @@ function describeJobs([job, ...others]) {
 
 async function reportRules() {
   const failures = (await Promise.all(Object.entries(RULE_NOUNS).map(loadRuleFailures))).flat();
-  failures.filter((failure) => !ruleFailures.has(failure)).forEach(showError);
-  ruleFailures = new Set(failures);
+  for (const failure of failures.filter((other) => !ruleNotices.has(other)))
+    ruleNotices.set(failure, showError(failure));
+  for (const [failure, notice] of ruleNotices) {
+    if (failures.includes(failure)) continue;
+    notice.remove();
+    ruleNotices.delete(failure);
+  }
 }
 
 async function loadRuleFailures([route, noun]) {

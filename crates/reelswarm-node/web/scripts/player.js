@@ -1,19 +1,20 @@
 // Plays a file while it arrives.
 
-import { postJson } from "./api.js";
+import { coalesceCalls, isFileRetracted, postJson } from "./api.js";
 import { formatMessage } from "./daemon-messages.js";
-import { openDialog } from "./dialog.js";
+import { createCloseSignal, openDialog } from "./dialog.js";
 import { createElement, patchChildren } from "./dom.js";
 import { capitalizeText } from "./format.js";
 import { createCopyButton, createHint } from "./widgets.js";
 
+const RETRACTION_POLL_INTERVAL_MS = 1000;
 const UNSUPPORTED_FORMAT_MESSAGE =
   "This browser cannot show this format. Open the address below in mpv, VLC or ffplay.";
 
 /** `path` selects one file of a directory. */
 export function openPlayerDialog(file, path) {
   // The user chose a name in a list, so the ID is no request for an unconfirmed share.
-  const requestAddress = () => postJson("play", { file: file.file_id, path, requires_confirmation: true });
+  const requestAddress = () => postJson("play", { file: file.file_id, path, requires_confirmation: true }, signal);
   const notice = createElement("div", { role: "status" }, createHint("Waiting for the file…"));
   const showProblem = ({ message }) =>
     patchChildren(notice, createElement("p.form-error", {}, capitalizeText(message)));
@@ -48,10 +49,20 @@ export function openPlayerDialog(file, path) {
 
   /** Closes the element's connection, which would keep the transfer open. */
   function stopPlayback() {
+    clearInterval(retractionTimer);
     video.removeAttribute("src");
     video.load();
   }
 
-  openDialog({ title: `Play “${path ?? file.name}”`, content }).addEventListener("close", stopPlayback);
+  // The element plays what it has buffered, and retries a failed request for 30 s.
+  const checkRetraction = coalesceCalls(async () => {
+    if (!(await isFileRetracted(file.file_id))) return;
+    stopPlayback();
+    video.hidden = true;
+    showProblem({ message: "This file was retracted." });
+  });
+  const retractionTimer = setInterval(checkRetraction, RETRACTION_POLL_INTERVAL_MS);
+  const signal = createCloseSignal(openDialog({ title: `Play “${path ?? file.name}”`, content }));
+  signal.addEventListener("abort", stopPlayback);
   requestAddress().then(startPlayback, showProblem);
 }

@@ -1,6 +1,6 @@
 // Polls the daemon for the state that several views show. Polling pauses while the tab is hidden.
 
-import { coalesceCalls, getJson, ignoreUnknownFile, postJson, setDeviceState } from "./api.js";
+import { coalesceCalls, getJson, ignoreUnknownFile, isFileRetracted, postJson, setDeviceState } from "./api.js";
 import { rewordMessage } from "./daemon-messages.js";
 import { showError, showNotification } from "./notifications.js";
 
@@ -35,6 +35,9 @@ export const state = {
   newFileId: undefined,
 };
 
+const shareNotices = new Map();
+/** The `indexVersion` for which the saved shares were last checked for retractions. */
+let checkedIndexVersion = 0;
 let onStateChange = () => {};
 let lastIndexRefresh = { timeMs: -Infinity };
 
@@ -82,8 +85,9 @@ export function invalidateIndex() {
   refreshState();
 }
 
-/** Selects a new share, and makes the page report it even if it is saved before the next poll. */
-export function trackShare(file_id, name) {
+/** Selects a new share, and reports it even if it is saved before the next poll. That report replaces `notice`. */
+export function trackShare(file_id, name, notice) {
+  shareNotices.set(file_id, notice);
   state.newFileId = file_id;
   if (state.shares.some((share) => share.file_id === file_id)) return;
   state.shares = [{ file_id, name, state: "pending" }, ...state.shares];
@@ -137,10 +141,20 @@ async function refreshShares() {
     // A share also leaves the list when it is retracted or dismissed.
     const reply = listedShare ?? (await getJson("share", { file: share.file_id }).catch(ignoreUnknownFile));
     Object.assign(share, { state: reply?.state, reason: reply?.reason });
+    if (share.state !== "pending") {
+      shareNotices.get(share.file_id)?.remove();
+      shareNotices.delete(share.file_id);
+    }
     if (share.state === "saved") showNotification(`“${share.name}” is saved.`);
     if (listedShare?.state === "failed") showError(`“${share.name}” is not saved: ${rewordMessage(share.reason)}`);
   }
-  const isKept = (share) => !sharesById.has(share.file_id) && ["pending", "saved"].includes(share.state);
+  if (checkedIndexVersion !== state.indexVersion) {
+    checkedIndexVersion = state.indexVersion;
+    for (const share of state.shares.filter((other) => other.state === "saved")) {
+      if (await isFileRetracted(share.file_id)) share.state = "retracted";
+    }
+  }
+  const isKept = (share) => !sharesById.has(share.file_id) && ["pending", "saved", "retracted"].includes(share.state);
   state.shares = [...shares, ...state.shares.filter(isKept).slice(0, MAX_SAVED_SHARE_COUNT)];
   sessionStorage.setItem(SHARES_STORAGE_KEY, JSON.stringify(state.shares.slice(-MAX_SAVED_SHARE_COUNT)));
 }

@@ -24,7 +24,8 @@ export class VirtualList {
       "aria-label": options.label,
       onkeydown: (event) => this.#handleKey(event),
       onscroll: () => this.#handleScroll(),
-      ondblclick: (event) => event.target.closest("[role=option]") && options.onActivate(this.selectedIndex),
+      ondblclick: (event) =>
+        event.target.closest("[role=option]") && this.selectedIndex >= 0 && options.onActivate(this.selectedIndex),
     };
     this.element = createElement("div.virtual-list", attributes, this.#rows);
     this.element.style.setProperty("--row-height", `${options.rowHeight}px`);
@@ -76,7 +77,10 @@ export class VirtualList {
       "aria-selected": String(index === this.selectedIndex),
       "aria-posinset": index + 1,
       "aria-setsize": this.#rowCount,
-      onclick: () => this.selectRow(index),
+      // Another item can move to this index during a click or a double click, so only the first press selects.
+      onmousedown: ({ detail }) => detail !== 2 && this.selectRow(index),
+      // Assistive technology clicks without a press.
+      onclick: ({ detail }) => detail === 0 && this.selectRow(index),
     };
     return createElement("div", attributes, this.#options.renderCells(index));
   }

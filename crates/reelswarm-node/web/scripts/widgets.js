@@ -6,7 +6,7 @@ import { createIcon } from "./icons.js";
 
 const COPY_CONFIRMATION_DURATION_MS = 1500;
 /** Bounds the time of one update; the queue can hold 10,000 jobs. */
-const MAX_CARD_ROW_COUNT = 100;
+export const MAX_CARD_ROW_COUNT = 100;
 /** Covers a version or frame number and an extension, as in "_v12_FINAL.mov". */
 const NAME_SUFFIX_LENGTH = 14;
 const GRAPHEME_SEGMENTER = new Intl.Segmenter();

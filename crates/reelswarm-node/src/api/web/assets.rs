@@ -35,6 +35,7 @@ const ASSETS: &[(&str, &str)] = embed_assets![
     "/scripts/views/file-versions.js",
     "/scripts/views/files.js",
     "/scripts/views/members.js",
+    "/scripts/views/removal.js",
     "/scripts/views/unconfirmed.js",
     "/scripts/views/subscriptions.js",
     "/scripts/views/transfers.js",

@@ -29,6 +29,7 @@ struct FileAccess {
     /// The share, or the reshare that supplies this device's key, awaits the decision of an admin.
     is_unconfirmed: bool,
     is_sharer_removed: bool,
+    is_retracted: bool,
 }
 
 pub(super) fn build_page_router(control: Control) -> Router {
@@ -53,6 +54,7 @@ async fn get_file_access(
         is_key_missing,
         is_unconfirmed: replica.is_delivery_unconfirmed(file_id),
         is_sharer_removed,
+        is_retracted: log.get_file_state(file_id).is_retracted(),
     }))
 }
 

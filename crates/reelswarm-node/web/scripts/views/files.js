@@ -5,6 +5,7 @@ import { createElement, patchChildren } from "../dom.js";
 import { openShareDialog, parseTags } from "../file-actions.js";
 import { formatCount, formatSize, formatTime } from "../format.js";
 import { createIcon } from "../icons.js";
+import { showNotification } from "../notifications.js";
 import { state } from "../state.js";
 import { VirtualList } from "../virtual-list.js";
 import {
@@ -126,8 +127,14 @@ function updateSelection(isNewQuery) {
   const windowIndex = results.files.findIndex((file) => file.file_id === selectedFile.file_id);
   const wasInWindow = results.offset <= list.selectedIndex && list.selectedIndex < results.offset + WINDOW_ROW_COUNT;
   if (windowIndex < 0 && !wasInWindow) return;
+  if (windowIndex < 0) reportRetraction(selectedFile);
   list.selectedIndex = windowIndex < 0 ? -1 : results.offset + windowIndex;
   selectFile(results.files[windowIndex]);
+}
+
+async function reportRetraction({ file_id, name }) {
+  const { is_retracted, is_own } = await getJson("page/file-access", { file_id });
+  if (is_retracted && !is_own) showNotification(`The selected file “${name}” was retracted.`);
 }
 
 function selectAwaitedFile() {

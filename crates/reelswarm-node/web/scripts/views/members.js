@@ -1,7 +1,6 @@
 // The members and their devices, with invitations and removals.
 
 import { coalesceCalls, getJson, postJson } from "../api.js";
-import { formatMessage } from "../daemon-messages.js";
 import { openDialog } from "../dialog.js";
 import { createElement, patchChildren } from "../dom.js";
 import { foldText, formatCount, formatId, formatSize, formatTime } from "../format.js";
@@ -21,7 +20,8 @@ import {
   createTags,
   createViewHeader,
 } from "../widgets.js";
-import { countEffects, describeEffect, renderUnconfirmedCard } from "./unconfirmed.js";
+import { openRemoval } from "./removal.js";
+import { countEffects, renderUnconfirmedCard } from "./unconfirmed.js";
 
 const ROLES = { member: "Member", admin: "Admin (needs the root key)" };
 const LIFETIME_OPTIONS = [
@@ -29,13 +29,6 @@ const LIFETIME_OPTIONS = [
   [3600, "1 hour"],
   [604_800, "7 days"],
 ];
-const UNDO_OPTIONS = [
-  [0, "None"],
-  [3600, "Of the last hour"],
-  [86_400, "Of the last day"],
-  [604_800, "Of the last 7 days"],
-];
-const MAX_NAMED_FILE_COUNT = 5;
 
 const content = createElement("div.cards");
 const filterInput = createInput({
@@ -132,81 +125,12 @@ function renderDevice(member, device) {
   );
 }
 
-/** Returns what a removal means for the listed files of `memberId`, or undefined if there are none. */
-async function describeRemainingFiles(memberId) {
-  const query = { sharer: memberId, order: "newest", limit: MAX_NAMED_FILE_COUNT };
-  const { files, match_count } = await getJson("files", query);
-  if (match_count === 0) return undefined;
-  const names = files.map(({ name }) => `“${name}”`).join(", ") + (match_count > files.length ? ", …" : "");
-  return (
-    `The group keeps ${formatCount(match_count, "file")} of this member: ${names}. ` +
-    "A removed member cannot retract or reshare, so members who join later get no key."
-  );
-}
-
-async function openRemoval(description, request, needsRootKey) {
-  const rootKeyInput = createRootKeyInput();
-  const undoSelect = createSelect(UNDO_OPTIONS);
-  const forceCheckbox = createElement("input", { type: "checkbox" });
-  const { admitted_devices } = await postJson("remove/preview", request);
-  const fileWarning = request.member && (await describeRemainingFiles(request.member));
-  const checkboxes = admitted_devices.map(({ device_id }) =>
-    createElement("input", { type: "checkbox", value: device_id }),
-  );
-  const choices = admitted_devices.map(({ device_id, site, addresses }, index) =>
-    createElement(
-      "label.inline",
-      {},
-      checkboxes[index],
-      `Keep ${[formatId(device_id), site, ...addresses].join(" · ")}`,
-    ),
-  );
-  openDialog({
-    title: `Remove ${description}?`,
-    content: [
-      createHint(
-        "Removal is permanent. A removed device is disconnected and gets no new keys, but keeps what it fetched.",
-      ),
-      fileWarning && createElement("p", {}, fileWarning),
-      choices.length > 0 && createHint("The devices that it admitted are removed too, unless you keep them."),
-      choices,
-      createElement(
-        "label.inline",
-        {},
-        forceCheckbox,
-        "Stolen or gone for good: do not check for other copies and keys",
-      ),
-      createHint("Without that check, a file whose only copy or key is on a removed device is lost."),
-      createField("After a theft, undo its shares and retractions", undoSelect),
-      createHint("Undone shares move from Files to “Voided shares”, where an admin can restore them."),
-      needsRootKey && createField("Root key file", rootKeyInput),
-    ],
-    submitLabel: "Remove",
-    isDestructive: true,
-    onSubmit: async (dialog) => {
-      const kept_devices = checkboxes.filter(({ checked }) => checked).map(({ value }) => value);
-      const reply = await postJson("remove", {
-        ...request,
-        kept_devices,
-        is_forced: forceCheckbox.checked,
-        undo_since_seconds: Number(undoSelect.value) || undefined,
-        root_key_path: rootKeyInput.value || undefined,
-      });
-      showChange(reply, `Removed ${description}.`);
-      invalidateIndex();
-      dialog.close();
-      const undone = reply.undone_effects.map((effect) => `Undone: ${describeEffect(effect)}`);
-      const hints = [...reply.warnings.map(formatMessage), ...undone].map((text) => createHint(text));
-      if (hints.length > 0) openDialog({ title: `Removed ${description}`, content: hints });
-    },
-  });
-}
-
 function openMemberInvitation() {
   const nameInput = createInput({ required: true });
   const rootKeyInput = createRootKeyInput();
   const rootKeyField = createField("Root key file", rootKeyInput);
-  const updateFields = () => (rootKeyField.hidden = roleSelect.value !== "admin");
+  // An invalid value would block the form even while it is hidden.
+  const updateFields = () => (rootKeyInput.disabled = rootKeyField.hidden = roleSelect.value !== "admin");
   const roleSelect = createSelect(Object.entries(ROLES), { onchange: updateFields });
   updateFields();
   const fields = [createField("Member name", nameInput), createField("Role", roleSelect), rootKeyField];

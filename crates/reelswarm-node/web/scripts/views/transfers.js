@@ -1,6 +1,6 @@
 // The running transfers, the recent shares and the queue of fetches.
 
-import { coalesceCalls, getJson, postJson } from "../api.js";
+import { coalesceCalls, getJson, isFileRetracted, postJson } from "../api.js";
 import { formatMessage } from "../daemon-messages.js";
 import { createElement, patchChildren } from "../dom.js";
 import { openRetractDialog } from "../file-actions.js";
@@ -16,6 +16,7 @@ import {
 import { dismissShare, refreshState, state } from "../state.js";
 import { createRateSummary, createThroughputPlot } from "../throughput-plot.js";
 import {
+  MAX_CARD_ROW_COUNT,
   createBadge,
   createButton,
   createCard,
@@ -29,9 +30,14 @@ import {
 } from "../widgets.js";
 
 const FINISHED_JOB_STATES = new Set(["completed", "cancelled"]);
+const FINISHED_SHARE_STATES = new Set(["saved", "retracted"]);
+const RESUMABLE_JOB_STATES = new Set(["paused", "failed", "cancelled"]);
 
 const content = createElement("div.cards");
 let jobs = [];
+/** Whether the file of each shown resumable job is retracted, as of `checkedIndexVersion`. */
+let retractions = new Map();
+let checkedIndexVersion = 0;
 
 const refreshView = coalesceCalls(async () => {
   ({ jobs } = await getJson("jobs"));
@@ -39,6 +45,7 @@ const refreshView = coalesceCalls(async () => {
   openJobs.sort((left, right) => right.priority - left.priority || left.job_id - right.job_id);
   const finishedJobs = jobs.filter((job) => FINISHED_JOB_STATES.has(job.state));
   finishedJobs.sort((left, right) => right.job_id - left.job_id);
+  await loadRetractions([openJobs, finishedJobs].flatMap((list) => list.slice(0, MAX_CARD_ROW_COUNT)));
   const jobFileIds = new Set(jobs.filter((job) => job.state === "running").map((job) => job.file_id));
   const otherTransfers = state.transfers.filter(
     ({ phase, file_id }) => phase !== "sealing" && !jobFileIds.has(file_id),
@@ -54,10 +61,18 @@ const refreshView = coalesceCalls(async () => {
   );
 });
 
+async function loadRetractions(shownJobs) {
+  if (checkedIndexVersion !== state.indexVersion) retractions = new Map();
+  checkedIndexVersion = state.indexVersion;
+  for (const { file_id } of shownJobs.filter((job) => RESUMABLE_JOB_STATES.has(job.state))) {
+    if (!retractions.has(file_id)) retractions.set(file_id, await isFileRetracted(file_id));
+  }
+}
+
 /** Counts the fetches and the pending or failed shares. */
 function countActiveTransfers() {
   const fetchCount = state.transfers.filter(({ phase }) => phase === "fetching").length;
-  return fetchCount + state.shares.filter((share) => share.state !== "saved").length;
+  return fetchCount + state.shares.filter((share) => !FINISHED_SHARE_STATES.has(share.state)).length;
 }
 
 function findTransfer(fileId, phase) {
@@ -72,7 +87,7 @@ function renderShare(share) {
     labels: createBadge(share.state),
     details: [transfer && renderProgress(transfer), share.reason && createHint(formatMessage(share.reason))],
     buttons:
-      share.is_dismissible || share.state === "saved"
+      share.is_dismissible || FINISHED_SHARE_STATES.has(share.state)
         ? createButton("Dismiss", () => dismissShare(share), { variant: "quiet" })
         : !state.status.is_removed &&
           createButton("Stop sharing…", () => openRetractDialog(share), { variant: "quiet" }),
@@ -81,23 +96,32 @@ function renderShare(share) {
 
 function renderJob(job) {
   const transfer = job.state === "running" && findTransfer(job.file_id, "fetching");
+  const isUnavailable = RESUMABLE_JOB_STATES.has(job.state) && retractions.get(job.file_id);
+  // The daemon reports one transfer for each file, which has the size of only one of its jobs.
+  const isOtherSelection = ({ state: jobState, file_id, include }) =>
+    jobState === "running" && file_id === job.file_id && JSON.stringify(include) !== JSON.stringify(job.include);
+  const sharedProgressHint = createHint(
+    transfer?.waiting_reason ?? "Fetching together with other items of this share.",
+  );
   return createCardRow({
     key: job.job_id,
     title: formatBaseName(job.path),
     labels: [
       createBadge(transfer?.waiting_reason ? "waiting" : job.state),
-      job.is_retracted && createBadge("retracted"),
+      (job.is_retracted || isUnavailable) && createBadge("retracted"),
       job.priority && createTags([`priority ${job.priority}`]),
     ],
     details: [
       createHint(formatPath(job.path)),
-      transfer && renderProgress(transfer),
+      transfer && (jobs.some(isOtherSelection) ? sharedProgressHint : renderProgress(transfer)),
       job.reason && createElement("p.form-error", {}, formatMessage(job.reason)),
       job.warnings && createElement("p", {}, job.warnings.map(formatMessage).join(". ")),
       job.is_retracted &&
         createElement("p.form-error", {}, "Its share was retracted. This output may be incomplete or wrong."),
     ],
-    buttons: FINISHED_JOB_STATES.has(job.state) ? renderRetryButton(job) : renderJobButtons(job),
+    buttons: FINISHED_JOB_STATES.has(job.state)
+      ? !isUnavailable && renderRetryButton(job)
+      : renderJobButtons(job, isUnavailable),
   });
 }
 
@@ -110,13 +134,15 @@ function renderRetryButton(job) {
   return createButton("Retry", () => postJson("jobs", request).then(refreshState));
 }
 
-function renderJobButtons(job) {
+function renderJobButtons(job, isUnavailable) {
   const updateJob = (action) => postJson("jobs/update", { job_id: job.job_id, action }).then(refreshState);
   const prioritizeJob = () => updateJob({ set_priority: Math.max(...jobs.map(({ priority }) => priority)) + 1 });
   const resumeLabel = { paused: "Resume", failed: "Retry" }[job.state];
   return [
-    createButton(resumeLabel ?? "Pause", () => updateJob(resumeLabel ? "resume" : "pause"), { "data-key": "toggle" }),
-    createButton("Run first", prioritizeJob),
+    !isUnavailable && [
+      createButton(resumeLabel ?? "Pause", () => updateJob(resumeLabel ? "resume" : "pause"), { "data-key": "toggle" }),
+      createButton("Run first", prioritizeJob),
+    ],
     createButton("Cancel", () => updateJob("cancel"), { variant: "quiet" }),
   ];
 }

@@ -1,0 +1,86 @@
+"""A removal or a decision does what its dialog shows, and its notice says what it did."""
+
+from playwright.sync_api import Page, expect
+
+from .group import Group, Node, wait_until
+from .test_web_page import click_button, open_page, press_keys
+
+
+def add_device(group: Group, inviter: Node, name: str) -> Node:
+    """The site of the new device is `name`."""
+    return group.start_node(name, name, token=inviter.run_json("invite", "--device")["token"])
+
+
+def list_sites(node: Node) -> list[str]:
+    return sorted(device["site"] for member in node.run_json("members")["members"] for device in member["devices"])
+
+
+def test_kept_device_shows_the_devices_that_stay_with_it(group: Group, page: Page) -> None:
+    alice, bob = group.start_node("alice"), group.start_node("bob", "first")
+    add_device(group, add_device(group, bob, "second"), "third")
+    add_device(group, bob, "fourth")
+    wait_until(lambda: list_sites(alice) == ["first", "fourth", "london", "second", "third"])
+    open_page(page, alice)
+    press_keys(page, "4")
+    click_button(page.locator(f"[data-key='{bob.run_json('status')['device_id']}']").last, "Remove device…")
+    page.get_by_label("second").check()
+    expect(page.get_by_label("third")).to_be_checked()
+    expect(page.get_by_label("fourth")).not_to_be_checked()
+    page.get_by_label("Stolen or gone for good").check()
+    click_button(page, "Remove")
+    expect(page.locator("#notifications")).to_contain_text("Removed device")
+    assert list_sites(alice) == ["london", "second", "third"]
+
+
+def test_removal_shows_lost_files_and_admitted_members_before_it_can_be_submitted(group: Group, page: Page) -> None:
+    alice = group.start_node("alice")
+    bob = group.start_node("bob", token=alice.run_json("invite", "bob", "--admin")["token"])
+    mallory = group.start_node("mallory", token=bob.run_json("invite", "mallory")["token"])
+    for node in (alice, mallory):
+        node.run_json("drain")
+    group.share_file(bob, "only.mov")
+    wait_until(lambda: alice.list_file_names() and len(list_sites(alice)) == 3)
+    open_page(page, alice)
+    press_keys(page, "4")
+    previews = []
+    page.route("**/v1/remove/preview", lambda route: previews.append(route))
+    click_button(page.get_by_role("group", name="bob"), "Remove…")
+    page.get_by_label("Stolen or gone for good").check()
+    click_button(page, "Remove")
+    previews[0].continue_()
+    dialog = page.get_by_role("dialog")
+    expect(page.get_by_role("alert")).to_contain_text("Nothing was removed yet")
+    expect(dialog).to_contain_text("loses 1 file: “only.mov”")
+    expect(dialog).to_contain_text("admitted stay: mallory")
+    expect(dialog).not_to_contain_text("The group keeps")
+    assert len(list_sites(alice)) == 3
+
+
+def test_rejection_shows_the_changes_of_admitted_devices_and_reports_its_effect(group: Group, page: Page) -> None:
+    alice, bob, carol = (group.start_node(name) for name in ("alice", "bob", "carol"))
+    laptop = add_device(group, bob, "laptop")
+    bob_id, laptop_id = (node.run_json("status")["device_id"] for node in (bob, laptop))
+    wait_until(lambda: "laptop" in list_sites(alice))
+    alice.process.terminate()
+    alice.process.wait()
+    group.share_file(bob, "first.mov")
+    group.share_file(laptop, "second.mov")
+    wait_until(lambda: len(carol.list_file_names()) == 2)
+    for node in (bob, laptop, carol):
+        node.process.terminate()
+        node.process.wait()
+    alice.start_daemon()
+    wait_until(alice.get_state)
+    alice.run_json("remove", "bob", "--force")
+    carol.start_daemon()
+    wait_until(lambda: alice.is_ready() and alice.run_json("status")["unconfirmed_file_count"] == 2)
+
+    open_page(page, alice)
+    press_keys(page, "4")
+    click_button(page.locator(f"[data-key='{bob_id}']"), "Reject…")
+    expect(page.get_by_role("dialog")).to_contain_text("Shared second.mov. If you reject, it disappears")
+    alice.run_json("unconfirmed")
+    alice.run_json("confirm", "--device", laptop_id)
+    click_button(page, "Reject")
+    expect(page.locator("#notifications")).to_contain_text("“Shared second.mov” was already decided")
+    assert alice.list_file_names() == ["second.mov"]
