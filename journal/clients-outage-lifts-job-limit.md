@@ -11,7 +11,7 @@ A running job was never stopped for one of the same priority.
 
 ## Fix
 
-A job that has stalled continues only if it is among the first 4, or needs no more data.
+A job that has stalled continues only if one of the 4 slots is free, or it needs no more data.
 
 ## Test
 
@@ -19,7 +19,8 @@ A job that has stalled continues only if it is among the first 4, or needs no mo
 
 ## Attempts and wrong guesses
 
-None.
+The first fix counted only the jobs that came earlier in the queue. The script then showed 8: the last four had not
+stalled.
 
 ## Cost
 

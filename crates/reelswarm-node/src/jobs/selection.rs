@@ -97,6 +97,10 @@ impl Candidate<'_> {
         self.activity.is_some_and(|activity| activity.is_stalled)
     }
 
+    fn has_slot(&self) -> bool {
+        self.is_running && self.activity.is_none_or(|activity| !activity.has_lost_slot)
+    }
+
     fn get_running_time(&self, now: Instant) -> Option<Duration> {
         self.activity.filter(|_| self.is_running).map(|activity| now - activity.last_start_time)
     }
@@ -125,12 +129,15 @@ impl JobSelector {
         // need the space of its staged output.
         let mut min_running_priority = i32::MIN;
         let (mut selected_jobs, mut waiting_jobs) = (Vec::new(), Vec::new());
+        let has_top_slot = |job: &Candidate| job.has_slot() && job.priority == top_priority;
+        // The slots of the running jobs that come later in the order.
+        let mut reserved_count = ready_jobs.iter().filter(|job| has_top_slot(job)).count();
         for job in ready_jobs {
-            let has_lost_slot = job.activity.is_some_and(|activity| activity.has_lost_slot);
-            let max_job_count = if has_lost_slot { MAX_ACTIVE_JOBS } else { MAX_STARTED_JOBS };
-            if job.is_running && job.priority >= min_running_priority && selected_jobs.len() < max_job_count {
+            reserved_count -= usize::from(has_top_slot(job));
+            let has_free_slot = selected_jobs.len() + reserved_count < MAX_ACTIVE_JOBS;
+            if job.is_running && job.priority >= min_running_priority && (job.has_slot() || has_free_slot) {
                 selected_jobs.push(job);
-            } else if job.priority == top_priority && selected_jobs.len() < MAX_ACTIVE_JOBS {
+            } else if job.priority == top_priority && has_free_slot {
                 selected_jobs.push(job);
                 min_running_priority = top_priority;
             } else {
@@ -253,11 +260,15 @@ mod tests {
 
     #[test]
     fn jobs_that_resume_after_an_outage_are_limited() {
-        let (mut queue, job_ids) = (SimulatedQueue::new(vec![0; 12]), Vec::from_iter((0..12).map(JobId)));
-        (0..20).for_each(|_| _ = queue.advance_one_second(&[]));
-        assert_eq!(queue.running_ids.len(), job_ids.len());
-        for _ in 0..10 {
-            assert_eq!(Vec::from_iter(queue.advance_one_second(&job_ids).into_keys()), job_ids[..MAX_ACTIVE_JOBS]);
+        let job_ids = Vec::from_iter((0..12).map(JobId));
+        // After the shorter outage, the last four jobs have not stalled.
+        for (outage_seconds, expected) in [(20, &job_ids[..4]), (12, &job_ids[8..])] {
+            let mut queue = SimulatedQueue::new(vec![0; 12]);
+            (0..outage_seconds).for_each(|_| _ = queue.advance_one_second(&[]));
+            assert_eq!(queue.running_ids.len(), job_ids.len());
+            for _ in 0..10 {
+                assert_eq!(Vec::from_iter(queue.advance_one_second(&job_ids).into_keys()), expected);
+            }
         }
     }
 
