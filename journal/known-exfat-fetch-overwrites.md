@@ -27,6 +27,9 @@ show a writer.
 `write_to_the_reservation_just_before_the_rename_is_kept`, `write_to_the_reservation_after_the_rename_is_kept`, and the
 script on exFAT.
 
+A program that polled for the name and wrote at once had lost its file in 93 of 120 fetches. A similar one then kept it
+in all of 80.
+
 ## Cost
 
 50 ms for each single file on such a volume.

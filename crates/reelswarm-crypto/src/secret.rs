@@ -14,6 +14,7 @@ const SEALED_VALUE_BYTES: usize = KEY_BYTES + TAG_BYTES;
 const COMMITMENT_CONTEXT: &str = "reelswarm v1 file key commitment";
 const DIGEST_KEY_CONTEXT: &str = "reelswarm v1 digest key";
 const RECORD_KEY_CONTEXT: &str = "reelswarm v1 file record key";
+const TABLE_KEY_CONTEXT: &str = "reelswarm v1 output table key";
 
 /// A key that can be the payload of a key wrap.
 pub trait WrappableKey {
@@ -111,6 +112,23 @@ impl FileKey {
             .open_in_place(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), &mut sealed_record)
             .map(|record| record.to_vec())
             .map_err(|_| CryptoError::RecordAuthenticationFailed)
+    }
+
+    /// Encrypts plaintext that an output's record keeps, under a single-use key derived from a random 256-bit salt.
+    pub fn seal_tables(&self, mut tables: Vec<u8>, rng: &mut impl CryptoRng) -> Vec<u8> {
+        let salt = *generate_secret(rng);
+        derive_cipher(TABLE_KEY_CONTEXT, self.expose_secret(), &salt)
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), &mut tables)
+            .expect("the tables are within the AES-GCM length limit");
+        tables.extend(salt);
+        tables
+    }
+
+    pub fn open_tables(&self, mut sealed_tables: Vec<u8>) -> Option<Vec<u8>> {
+        let (ciphertext, salt) = sealed_tables.split_last_chunk_mut::<KEY_BYTES>()?;
+        let cipher = derive_cipher(TABLE_KEY_CONTEXT, self.expose_secret(), &salt[..]);
+        let tables = cipher.open_in_place(Nonce::assume_unique_for_key([0; NONCE_LEN]), Aad::empty(), ciphertext);
+        tables.ok().map(|tables| tables.to_vec())
     }
 
     fn derive_digest_cipher(&self) -> LessSafeKey {

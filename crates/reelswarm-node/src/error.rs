@@ -161,6 +161,7 @@ impl From<StoreError> for NodeError {
             StoreError::StoreUnavailable { .. }
             | StoreError::VolumeUnmounted { .. }
             | StoreError::StagingLost { .. }
+            | StoreError::ReadBackMismatch { .. }
             | StoreError::EarlierSyncFailed { .. } => true,
             _ => error.is_out_of_space() || error.is_damage(),
         };

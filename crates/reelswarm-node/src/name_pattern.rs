@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use glob::Pattern;
+use glob::{Pattern, PatternError};
 use reelswarm_log::MAX_FILE_NAME_BYTES;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
@@ -14,18 +14,15 @@ use crate::text::fold_text;
 #[serde(try_from = "String", into = "String")]
 pub struct NamePattern {
     text: String,
-    /// For a result of [`fold_characters`].
-    character_pattern: Pattern,
-    /// For a result of [`fold_name`], which changes lengths. `None` if the pattern counts characters.
-    folded_pattern: Option<Pattern>,
+    /// Ignores the white space around `text`.
+    name_matcher: Box<Matcher>,
+    item_matcher: Box<Matcher>,
 }
 
 impl NamePattern {
     /// A name with brackets also matches itself.
     pub(crate) fn is_match(&self, name: &str) -> bool {
-        name == self.text
-            || self.character_pattern.matches(&fold_characters(name))
-            || self.folded_pattern.as_ref().is_some_and(|pattern| pattern.matches(&fold_name(name)))
+        name == self.text.trim() || self.name_matcher.is_match(name)
     }
 
     /// As [`Self::is_match`], for the relative `path` of an item. After a leading slash, the pattern is an exact path.
@@ -33,8 +30,34 @@ impl NamePattern {
         if let Some(exact_path) = self.text.strip_prefix('/') {
             return path == exact_path;
         }
+        let is_match = |path: &str| path == self.text || self.item_matcher.is_match(path);
         let names_directory = is_directory && self.text.trim_end_matches('*').ends_with('/');
-        self.is_match(path) || (names_directory && self.is_match(&format!("{path}/")))
+        is_match(path) || (names_directory && is_match(&format!("{path}/")))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Matcher {
+    /// For a result of [`fold_characters`].
+    character_pattern: Pattern,
+    /// For a result of [`fold_name`], which changes lengths. `None` if the pattern counts characters.
+    folded_pattern: Option<Pattern>,
+}
+
+impl Matcher {
+    fn new(text: &str) -> Result<Self, PatternError> {
+        let pattern = Pattern::new(&fold_characters(text))?;
+        // Folding turns full-width punctuation into wildcards, which must stay literal.
+        let literals = Vec::from_iter(text.split('*').map(|literal| Pattern::escape(&fold_name(literal))));
+        Ok(Self {
+            character_pattern: Pattern::new(&exclude_separators(pattern.as_str()))?,
+            folded_pattern: Pattern::new(&literals.join("*")).ok().filter(|_| !text.contains(['?', '['])),
+        })
+    }
+
+    fn is_match(&self, name: &str) -> bool {
+        self.character_pattern.matches(&fold_characters(name))
+            || self.folded_pattern.as_ref().is_some_and(|pattern| pattern.matches(&fold_name(name)))
     }
 }
 
@@ -76,19 +99,18 @@ impl TryFrom<String> for NamePattern {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        let is_exact = text.starts_with('/');
-        let text = if is_exact { text } else { text.trim().to_owned() };
-        if !(1..=MAX_FILE_NAME_BYTES).contains(&text.len()) {
+        if text.trim().is_empty() || text.len() > MAX_FILE_NAME_BYTES {
             return Err(format!("pattern {text:?} must have 1 to {MAX_FILE_NAME_BYTES} bytes"));
         }
-        let character_pattern = Pattern::new(&fold_characters(&text))
-            .and_then(|pattern| Pattern::new(&exclude_separators(pattern.as_str())))
-            .or_else(|error| if is_exact { Pattern::new(&Pattern::escape(&text)) } else { Err(error) })
-            .map_err(|error| format!("pattern {text:?} is invalid: {}; write one such as \"*.mov\"", error.msg))?;
-        // Folding turns full-width punctuation into wildcards, which must stay literal.
-        let literals = Vec::from_iter(text.split('*').map(|literal| Pattern::escape(&fold_name(literal))));
-        let folded_pattern = Pattern::new(&literals.join("*")).ok().filter(|_| !text.contains(['?', '[']));
-        Ok(Self { text, character_pattern, folded_pattern })
+        let build_matcher = |pattern: &str| {
+            Matcher::new(pattern)
+                .or_else(
+                    |error| if text.starts_with('/') { Matcher::new(&Pattern::escape(pattern)) } else { Err(error) },
+                )
+                .map(Box::new)
+                .map_err(|error| format!("pattern {text:?} is invalid: {}; write one such as \"*.mov\"", error.msg))
+        };
+        Ok(Self { name_matcher: build_matcher(text.trim())?, item_matcher: build_matcher(&text)?, text })
     }
 }
 
@@ -110,7 +132,8 @@ mod tests {
 
     #[test]
     fn pattern_selects_exactly_its_matches() {
-        let cases: [(&str, &[&str], &[&str]); 9] = [
+        let cases: [(&str, &[&str], &[&str]); 10] = [
+            ("Day 1 ", &["day 1 "], &["Day 1"]),
             ("day1?", &["day10", "DAY1\u{e9}", "day1e\u{301}"], &["day1"]),
             ("day1?*", &["day10/a"], &["day1/a"]),
             ("day1[!x-]*", &["day10"], &["day1x", "day1-", "day1/a"]),

@@ -26,6 +26,9 @@ const MAX_PATH_BYTES: usize = 1023;
 const MAX_NAME_BYTES: usize = 255;
 /// Removing a staged tree needs one descriptor for each level.
 const MAX_PATH_DEPTH: usize = 64;
+const CHAIN_FILE_SUFFIX: &str = "ascmhl/ascmhl_chain.xml";
+/// For all chain files of a directory together: about 20,000 generations.
+const MAX_CHAIN_FILE_BYTES: u64 = 4 << 20;
 
 const MAGIC: &[u8; 8] = b"RSWMPACK";
 const FORMAT_VERSION: u32 = 1;
@@ -125,6 +128,18 @@ impl Listing {
     /// Returns the index of the entry with `path`.
     pub fn find_entry(&self, path: &[u8]) -> Option<usize> {
         self.entries.binary_search_by(|entry| entry.path.as_slice().cmp(path)).ok()
+    }
+
+    /// Returns the indexes of the ASC MHL chain files that an output's record keeps.
+    pub fn iter_chain_files(&self) -> impl Iterator<Item = usize> {
+        let mut remaining_bytes = MAX_CHAIN_FILE_BYTES;
+        self.entries.iter().enumerate().filter_map(move |(index, entry)| match entry.kind {
+            EntryKind::File { size_bytes, .. } if entry.relative_path().ends_with(CHAIN_FILE_SUFFIX) => {
+                remaining_bytes = remaining_bytes.checked_sub(size_bytes)?;
+                Some(index)
+            }
+            _ => None,
+        })
     }
 
     /// The root is its own parent.

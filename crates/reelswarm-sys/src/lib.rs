@@ -13,7 +13,7 @@ use std::os::fd::{AsFd, AsRawFd, IntoRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use rustix::fs::{CWD, FallocateFlags, RenameFlags};
+use rustix::fs::{CWD, FallocateFlags, RenameFlags, SeekFrom};
 use rustix::io::Errno;
 
 pub use mounts::{find_device_root, find_mount_point, is_mounted, may_store_zeros_as_holes, read_mount_table};
@@ -117,6 +117,23 @@ pub fn allocate_file(file: &File, size_bytes: u64) -> io::Result<()> {
         allow_unsupported(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size_bytes).map_err(Into::into))?;
     }
     file.set_len(size_bytes)
+}
+
+/// Frees the blocks that [`allocate_file`] has reserved and no write has used. No write is in progress.
+pub fn release_unwritten_blocks(file: &File) -> io::Result<()> {
+    let (size_bytes, mut offset) = (file.metadata()?.len(), 0);
+    while offset < size_bytes {
+        let hole_start = rustix::fs::seek(file, SeekFrom::Hole(offset))?;
+        offset = match rustix::fs::seek(file, SeekFrom::Data(hole_start)) {
+            Err(Errno::NXIO) => size_bytes,
+            result => result?,
+        };
+        if offset <= hole_start {
+            break;
+        }
+        system::punch_hole(file, hole_start..offset)?;
+    }
+    Ok(())
 }
 
 /// Whether the plaintext at `path` is evicted from the page cache after its use.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 pub(crate) use libc::TCP_NOTSENT_LOWAT;
-use rustix::fs::Advice;
+use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::Errno;
 
 use crate::{CacheAdvice, LeaseOutcome};
@@ -52,6 +52,11 @@ pub(crate) fn fills_holes(_path: &Path) -> bool {
 /// On tmpfs, `fallocate` allocates every page, which would delay the first piece in proportion to the size.
 pub(crate) fn should_preallocate(file: &File) -> io::Result<bool> {
     get_file_system_type(file).map(is_local_disk)
+}
+
+pub(crate) fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    Ok(rustix::fs::fallocate(file, flags, range.start, range.end - range.start)?)
 }
 
 /// Drops the clean pages of `file` from the page cache.

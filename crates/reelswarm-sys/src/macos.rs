@@ -67,6 +67,16 @@ pub(crate) fn should_preallocate(_file: &File) -> io::Result<bool> {
     Ok(true)
 }
 
+/// `range` starts at a block boundary. The call refuses a partial block at its end.
+#[allow(unsafe_code)]
+pub(crate) fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
+    let block_bytes = u64::from(rustix::fs::fstatfs(file)?.f_bsize).max(1);
+    let length = (range.end - range.start) / block_bytes * block_bytes;
+    let hole = libc::fpunchhole_t { fp_flags: 0, reserved: 0, fp_offset: range.start as i64, fp_length: length as i64 };
+    // SAFETY: `hole` outlives the call, which only reads it.
+    crate::check_status(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_PUNCHHOLE, &raw const hole) })
+}
+
 /// Drops the pages of `file` from the page cache. macOS lacks `posix_fadvise`, and `F_NOCACHE` still reads cached pages.
 #[allow(unsafe_code)]
 pub fn evict_cached_pages(file: &File) -> io::Result<()> {

@@ -18,6 +18,8 @@ pub const MAX_HISTORY_BYTES: u64 = 256 << 20;
 const MAX_XML_NODE_COUNT: u32 = 2_000_000;
 /// Each path is matched against each pattern.
 const MAX_IGNORE_PATTERN_COUNT: usize = 1000;
+/// A gitignore comment, which marks a pattern that this program has added.
+const LINK_COMMENT_PREFIX: &str = "# symbolic link: ";
 
 /// A manifest, by its relative path and the C4 hash of its content.
 pub(super) struct ManifestReference {
@@ -92,10 +94,17 @@ impl History {
     }
 
     /// Does nothing at the limit, beyond which the history could not be read again.
-    pub fn add_ignore_pattern(&mut self, pattern: String) {
-        if self.ignore_patterns.len() < MAX_IGNORE_PATTERN_COUNT {
-            self.ignore_patterns.push(pattern);
+    pub fn add_link_pattern(&mut self, pattern: String) {
+        if self.ignore_patterns.len() + 2 <= MAX_IGNORE_PATTERN_COUNT {
+            self.ignore_patterns.extend([format!("{LINK_COMMENT_PREFIX}{pattern}"), pattern]);
         }
+    }
+
+    /// A file may have replaced such a link since.
+    pub fn remove_link_patterns(&mut self) {
+        let comments = self.ignore_patterns.extract_if(.., |pattern| pattern.starts_with(LINK_COMMENT_PREFIX));
+        let comments = BTreeSet::from_iter(comments);
+        self.ignore_patterns.retain(|pattern| !comments.contains(&format!("{LINK_COMMENT_PREFIX}{pattern}")));
     }
 
     pub fn get_next_sequence_number(&self) -> u64 {

@@ -73,13 +73,14 @@ pub fn write_mhl_manifest(output_path: &Path, expected_fingerprint: Digest) -> R
         }
         _ => (path.as_path(), Scope::WholeTree),
     };
+    let item_names = BTreeSet::from_iter(file_paths.iter().chain(&directory_paths).map(|path| get_name(path)));
     let mut cache = HashCache::default();
     for _ in 0..MAX_ATTEMPT_COUNT {
         let mut generation = check_files(root.to_owned(), &file_paths, scope, &mut cache)?;
         if scope == Scope::WholeTree {
             generation.hash_directories(&file_paths, &directory_paths, &mut cache)?;
         }
-        link_paths.iter().for_each(|path| generation.ignore_link(path));
+        link_paths.iter().for_each(|path| generation.ignore_link(path, &item_names));
         check_fingerprint()?;
         if let Some(reference) = append_manifest(generation)? {
             return Ok(root.join(reference.path));
@@ -128,12 +129,14 @@ impl<'a> Generation<'a> {
             || self.find_nested(path).is_some_and(|(index, path)| self.nested[index].1.is_ignored(path))
     }
 
-    /// The reference tool rejects a tree with a dangling link or a link to a directory, unless it is ignored.
-    fn ignore_link(&mut self, path: &str) {
+    /// The reference tool rejects a tree with a dangling link or a link to a directory, unless it is ignored. Its
+    /// `verify` matches only a pattern for any depth, which must not hide one of `item_names`.
+    fn ignore_link(&mut self, path: &str, item_names: &BTreeSet<&str>) {
         if let Some((index, path)) = self.find_nested(path) {
-            self.nested[index].1.ignore_link(path);
+            self.nested[index].1.ignore_link(path, item_names);
         } else if !self.ignore_rules.is_ignored(path) {
-            self.history.add_ignore_pattern(format!("/{}", glob::Pattern::escape(path)));
+            let prefix = if item_names.contains(get_name(path)) { "/" } else { "**/" };
+            self.history.add_link_pattern(format!("{prefix}{}", glob::Pattern::escape(path)));
         }
     }
 
@@ -190,6 +193,9 @@ fn check_files<'a>(
     let history_directory = root.join(HISTORY_DIRECTORY_NAME);
     let mut history = History::load(&history_directory)?;
     history.list_uncommitted_manifests(&history_directory)?;
+    if scope == Scope::WholeTree {
+        history.remove_link_patterns();
+    }
     let ignore_rules = IgnoreRules::new(&history.ignore_patterns);
     let mut previous_paths = BTreeMap::new();
     if scope == Scope::WholeTree {
@@ -271,6 +277,10 @@ fn verify_original_hash(root: &Path, path: &str, history: &History, cache: &mut 
     let reason =
         format!("its {} hash is {actual:?}, but the existing manifest has {expected:?}", format.element_name());
     Err(build_error(&root.join(path), reason))
+}
+
+fn get_name(path: &str) -> &str {
+    path.rsplit_once('/').map_or(path, |(_, name)| name)
 }
 
 fn convert_path<'a>(root: &Path, path: &'a Path) -> Result<&'a str> {

@@ -293,6 +293,8 @@ fn manifest_has_a_date_before_1970_and_ignores_a_dangling_link() {
     for _ in 0..2 {
         let manifest = write_and_read_manifest(card.path());
         assert!(manifest.contains(r#"lastmodificationdate="1969-12-30T23:59:59Z">clips/a.mov<"#), "{manifest}");
-        assert_eq!(manifest.matches("<pattern>/clips/link</pattern>").count(), 1);
+        assert_eq!(manifest.matches("<pattern>**/clips/link</pattern>").count(), 1);
     }
+    fs::write(card.path().join("clips/offline.mov"), "online").unwrap();
+    assert!(write_and_read_manifest(card.path()).contains(">clips/link</path>"));
 }

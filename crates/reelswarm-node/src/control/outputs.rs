@@ -96,6 +96,15 @@ impl Control {
         self.open_copies(file_id).pop()
     }
 
+    /// Blocks. Migrates the records of earlier releases.
+    fn seal_output_attributes(&self) {
+        for (file_id, _) in self.0.outputs.list_sizes() {
+            if let Err(error) = self.outputs().seal_attributes(file_id, || self.unwrap_file_key(file_id).ok()?) {
+                tracing::warn!(%file_id, %error, "cannot seal the attributes in the record of an output");
+            }
+        }
+    }
+
     /// Drops the result if a later fetch has replaced the output.
     fn report_output_state(&self, summary: &OutputSummary, state: OutputState) {
         let summaries = self.0.outputs.summaries.lock();
@@ -123,6 +132,8 @@ impl Control {
 
 /// Each volume has its own thread, so one that hangs delays no other. It counts as unplugged until it answers.
 pub(super) async fn run_output_checks(control: Control, interval: Duration) {
+    let migrating_control = control.clone();
+    let _ = spawn_blocking(move || migrating_control.seal_output_attributes()).await;
     let mut checks = BTreeMap::<PathBuf, (JoinHandle<()>, tokio::time::Instant)>::new();
     loop {
         checks.retain(|_, (check, _)| !check.is_finished());

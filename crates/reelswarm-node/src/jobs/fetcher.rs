@@ -126,7 +126,7 @@ impl Fetcher for SwarmFetcher {
     }
 
     fn open_recorded_stream(&self, file_id: FileId, path: &Path) -> Option<StreamReader> {
-        self.control.outputs().open_recorded_stream(file_id, path)
+        self.control.outputs().open_recorded_stream(file_id, &self.control.unwrap_file_key(file_id).ok()??, path)
     }
 
     fn get_completed_bytes(&self, file_id: FileId) -> Option<u64> {
@@ -280,22 +280,25 @@ async fn fetch_output(
                     return fetcher.compare_selection(job).await;
                 }
                 let expected = fetcher.wait_for_expected_content(file_id).await?;
-                // The digest of a directory covers the mtime, which a subscription has replaced.
-                if has_directory_with_final_time(job).await {
-                    let include = vec!["*".to_owned().try_into().expect("it is a valid pattern")];
-                    return match fetcher.compare_selection(&Job { include, ..job.clone() }).await {
-                        Ok(_) => Ok(expected),
-                        Err(cause) => Err(if cause.is_transient() { cause } else { error }),
-                    };
-                }
-                let cancellation = cancellation.clone();
+                let (cancellation, outcome) = (cancellation.clone(), expected.clone());
+                let stream_fetcher = fetcher.clone();
                 let verify = move || {
-                    let stream = fetcher
+                    let stream = stream_fetcher
                         .open_recorded_stream(file_id, &path)
                         .or_else(|| open_source_stream(&path, &expected, &cancellation))?;
-                    verify_output(&path, stream, &expected, &cancellation).map(|()| expected)
+                    verify_output(&path, stream, &expected, &cancellation)
                 };
-                tokio::task::spawn_blocking(verify).await.map_err(NodeError::other)?.ok_or(error)
+                if tokio::task::spawn_blocking(verify).await.map_err(NodeError::other)?.is_some() {
+                    return Ok(outcome);
+                } else if !tokio::fs::symlink_metadata(&*job.path).await.is_ok_and(|metadata| metadata.is_dir()) {
+                    return Err(error);
+                }
+                // The digest of a directory covers times and modes, which its volume or a subscription may have changed.
+                let include = vec!["*".to_owned().try_into().expect("it is a valid pattern")];
+                match fetcher.compare_selection(&Job { include, ..job.clone() }).await {
+                    Ok(_) => Ok(outcome),
+                    Err(cause) => Err(if cause.is_transient() { cause } else { error }),
+                }
             };
             let verification = async {
                 // It comes first, because the user can edit a part of the output that has already been verified.
@@ -310,12 +313,6 @@ async fn fetch_output(
         }
         result => Some(result),
     }
-}
-
-async fn has_directory_with_final_time(job: &Job) -> bool {
-    let Some(milliseconds) = job.modified_at_milliseconds else { return false };
-    let metadata = tokio::fs::symlink_metadata(&*job.path).await;
-    metadata.is_ok_and(|metadata| metadata.is_dir() && has_output_time(&metadata, milliseconds))
 }
 
 /// Whether the mtime in `metadata` can be `milliseconds` since the Unix epoch. FAT rounds it to an even second.

@@ -13,7 +13,7 @@ use super::session::SessionGuard;
 use super::staging::StagingClaim;
 use super::{FetchOutcome, Transfers, run_blocking};
 use crate::control::{Control, CopyLease, FileInfo};
-use crate::error::NodeError;
+use crate::error::{ErrorKind, NodeError};
 
 pub(super) struct LeasedOutput {
     pub copy: Arc<PlaintextCopy>,
@@ -58,8 +58,16 @@ impl Transfers {
         // The blocks of a resumed staging then count as its reservation, and not as other data.
         let (outputs, key) = (control.outputs().clone(), file_key.clone());
         claim = run_blocking(move || claim.resume_staging(&outputs, &key).map(|()| claim)).await?;
-        let purpose = control.locate_output(path.clone()).await?;
-        let lease = control.reserve_space(file_id, info.size_bytes, purpose).await?;
+        let reserve_space = || async {
+            control.reserve_space(file_id, info.size_bytes, control.locate_output(path.clone()).await?).await
+        };
+        let lease = match reserve_space().await {
+            Err(error) if error.kind == ErrorKind::NoSpace => {
+                self.stagings.release_idle_space().await;
+                reserve_space().await?
+            }
+            result => result?,
+        };
         // The blocking job owns the claim, so a cancellation cannot leave a staging that nobody cleans up.
         run_blocking(move || {
             let request = OutputRequest { file_id, file_key: &file_key, layout, kind, path: &path };

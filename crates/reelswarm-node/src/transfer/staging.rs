@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use reelswarm_crypto::{FileId, FileKey};
 use reelswarm_proto::replica::SpacePurpose;
 use reelswarm_proto::transfer::TransferKind;
@@ -25,6 +26,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A stopping daemon seals stagings for this long, and then removes them with whatever is not cached yet.
 const FINAL_SEALING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Covers the last sync of a job that has just been stopped.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 
 type StagingKey = (FileId, PathBuf);
 
@@ -145,6 +148,22 @@ impl StagingTable {
         let is_settled =
             |table: &Table| table.entries.iter().all(|(key, entry)| entry.is_delayed || table.is_kept(key));
         let _ = timeout(FINAL_SEALING_TIMEOUT + CLEANUP_TIMEOUT, self.wait_until(is_settled)).await;
+    }
+
+    /// Frees the preallocated space of the jobs that are not running. They reserve it again when they continue.
+    pub(super) async fn release_idle_space(&self) {
+        let slots = {
+            let table = self.table.borrow();
+            let entries =
+                table.entries.iter().filter(|(key, entry)| table.is_kept(key) && *entry.claim_count.borrow() == 0);
+            Vec::from_iter(entries.map(|(_, entry)| entry.slot.clone()))
+        };
+        let release_blocks = |slot: &mut Slot| {
+            slot.close_copy();
+            slot.staging.as_ref().map_or(Ok(()), Staging::release_unwritten_blocks)
+        };
+        // A staging whose volume fails or hangs keeps its space.
+        let _ = timeout(RELEASE_TIMEOUT, join_all(slots.iter().map(|slot| update_slot(slot, release_blocks)))).await;
     }
 
     /// Cancels `command` when the daemon stops.

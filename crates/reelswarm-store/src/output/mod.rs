@@ -17,7 +17,6 @@ mod verification;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -108,7 +107,7 @@ impl StagedOutput {
             // A write would also change the file under its other name, which belongs to the user.
             None if staging.may_be_linked() => None,
             None => fs::symlink_metadata(&content_path)
-                .is_ok_and(|metadata| metadata.is_file() && metadata.len() <= size_bytes && metadata.nlink() <= 1)
+                .is_ok_and(|metadata| metadata.is_file() && metadata.len() <= size_bytes)
                 .then(|| Content::File(LazyFile::new(&content_path, OFlags::WRONLY))),
         };
         let output =

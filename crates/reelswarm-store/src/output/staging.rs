@@ -51,9 +51,10 @@ impl StagingDirectory {
         ancestors.find_map(search_siblings).map_or(self, Self)
     }
 
-    /// Whether the content may have a second name. Some volumes report a link count of 1 for every file.
+    /// Whether the staged file may have a second name. Some volumes report a link count of 1 for every file.
     pub fn may_be_linked(&self) -> bool {
         !matches!(self.0.join(LINK_MARKER_NAME).try_exists(), Ok(false))
+            || fs::symlink_metadata(self.content_path()).is_ok_and(|metadata| metadata.nlink() > 1)
     }
 
     /// Fails with `EEXIST` if `output_path` exists.

@@ -394,3 +394,18 @@ fn tree_whose_blocks_do_not_fit_creates_no_entry() {
     assert_error!(tree.write_at(0, &listing), TooFewBlocks);
     assert!(list_names(&root).is_empty());
 }
+
+#[test]
+fn entry_whose_creation_failed_in_an_abandoned_write_is_created_before_the_publication() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, listing) = (directory.path().join("out"), encode_with_root(&[build_entry("a", EMPTY_FILE)]));
+    let output = TestOutput::create(&path, ShareKind::Directory, listing.len() as u64).unwrap();
+    let entry_path = output.0.content_path().join("a");
+    fs::create_dir(&entry_path).unwrap();
+    assert_error!(output.write_at(0, &listing), Io);
+    output.write_at(0, &listing).unwrap();
+    assert_error!(output.publish(), Io);
+    fs::remove_dir(entry_path).unwrap();
+    output.publish().unwrap();
+    assert!(path.join("a").is_file());
+}

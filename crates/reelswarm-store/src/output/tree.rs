@@ -29,9 +29,6 @@ use crate::warnings::Warnings;
 
 /// Covers the oldest and the newest missing pieces, between which the swarm alternates.
 const MAX_OPEN_FILE_COUNT: usize = 32;
-const CHAIN_FILE_SUFFIX: &str = "ascmhl/ascmhl_chain.xml";
-/// For all chain files of a directory together: about 20,000 generations.
-const MAX_CHAIN_FILE_BYTES: u64 = 4 << 20;
 
 pub(super) struct StagedTree {
     root: LazyFile,
@@ -59,9 +56,10 @@ impl StagedTree {
         Ok(Self { available_bytes: measure_available_bytes(path)?, ..Self::new(path, size_bytes) })
     }
 
-    /// Returns `None` unless the tree at `path` has every entry of `listing`, and no file is longer than it should be.
+    /// Returns `None` unless the tree at `path` has exactly the entries of `listing`, and no file is too long.
     pub fn open(path: &Path, listing: Arc<PackedListing>) -> Option<Self> {
-        listing.entries().iter().all(|entry| measure_item(path, entry).is_some()).then(|| {
+        let has_entries = listing.entries().iter().all(|entry| measure_item(path, entry).is_some());
+        (has_entries && check_tree_names(path, &listing).is_ok()).then(|| {
             let (tree, entries) = (Self::new(path, listing.stream_bytes()), listing.entries());
             let dirty_flags = entries.iter().map(|_| AtomicBool::new(true)).collect();
             let creation_flags = entries.iter().map(|_| Mutex::new(true)).collect();
@@ -162,16 +160,8 @@ impl StagedTree {
             let result = open_entry(entry).and_then(|mut file| file.read_to_end(&mut content));
             result.map(|_| content).add_context("read", entry.relative_path())
         };
-        let (mut chain_files, mut remaining_bytes) = (BTreeMap::new(), MAX_CHAIN_FILE_BYTES);
-        for (index, entry) in listing.entries().iter().enumerate() {
-            if let EntryKind::File { size_bytes, .. } = entry.kind
-                && size_bytes <= remaining_bytes
-                && entry.relative_path().ends_with(CHAIN_FILE_SUFFIX)
-            {
-                remaining_bytes -= size_bytes;
-                chain_files.insert(index, read_entry(entry)?);
-            }
-        }
+        let read_chain_file = |index: usize| Ok((index, read_entry(&listing.entries()[index])?));
+        let chain_files = listing.iter_chain_files().map(read_chain_file).collect::<Result<BTreeMap<_, _>>>()?;
         listing.chain_files.get_or_init(|| chain_files);
         for entry in listing.entries().iter().filter(|entry| entry.is_table()) {
             let table = read_entry(entry)?;

@@ -28,6 +28,7 @@ use crate::pieces::OutputAllocation;
 pub struct PlaintextCopy {
     file_id: FileId,
     layout: PieceLayout,
+    file_key: FileKey,
     cipher: PieceCipher,
     /// Held for reading during each access, so that none follows the publication or [`Self::close`].
     backing: RwLock<Backing>,
@@ -106,6 +107,7 @@ impl PlaintextCopy {
         Self {
             file_id,
             layout,
+            file_key: file_key.clone(),
             cipher: PieceCipher::new(file_key),
             record_end: Mutex::new((record_bytes, backing.content.get_listing().is_some())),
             allocation: Mutex::new(allocation),
@@ -446,7 +448,10 @@ impl PlaintextCopy {
             let mut backing = self.backing.write();
             backing.record_path.clone_from(&record_path);
             let mut encoder = RecordEncoder::with_header(self.file_id, &backing.header);
-            backing.content.get_listing().inspect(|listing| encoder.push_listing(listing));
+            if let Some(listing) = backing.content.get_listing() {
+                encoder.push_listing(listing);
+                encoder.push_tables(listing, &self.file_key);
+            }
             encoder
         };
         let signed_hashes = self.pieces.lock().signed_hashes.clone();

@@ -30,7 +30,7 @@ use self::copy::{Backing, Content};
 use self::record::{Header, RecordEncoder, RecordReader};
 use self::volume_access::VolumeAccess;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
-use crate::file_io::{create_file, sync_parent_directory};
+use crate::file_io::{create_file, open_private_file, sync_parent_directory};
 use crate::listing::PackedListing;
 use crate::output::{STAGING_PREFIX, StagedOutput, StagingDirectory, resolve_output_path};
 use crate::pieces::{OutputAllocation, PieceStore};
@@ -59,6 +59,19 @@ pub struct Staging {
 impl Staging {
     pub fn output_path(&self) -> &Path {
         self.header.output_path()
+    }
+
+    /// Frees the preallocated space of a closed staging. Only a single file has any.
+    pub fn release_unwritten_blocks(&self) -> Result<()> {
+        let directory = self.header.get_staging_directory();
+        if self.header.kind == ShareKind::Directory || directory.may_be_linked() {
+            return Ok(());
+        }
+        open_private_file(&directory.content_path(), false)
+            .and_then(|file| {
+                reelswarm_sys::release_unwritten_blocks(&file).and_then(|()| reelswarm_sys::sync_file(&file))
+            })
+            .add_context("free the unused space of", self.output_path())
     }
 
     pub fn check_mounted(&self) -> Result<()> {
@@ -194,6 +207,23 @@ impl OutputStore {
         Ok(result?.filter(|copy| copy.is_readable()))
     }
 
+    /// Rewrites the record of `file_id` if an earlier release has left its attributes unsealed. Keeps its mtime.
+    pub fn seal_attributes(&self, file_id: FileId, get_key: impl FnOnce() -> Option<FileKey>) -> Result<()> {
+        let record_path = self.get_output_record_path(file_id)?;
+        let Some(mut record) = RecordReader::open(&record_path, file_id)? else { return Ok(()) };
+        record.read_listing(None).add_context("read", &record_path)?;
+        if record.has_plain_attributes
+            && let Some(file_key) = get_key()
+            && let Some(summary) = summarize_output(file_id, &record_path)?
+            && let Some(copy) = self.open_output(file_id, &file_key)?
+        {
+            copy.write_record(record_path.clone())?;
+            let result = fs::File::open(&record_path).and_then(|file| file.set_modified(summary.publication_time));
+            result.add_context("set the modification time of", &record_path)?;
+        }
+        Ok(())
+    }
+
     /// Deletes the record of the published output of `file_id`. The output itself belongs to the user.
     pub fn forget_output(&self, file_id: FileId) -> Result<()> {
         let record_path = self.get_output_record_path(file_id)?;
@@ -221,9 +251,9 @@ impl OutputStore {
 
     /// Returns a function that reads the published directory `file_id` at an offset, if it is unchanged at `path`. Unlike
     /// a `Source`, it takes a directory's times, modes and attributes from the record, because the volume may have changed them.
-    pub fn open_recorded_stream(&self, file_id: FileId, path: &Path) -> Option<StreamReader> {
+    pub fn open_recorded_stream(&self, file_id: FileId, file_key: &FileKey, path: &Path) -> Option<StreamReader> {
         let mut record = RecordReader::open(&self.get_output_record_path(file_id).ok()?, file_id).ok()??;
-        let (listing, header) = (record.read_listing().ok()??, record.header);
+        let (listing, header) = (record.read_listing(Some(file_key)).ok()??, record.header);
         let is_unchanged = inspect_content(path, Some(&listing)).ok()?.0.fingerprint == header.publication?.fingerprint;
         (is_unchanged && header.output_path() == path).then(|| -> StreamReader {
             Box::new(move |offset, buffer| read_content(header.output_path(), Some(&listing), offset, buffer))
@@ -234,7 +264,7 @@ impl OutputStore {
     pub fn check_output(&self, file_id: FileId) -> OutputCondition {
         let Ok(record_path) = self.get_output_record_path(file_id) else { return OutputCondition::Unmounted };
         let Ok(Some(mut record)) = RecordReader::open(&record_path, file_id) else { return OutputCondition::Lost };
-        let actual = record.read_listing().and_then(|listing| {
+        let actual = record.read_listing(None).and_then(|listing| {
             self.volume_access.retry_failed_read(&record.header, listing.clone())?;
             inspect_content(record.header.output_path(), listing.as_deref())
         });
@@ -261,7 +291,7 @@ impl OutputStore {
         ) -> Result<Option<Arc<OutputAllocation>>>,
     ) -> Result<Option<Arc<PlaintextCopy>>> {
         let Some(mut record) = RecordReader::open(record_path, file_id)? else { return Ok(None) };
-        let listing = record.read_listing().add_context("read", record_path)?;
+        let listing = record.read_listing(Some(file_key)).add_context("read", record_path)?;
         if listing.is_some() != (record.header.kind == ShareKind::Directory) {
             return Ok(None);
         }

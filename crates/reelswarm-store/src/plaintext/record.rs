@@ -2,6 +2,7 @@
 //!
 //! A record is only a hint. No piece is used before it has been read and compared with its signed hash.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
@@ -9,9 +10,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use reelswarm_crypto::{Digest, FileId, PieceLayout, ShareKind, SignedHash};
+use reelswarm_crypto::{Digest, FileId, FileKey, PieceLayout, ShareKind, SignedHash};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
+use serde_bytes::{ByteBuf, Bytes};
 
 use crate::digests::DigestTable;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
@@ -70,7 +71,11 @@ impl Header {
 enum Frame {
     ListingPart(ByteBuf),
     Pieces(Vec<(u32, SignedHash)>),
+    SealedTablePart(ByteBuf),
 }
+
+/// The attributes, the digests, and the chain files by entry index.
+type Tables = (Option<ByteBuf>, Option<DigestTable>, Option<BTreeMap<usize, Vec<u8>>>);
 
 /// Encodes the frames that follow `start_offset` in a record.
 pub(super) struct RecordEncoder {
@@ -91,15 +96,23 @@ impl RecordEncoder {
     }
 
     pub fn push_listing(&mut self, listing: &PackedListing) {
-        let table = listing.attribute_table.get().map_or(&[][..], Vec::as_slice);
-        let (empty_table, chain_files) = (DigestTable::default(), listing.chain_files.get());
-        let digest_table = listing.digest_table.get().or(chain_files.and(Some(&empty_table)));
-        let digests = digest_table.map(|table| encode_value(&(table, chain_files))).unwrap_or_default();
-        for part in
-            [&listing.encoded, table, &digests].into_iter().flat_map(|bytes| bytes.chunks(MAX_LISTING_PART_BYTES))
-        {
-            self.push_frame(&Frame::ListingPart(part.to_vec().into()));
+        self.push_parts(&listing.encoded, Frame::ListingPart);
+    }
+
+    /// Follows [`Self::push_listing`] for a published output, which no longer has these parts of its stream.
+    pub fn push_tables(&mut self, listing: &PackedListing, file_key: &FileKey) {
+        let (attributes, digests) = (listing.attribute_table.get(), listing.digest_table.get());
+        let chain_files = listing.chain_files.get().filter(|files| !files.is_empty());
+        if attributes.is_none() && chain_files.is_none() {
+            // Earlier releases can read this form.
+            return self.push_parts(&digests.map(encode_value).unwrap_or_default(), Frame::ListingPart);
         }
+        let tables = encode_value(&(attributes.map(|table| Bytes::new(table)), digests, chain_files));
+        self.push_parts(&file_key.seal_tables(tables, &mut rand::rng()), Frame::SealedTablePart);
+    }
+
+    fn push_parts(&mut self, bytes: &[u8], build_frame: fn(ByteBuf) -> Frame) {
+        bytes.chunks(MAX_LISTING_PART_BYTES).for_each(|part| self.push_frame(&build_frame(part.to_vec().into())));
     }
 
     pub fn push_pieces(&mut self, pieces: &[(u32, SignedHash)]) {
@@ -124,6 +137,8 @@ pub(super) struct RecordReader {
     pub offset: u64,
     pub header: Header,
     pub layout: PieceLayout,
+    /// Whether [`Self::read_listing`] has found the unsealed attributes of an earlier release.
+    pub has_plain_attributes: bool,
 }
 
 impl RecordReader {
@@ -139,31 +154,61 @@ impl RecordReader {
             return Err(StoreError::UnsupportedVersion { path: path.to_owned(), version });
         }
         Ok(postcard::from_bytes(header).ok().and_then(|header: Header| {
-            Some(Self { file, file_id, offset, layout: PieceLayout::new(header.size_bytes).ok()?, header })
+            Some(Self {
+                file,
+                file_id,
+                offset,
+                layout: PieceLayout::new(header.size_bytes).ok()?,
+                header,
+                has_plain_attributes: false,
+            })
         }))
     }
 
-    /// Returns `None` for a file, and for a directory whose listing is incomplete.
-    pub fn read_listing(&mut self) -> io::Result<Option<Arc<PackedListing>>> {
-        let mut encoded = Vec::new();
-        while let Some((Frame::ListingPart(part), end)) = self.peek_frame()? {
-            encoded.extend_from_slice(&part);
+    /// Returns `None` for a file, and for a directory whose listing is incomplete. Without `file_key`, the result serves
+    /// only to inspect the output, because its sealed tables read as zeros.
+    pub fn read_listing(&mut self, file_key: Option<&FileKey>) -> io::Result<Option<Arc<PackedListing>>> {
+        let (mut encoded, mut sealed_tables) = (Vec::new(), Vec::new());
+        while let Some((frame, end)) = self.peek_frame()? {
+            match frame {
+                Frame::ListingPart(part) => encoded.extend_from_slice(&part),
+                Frame::SealedTablePart(part) => sealed_tables.extend_from_slice(&part),
+                Frame::Pieces(_) => break,
+            }
             self.offset = end;
         }
-        let Some(Ok((listing_bytes, _))) = encoded.first_chunk().map(decode_header) else { return Ok(None) };
-        let tables = encoded.split_off(listing_bytes.min(encoded.len()));
-        let listing = PackedListing::decode(encoded).ok();
-        if let Some(listing) = listing.as_ref().filter(|_| self.header.publication.is_some()) {
-            let index = listing.entries().iter().position(Entry::is_attribute_table);
-            let offsets = index.map_or(0..0, |index| listing.get_content_range(index));
-            let (attributes, digests) = tables.split_at(tables.len().min((offsets.end - offsets.start) as usize));
-            listing.attribute_table.get_or_init(|| attributes.to_vec());
-            let (digest_table, remainder) = postcard::take_from_bytes::<DigestTable>(digests).unwrap_or_default();
-            listing.digest_table.get_or_init(|| digest_table);
-            let chain_files: Option<_> = postcard::from_bytes(remainder).unwrap_or_default();
-            listing.chain_files.get_or_init(|| chain_files.unwrap_or_default());
+        Ok(self.decode_listing(encoded, sealed_tables, file_key).map(Arc::new))
+    }
+
+    fn decode_listing(
+        &mut self,
+        mut encoded: Vec<u8>,
+        sealed_tables: Vec<u8>,
+        file_key: Option<&FileKey>,
+    ) -> Option<PackedListing> {
+        let (listing_bytes, _) = decode_header(encoded.first_chunk()?).ok()?;
+        let plain_tables = encoded.split_off(listing_bytes.min(encoded.len()));
+        let listing =
+            PackedListing::decode(encoded).ok().filter(|list| list.stream_bytes() == self.header.size_bytes)?;
+        if self.header.publication.is_none() {
+            return Some(listing);
         }
-        Ok(listing.filter(|listing| listing.stream_bytes() == self.header.size_bytes).map(Arc::new))
+        let get_size = |index| listing.get_content_range(index).count();
+        let attribute_bytes = listing.entries().iter().position(Entry::is_attribute_table).map_or(0, get_size);
+        let (attributes, digests, chain_files): Tables = if sealed_tables.is_empty() {
+            let (attributes, digests) = plain_tables.split_at(plain_tables.len().min(attribute_bytes));
+            self.has_plain_attributes = !attributes.is_empty();
+            (Some(attributes.to_vec().into()), postcard::from_bytes(digests).ok(), None)
+        } else if let Some(file_key) = file_key {
+            postcard::from_bytes(&file_key.open_tables(sealed_tables)?).ok()?
+        } else {
+            let chain_files = listing.iter_chain_files().map(|index| (index, vec![0; get_size(index)]));
+            (Some(vec![0; attribute_bytes].into()), None, Some(chain_files.collect()))
+        };
+        listing.attribute_table.get_or_init(|| attributes.unwrap_or_default().into_vec());
+        listing.digest_table.get_or_init(|| digests.unwrap_or_default());
+        listing.chain_files.get_or_init(|| chain_files.unwrap_or_default());
+        Some(listing)
     }
 
     /// Returns the signed hashes by piece index. Call it after [`Self::read_listing`].

@@ -223,10 +223,12 @@ fn output_on_a_volume_without_atomic_renames_links_or_attributes_is_published_an
         fixture.publish_output(&store);
         if fixture.kind == ShareKind::Directory {
             let mut stream = vec![0; fixture.layout.size_bytes() as usize];
-            store.open_recorded_stream(FILE_ID, &path).unwrap()(0, &mut stream).unwrap();
+            store.open_recorded_stream(FILE_ID, &fixture.file_key, &path).unwrap()(0, &mut stream).unwrap();
             assert_eq!(Digest::from(blake3::hash(&stream)), fixture.digest);
             assert_eq!(list_names(&path).len(), 201);
-            assert!(store.open_recorded_stream(FILE_ID, &fixture.root.path().join("source")).is_none());
+            assert!(
+                store.open_recorded_stream(FILE_ID, &fixture.file_key, &fixture.root.path().join("source")).is_none()
+            );
         }
         fail_calls(&[], rustix::io::Errno::NOTSUP);
     }
@@ -309,4 +311,57 @@ fn staging_is_removed_after_its_directory_was_renamed_and_created_again() {
     fs::rename(&directory, &renamed_directory).and_then(|()| fs::create_dir(&directory)).unwrap();
     store.remove_staging(&staging).unwrap();
     assert!(list_names(&renamed_directory).is_empty());
+}
+
+#[test]
+fn attributes_are_sealed_in_a_new_record_and_in_that_of_an_earlier_release() {
+    let fixture = Fixture::new(ShareKind::Directory);
+    let (store, _) = fixture.open_store();
+    fixture.publish_output(&store);
+    let record_path = store.get_output_record_path(FILE_ID).unwrap();
+    let check_record = |is_plain: bool| {
+        assert_eq!(fs::read(&record_path).unwrap().windows(9).any(|bytes| bytes == b"label\x03red"), is_plain);
+        assert_eq!(store.check_output(FILE_ID), OutputCondition::Unchanged);
+        let copy = store.open_output(FILE_ID, &fixture.file_key).unwrap().unwrap();
+        assert!((0..fixture.layout.piece_count()).all(|index| copy.read_piece(index).is_ok()));
+    };
+    check_record(false);
+
+    let mut record = RecordReader::open(&record_path, FILE_ID).unwrap().unwrap();
+    let mut listing = Arc::into_inner(record.read_listing(Some(&fixture.file_key)).unwrap().unwrap()).unwrap();
+    listing.encoded.extend(listing.attribute_table.take().unwrap());
+    let mut encoder = RecordEncoder::with_header(FILE_ID, &record.header);
+    encoder.push_listing(&listing);
+    encoder.push_pieces(&Vec::from_iter((0..).zip(fixture.pieces.iter().map(|(_, hash)| *hash))));
+    fs::write(&record_path, encoder.bytes).unwrap();
+    check_record(true);
+    store.seal_attributes(FILE_ID, || Some(fixture.file_key.clone())).unwrap();
+    check_record(false);
+}
+
+#[test]
+fn release_of_unwritten_blocks_keeps_the_written_pieces() {
+    let fixture = Fixture::new(ShareKind::File);
+    let (store, _) = fixture.open_store();
+    let (staging, copy) = fixture.create_staging(&store);
+    let (ciphertext, signed_hash) = &fixture.pieces[2];
+    copy.write_piece(2, ciphertext, *signed_hash).and_then(|()| copy.checkpoint()).unwrap();
+    copy.close();
+    staging.release_unwritten_blocks().unwrap();
+    assert!(reelswarm_sys::get_allocated_bytes(staging.header.get_content_path().metadata()) < 50_000);
+    let copy = store.resume_staging(&staging, &fixture.file_key).unwrap().unwrap();
+    assert_eq!(*copy.read_piece(2).unwrap().0, *ciphertext);
+}
+
+#[test]
+fn staged_tree_with_an_added_item_is_not_resumed() {
+    let fixture = Fixture::new(ShareKind::Directory);
+    let (store, _) = fixture.open_store();
+    let (staging, copy) = fixture.create_staging(&store);
+    fixture.write_pieces(&copy, 0..fixture.layout.piece_count());
+    copy.checkpoint().unwrap();
+    for (name, is_resumed) in [(".DS_Store", true), ("added", false)] {
+        fs::write(staging.header.get_content_path().join(name), "").unwrap();
+        assert_eq!(store.resume_staging(&staging, &fixture.file_key).unwrap().is_some(), is_resumed);
+    }
 }

@@ -10,7 +10,7 @@ use super::{RESUME_ADVICE, RequestContext};
 use crate::api::messages::{CreateJob, FetchFile, FetchedFile, JobList, ListJobs, UpdateJob};
 use crate::api::{PublicationTicket, Services};
 use crate::automation::derive_output_name;
-use crate::control::{FileLookup, FileVersions, Freshness, explain_error};
+use crate::control::{Control, FileLookup, FileVersions, Freshness, explain_error};
 use crate::error::{ErrorKind, NodeError};
 use crate::file_events::record_fetch;
 use crate::jobs::{Fetcher, Job, JobRequest, JobState, SwarmFetcher, get_expected_content, write_manifest};
@@ -27,13 +27,32 @@ pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result
         services.transfers.run_until_withdrawn(file_id, name),
     );
     let path = resolve_output_path(request.path, name).await?;
-    let result = write_output(services, file_id, FetchFile { path: path.clone(), ..request }, ticket).await;
-    let failure = result.as_ref().err().map(|error| explain_error(&services.control, error.clone()).message);
-    record_fetch(&services.control, file_id, &path, failure);
+    let mut event = PendingEvent { control: &services.control, file_id, path: &path, outcome: None };
+    let result = write_output(services, &mut event, FetchFile { path: path.clone(), ..request }, ticket).await;
+    if let Err(error) = &result {
+        event.outcome = Some(Err(explain_error(&services.control, error.clone()).message));
+    }
+    drop(event);
     if result.is_err() {
         services.transfers.stagings().wait_for_cleanup(file_id, &path).await;
     }
     result
+}
+
+/// Records the outcome of a fetch when it is dropped, also if the client disconnects after the publication.
+struct PendingEvent<'a> {
+    control: &'a Control,
+    file_id: FileId,
+    path: &'a LocalPath,
+    outcome: Option<Result<(), String>>,
+}
+
+impl Drop for PendingEvent<'_> {
+    fn drop(&mut self) {
+        if let Some(outcome) = self.outcome.take() {
+            record_fetch(self.control, self.file_id, self.path, outcome.err());
+        }
+    }
 }
 
 /// If `path` is a directory and ends with a slash, the output is inside it. Only then is `share_name` awaited.
@@ -49,10 +68,11 @@ pub(super) async fn resolve_output_path(
 
 async fn write_output(
     services: &RequestContext,
-    file_id: FileId,
+    event: &mut PendingEvent<'_>,
     request: FetchFile,
     ticket: Option<PublicationTicket>,
 ) -> Result<FetchedFile, NodeError> {
+    let file_id = event.file_id;
     if !request.include.is_empty() || matches!(services.control.get_file(file_id), FileLookup::Unknown) {
         // The transfer checks the path only after the entry or the listing arrives, which may take indefinitely long.
         check_output_path(&request.path).await?;
@@ -81,6 +101,7 @@ async fn write_output(
     // A stopping daemon closes the connection at the next await point, and the client then reports a failure.
     let mut outcome =
         block_in_place(|| Handle::current().block_on(fetcher.publish_output(file_id, &request.path, output)))?;
+    event.outcome = Some(Ok(()));
     let mhl_path = if request.should_write_mhl {
         Some(write_manifest(&request.path, outcome.media_fingerprint).await?)
     } else {
