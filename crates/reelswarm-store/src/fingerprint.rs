@@ -54,7 +54,11 @@ impl Fingerprint {
 pub struct FileIdentities {
     /// The latest creation time of a file. `None` if the volume has no creation times.
     created_at: Option<Duration>,
-    /// Covers the inode of the root, and the path and creation time of each file.
+    #[serde(default)]
+    root_inode: u64,
+    #[serde(default)]
+    file_count: usize,
+    /// Covers the path and creation time of each file.
     digest: Digest,
 }
 
@@ -63,22 +67,25 @@ impl FileIdentities {
         Self::read_until(path, link_policy, Some(Duration::MAX))
     }
 
-    /// Whether the item at `path` still has all of these files, and any others are newer.
+    /// Whether the item at `path` still has all of these files. A file that replaces one of them is newer, and one that
+    /// was moved in can be older, in which case only their number is known.
     pub fn are_kept_in(self, path: &Path, link_policy: LinkPolicy) -> Result<bool> {
-        Ok(Self::read_until(path, link_policy, self.created_at)? == self)
+        let actual = Self::read_until(path, link_policy, self.created_at)?;
+        Ok(actual == self || (actual.root_inode == self.root_inode && actual.file_count > self.file_count))
     }
 
     fn read_until(path: &Path, link_policy: LinkPolicy, max_time: Option<Duration>) -> Result<Self> {
         let get_time = |metadata: &Metadata| metadata.created().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok();
         let (mut hasher, mut created_at) = (blake3::Hasher::new(), None);
-        hasher.update(&fs::symlink_metadata(path).add_context("inspect", path)?.ino().to_le_bytes());
+        let (root_inode, mut file_count) = (fs::symlink_metadata(path).add_context("inspect", path)?.ino(), 0);
         for (entry, time) in scan_source(path, link_policy, |_, metadata, _| get_time(metadata))? {
             if let Some(time) = time.filter(|time| is_user_file(&entry) && Some(*time) <= max_time) {
                 hasher.update(&entry.path).update(&[0]).update(&time.as_nanos().to_le_bytes());
+                file_count += 1;
                 created_at = created_at.max(Some(time));
             }
         }
-        Ok(Self { created_at, digest: Digest::from_bytes(hasher.finalize().into()) })
+        Ok(Self { created_at, root_inode, file_count, digest: Digest::from_bytes(hasher.finalize().into()) })
     }
 }
 

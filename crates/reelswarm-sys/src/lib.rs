@@ -16,7 +16,9 @@ use std::path::Path;
 use rustix::fs::{CWD, FallocateFlags, RenameFlags, SeekFrom};
 use rustix::io::Errno;
 
-pub use mounts::{find_device_root, find_mount_point, is_mounted, may_store_zeros_as_holes, read_mount_table};
+pub use mounts::{
+    find_device_root, find_mount_point, is_mounted, may_store_zeros_as_holes, read_mount_id, read_mount_table,
+};
 pub use system::{
     USER_ATTRIBUTE_PREFIX, advise_cache, evict_cached_pages, has_stable_inodes, has_visible_writer,
     is_every_write_observable, may_delay_frees, probe_lease, protect_dirty_pages, start_mapping_search,

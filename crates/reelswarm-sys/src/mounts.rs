@@ -43,3 +43,19 @@ pub fn may_store_zeros_as_holes(file: &fs::File) -> bool {
         return volume.f_fstypename.map(|character| character as u8).starts_with(b"apfs\0");
     })
 }
+
+/// Returns a value that identifies the mount of `path` until it is unmounted, and is never reused. It needs Linux 6.8.
+#[cfg(target_os = "linux")]
+pub fn read_mount_id(path: &Path) -> Option<String> {
+    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+    /// From <linux/stat.h>.
+    const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
+    let status = statx(CWD, path, AtFlags::empty(), StatxFlags::from_bits_retain(STATX_MNT_ID_UNIQUE)).ok()?;
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    (status.stx_mask & STATX_MNT_ID_UNIQUE != 0).then(|| format!("{}/{}", boot_id.trim(), status.stx_mnt_id))
+}
+
+#[cfg(target_os = "macos")]
+pub fn read_mount_id(_path: &Path) -> Option<String> {
+    None
+}

@@ -26,7 +26,7 @@ use crate::data_directory::{create_private_directory, describe_io_error, replace
 use crate::error::{ErrorKind, NodeError};
 use crate::json_record::{decode_json_records, decode_line, encode_json_record, list_record_paths, load_json_record};
 use crate::local_path::LocalPath;
-use crate::volume::{VOLUME_POLL_INTERVAL, VolumeIdentity, check_same_volume};
+use crate::volume::{VOLUME_POLL_INTERVAL, VolumeIdentity, check_same_volume, check_volume};
 
 /// Rules of one kind beyond which a command adds none. Each subscription scans the index once per start.
 const MAX_RULE_COUNT: usize = 64;
@@ -141,9 +141,14 @@ impl RuleContext {
                 Some(VolumeRecord::MountPoint(mount_point)) => (Some(mount_point), None),
                 None => (None, None),
             };
-        let expected = identity.filter(|_| self.is_bound_to_volume);
-        let actual = check_same_volume(&self.directory, mount_point.clone(), expected).await?;
+        // The volume of the data directory is no foreign drive, although a restore can have replaced it.
+        let is_bound = self.is_bound_to_volume
+            && check_volume(self.environment.data_directory.path(), None).await.ok() != mount_point;
+        let actual = check_same_volume(&self.directory, mount_point.clone(), identity.filter(|_| is_bound)).await?;
         if mount_point.zip(identity).as_ref() != Some(&actual) {
+            if self.is_bound_to_volume {
+                self.environment.jobs.rebind_jobs(self.directory.clone(), actual.clone()).await?;
+            }
             self.write_record("volume", &actual).await?;
         }
         Ok(actual)

@@ -11,7 +11,7 @@ mod storage;
 mod tests;
 
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::{Digest, FileId};
 use serde::{Deserialize, Serialize};
@@ -248,6 +248,15 @@ impl JobQueue {
 
     pub(crate) async fn update_job(&self, job_id: JobId, action: JobAction) -> Result<Job, NodeError> {
         self.send_command(|reply| Command::Update { job_id, action, reply }).await?
+    }
+
+    /// Moves the unfinished jobs of the subscriptions into `directory` to the `volume` that one of them has accepted.
+    pub(crate) async fn rebind_jobs(
+        &self,
+        directory: PathBuf,
+        volume: (LocalPath, VolumeIdentity),
+    ) -> Result<(), NodeError> {
+        self.send_command(|reply| Command::Rebind { directory, volume, reply }).await?
     }
 
     pub(crate) async fn list_jobs(&self) -> Result<Vec<Job>, NodeError> {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use crate::automation::derive_next_name;
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
 use crate::transfer::JobClasses;
+use crate::volume::VolumeIdentity;
 
 /// Creating a job beyond this count is an error.
 const MAX_JOBS: usize = 10_000;
@@ -33,6 +35,7 @@ const VOLUME_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) enum Command {
     Create { request: Box<JobRequest>, reply: oneshot::Sender<Result<Job, NodeError>> },
     Update { job_id: JobId, action: JobAction, reply: oneshot::Sender<Result<Job, NodeError>> },
+    Rebind { directory: PathBuf, volume: (LocalPath, VolumeIdentity), reply: oneshot::Sender<Result<(), NodeError>> },
     List { reply: oneshot::Sender<Vec<Job>> },
 }
 
@@ -115,6 +118,9 @@ impl<F: Fetcher> Scheduler<F> {
                     drop(reply.send(self.update_job(job_id, action).await));
                 }
             }
+            Command::Rebind { directory, volume, reply } => {
+                drop(reply.send(self.rebind_jobs(&directory, volume).await))
+            }
             Command::List { reply } => drop(reply.send(self.jobs.values().map(|job| self.describe_job(job)).collect())),
         }
     }
@@ -145,6 +151,23 @@ impl<F: Fetcher> Scheduler<F> {
             self.unpublished_jobs.insert(job_id);
         }
         Ok(job)
+    }
+
+    async fn rebind_jobs(
+        &mut self,
+        directory: &Path,
+        (mount_point, volume): (LocalPath, VolumeIdentity),
+    ) -> Result<(), NodeError> {
+        let is_affected = |job: &&Job| {
+            job.should_retry
+                && !job.state.is_finished()
+                && job.path.parent() == Some(directory)
+                && job.volume != Some(volume)
+        };
+        for job in Vec::from_iter(self.jobs.values().filter(is_affected).cloned()) {
+            self.commit_job(Job { mount_point: Some(mount_point.clone()), volume: Some(volume), ..job }).await?;
+        }
+        Ok(())
     }
 
     fn check_path_unclaimed(&self, path: &LocalPath) -> Result<(), NodeError> {

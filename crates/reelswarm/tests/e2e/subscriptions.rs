@@ -469,4 +469,23 @@ fn subscription_and_job_wait_while_another_volume_is_at_their_mount_point() {
     for command in ["subscriptions", "jobs"] {
         node.wait_for_json(&[command], |reply| reply.to_string().contains("another one is at"));
     }
+    let rule_id = get_string(&node.run_json(&["subscriptions"])["rules"][0], "rule_id");
+    fs::remove_file(node.data_directory.join(format!("subscriptions/{rule_id}.volume"))).unwrap();
+    transfer.remove_rate_limit();
+    wait_for_completed_jobs(&transfer.fetcher, 1);
+}
+
+#[test]
+fn subscription_continues_after_a_move_to_another_volume_with_its_data_directory() {
+    let workspace = Workspace::new();
+    let [ana, mut ben] = start_pair(&workspace);
+    let rule_id = get_string(&ben.run_json(&["subscribe", "incoming"]), "rule_id");
+    ben.stop_daemon();
+    let path = ben.data_directory.join(format!("subscriptions/{rule_id}.volume"));
+    let mut record: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    record["value"][1] = serde_json::json!({ "volume_id": u64::MAX });
+    fs::write(path, record.to_string()).unwrap();
+    ben.start_daemon();
+    ana.publish_file(&["first"]);
+    wait_for_completed_jobs(&ben, 1);
 }

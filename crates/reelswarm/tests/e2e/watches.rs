@@ -24,7 +24,10 @@ fn compute_fingerprint(workspace: &Workspace, item_name: &str, relative_paths: &
     let mut hasher = blake3::Hasher::new();
     hasher.update(item_name.as_bytes()).update(&[0]);
     for relative_path in relative_paths {
-        let metadata = workspace.get_path(format!("exports/{item_name}/{relative_path}")).metadata().unwrap();
+        let metadata = workspace
+            .get_path(format!("exports/{item_name}/{relative_path}").trim_end_matches('/'))
+            .metadata()
+            .unwrap();
         let fields = [metadata.len() as i64, metadata.mtime(), metadata.mtime_nsec()].map(i64::to_le_bytes);
         hasher.update(relative_path.as_bytes()).update(&[0]).update(fields.as_flattened());
     }
@@ -564,4 +567,66 @@ fn configured_watch_replaces_an_added_one() {
     node.set_config(&format!("[[watch]]\ndirectory = {:?}", workspace.get_path("exports")));
     node.set_config("");
     assert_eq!(node.run_text(&["watches"]), "No watches.\n");
+}
+
+#[test]
+fn rollback_to_a_retracted_or_private_state_is_held() {
+    let workspace = Workspace::new();
+    let [node] = workspace.start_group(["ana"]);
+    write_export(&workspace, "private", "first", 1000);
+    add_watch(&node);
+    write_export(&workspace, "cut", "first", 1000);
+    assert_shared_names(&workspace, &node, &["cut"]);
+    node.run_json(&["retract", "cut"]);
+    for (content, milliseconds) in [("second", 9000), ("first", 1000)] {
+        ["cut", "private"].into_iter().for_each(|name| write_export(&workspace, name, content, milliseconds));
+        assert_shared_names(&workspace, &node, &["cut", "private"]);
+    }
+    write_export(&workspace, "cut", "first", 20_000);
+    assert_shared_names(&workspace, &node, &["cut", "cut", "private"]);
+}
+
+#[test]
+fn upgraded_watch_shares_a_new_render_but_no_file_that_differs_from_its_last_share() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    ["cut", "stems/music"].into_iter().for_each(|name| write_export(&workspace, name, "first", 1000));
+    let [cut_id, stems_id] = ["exports/cut", "exports/stems"].map(|path| node.publish_file(&[path]));
+    let rule_id = add_watch(&node);
+    node.stop_daemon();
+    write_export(&workspace, "cut", "retracted", 9000);
+    let versions =
+        [compute_fingerprint(&workspace, "cut", &[""]), compute_fingerprint(&workspace, "stems", &["music"])];
+    let state = serde_json::json!({ "handled_versions": versions, "shares": { "cut": [cut_id], "stems": [stems_id] } });
+    let record = serde_json::json!({ "format_version": 1, "value": state });
+    fs::write(node.data_directory.join(format!("watches/{rule_id}.state")), format!("\n{record}")).unwrap();
+    node.start_daemon();
+    workspace.write_source("exports/z", 100);
+    File::open(workspace.get_path("exports/z"))
+        .unwrap()
+        .set_modified(SystemTime::now() + Duration::from_secs(1))
+        .unwrap();
+    wait_for_names(&node, &["cut", "stems", "z"]);
+    write_export(&workspace, "cut", "retracted", 9000);
+    fs::remove_dir_all(workspace.get_path("exports/stems")).unwrap();
+    assert_shared_names(&workspace, &node, &["cut", "stems", "z"]);
+    write_export(&workspace, "stems/music", "other", 9000);
+    assert_shared_names(&workspace, &node, &["cut", "stems", "stems", "z"]);
+}
+
+#[test]
+fn early_share_is_retracted_after_an_older_file_is_moved_into_its_item() {
+    let workspace = Workspace::new();
+    workspace.write_source("long", 100);
+    let [ana, _ben, _cleo] = workspace.start_group(["ana", "ben", "cleo"]);
+    workspace.create_directory("exports");
+    add_watch(&ana);
+    write_export(&workspace, "stems/short", "content", 1000);
+    wait_for_names(&ana, &["stems"]);
+    let early_id = get_string(&ana.run_json(&["list"])["files"][0], "file_id");
+    fs::rename(workspace.get_path("long"), workspace.get_path("exports/stems/long")).unwrap();
+    ana.wait_for_json(
+        &["list"],
+        |reply| matches!(collect_field(&reply["files"], "file_id")[..], [id] if id != early_id),
+    );
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
 
-use reelswarm_sys::find_mount_point;
+use reelswarm_sys::{find_mount_point, read_mount_id};
 use serde::{Deserialize, Serialize};
 
 use crate::blocking::run_blocking;
@@ -24,6 +24,7 @@ pub(super) struct DirectoryIdentity {
     pub mount_point: LocalPath,
     volume_id: Option<u64>,
     volume_created_at: Option<SystemTime>,
+    mount_id: Option<String>,
     inode: u64,
     created_at: Option<SystemTime>,
 }
@@ -53,6 +54,7 @@ impl DirectoryIdentity {
             mount_point: LocalPath::resolve(mount_point)?,
             volume_id: volume.volume_id,
             volume_created_at: volume.created_at,
+            mount_id: read_mount_id(&path),
             inode: path.metadata()?.ino(),
             created_at: volume.directory_created_at,
         })
@@ -68,7 +70,7 @@ impl DirectoryIdentity {
             && (&self.path, self.created_at) == (&earlier.path, earlier.created_at)
         {
             DirectoryMatch::Same
-        } else if !is_same_mount || volume == (None, None) {
+        } else if !is_same_mount || (volume == (None, None) && (self.mount_id.is_none() || self != earlier)) {
             if self.created_at == earlier.created_at { DirectoryMatch::Unknown } else { DirectoryMatch::Different }
         } else if self.inode == earlier.inode && self.created_at <= earlier.created_at {
             // macOS moves the creation time back if the mtime is set to an earlier time.
@@ -93,6 +95,7 @@ mod tests {
             mount_point: LocalPath::resolve("/usb").unwrap(),
             volume_id,
             volume_created_at: None,
+            mount_id: None,
             inode,
             created_at: seconds.map(get_time),
         };

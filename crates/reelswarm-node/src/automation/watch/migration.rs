@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::SystemTime;
 
-use reelswarm_crypto::{Digest, FileId};
+use reelswarm_crypto::{Digest, FileId, ShareKind};
 use reelswarm_store::{
     FileIdentities, Fingerprint, compute_partial_fingerprint, compute_whole_fingerprint, is_system_path, is_table_name,
 };
@@ -18,7 +18,7 @@ use crate::automation::Watch;
 use crate::automation::table::RuleContext;
 use crate::automation::version_stacks::{VersionStacks, build_key};
 use crate::automation::versions::ShareVersions;
-use crate::control::Freshness;
+use crate::control::{Control, Freshness};
 use crate::data_directory::describe_io_error;
 use crate::error::NodeError;
 use crate::local_path::LocalPath;
@@ -76,10 +76,11 @@ async fn migrate_state(
         let fingerprint = rule.inspect_item(&path).await.ok();
         let status = match &fingerprint {
             Some(fingerprint) if earlier.is_handled(rule, &path, fingerprint, saved_at).await => {
-                match earlier.shares.get_last_share(&path.file_name().unwrap_or_default().to_string_lossy()) {
-                    Some(file_id) => {
+                let file_id = earlier.shares.get_last_share(&path.file_name().unwrap_or_default().to_string_lossy());
+                match file_id.and_then(|file_id| match_share(control, file_id, fingerprint)) {
+                    Some(share) => {
                         let files = rule.read_item(&path, FileIdentities::read).await.ok();
-                        ItemStatus::Shared(Box::new(ItemShare { files, ..ItemShare::from_log(control, file_id) }))
+                        ItemStatus::Shared(Box::new(ItemShare { files, ..share }))
                     }
                     None => ItemStatus::Existing,
                 }
@@ -92,6 +93,18 @@ async fn migrate_state(
     }
     let EarlierState { handled_versions, shares, stacks, .. } = earlier;
     Ok(WatchState { migrated_versions: handled_versions, shares, stacks, ..state })
+}
+
+/// The last share of an item can have an earlier state of it, if a later one was retracted or a rollback was ignored.
+fn match_share(control: &Control, file_id: FileId, fingerprint: &Fingerprint) -> Option<ItemShare> {
+    let description = control.lock_replica().log().get_file(file_id)?.description;
+    let precedes_share = |time: SystemTime| {
+        time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() < description.shared_at_unix_seconds
+    };
+    let share = ItemShare::from_log(control, file_id);
+    let has_size = description.kind == ShareKind::Directory || description.size_bytes == fingerprint.size_bytes;
+    let digest = share.digest.filter(|_| precedes_share(fingerprint.changed_at));
+    (has_size && precedes_share(fingerprint.modified_at)).then_some(ItemShare { digest, ..share })
 }
 
 impl EarlierState {

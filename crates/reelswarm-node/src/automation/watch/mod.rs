@@ -235,6 +235,7 @@ impl Watcher<'_> {
             self.state.items.retain(|key, _| keys.contains(key));
             self.state.shares.retain_names(|name| paths.contains(&self.rule.directory.join(name)));
             self.state.stacks.retain_items(paths.iter());
+            self.state.earlier_versions.retain(|key, _| keys.contains(key));
             self.state.migrated_versions.clear();
         }
     }
@@ -282,7 +283,7 @@ impl Watcher<'_> {
         }));
         held_items.sort_by_key(|(modified_at, ..)| Reverse(*modified_at));
         join_descriptions(sequences.chain(held_items.into_iter().map(|(_, path, reason)| {
-            format!("{path:?} is not shared, because {reason}; to share it, run `touch` on it or on a file in it")
+            format!("{path:?} is not shared, because {reason}; to share it, run `touch` on that file, or on any file in that directory")
         })))
     }
 
@@ -291,7 +292,7 @@ impl Watcher<'_> {
     }
 
     fn set_record(&mut self, path: &Path, record: ItemRecord) {
-        self.state.items.insert(build_key(path), record);
+        self.state.replace_record(build_key(path), record);
         self.is_dirty = true;
     }
 

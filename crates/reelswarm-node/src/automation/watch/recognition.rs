@@ -12,10 +12,10 @@ use reelswarm_store::{Fingerprint, compute_content_digest};
 
 use super::Watcher;
 use super::directory::{DirectoryIdentity, DirectoryMatch};
-use super::observation::MAX_CLOCK_SKEW;
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, UnknownShares};
 use crate::automation::output_name::{derive_output_name, has_share_timestamp};
 use crate::automation::subscription::scan_index;
+use crate::automation::version_stacks::build_key;
 use crate::error::NodeError;
 
 /// A subscription adds a fraction to the time of a share, and FAT rounds an mtime to an even second.
@@ -44,10 +44,7 @@ impl Watcher<'_> {
                 false
             }
             DirectoryMatch::Different => true,
-            DirectoryMatch::Unknown => {
-                let is_same_mount = directory == self.state.directory && self.outage_count.unwrap_or(0) == outage_count;
-                !is_continuous && !self.has_recorded_content(&items, is_same_mount)
-            }
+            DirectoryMatch::Unknown => !is_continuous && !self.has_recorded_content(&items),
         };
         for (path, fingerprint) in items {
             self.review_item(path, fingerprint, is_other_directory).await;
@@ -58,11 +55,7 @@ impl Watcher<'_> {
     }
 
     /// Whether `items` show that a directory without an identifier is the recorded one.
-    fn has_recorded_content(&self, items: &[(&Path, Option<Fingerprint>)], is_same_mount: bool) -> bool {
-        if self.state.items.values().all(|record| record.was_absent) {
-            let mut fingerprints = items.iter().flat_map(|(_, fingerprint)| fingerprint);
-            return is_same_mount && fingerprints.all(|value| value.changed_at + MAX_CLOCK_SKEW > self.state.listed_at);
-        }
+    fn has_recorded_content(&self, items: &[(&Path, Option<Fingerprint>)]) -> bool {
         items.iter().any(|(path, fingerprint)| {
             self.get_record(path)
                 .is_some_and(|record| !record.was_absent && fingerprint.is_some() && record.fingerprint == *fingerprint)
@@ -104,6 +97,47 @@ impl Watcher<'_> {
         path: &Path,
         fingerprint: &Fingerprint,
     ) -> Result<Option<ItemStatus>, NodeError> {
+        let is_released = self.get_record(path).is_some_and(|record| {
+            matches!(record.status, ItemStatus::Held(_))
+                && record.fingerprint.as_ref().is_some_and(|recorded| {
+                    recorded.layout == fingerprint.layout && recorded.modified_at < fingerprint.modified_at
+                })
+        });
+        match self.compare_with_record(path, fingerprint).await? {
+            None if !is_released => Ok(self.check_rollback(path, fingerprint).await?.map(ItemStatus::Held)),
+            status => Ok(status),
+        }
+    }
+
+    /// A rollback is shared, unless it returns to a state that was retracted or never shared, or may have been.
+    async fn check_rollback(&self, path: &Path, fingerprint: &Fingerprint) -> Result<Option<HoldReason>, NodeError> {
+        if self.state.migrated_versions.contains(&fingerprint.content) {
+            return Ok(Some(HoldReason::StaleState));
+        }
+        let (control, mut digest) = (&self.context.environment.control, None);
+        for earlier in self.state.earlier_versions.get(&build_key(path)).map_or(&[][..], Vec::as_slice) {
+            if earlier.layout != fingerprint.layout
+                || earlier
+                    .file_id
+                    .is_some_and(|file_id| !control.lock_replica().log().get_file_state(file_id).is_retracted())
+            {
+                continue;
+            }
+            if earlier.digest.is_some() && digest.is_none() {
+                digest = Some(self.hash_item(path).await?);
+            }
+            if earlier.digest.map_or(earlier.content == fingerprint.content, |expected| digest == Some(expected)) {
+                return Ok(Some(HoldReason::RepeatedContent));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn compare_with_record(
+        &mut self,
+        path: &Path,
+        fingerprint: &Fingerprint,
+    ) -> Result<Option<ItemStatus>, NodeError> {
         let hold = |reason| Ok(Some(ItemStatus::Held(reason)));
         match self.get_record(path).cloned() {
             None if self.state.migrated_versions.contains(&fingerprint.content) => Ok(Some(ItemStatus::Existing)),
@@ -123,6 +157,13 @@ impl Watcher<'_> {
                         }
                     }
                     ItemStatus::Existing | ItemStatus::Held(_) if has_same_time => Ok(Some(status)),
+                    // At worst, this repeats the latest version.
+                    ItemStatus::Shared(share)
+                        if !has_same_time && self.select_replaced(path) == Some(share.file_id) =>
+                    {
+                        Ok(None)
+                    }
+                    ItemStatus::Held(HoldReason::PossibleCopy) => Ok(None),
                     _ if has_same_time || was_absent => hold(HoldReason::PossibleCopy),
                     _ => Ok(None),
                 }

@@ -16,6 +16,9 @@ use crate::jobs::get_expected_content;
 use crate::local_path::LocalPath;
 use crate::token_marker::ChangeTime;
 
+/// A further version of an item replaces its oldest one in `earlier_versions`.
+const MAX_EARLIER_VERSION_COUNT: usize = 100;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WatchState {
     pub(super) directory: DirectoryIdentity,
@@ -23,6 +26,9 @@ pub(crate) struct WatchState {
     pub(super) listed_at: SystemTime,
     /// The latest handled state of each item, by its key. An item that differs from it may be a new export.
     pub(super) items: BTreeMap<String, ItemRecord>,
+    /// The states that each item had before that of its record, oldest first.
+    #[serde(default)]
+    pub(super) earlier_versions: BTreeMap<String, Vec<EarlierVersion>>,
     /// Stored before the share starts, and until its sealing has ended.
     pub(super) intent: Option<ShareIntent>,
     /// The share numbers of this device that `items` and `unknown_shares` account for.
@@ -59,6 +65,15 @@ pub(super) struct ItemShare {
     /// The result of `compute_content_digest`.
     pub digest: Option<Digest>,
     pub files: Option<FileIdentities>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct EarlierVersion {
+    /// `None` if the item existed before the watch.
+    pub file_id: Option<FileId>,
+    pub layout: Digest,
+    pub content: Digest,
+    pub digest: Option<Digest>,
 }
 
 /// Why a watch cannot tell that an item is a new export.
@@ -126,7 +141,7 @@ impl HoldReason {
             Self::StaleState => "it predates a restore or an upgrade of this device",
             Self::Unreadable => "it was unreadable when the watch began",
             Self::PossibleCopy => "only its times are known to have changed",
-            Self::RepeatedContent => "it equals a share that was retracted or replaced",
+            Self::RepeatedContent => "it equals an earlier state that was retracted, replaced or never shared",
             Self::SubscriptionOutput => "it is the output of a subscription",
         }
     }
@@ -138,6 +153,7 @@ impl WatchState {
             directory,
             listed_at: SystemTime::now(),
             items: BTreeMap::new(),
+            earlier_versions: BTreeMap::new(),
             intent: None,
             marker_time,
             known_numbers: control
@@ -149,6 +165,23 @@ impl WatchState {
             stacks: VersionStacks::default(),
             migrated_versions: BTreeSet::new(),
         }
+    }
+
+    pub(super) fn replace_record(&mut self, key: String, record: ItemRecord) {
+        let get_version = |record: &ItemRecord| {
+            let Fingerprint { layout, content, .. } = *record.fingerprint.as_ref()?;
+            let (file_id, digest) = record.get_share().map(|share| (share.file_id, share.digest)).unzip();
+            let version = EarlierVersion { file_id, layout, content, digest: digest.flatten() };
+            (!matches!(record.status, ItemStatus::Held(_))).then_some(version)
+        };
+        if let Some(earlier) = self.items.get(&key).and_then(get_version)
+            && get_version(&record).is_none_or(|later| later.file_id != earlier.file_id)
+        {
+            let versions = self.earlier_versions.entry(key.clone()).or_default();
+            versions.push(earlier);
+            versions.drain(..versions.len().saturating_sub(MAX_EARLIER_VERSION_COUNT));
+        }
+        self.items.insert(key, record);
     }
 
     /// Accounts for this device's share numbers that are not in `known_numbers`. One of them may be that of an `intent`
