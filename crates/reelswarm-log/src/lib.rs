@@ -10,6 +10,7 @@ mod author;
 mod decisions;
 mod entry;
 mod epochs;
+mod erased_files;
 mod error;
 mod file_changes;
 mod file_record;
@@ -59,7 +60,7 @@ pub use payload::{
 };
 pub use query::{Device, File, Member};
 pub use ranges::{ShareRange, ShareRanges};
-pub use snapshot::{FileMatch, FileSnapshot};
+pub use snapshot::{FileMatch, FileSnapshot, are_names_equivalent};
 pub use unconfirmed::{Effect, UnconfirmedEffect};
 pub use usage::{Account, Charge};
 pub use version_link::LINKED_ANCESTOR_COUNT;

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use reelswarm_crypto::FileId;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::limits::MIN_ID_PREFIX_DIGITS;
 use crate::{FileState, FileView, ResolveError, VerifiedEntry};
@@ -36,22 +37,19 @@ impl FileSnapshot {
         self.unconfirmed_ids.contains(&file_id)
     }
 
-    /// Resolves the name of one listed or offered file. Only if no file has that name is `query` an ID prefix.
+    /// Resolves the name or ID prefix of exactly one listed or offered file. No kind of match outranks another, because
+    /// any member could then take over a selector by choosing a name.
     ///
     /// Refuses a `query` that matches an unconfirmed file, also a hidden one: a removed device could otherwise choose
     /// between two files of one name by retracting the other.
     pub fn resolve_file(&self, query: &str) -> Result<FileId, ResolveError> {
-        let (mut named_files, mut prefixed_files) = (Vec::new(), Vec::new());
         let files =
             self.iter_file_views(|state| state.is_listed() || state.is_restorable() || state == FileState::Offered);
-        for file in files.filter(|file| !file.state.is_restorable() || self.is_file_unconfirmed(file.view.file_id)) {
-            if file.view.name == query {
-                named_files.push((file.view.file_id, file.state));
-            } else if has_hex_prefix(&file.view.file_id, query) {
-                prefixed_files.push((file.view.file_id, file.state));
-            }
-        }
-        let mut files = if named_files.is_empty() { prefixed_files } else { named_files };
+        let mut files: Vec<_> = files
+            .filter(|file| !file.state.is_restorable() || self.is_file_unconfirmed(file.view.file_id))
+            .filter(|file| file.view.matches_selector(query))
+            .map(|file| (file.view.file_id, file.state))
+            .collect();
         files.sort_unstable();
         let (unconfirmed_files, valid_files): (Vec<_>, Vec<_>) =
             files.into_iter().partition(|(file_id, _)| self.is_file_unconfirmed(*file_id));
@@ -67,6 +65,19 @@ impl FileSnapshot {
             _ => Err(ResolveError::Ambiguous { query: query.into(), file_ids }),
         }
     }
+}
+
+impl FileView<'_> {
+    /// Whether `selector` is the name of this file or a prefix of its ID.
+    pub fn matches_selector(&self, selector: &str) -> bool {
+        are_names_equivalent(self.name, selector) || has_hex_prefix(&self.file_id, selector)
+    }
+}
+
+/// A listing appends a slash to a directory, and a keyboard composes the accents that macOS stores decomposed.
+pub fn are_names_equivalent(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|name| name.trim_end_matches('/'));
+    if left.is_ascii() && right.is_ascii() { left == right } else { left.nfd().eq(right.nfd()) }
 }
 
 /// The cache misses of this short loop overlap, and a shard stays in the cache until it is decoded.

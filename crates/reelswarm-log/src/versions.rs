@@ -3,12 +3,12 @@
 //! Invariants: a stack is a function of the entry set. It has the files of one member only, so a link to another
 //! member's file changes nothing about that file (P2). An unconfirmed entry never selects the latest version (I13).
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use reelswarm_crypto::FileId;
 
 use crate::files::get_file_id;
-use crate::version_link::{LINKED_ANCESTOR_COUNT, VersionLink};
+use crate::version_link::{LINKED_ANCESTOR_COUNT, ShortRef, VersionLink};
 use crate::{EntryKind, FileRef, FileState, FileView, Log, VerifiedEntry, VersionError};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +33,16 @@ impl Version {
         self.entry.view_file().expect("the entry of a version is an Offer or a Share")
     }
 
+    /// How the links of later versions refer to this one.
+    fn get_position(&self) -> (u32, ShortRef) {
+        (self.number(), FileRef::new(self.file_id).to_short_ref())
+    }
+
+    /// Iterates over the positions of this version and of its linked ancestors.
+    fn iter_positions(&self) -> impl Iterator<Item = (u32, ShortRef)> {
+        self.link.iter_ancestors().chain([self.get_position()])
+    }
+
     fn is_visible(&self) -> bool {
         self.state.is_listed() || self.state == FileState::Offered
     }
@@ -49,12 +59,24 @@ impl VersionStack {
     fn new(mut versions: Vec<Version>) -> Option<Self> {
         versions.sort_unstable_by_key(|version| (version.number(), version.file_id));
         let confirmed_versions = versions.iter().filter(|version| !version.is_unconfirmed);
-        let max_number = confirmed_versions.clone().map(Version::number).max().unwrap_or(0);
-        let ancestors: HashSet<_> = confirmed_versions.flat_map(|version| version.link.iter_ancestors()).collect();
+        let ancestors: HashSet<_> =
+            confirmed_versions.clone().flat_map(|version| version.link.iter_ancestors()).collect();
+        let positions = BTreeSet::from_iter(confirmed_versions.clone().flat_map(Version::iter_positions));
+        let numbers = Vec::from_iter(positions.into_iter().map(|(number, _)| number));
+        let forked_numbers: HashSet<_> =
+            numbers.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect();
+        let highest = confirmed_versions.clone().next_back().cloned();
+        // No link reaches this far back, and the versions in between may all be retracted. So a version counts as an
+        // ancestor, unless a link or its time shows that it may be on another branch.
+        let is_distant_ancestor = |version: &Version, highest: &Version| {
+            highest.number().saturating_sub(version.number()) > LINKED_ANCESTOR_COUNT as u32
+                && !version.iter_positions().any(|(number, _)| forked_numbers.contains(&number))
+                && (version.number() == 1
+                    || version.view_file().shared_at_unix_seconds <= highest.view_file().shared_at_unix_seconds)
+        };
         for version in &mut versions {
-            // No link reaches further back, and the versions in between may all be retracted.
-            version.is_replaced = max_number.saturating_sub(version.number()) > LINKED_ANCESTOR_COUNT as u32
-                || ancestors.contains(&(version.number(), FileRef::new(version.file_id).to_short_ref()));
+            version.is_replaced = ancestors.contains(&version.get_position())
+                || highest.as_ref().is_some_and(|highest| is_distant_ancestor(version, highest));
         }
         versions.iter().any(Version::is_visible).then_some(Self { versions })
     }

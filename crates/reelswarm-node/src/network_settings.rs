@@ -32,7 +32,7 @@ pub(crate) struct NetworkSettings {
     pub directory: DataDirectory,
     pub control: Control,
     pub transport: Transport,
-    /// The file's content at the latest successful reload.
+    /// The file's content at the latest successful reload, with the addresses that are in force.
     pub config: watch::Sender<Config>,
     pub bound_address: Option<SocketAddr>,
 }
@@ -55,8 +55,12 @@ impl NetworkSettings {
     }
 
     async fn reload_config(&mut self) -> Result<(), NodeError> {
-        let config = Config::load(&self.directory)?;
-        self.update_address(&config).await?;
+        let mut config = Config::load(&self.directory)?;
+        if let Err(error) = self.update_address(&config).await {
+            tracing::error!(reason = ?error.message, "keeping the previous `listen` and `advertise`");
+            let previous = self.config.borrow();
+            (config.listen, config.advertise) = (previous.listen, previous.advertise.clone());
+        }
         self.transport.set_rate_limits(config.get_rate_limits());
         self.config.send_replace(config);
         Ok(())
@@ -64,7 +68,9 @@ impl NetworkSettings {
 
     /// Changes nothing while the machine is outside the network, so that a disconnection writes no entry (I5).
     async fn update_address(&mut self, config: &Config) -> Result<(), NodeError> {
-        let Some(config) = config.adapt_to_network() else { return Ok(()) };
+        let describe_absence =
+            || NodeError::other(format!("this machine has no address in the network of {}", config.listen));
+        let config = config.adapt_to_network().ok_or_else(describe_absence)?;
         let advertised_address = config.resolve_advertised_address()?;
         if self.bound_address != Some(config.listen) {
             self.transport.replace_listener(bind_listener(Some(config.listen), &self.directory).await?).await;

@@ -50,6 +50,10 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     if normalized_text.split(|character: char| !character.is_alphabetic()).any(|unit| unit == "M") {
         return Err(format!("the unit M in {text:?} is ambiguous: write \"min\" or \"months\""));
     }
+    // `humantime` would join the two numbers.
+    if normalized_text.as_bytes().windows(3).any(|bytes| matches!(bytes, [b'0'..=b'9', b' ', b'0'..=b'9'])) {
+        return Err(format!("{text:?} is not a duration: it has two numbers without a unit between them"));
+    }
     normalized_text.make_ascii_lowercase();
     humantime::parse_duration(&normalized_text).map_err(|_| {
         format!("{text:?} is not a duration: expected a number and a unit, such as \"90s\", \"12 hours\" or \"7 days\"")

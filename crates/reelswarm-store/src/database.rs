@@ -63,6 +63,8 @@ impl DatabaseError {
         match cause {
             redb::Error::DatabaseAlreadyOpen => Self::Locked { path },
             redb::Error::Corrupted(reason) => Self::Corrupted { path, reason },
+            // No release wrote an older file format.
+            error @ redb::Error::UpgradeRequired(_) => Self::Corrupted { path, reason: error.to_string() },
             redb::Error::Io(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
                 Self::Corrupted { path, reason: error.to_string() }
             }
@@ -353,6 +355,10 @@ mod tests {
         database.commit_batch(&build_batch(7)).unwrap();
         drop(database);
         let mut bytes = std::fs::read(&path).unwrap();
+        let mut old_format_bytes = bytes.clone();
+        [64, 192].into_iter().for_each(|version_offset| old_format_bytes[version_offset] ^= 1);
+        std::fs::write(&path, old_format_bytes).unwrap();
+        assert!(matches!(EntryDatabase::open(&path), Err(DatabaseError::Corrupted { .. })));
         let offset = bytes.windows(1000).position(|window| window == [7; 1000]).unwrap();
         bytes[offset + 500] ^= 1;
         for length in [bytes.len(), bytes.len() / 2, 4096, 100, 3] {

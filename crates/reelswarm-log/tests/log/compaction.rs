@@ -167,9 +167,17 @@ fn files_resolve_by_id_prefix_and_unique_name() {
 
     let name = &file_ids[1].to_string()[..8];
     group.share_content(ADMIN, unknown_id, name, 0).unwrap();
-    assert_eq!(
-        group.nodes[ADMIN].log.snapshot_files().resolve_file(name),
-        Ok(unknown_id),
-        "a name precedes an ID prefix"
-    );
+    let assert_ambiguous = |group: &Group, query| {
+        let result = group.nodes[ADMIN].log.snapshot_files().resolve_file(query);
+        assert!(matches!(result, Err(ResolveError::Ambiguous { .. })), "{query:?} gives {result:?}");
+    };
+    assert_ambiguous(&group, name);
+
+    for [stored_name, typed_name] in [["sce\u{300}ne", "sc\u{e8}ne"], ["A001", "A001/"]] {
+        let [(file_id, _), (other_id, _)] = [(); 2].map(|()| group.allocate_file(ADMIN));
+        group.share_content(ADMIN, file_id, stored_name, 0).unwrap();
+        assert_eq!(group.nodes[ADMIN].log.snapshot_files().resolve_file(typed_name), Ok(file_id));
+        group.share_content(ADMIN, other_id, typed_name, 0).unwrap();
+        assert_ambiguous(&group, typed_name);
+    }
 }

@@ -66,7 +66,9 @@ fn late_retraction_does_not_pass_a_name_to_another_file() {
     group.remove_member(ADMIN, 1).unwrap();
     group.retract_file(1, hidden_id).unwrap();
     group.sync_all();
+    assert_eq!(group.fold_history().list_erased_numbers(), [hidden_id.share_number()]);
     group.preserve_file(2, hidden_id).unwrap();
+    assert_eq!(group.fold_history().list_erased_numbers(), []);
     assert_eq!(resolve_file(&mut group, "cut.mov"), build_refusal("cut.mov", &[other_id], &[]));
 }
 

@@ -82,6 +82,20 @@ fn fork_has_no_latest_version_until_one_branch_is_retracted() {
 }
 
 #[test]
+fn fork_stays_ambiguous_beyond_the_linked_ancestors() {
+    let mut group = create_mixed_group(0);
+    let first_id = group.share_file(SHARER);
+    group.sync_all();
+    let last_id =
+        (0..LINKED_ANCESTOR_COUNT + 2).fold(first_id, |file_id, _| share_version(&mut group, SHARER, file_id));
+    let sibling_id = share_version(&mut group, SIBLING, first_id);
+    let expected = VersionError::Forked(vec![sibling_id, last_id]);
+    assert_eq!(group.fold_history().select_latest_version(sibling_id, []), Err(expected));
+    group.retract_file(SIBLING, sibling_id).unwrap();
+    assert_eq!(group.fold_history().select_latest_version(first_id, []), Ok(last_id));
+}
+
+#[test]
 fn link_by_another_member_changes_nothing() {
     let mut group = create_mixed_group(0);
     let first_id = group.share_file(SHARER);

@@ -8,8 +8,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Services;
 use super::messages::Seconds;
-use crate::control::{FileLookup, Freshness};
-use crate::error::NodeError;
+use crate::control::{FileLookup, FileVersions, Freshness};
+use crate::error::{ErrorKind, NodeError};
 
 /// The time limit of one request, across all of its steps.
 #[derive(Clone, Copy)]
@@ -50,6 +50,17 @@ impl RequestContext {
     /// A [`Freshness::BestEffort`] request acts on a file that an old index has, but reports none as unknown from it.
     pub(super) async fn resolve_file(&self, selector: &str) -> Result<FileId, NodeError> {
         self.resolve_with(|| self.control.resolve_file(selector)).await
+    }
+
+    /// As [`FileVersions::resolve_fetched`], within the deadline.
+    pub(super) async fn resolve_fetched(&self, selector: &str, is_latest: bool) -> Result<FileId, NodeError> {
+        let versions = FileVersions(&self.control);
+        self.deadline.run_future(versions.resolve_fetched(selector, is_latest)).await.unwrap_or_else(|| {
+            let message = format!(
+                "timed out: the entries that decide which file {selector:?} means have not reached this device"
+            );
+            Err(NodeError::new(ErrorKind::Timeout, message))
+        })
     }
 
     /// As [`Self::resolve_file`], with another rule for selecting the file.

@@ -1,7 +1,9 @@
 //! Metrics in the Prometheus text format, computed for each request. They contain no name, path or ID.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::StatusCode;
@@ -19,21 +21,31 @@ use crate::error::NodeError;
 use crate::jobs::JobState;
 use crate::transfer::Phase;
 
+const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
-/// Serves `GET /metrics`, and nothing else, on `address`. Never returns if there is no address.
-pub(super) async fn serve_metrics(address: Option<SocketAddr>, services: Arc<Services>) -> Result<(), NodeError> {
+/// Serves `GET /metrics`, and nothing else, on `address`. The daemon also runs while that is unavailable.
+pub(super) async fn serve_metrics(address: Option<SocketAddr>, services: Arc<Services>) -> Infallible {
     let Some(address) = address else { return std::future::pending().await };
-    let describe_error =
-        |error| NodeError::other(format!("cannot serve metrics on {address}: {error}; change `metrics_listen`"));
-    let listener = TcpListener::bind(address).await.map_err(describe_error)?;
+    let listener = loop {
+        let result = TcpListener::bind(address).await;
+        let describe_error = |error| format!("cannot serve metrics on {address}: {error}; change `metrics_listen`");
+        let message = result.as_ref().err().map(describe_error);
+        if std::mem::replace(&mut *services.metrics_error.lock(), message.clone()) != message {
+            message.inspect(|message| tracing::warn!("{message}"));
+        }
+        match result {
+            Ok(listener) => break listener,
+            Err(_) => tokio::time::sleep(BIND_RETRY_INTERVAL).await,
+        }
+    };
     let handler = move || async move {
         match render_metrics(&services).await {
             Ok(text) => Ok(([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)),
             Err(_) => Err(StatusCode::SERVICE_UNAVAILABLE),
         }
     };
-    match serve_router(listener, Router::new().route("/metrics", get(handler))).await {}
+    serve_router(listener, Router::new().route("/metrics", get(handler))).await
 }
 
 pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeError> {

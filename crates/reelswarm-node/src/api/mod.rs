@@ -22,6 +22,7 @@ mod web;
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::client::Client;
@@ -59,6 +60,8 @@ pub(crate) struct Services {
     transfers: Transfers,
     fleet: Fleet,
     jobs: JobQueue,
+    /// Why `metrics_listen` is not served.
+    metrics_error: Mutex<Option<String>>,
     web_page: web::WebPage,
     playback: playback::PlaybackServer,
     effect_review: EffectReview,
@@ -92,6 +95,7 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
         control,
         transfers,
         jobs,
+        metrics_error: Mutex::default(),
         web_page,
         effect_review: EffectReview::default(),
     });
@@ -101,7 +105,7 @@ pub async fn serve(context: ApiContext) -> Result<(), NodeError> {
         result = axum::serve(socket::SocketListener(listener), router) => {
             result.map_err(describe_io_error("serve", &data_directory.socket_path()))
         }
-        result = metrics::serve_metrics(services.config.metrics_listen, services.clone()) => result,
+        never = metrics::serve_metrics(services.config.metrics_listen, services.clone()) => match never {},
         () = scheduler.run() => Ok(()),
     }
 }

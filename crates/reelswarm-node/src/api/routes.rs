@@ -169,6 +169,8 @@ fn get_timeout(request: &impl Serialize) -> Option<Seconds> {
 async fn parse_request<R: ApiRequest>(request: Request) -> Result<R, NodeError> {
     let result = if R::METHOD == Method::GET {
         Query::try_from_uri(request.uri()).map(|query| query.0).map_err(|rejection| rejection.body_text())
+    } else if let Some(query) = request.uri().query().filter(|query| !query.is_empty()) {
+        Err(format!("a POST takes its parameters in the JSON body, but the query string is {query:?}"))
     } else {
         Json::from_request(request, &()).await.map(|body| body.0).map_err(|rejection| rejection.body_text())
     };

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::header::{HOST, ORIGIN};
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderValue, Request};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -31,7 +32,7 @@ struct Connection {
 pub(super) async fn serve_router(listener: TcpListener, router: Router) -> Infallible {
     let mut connections = Vec::<Connection>::new();
     loop {
-        let (stream, _) = retry_accept(|| listener.accept()).await;
+        let (stream, client_address) = retry_accept(|| listener.accept()).await;
         connections.retain(|connection| !connection.task.is_finished());
         if connections.len() == MAX_CONNECTION_COUNT {
             let idle_times = connections.iter().map(|connection| *connection.idle_since.lock());
@@ -43,14 +44,16 @@ pub(super) async fn serve_router(listener: TcpListener, router: Router) -> Infal
             // The descriptor is closed before the next one is accepted.
             let _ = task.await;
         }
-        connections.push(spawn_connection(stream, router.clone()));
+        connections.push(spawn_connection(stream, client_address, router.clone()));
     }
 }
 
-fn spawn_connection(stream: TcpStream, router: Router) -> Connection {
+/// Each request has `client_address` as an extension.
+fn spawn_connection(stream: TcpStream, client_address: SocketAddr, router: Router) -> Connection {
     let idle_since = Arc::new(Mutex::new(Some(Instant::now())));
     let (router, shared_idle_since) = (TowerToHyperService::new(router), idle_since.clone());
-    let service = service_fn(move |request| {
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(client_address);
         let (response, idle_since) = (router.call(request), shared_idle_since.clone());
         async move {
             *idle_since.lock() = None;

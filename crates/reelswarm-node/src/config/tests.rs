@@ -58,7 +58,7 @@ fn durations_need_an_unambiguous_unit() {
     for (text, seconds) in [("90s", 90), ("1h 30m", 5400), ("1.5 Hours", 5400), ("7 days", 604_800)] {
         assert_eq!(parse_duration(text), Ok(Duration::from_secs(seconds)), "{text}");
     }
-    for text in ["7", "30M", "1,5 h", "-1s", ""] {
+    for text in ["7", "30M", "1,5 h", "1 2 days", "-1s", ""] {
         assert!(parse_duration(text).is_err(), "{text}");
     }
 }

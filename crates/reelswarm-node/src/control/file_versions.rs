@@ -1,13 +1,19 @@
 //! Resolves what a user typed to a stack of versions or to one of them, and describes the stack.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use reelswarm_crypto::{FileId, ShareKind};
 use reelswarm_log::{FileState, ResolveError, Version};
+use tokio::time::{Instant, sleep};
 
 use super::{Control, VersionSummary};
 use crate::error::{ErrorKind, NodeError};
 use crate::text::abbreviate_id;
+
+/// The time in which the group converges after a partition.
+const SILENT_SHARER_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct FileVersions<'a>(pub &'a Control);
 
@@ -20,8 +26,65 @@ impl FileVersions<'_> {
         Ok(stack.iter_versions().map(|version| summarize_version(version, latest_id)).collect())
     }
 
-    /// Resolves the file of a fetch, or with `is_latest` the latest version in its stack.
-    pub fn resolve_fetched(&self, selector: &str, is_latest: bool) -> Result<FileId, NodeError> {
+    /// Resolves the file of a fetch, or with `is_latest` the latest version in its stack. Waits for the entries of a
+    /// full ID, and for any share that a removed device has erased, which the selector could match too.
+    pub async fn resolve_fetched(&self, selector: &str, is_latest: bool) -> Result<FileId, NodeError> {
+        match selector.parse() {
+            Ok(file_id) if !is_latest => return Ok(file_id),
+            Ok(file_id) => self.0.wait_until(|| self.is_file_known(file_id).then_some(())).await,
+            Err(_) => {}
+        }
+        loop {
+            let remaining_time = self.0.lock_replica().get_republication_wait();
+            let file_id = self.select_fetched(selector, is_latest)?;
+            let Some(remaining_time) = remaining_time else { return Ok(file_id) };
+            sleep(remaining_time.min(POLL_INTERVAL)).await;
+        }
+    }
+
+    fn is_file_known(&self, file_id: FileId) -> bool {
+        let replica = self.0.lock_replica();
+        let log = replica.log();
+        replica.is_removed()
+            || (log.get_member_id(file_id.device()).is_some() && log.get_file_state(file_id) != FileState::Unknown)
+    }
+
+    /// Returns an error once the device that seals `file_id` has been silent for [`SILENT_SHARER_TIMEOUT`], if there is
+    /// an earlier version. That is not delivered instead, because the device may only be asleep.
+    pub async fn detect_silent_sharer(&self, file_id: FileId, get_completed_bytes: impl Fn() -> u64) -> NodeError {
+        let (sharer, mut activity_time, mut completed_bytes) = (file_id.device(), Instant::now(), 0);
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let has_progress = std::mem::replace(&mut completed_bytes, get_completed_bytes()) != completed_bytes;
+            if has_progress || sharer == self.0.device_id() {
+                activity_time = Instant::now();
+            }
+            if activity_time.elapsed() < SILENT_SHARER_TIMEOUT {
+                continue;
+            }
+            if let Some(earlier_id) = self.find_sealed_predecessor(file_id)
+                && !self.0.probe_device(sharer).await
+                && !self.0.is_reachable(sharer)
+            {
+                let message = format!(
+                    "the latest version is not completely shared, and its sharing device does not answer; try again \
+                     later, pass --no-wait to queue a job that waits, or fetch the previous version: {earlier_id}"
+                );
+                return NodeError::new(ErrorKind::UnknownFile, message);
+            }
+            activity_time = Instant::now();
+        }
+    }
+
+    /// Returns `None` unless `file_id` is still being sealed.
+    fn find_sealed_predecessor(&self, file_id: FileId) -> Option<FileId> {
+        let stack = self.0.lock_replica().log().get_version_stack(file_id).ok()?;
+        stack.iter_versions().find(|version| version.file_id == file_id && version.state == FileState::Offered)?;
+        let sealed_versions = stack.iter_versions().filter(|version| version.state == FileState::Live);
+        sealed_versions.filter(|version| !version.is_unconfirmed).last().map(|version| version.file_id)
+    }
+
+    fn select_fetched(&self, selector: &str, is_latest: bool) -> Result<FileId, NodeError> {
         let file_ids = self.match_versions(selector)?;
         match file_ids[..] {
             [file_id, ..] if is_latest => Ok(self.0.lock_replica().select_latest_version(file_id)?),

@@ -13,8 +13,8 @@ use reelswarm_proto::transfer::{
 };
 use tokio::time::timeout;
 
-use super::selector::list_spellings;
-use super::{AtRiskFile, Control, SeederSummary, ShareState, ShareStatus, UnreachableHolder};
+use super::readiness::get_node_state;
+use super::{AtRiskFile, Control, NodeState, SeederSummary, ShareState, ShareStatus, UnreachableHolder};
 use crate::error::{ErrorKind, NodeError};
 use crate::guest::GuestMessage;
 use crate::wall_clock::get_unix_seconds;
@@ -87,14 +87,18 @@ impl Control {
         }
     }
 
-    /// [`Unavailability::Interrupted`] counts once it has lasted for `duration`.
+    /// [`Unavailability::Interrupted`] counts once it has lasted for `duration` on a device that is not isolated.
     pub(super) async fn wait_until_unavailable(
         &self,
         file_id: FileId,
         kind: TransferKind,
         duration: Duration,
     ) -> Unavailability {
-        let find_cause = || check_availability(&self.lock_replica(), file_id, kind).err();
+        let find_cause = || {
+            let replica = self.lock_replica();
+            let cause = check_availability(&replica, file_id, kind).err()?;
+            (cause != Unavailability::Interrupted || get_node_state(&replica) != NodeState::Isolated).then_some(cause)
+        };
         loop {
             let cause = self.wait_until(find_cause).await;
             let change = self.wait_until(|| (find_cause() != Some(cause)).then_some(()));
@@ -162,15 +166,10 @@ impl Control {
         if let Ok(file_id) = selector.parse() {
             return Ok(file_id);
         }
-        let (spellings, replica) = (list_spellings(selector), self.lock_replica());
-        let (snapshot, has_compacted_share) = (replica.log().snapshot_files(), replica.has_compacted_share(&spellings));
+        let replica = self.lock_replica();
+        let (snapshot, has_compacted_share) = (replica.log().snapshot_files(), replica.has_compacted_share(selector));
         drop(replica);
         let mut result = snapshot.resolve_file(selector);
-        for spelling in &spellings[1..] {
-            if let Err(ResolveError::Unknown(_)) = result {
-                result = snapshot.resolve_file(spelling);
-            }
-        }
         if has_compacted_share && !matches!(result, Err(ResolveError::Unconfirmed { .. })) {
             let valid_ids = match result {
                 Err(ResolveError::Ambiguous { file_ids, .. }) => file_ids,

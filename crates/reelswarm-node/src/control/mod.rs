@@ -200,7 +200,7 @@ impl Control {
         let device = log.get_device(self.device_id()).expect("the log contains the admission chain of the identity");
         NodeStatus {
             state: get_node_state(&replica),
-            has_reconciled: replica.has_reconciled(),
+            has_reconciled: replica.synchronizer().has_reached_group(),
             group_id: self.0.group_id.to_string(),
             group_name: log.group_name().unwrap_or_default().to_owned(),
             member: device.member_name.to_owned(),

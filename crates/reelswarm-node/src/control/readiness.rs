@@ -42,7 +42,7 @@ impl Control {
 
     /// Whether this process has ever been [`NodeState::Ready`].
     pub(crate) fn has_reconciled(&self) -> bool {
-        self.lock_replica().has_reconciled()
+        self.lock_replica().synchronizer().has_reached_group()
     }
 
     /// Returns [`NodeState::Ready`] or [`NodeState::Isolated`].
@@ -99,15 +99,15 @@ impl Control {
 }
 
 fn is_fresh(replica: &Replica, freshness: Freshness) -> bool {
-    match (freshness, replica.get_sync_state()) {
+    match (freshness, replica.synchronizer().get_request_state()) {
         (Freshness::Local, _) | (_, SyncState::Ready) | (Freshness::BestEffort, SyncState::Isolated) => true,
-        (Freshness::Reconciled, SyncState::Isolated) => replica.has_reconciled(),
+        (Freshness::Reconciled, SyncState::Isolated) => replica.synchronizer().has_reached_group(),
         (_, SyncState::Syncing) => false,
     }
 }
 
 pub(super) fn get_node_state(replica: &Replica) -> NodeState {
-    match replica.get_sync_state() {
+    match replica.synchronizer().get_request_state() {
         SyncState::Syncing => NodeState::Syncing,
         SyncState::Ready => NodeState::Ready,
         SyncState::Isolated => NodeState::Isolated,

@@ -1,10 +1,17 @@
 //! TCP options.
 
 use std::io;
+use std::time::Duration;
 
 use reelswarm_proto::link::{MAX_UNSENT_BYTES, get_max_unsent_lane_bytes};
 use reelswarm_sys::limit_unsent_bytes;
+use socket2::TcpKeepalive;
 use tokio::net::TcpStream;
+
+/// The link's own keepalives use the primary connection, so a firewall could expire an idle lane unnoticed. These probes
+/// renew its state, and fail the link within 30 s if that is gone.
+const LANE_KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(2)).with_retries(10);
 
 pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     limit_unsent_bytes(socket, MAX_UNSENT_BYTES)?;
@@ -15,6 +22,7 @@ pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 }
 
 pub fn configure_lane(socket: &TcpStream, is_same_site: bool) -> io::Result<()> {
+    socket2::SockRef::from(socket).set_tcp_keepalive(&LANE_KEEPALIVE)?;
     // BBR does not treat random loss as congestion. But its window follows the lowest round trip, which in a LAN is far
     // below that of a loaded link. A kernel without the algorithm keeps its default.
     #[cfg(target_os = "linux")]

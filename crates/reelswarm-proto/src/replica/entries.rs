@@ -121,7 +121,9 @@ impl Replica {
     fn mirror_device(&mut self, device_id: DeviceId) {
         let core = &mut self.core;
         if core.log.is_current(device_id) {
-            core.synchronizer.set_device(device_id, core.log.get_device_info(device_id).map(|info| info.site.as_str()));
+            let info = core.log.get_device_info(device_id);
+            core.synchronizer.set_device(device_id, info.map(|info| info.site.as_str()));
+            core.synchronizer.set_storage_role(device_id, info.is_some_and(|info| info.is_storage));
         } else if device_id != core.device_id {
             core.synchronizer.remove_device(device_id);
             self.actions.push_back(Action::Disconnect(device_id));

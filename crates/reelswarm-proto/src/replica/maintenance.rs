@@ -11,6 +11,7 @@ use reelswarm_log::{EntryKind, FileState, LogChange, VerifiedEntry};
 
 use super::Core;
 use super::compacted_entries::CompactedEntries;
+use super::erased_files::ErasedFiles;
 use super::withheld_keys::WithheldKeys;
 use crate::durability::Durability;
 use crate::sync::SyncState;
@@ -35,6 +36,7 @@ pub(super) struct Maintenance {
     /// The same for cached files and `compacted_entries`. Hundreds of devices can have those, so they take turns as for a `Rekey`.
     cache_preservation_time: Option<Duration>,
     pub compacted_entries: CompactedEntries,
+    pub erased_files: ErasedFiles,
     rekey_time: Option<Duration>,
     /// This device authored the removal. Others skip the rekey if clean epochs already cover every device.
     is_rekey_required: bool,
@@ -57,6 +59,7 @@ impl Maintenance {
             preservation_time: Some(core.now + PRESERVATION_DELAY),
             cache_preservation_time: None,
             compacted_entries: CompactedEntries::default(),
+            erased_files: ErasedFiles::new(&core.log, core.now),
             rekey_time: None,
             is_rekey_required: false,
             withheld_keys: WithheldKeys::new(core.now),
@@ -73,6 +76,7 @@ impl Maintenance {
         let is_late_retraction =
             |entry: &VerifiedEntry| entry.kind() == EntryKind::Retract && !core.log.may_receive_keys(entry.author());
         if change.is_validity_changed || change.added.iter().any(is_late_retraction) {
+            self.erased_files.update_deadlines(&core.log, core.now);
             let time = core.now + PRESERVATION_DELAY;
             let turn_time =
                 self.cache_preservation_time.unwrap_or_else(|| time + draw_turn_delay(core, rng) - REKEY_INTERVAL);

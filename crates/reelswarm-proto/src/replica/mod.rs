@@ -11,6 +11,7 @@ mod api;
 mod commands;
 mod compacted_entries;
 mod entries;
+mod erased_files;
 mod maintenance;
 mod message;
 mod queries;

@@ -1,5 +1,7 @@
 //! Read-only access to a replica's state.
 
+use std::time::Duration;
+
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
 use reelswarm_log::{Author, Log, VerifiedEntry, VersionError};
 
@@ -68,13 +70,18 @@ impl Replica {
             && (log.is_file_unconfirmed(file_id) || self.core.keyring.is_file_key_unconfirmed(log, file_id))
     }
 
-    /// Whether a retraction that is not valid has compacted a share with one of `names`, which no device has
+    /// Whether a retraction that is not valid has compacted a share that `selector` matches, which no device has
     /// republished yet.
-    pub fn has_compacted_share(&self, names: &[String]) -> bool {
+    pub fn has_compacted_share(&self, selector: &str) -> bool {
         self.maintenance.compacted_entries.iter_entries().any(|entry| {
-            entry.view_file().is_some_and(|file| names.iter().any(|name| name == file.name))
+            entry.view_file().is_some_and(|file| file.matches_selector(selector))
                 && self.core.log.is_wrongly_compacted(entry)
         })
+    }
+
+    /// Returns for how much longer a share that a removed device has erased may still be republished.
+    pub fn get_republication_wait(&self) -> Option<Duration> {
+        self.maintenance.erased_files.get_remaining_time(&self.core.log, self.core.now)
     }
 
     /// Also fails while a retraction that is not valid has compacted a later version, which no device has republished yet.

@@ -290,6 +290,10 @@ impl Neighbours {
             let width = if is_urgent { REMOTE_SEARCH_WIDTH } else { 1 };
             candidates.extend(peers.sample_devices(None, width, is_eligible));
         }
+        // Storage devices can restart a group by themselves, and random draws would rarely find them in a large one.
+        if needs_ready_peer && self.search_round > 1 {
+            candidates.extend(peers.list_storage_peers().into_iter().filter(|&peer| is_eligible(peer)));
+        }
         candidates
     }
 

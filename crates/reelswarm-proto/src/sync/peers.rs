@@ -2,7 +2,7 @@
 //!
 //! Invariant (I5): presence is local, expiring soft state. It is never gossiped and never enters the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -18,6 +18,8 @@ const PRESENCE_LIFETIME: Duration = Duration::from_secs(45);
 const BAN_DURATION: Duration = Duration::from_secs(10);
 /// How long no entries are taken from a peer that sent many refused ones. Its requests are still answered.
 const MUTE_DURATION: Duration = Duration::from_secs(10);
+/// Probing a majority of 2,000 devices would take over 6 minutes. This many take about 10 s.
+const QUORUM_SAMPLE_SIZE: usize = 32;
 /// Limits how far one slow peer can extend the timeouts.
 const MAX_ROUND_TRIP_SAMPLE: Duration = Duration::from_secs(2);
 
@@ -48,6 +50,8 @@ pub(super) struct Peers {
     /// The keys of `sites_by_device`, sorted, for sampling.
     devices: Vec<DeviceId>,
     devices_by_site: BTreeMap<SiteId, Vec<DeviceId>>,
+    /// May include this device.
+    storage_devices: BTreeSet<DeviceId>,
     observations: BTreeMap<DeviceId, (Presence, Duration)>,
     ban_deadlines: BTreeMap<DeviceId, Duration>,
     mute_deadlines: BTreeMap<DeviceId, Duration>,
@@ -69,6 +73,7 @@ impl Peers {
             sites_by_device: BTreeMap::new(),
             devices: Vec::new(),
             devices_by_site: BTreeMap::new(),
+            storage_devices: BTreeSet::new(),
             observations: BTreeMap::new(),
             ban_deadlines: BTreeMap::new(),
             mute_deadlines: BTreeMap::new(),
@@ -95,7 +100,33 @@ impl Peers {
         true
     }
 
+    pub fn set_storage_role(&mut self, device: DeviceId, is_storage: bool) {
+        if is_storage {
+            self.storage_devices.insert(device);
+        } else {
+            self.storage_devices.remove(&device);
+        }
+    }
+
+    /// Returns the other storage devices, if this device is one.
+    pub fn list_storage_peers(&self) -> Vec<DeviceId> {
+        let is_storage = self.storage_devices.contains(&self.own_device);
+        self.storage_devices.iter().copied().filter(|&device| is_storage && self.is_allowed(device)).collect()
+    }
+
+    /// Whether `others` and this device are most of the group, most of its storage devices, or a sample of most sites.
+    pub fn is_quorum(&self, others: &BTreeSet<DeviceId>) -> bool {
+        let devices =
+            || others.iter().filter(|device| self.sites_by_device.contains_key(device)).chain([&self.own_device]);
+        let storage_count = devices().filter(|device| self.storage_devices.contains(device)).count();
+        let sites = BTreeSet::from_iter(others.iter().filter_map(|&device| self.get_site(device)).chain(self.own_site));
+        2 * devices().count() > self.len() + 1
+            || 2 * storage_count > self.storage_devices.len()
+            || (others.len() >= QUORUM_SAMPLE_SIZE && 2 * sites.len() > self.list_remote_sites().count() + 1)
+    }
+
     pub fn remove_device(&mut self, device: DeviceId) {
+        self.storage_devices.remove(&device);
         let Some(site) = self.sites_by_device.remove(&device) else { return };
         self.devices.retain(|other| *other != device);
         if let Some(devices) = site.and_then(|site| self.devices_by_site.get_mut(&site)) {

@@ -64,6 +64,8 @@ pub(super) struct Session {
     pub necessity: Necessity,
     /// Whether the intake refused an entry of this peer, which another peer may still deliver.
     pub has_refusals: bool,
+    /// Whether the peer has compacted an entry since it listed it. The successor may be in a range that was listed before.
+    pub has_omissions: bool,
     pub start_time: Duration,
     /// When the peer last replied, or was last sent a request while it had none to answer.
     pub last_reply_time: Duration,
@@ -98,6 +100,7 @@ impl Session {
             peer_summary,
             necessity,
             has_refusals: false,
+            has_omissions: false,
             start_time: now,
             last_reply_time: now,
             last_insert_time: now,
@@ -238,6 +241,7 @@ impl Session {
         match self.take_request(request_id, now) {
             None => Ok(false),
             Some(Request::Entries(ids)) if (1..=ids.len()).contains(&handled_count) => {
+                self.has_omissions |= entries.len() < handled_count;
                 self.missing_ids.extend(&ids[handled_count..]);
                 let missing_ids: BTreeSet<_> =
                     ids.into_iter().filter(|&id| !index.contains(id)).map(ShortId::from).collect();

@@ -6,7 +6,7 @@ use std::path::Path;
 use reelswarm_node::api::messages::{CreateInvitation, ListMembers, Seconds};
 use reelswarm_node::control::{Invitation, Invitee};
 use reelswarm_node::text::fold_member_name;
-use reelswarm_node::{ErrorKind, NodeError};
+use reelswarm_node::{ErrorKind, MAX_LABEL_BYTES, NodeError};
 use serde::Serialize;
 use serde_json::json;
 
@@ -26,6 +26,8 @@ struct NamedInvitation<'a> {
 pub async fn invite_members(session: &Session, path: &Path, lifetime_seconds: Option<Seconds>) -> CommandResult {
     let text = std::fs::read_to_string(path)
         .map_err(|error| NodeError::other(format!("cannot read {path:?} as UTF-8 text: {error}")))?;
+    // Spreadsheets on macOS can end lines with a carriage return alone.
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let members = session.client.send_request(ListMembers {}).await?.members;
     let names = parse_names(&text, members.iter().map(|member| fold_member_name(&member.name)).collect())
         .map_err(|reason| NodeError::new(ErrorKind::Usage, format!("{}: {reason}", path.display())))?;
@@ -52,11 +54,13 @@ pub async fn invite_members(session: &Session, path: &Path, lifetime_seconds: Op
 fn parse_names(text: &str, mut used_names: BTreeSet<String>) -> Result<Vec<&str>, String> {
     let mut names = Vec::new();
     for (line_index, name) in text.trim_start_matches('\u{feff}').lines().map(str::trim).enumerate() {
-        let reject_line = |reason| Err(format!("line {}: {name:?} {reason}", line_index + 1));
+        let reject_line = |reason: &str| Err(format!("line {}: {name:?} {reason}", line_index + 1));
         if fold_member_name(name).is_empty() || name.starts_with('#') {
             continue;
         } else if name.contains([',', ';', '"']) || name.contains(char::is_control) {
             return reject_line("looks like a table row; write one name per line, without quotes or separators");
+        } else if name.len() > MAX_LABEL_BYTES {
+            return reject_line(&format!("is longer than {MAX_LABEL_BYTES} bytes"));
         } else if !used_names.insert(fold_member_name(name)) {
             return reject_line("is already a member or occurs twice; delete the line");
         }

@@ -35,6 +35,7 @@ fn invalid_requests_get_json_errors() {
         ("POST /v1/seed", r#"{"file": "cut.mov", "timeout_seconds": 1e30}"#, 400, "100 years"),
         ("POST /v1/remove", "{}", 400, "member"),
         ("POST /v1/retract", "{}", 400, "expected either"),
+        ("POST /v1/retract?is_dry_run=true", r#"{"file": "cut.mov"}"#, 400, "query string"),
         ("POST /v1/jobs/update", r#"{"job_id": 7, "action": "pause"}"#, 422, "no job 7"),
         ("POST /v1/retract", r#"{"file": "cut.mov"}"#, 404, "cut.mov"),
     ];

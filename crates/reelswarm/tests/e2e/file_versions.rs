@@ -132,3 +132,20 @@ fn version_from_a_removed_device_is_fetched_as_the_latest_only_after_its_confirm
     editor.run_json(&["fetch", &first_id, "--latest", "--output", "latest"]);
     workspace.assert_equal_files("latest", "v2.mov");
 }
+
+#[test]
+fn latest_version_of_an_unknown_full_id_is_awaited() {
+    let workspace = Workspace::new();
+    let [mut ana, mut ben] = workspace.start_group(["ana", "ben"]);
+    ["v1.mov", "v2.mov"].into_iter().for_each(|name| workspace.write_source(name, 1000));
+    ben.stop_daemon();
+    let first_id = ana.publish_file(&["v1.mov"]);
+    ana.publish_file(&["v2.mov", "--replaces", &first_id]);
+    ana.stop_daemon();
+    ben.start_daemon();
+    let arguments = ["fetch", &first_id, "--latest", "--output", "latest", "--offline", "--timeout", "1"];
+    ben.run_command(&arguments).expect_failure(3, "have not reached this device");
+    ana.start_daemon();
+    ben.run_json(&[&arguments[..5], &["--timeout", "60"]].concat());
+    workspace.assert_equal_files("latest", "v2.mov");
+}

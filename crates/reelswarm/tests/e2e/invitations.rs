@@ -38,3 +38,26 @@ fn join_can_be_repeated_only_with_the_same_token() {
     assert_eq!(laptop.join_group(&token).expect_json(), expected);
     laptop.join_group(&other_token).expect_failure(1, "already holds a device");
 }
+
+#[test]
+fn refused_name_list_ends_no_token_and_carriage_returns_end_lines() {
+    let workspace = Workspace::new();
+    let [ana] = workspace.start_group(["ana"]);
+    let invite_names = |text: &str| {
+        std::fs::write(workspace.get_path("names.txt"), text).unwrap();
+        ana.run_command(&["invite", "--from-file", "names.txt"])
+    };
+    assert_eq!(collect_field(&invite_names("ben\rcleo\r").expect_json()["invitations"], "member"), ["ben", "cleo"]);
+    let expected = ana.run_json(&["invitations"]);
+    invite_names(&format!("ben\r\n{}", "x".repeat(129))).expect_failure(2, "line 2");
+    assert_eq!(ana.run_json(&["invitations"]), expected);
+}
+
+#[test]
+fn removed_device_lists_no_token() {
+    let workspace = Workspace::new();
+    let [ana, ben] = workspace.start_group(["ana", "ben"]);
+    ben.create_token(&["--device"]);
+    ana.run_json(&["remove", "ben", "--force"]);
+    ben.wait_for_json(&["invitations"], |reply| collect_field(&reply["invitations"], "kind").is_empty());
+}

@@ -1,7 +1,7 @@
 //! Changes of address and configuration, and the diagnosis of network faults.
 
 use std::fs;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::time::Duration;
 
@@ -109,4 +109,31 @@ fn lack_of_descriptors_is_logged_once() {
         let message = line.split_once(' ').unwrap().1.split('=').next().unwrap();
         assert_eq!(node.log.matches(message).count(), 1, "{}", node.log);
     }
+}
+
+#[test]
+fn address_that_cannot_be_applied_stays_pending_and_blocks_no_rate_limit() {
+    let workspace = Workspace::new();
+    let [node] = workspace.start_group(["ana"]);
+    let (path, listener) = (node.data_directory.join("config.toml"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let text = fs::read_to_string(&path).unwrap();
+    for (address, rate) in [("203.0.113.2:7400".to_owned(), 1), (listener.local_addr().unwrap().to_string(), 2)] {
+        let text = text.replace(&node.get_listen_address().to_string(), &address);
+        fs::write(&path, format!("{text}\nlan_rate_limit = \"{rate} MB/s\"\n")).unwrap();
+        node.signal_daemon(Signal::HUP);
+        node.wait_for_json(&["config"], |config| config["needs_reload"] == json!(["listen"]));
+    }
+}
+
+#[test]
+fn daemon_runs_and_warns_until_the_metrics_address_is_available() {
+    let workspace = Workspace::new();
+    let ([mut node], port_lock) = (workspace.start_group(["ana"]), reserve_port());
+    let address = port_lock.local_addr().unwrap();
+    let listener = TcpListener::bind(address).unwrap();
+    node.set_config(&format!("metrics_listen = \"{address}\""));
+    wait_for_finding(node.build_command(), "warning", "metrics_listen");
+    drop(listener);
+    node.wait_for_json(&["status"], |status| !status["warnings"].to_string().contains("metrics_listen"));
+    TcpStream::connect(address).unwrap();
 }

@@ -91,6 +91,6 @@ fn name_is_accepted_as_listed_and_as_typed() {
     for name in ["cafe\u{301}/", "caf\u{e9}"] {
         assert_eq!(node.run_json(&["status", name])["file_id"], file_id);
     }
-    let composed_id = node.publish_file(&["card", "--name", "caf\u{e9}"]);
-    assert_eq!(node.run_json(&["status", "caf\u{e9}"])["file_id"], composed_id);
+    node.publish_file(&["card", "--name", "caf\u{e9}"]);
+    node.run_command(&["status", "caf\u{e9}"]).expect_failure(6, "matches 2 files");
 }

@@ -16,6 +16,8 @@ fn wait_for_waiting_files(node: &Node, expected_count: usize) {
 fn replacement_by_a_removed_device_is_marked_and_reaches_neither_a_name_nor_a_subscription() {
     let workspace = Workspace::new();
     let [mut admin, mut laptop, mut relay, mut editor] = workspace.start_group(["admin", "laptop", "relay", "editor"]);
+    // With the only storage device, the two stale devices below are a quorum.
+    relay.set_config(r#"storage_role = "storage""#);
     workspace.write_source("EP101.mov", 50_000);
     let original_id = laptop.save_file("EP101.mov");
     wait_for_equal_indexes(&[&admin, &laptop, &relay, &editor]);

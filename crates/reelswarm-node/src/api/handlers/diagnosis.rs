@@ -34,6 +34,8 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
     let changes = get_config_changes(services, GetConfigChanges {}).await.unwrap_or_default();
     checks
         .extend(changes.list_warnings().iter().map(|message| Check::new("configuration", Severity::Warning, message)));
+    checks
+        .extend(services.metrics_error.lock().iter().map(|message| Check::new("metrics", Severity::Warning, message)));
     checks.push(check_root_key(&services.data_directory, status.is_removed).await);
     checks.extend(status.is_admin.then(|| check_unconfirmed_entries(control)).flatten());
     let site_devices = control.get_group_view().list_site_devices();

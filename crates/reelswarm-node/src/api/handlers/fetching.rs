@@ -18,7 +18,7 @@ use crate::local_path::{LocalPath, check_directory, check_output_path};
 
 pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result<FetchedFile, NodeError> {
     let ticket = request.ticket_id.map(|ticket_id| PublicationTicket::new(&services.data_directory, ticket_id));
-    let file_id = FileVersions(&services.control).resolve_fetched(&request.file, request.latest)?;
+    let file_id = services.resolve_fetched(&request.file, request.latest).await?;
     let name = services.control.wait_until(|| services.control.get_file_name(file_id).map(Ok));
     let name = services.run_transfer(
         file_id,
@@ -93,7 +93,13 @@ async fn write_output(
     } else {
         "nothing was written; --no-wait queues a job that waits"
     };
-    let output = services.run_transfer(file_id, services.deadline, advice, preparation).await?;
+    let versions = FileVersions(&services.control);
+    let get_completed_bytes =
+        || services.transfers.get_progress(file_id).map_or(0, |progress| progress.completed_bytes);
+    let output = tokio::select! {
+        output = services.run_transfer(file_id, services.deadline, advice, preparation) => output?,
+        error = versions.detect_silent_sharer(file_id, get_completed_bytes), if request.latest => return Err(error),
+    };
     if let Some(Err(error)) = ticket.as_ref().map(PublicationTicket::claim) {
         let message = format!("cannot claim the request's ticket: {error}; nothing was written");
         return Err(NodeError::new(ErrorKind::Timeout, message));
@@ -119,7 +125,11 @@ async fn write_output(
 }
 
 pub async fn create_job(services: &RequestContext, request: CreateJob) -> Result<Job, NodeError> {
-    let file_id = FileVersions(&services.control).resolve_fetched(&request.file, request.latest)?;
+    if request.latest {
+        // A job needs its file at once, so it cannot wait for the entries of an unknown ID.
+        FileVersions(&services.control).list_versions(&request.file)?;
+    }
+    let file_id = services.resolve_fetched(&request.file, request.latest).await?;
     // A retraction or a missing key is reported to the caller instead of as a failed job.
     get_expected_content(&services.control, file_id)?;
     let accepts_unconfirmed = is_selected_by_id(&request.file, request.latest) && !request.requires_confirmation;

@@ -36,7 +36,7 @@ fn describe_item((entry, offsets): (&Entry, Range<u64>)) -> Item {
 }
 
 pub async fn play_file(services: &RequestContext, request: PlayFile) -> Result<PlaybackAddress, NodeError> {
-    let file_id = FileVersions(&services.control).resolve_fetched(&request.file, request.latest)?;
+    let file_id = services.resolve_fetched(&request.file, request.latest).await?;
     let accepts_unconfirmed = is_selected_by_id(&request.file, request.latest) && !request.requires_confirmation;
     let opening = open_content(&services.transfers, file_id, request.path);
     let opening = services.transfers.run_while_confirmed(file_id, accepts_unconfirmed, opening);

@@ -12,11 +12,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{Path, State};
+use axum::extract::{Extension, Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use parking_lot::Mutex;
+use reelswarm_sys::is_client_owned_by_user;
 use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
@@ -24,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::grant::Grant;
 pub(super) use self::grant::Media;
 use super::tcp_server::{check_origin, serve_router};
+use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;
 use crate::transfer::{RangeReader, Transfers};
@@ -76,7 +78,8 @@ impl PlaybackServer {
         let describe_error = |error| NodeError::from_io("cannot open a loopback port for playback", error);
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.map_err(describe_error)?;
         let host = listener.local_addr().map_err(describe_error)?;
-        let handler = async |state, path, headers| (SECURITY_HEADERS, serve_request(state, path, headers).await);
+        let handler =
+            async |state, client, path, headers| (SECURITY_HEADERS, serve_request(state, client, path, headers).await);
         let router = Router::new().route("/{token}/{name}", get(handler)).with_state((host, self.grants.clone()));
         Ok((host, AbortOnDropHandle::new(tokio::spawn(serve_router(listener, router)))))
     }
@@ -84,17 +87,31 @@ impl PlaybackServer {
 
 async fn serve_request(
     State((host, grants)): State<(SocketAddr, Grants)>,
+    Extension(client): Extension<SocketAddr>,
     Path((token, name)): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Response {
     if let Err(message) = check_origin(&headers, host) {
         return (StatusCode::FORBIDDEN, message).into_response();
     }
+    if let Err(error) = check_client_user(client, host).await {
+        return (StatusCode::FORBIDDEN, error.message).into_response();
+    }
     // Players look for subtitles under similar names.
     match find_grant(&grants, &token).filter(|grant| name == build_file_name(&grant.media.name)) {
         Some(grant) => response::build_response(grant, &headers).await,
         None => (StatusCode::NOT_FOUND, "this address is unknown; run `reelswarm play` for a new one").into_response(),
     }
+}
+
+/// The token alone is not enough: every local user can read it in the arguments of the player.
+async fn check_client_user(client: SocketAddr, host: SocketAddr) -> Result<(), NodeError> {
+    run_blocking(move || match is_client_owned_by_user(client.port(), host.port()) {
+        Ok(true) if client.ip() == host.ip() => Ok(()),
+        Ok(_) => Err(NodeError::other("only programs of the user who runs the daemon can open this address")),
+        Err(error) => Err(NodeError::from_io("cannot find the user of this connection", error)),
+    })
+    .await
 }
 
 /// Also marks the grant as the most recently used.

@@ -77,6 +77,7 @@ fn describe_token(control: &Control, token_id: TokenId) -> Result<Option<(TokenI
     let Ok(record) = result else { return Ok(None) };
     let replica = control.lock_replica();
     let description = match &record.invitation {
+        _ if replica.is_removed() => return Ok(None),
         Some(Invitation::Member { name, .. }) if check_member_token(replica.log(), token_id, name).is_err() => {
             return Ok(None);
         }

@@ -136,7 +136,7 @@ impl Synchronizer {
         }
     }
 
-    fn probe_peer(&mut self, peer: DeviceId) {
+    pub(super) fn probe_peer(&mut self, peer: DeviceId) {
         let summary = self.summarize_set();
         self.neighbours.send_probe(peer, true, summary, &mut self.outbox, self.now);
     }

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, Digest};
 use reelswarm_log::{Charge, EntryId};
 
-use self::readiness::PartialReconciliations;
+use self::readiness::{MINORITY_TIMEOUT, PartialReconciliations};
 use super::gossip::Gossip;
 use super::index::{EntryIndex, Partition};
 use super::intake::{Intake, Source};
@@ -65,6 +65,10 @@ pub struct Synchronizer {
     state: SyncState,
     has_started_empty: bool,
     has_reconciled: bool,
+    has_reached_group: bool,
+    /// Set from a start or a long suspension until the device has the entries of an up-to-date peer or of a quorum. After
+    /// this time, it answers like an isolated device.
+    quorum_deadline: Option<Duration>,
     is_resuming: bool,
     partial_reconciliations: PartialReconciliations,
     has_unannounced_entries: bool,
@@ -95,6 +99,8 @@ impl Synchronizer {
             state: SyncState::Syncing,
             has_started_empty: false,
             has_reconciled: false,
+            has_reached_group: false,
+            quorum_deadline: Some(now + MINORITY_TIMEOUT),
             is_resuming: false,
             partial_reconciliations: PartialReconciliations::default(),
             has_unannounced_entries: false,
@@ -135,6 +141,11 @@ impl Synchronizer {
         if self.peers.set_device(device, site) {
             self.neighbours.reset_search_backoff();
         }
+    }
+
+    /// Must follow [`Self::set_device`].
+    pub fn set_storage_role(&mut self, device: DeviceId, is_storage: bool) {
+        self.peers.set_storage_role(device, is_storage);
     }
 
     pub fn remove_device(&mut self, device: DeviceId) {

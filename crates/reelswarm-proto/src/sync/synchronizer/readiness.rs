@@ -1,4 +1,7 @@
 //! Derives the device's [`SyncState`] from finished sessions, replies and suspensions (invariant I4).
+//!
+//! Devices that have all just started or woken become ready together, because they may be the survivors of a group and
+//! have to repair. But they may all be stale, so without a quorum they vouch neither for answers nor for other devices.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,10 +14,11 @@ use crate::sync::{Presence, SyncMessage, SyncState};
 
 /// How long a device that has reconciled only with syncing peers searches the group for a ready one.
 const READY_PEER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same after a start, while the device has fewer syncing peers than the quorum. Both disks may be old.
-const MINORITY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same after a start, while the device has fewer syncing peers than [`RESTART_PEER_COUNT`]. Both disks may be old.
+pub(super) const MINORITY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Syncing peers that restart a stopped group together with this device. A majority of the group also does.
-const QUORUM_PEER_COUNT: usize = 2;
+const RESTART_PEER_COUNT: usize = 2;
+const QUORUM_SEARCH_FANOUT: usize = 2;
 /// A longer interval between two calls means that the process may have missed entries. It is four poll intervals.
 const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(1);
 /// After a longer one, the neighbours have ended their subscriptions, and the links may be bound to a previous address.
@@ -26,12 +30,30 @@ pub(super) struct PartialReconciliations {
     peers: BTreeSet<DeviceId>,
     /// When the device stops waiting for a ready peer.
     deadline: Option<Duration>,
+    /// Whether `peers` include an up-to-date one, or form a quorum.
+    has_quorum: bool,
 }
 
 impl Synchronizer {
     /// Whether this process has ever been ready.
     pub fn has_reconciled(&self) -> bool {
         self.has_reconciled
+    }
+
+    /// Whether this process has ever had the entries of an up-to-date peer or of a quorum.
+    pub fn has_reached_group(&self) -> bool {
+        self.has_reconciled && self.has_reached_group
+    }
+
+    /// Returns the state that applies to users' requests. Unlike [`Self::get_state`], it is ready only while the device is
+    /// up to date.
+    pub fn get_request_state(&self) -> SyncState {
+        let is_minority = self.quorum_deadline.is_some_and(|deadline| self.now >= deadline) && !self.has_ready_source();
+        match self.state {
+            SyncState::Ready if is_minority && !self.is_resuming => SyncState::Isolated,
+            SyncState::Ready if !self.is_up_to_date() => SyncState::Syncing,
+            state => state,
+        }
     }
 
     /// Whether the device has not reconciled since it was last suspended. After a short suspension, which may be only
@@ -52,7 +74,8 @@ impl Synchronizer {
 
     /// Returns to the state of a new process.
     pub fn restart_reconciliation(&mut self) {
-        self.has_reconciled = false;
+        (self.has_reconciled, self.has_reached_group) = (false, false);
+        self.quorum_deadline = Some(self.now + MINORITY_TIMEOUT);
         self.discard_sessions();
         self.set_state(SyncState::Syncing);
     }
@@ -67,6 +90,7 @@ impl Synchronizer {
             for peer in std::mem::take(&mut self.neighbours).list_neighbours() {
                 self.outbox.disconnect_peer(peer);
             }
+            self.quorum_deadline = Some(now);
             self.set_state(SyncState::Syncing);
         } else if interval >= SUSPENSION_THRESHOLD && self.state != SyncState::Isolated {
             self.neighbours.restart_probes(now);
@@ -85,6 +109,10 @@ impl Synchronizer {
     }
 
     pub(super) fn is_up_to_date(&self) -> bool {
+        self.is_operating() && self.quorum_deadline.is_none()
+    }
+
+    fn is_operating(&self) -> bool {
         self.state == SyncState::Ready && !self.is_resuming
     }
 
@@ -109,7 +137,11 @@ impl Synchronizer {
                 session.poll_requests(peer, &self.index, &mut self.verification, &mut self.outbox, now)
             });
             let Some((peer, session)) = finished_sessions.next() else { return };
-            self.record_reconciliation(peer, session.peer_summary.is_syncing, session.has_refusals);
+            if !session.has_omissions {
+                self.record_reconciliation(peer, session.peer_summary.is_syncing, session.has_refusals);
+            } else if !self.is_up_to_date() {
+                self.probe_peer(peer);
+            }
             self.report_unannounced_entries();
         }
     }
@@ -119,13 +151,21 @@ impl Synchronizer {
         if self.is_up_to_date() {
             return;
         }
-        self.partial_reconciliations.peers.insert(peer);
+        let is_new_peer = self.partial_reconciliations.peers.insert(peer);
         let peer_count = self.partial_reconciliations.peers.len();
+        self.partial_reconciliations.has_quorum |=
+            !is_peer_syncing || self.peers.is_quorum(&self.partial_reconciliations.peers);
         if !(is_peer_syncing || has_refusals) || peer_count >= self.peers.len() {
             return self.set_state(SyncState::Ready);
         }
+        if is_new_peer && self.quorum_deadline.is_some() && !self.partial_reconciliations.has_quorum {
+            self.extend_quorum_search();
+        }
+        if self.is_operating() && !self.partial_reconciliations.has_quorum {
+            return;
+        }
         let mut timeout = self.peers.adapt_timeout(READY_PEER_TIMEOUT);
-        if is_peer_syncing && !self.has_reconciled && peer_count < QUORUM_PEER_COUNT {
+        if is_peer_syncing && !self.has_reconciled && peer_count < RESTART_PEER_COUNT {
             // A peer with an intact database becomes ready by itself, and then ends this wait.
             if self.has_started_empty {
                 return;
@@ -136,6 +176,14 @@ impl Synchronizer {
         }
         let deadline = self.partial_reconciliations.deadline.get_or_insert(Duration::MAX);
         *deadline = (self.now + timeout).min(*deadline);
+    }
+
+    /// Each new syncing peer causes further probes, so a group that starts as a whole has a quorum after a few round trips.
+    fn extend_quorum_search(&mut self) {
+        let (summary, known_peers) = (self.summarize_set(), &self.partial_reconciliations.peers);
+        for peer in self.peers.sample_devices(None, QUORUM_SEARCH_FANOUT, |peer| !known_peers.contains(&peer)) {
+            self.neighbours.send_probe(peer, false, summary, &mut self.outbox, self.now);
+        }
     }
 
     pub(super) fn record_reply(&mut self, peer: DeviceId) {
@@ -153,7 +201,7 @@ impl Synchronizer {
         if self.peers.is_empty() || self.neighbours.has_subscriptions() {
             self.isolation_deadline = self.now + self.peers.adapt_timeout(ISOLATION_TIMEOUT);
         }
-        let PartialReconciliations { peers, deadline } = &self.partial_reconciliations;
+        let PartialReconciliations { peers, deadline, .. } = &self.partial_reconciliations;
         let is_wait_over = !peers.is_empty() && deadline.is_some_and(|deadline| self.now >= deadline);
         if self.now >= self.isolation_deadline {
             self.set_state(SyncState::Isolated);
@@ -164,6 +212,9 @@ impl Synchronizer {
 
     fn set_state(&mut self, state: SyncState) {
         let was_up_to_date = self.is_up_to_date();
+        if state == SyncState::Ready && (self.partial_reconciliations.has_quorum || self.peers.is_empty()) {
+            (self.has_reached_group, self.quorum_deadline) = (true, None);
+        }
         (self.state, self.partial_reconciliations) = (state, PartialReconciliations::default());
         if state == SyncState::Ready && !was_up_to_date {
             (self.has_reconciled, self.is_resuming) = (true, false);
@@ -175,7 +226,7 @@ impl Synchronizer {
     }
 
     pub(super) fn report_unannounced_entries(&mut self) {
-        if self.is_up_to_date() && std::mem::take(&mut self.has_unannounced_entries) {
+        if self.is_operating() && std::mem::take(&mut self.has_unannounced_entries) {
             let summary = self.summarize_set();
             for peer in self.neighbours.list_neighbours() {
                 self.outbox.send_message(peer, SyncMessage::SetChanged { summary });

@@ -87,8 +87,61 @@ fn two_stale_devices_wait_for_the_rest_of_the_group() {
         // The two may be all that is left of the group, unless they have no entries.
         cluster.advance_seconds(100);
         assert_eq!(cluster.nodes[0].synchronizer.has_reconciled(), own_entry_count > 0);
+        assert!(!cluster.nodes[0].synchronizer.has_reached_group());
         cluster.is_blocked = |_, _| false;
         cluster.run_until(10, |cluster| cluster.is_converged() && cluster.get_state(0) == SyncState::Ready);
+    }
+}
+
+fn list_request_states<const N: usize>(cluster: &Cluster) -> [SyncState; N] {
+    std::array::from_fn(|index| cluster.nodes[index].synchronizer.get_request_state())
+}
+
+#[test]
+fn woken_minority_is_isolated_and_vouches_for_no_started_device() {
+    let mut cluster = start_cluster(8, 1);
+    cluster.is_blocked = |first, second| (first < 3) != (second < 3);
+    cluster.nodes[..3].iter_mut().for_each(|node| node.is_frozen = true);
+    cluster.advance_seconds(60);
+    cluster.nodes[..3].iter_mut().for_each(|node| node.is_frozen = false);
+    cluster.nodes[2].synchronizer.restart_reconciliation();
+    cluster.advance_seconds(60);
+    assert_eq!(list_request_states::<3>(&cluster), [SyncState::Isolated; 3]);
+    assert_eq!([0, 1, 2].map(|index| cluster.nodes[index].synchronizer.has_reached_group()), [true, true, false]);
+    cluster.is_blocked = |_, _| false;
+    cluster.run_until(15, |cluster| list_request_states::<3>(cluster) == [SyncState::Ready; 3]);
+}
+
+#[test]
+fn session_that_missed_a_listed_entry_does_not_end_the_catch_up() {
+    let mut cluster = start_cluster(2, 1);
+    cluster.preload_entries(&[1], Urgent, 1);
+    // The peer lists the entry and then cannot read it, as after a compaction.
+    let entries = std::mem::take(&mut cluster.nodes[1].entries);
+    cluster.nodes[0].synchronizer.restart_reconciliation();
+    cluster.advance_seconds(6);
+    assert_eq!(cluster.get_state(0), SyncState::Syncing);
+    cluster.nodes[1].entries = entries;
+    cluster.run_until(5, |cluster| cluster.get_state(0) == SyncState::Ready);
+    assert!(cluster.is_converged());
+}
+
+#[test]
+fn started_minority_is_isolated_unless_it_has_most_storage_devices() {
+    for (storage_indexes, expected) in [([0, 8, 9], SyncState::Isolated), ([0, 1, 9], SyncState::Ready)] {
+        let mut cluster = Cluster::new(10, 1, 1);
+        cluster.preload_entries(&Vec::from_iter(0..10), Urgent, 10);
+        for node in &mut cluster.nodes {
+            storage_indexes.iter().for_each(|&index| node.synchronizer.set_storage_role(get_device_id(index), true));
+        }
+        cluster.is_blocked = |first, second| (first < 4) != (second < 4);
+        cluster.advance_seconds(60);
+        assert_eq!(list_request_states::<4>(&cluster), [expected; 4]);
+        // The survivors of a group become its majority once the others are removed.
+        for node in &mut cluster.nodes[..4] {
+            (4..8).for_each(|index| node.synchronizer.remove_device(get_device_id(index)));
+        }
+        cluster.run_until(15, |cluster| list_request_states::<4>(cluster) == [SyncState::Ready; 4]);
     }
 }
 

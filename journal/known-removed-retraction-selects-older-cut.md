@@ -1,0 +1,35 @@
+# A removed device's retraction selected the older cut
+
+Found by the tester who reproduced the limits that the documents admitted.
+
+## How it showed
+
+A removed laptop retracted version 2. A device that had restarted since then fetched version 1, by name and with
+`--latest`, for the 3 s until a holder republished the share.
+
+## Cause
+
+The retraction compacts the `Share`, and only the memory of a running daemon kept its name and version link.
+
+## Fix
+
+The log shows which share numbers a retraction that is not valid has erased. While there is one, `fetch` and `play` by
+name, by prefix or with `--latest` wait for its republication, for at most 60 s after the device learned of it, or 10 s
+after a start. The republished share then makes the selector exit 6.
+
+## Other attempts and what remains
+
+Refusing until the republication was rejected: if nobody else ever had the share, there is nothing for an admin to
+decide, and names would stay blocked for good. Storing the compacted entries would not help a device that never had
+them.
+
+If every device that still has the share is off for longer than the wait, the older cut is still selected.
+
+## Test
+
+`late_retraction_does_not_pass_a_name_to_another_file`, and
+`tests/reproductions/fixed/known_removed_retraction_selects_older_cut.py`.
+
+## Cost
+
+Those commands can start up to 60 s late after such a retraction, whatever name they select.
