@@ -15,10 +15,6 @@ The link's queue waited without a timeout for a piece of an output on that volum
 Reads of a published output run on a worker thread with a timeout of 10 s (`plaintext/volume_access.rs`). While one is
 overdue, further reads of that volume fail at once. The record stays, so the output returns with its volume.
 
-## Other attempts and what remains
-
-Reads and writes of a staged output still have no timeout.
-
 ## Test
 
 `blocked_access_fails_only_its_own_volume_and_only_until_it_returns`, and the script.

@@ -79,6 +79,14 @@ impl PieceCopy {
         dispatch!(self, copy => copy.read_piece(piece_index))
     }
 
+    /// As [`Self::read_piece`], but never waits long for a user's volume.
+    pub fn read_piece_with_timeout(&self, piece_index: u32) -> Result<(PooledBuffer, SignedHash)> {
+        match self {
+            Self::Sealed(copy) => copy.read_piece(piece_index),
+            Self::Plaintext(copy) => copy.read_piece_with_timeout(piece_index),
+        }
+    }
+
     /// The caller has verified both arguments. Has no effect if the piece is present.
     pub fn write_piece(&self, piece_index: u32, ciphertext: &[u8], signed_hash: SignedHash) -> Result<()> {
         dispatch!(self, copy => copy.write_piece(piece_index, ciphertext, signed_hash))

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use reelswarm_crypto::{DeviceId, SignedHash};
 use reelswarm_proto::swarm::PieceHeader;
+use reelswarm_store::PieceCopy;
 
 use super::delta::{SharedRecipes, WireForm};
 use super::piece_cache::VerifiedPiece;
@@ -39,7 +40,8 @@ impl ClaimedPiece {
     fn read_piece(&self) -> Option<VerifiedPiece> {
         self.get_cached_piece().or_else(|| {
             let index = self.header.index;
-            let result = self.session.read_piece(index).inspect_err(|error| {
+            // The pieces of other files wait behind this one.
+            let result = self.session.read_piece_with(index, PieceCopy::read_piece_with_timeout).inspect_err(|error| {
                 tracing::warn!(file_id = %self.session.file_id, index, %error, "cannot serve a piece");
             });
             let (ciphertext, SignedHash { signature, .. }) = result.ok()?;

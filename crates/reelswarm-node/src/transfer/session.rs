@@ -19,7 +19,7 @@ use super::piece_cache::PieceCache;
 use super::piece_io::StoreQueue;
 use super::seal_order::SealOrder;
 use super::seal_pacer::SealPacer;
-use super::storage::{PieceStorage, Target};
+use super::storage::{CopyReader, PieceStorage, Target};
 use crate::control::FileAvailability;
 use crate::error::NodeError;
 
@@ -105,7 +105,16 @@ impl Session {
 
     /// Blocks, and reports the damage that it finds.
     pub fn read_piece(self: &Arc<Self>, index: u32) -> Result<(PooledBuffer, SignedHash), StoreError> {
-        let (result, has_lost_piece) = self.storage.read_piece(index);
+        self.read_piece_with(index, PieceCopy::read_piece)
+    }
+
+    /// As [`Self::read_piece`], with another way to read each copy.
+    pub fn read_piece_with(
+        self: &Arc<Self>,
+        index: u32,
+        read_copy: CopyReader,
+    ) -> Result<(PooledBuffer, SignedHash), StoreError> {
+        let (result, has_lost_piece) = self.storage.read_piece(index, read_copy);
         if has_lost_piece && !self.is_damage_reported.swap(true, Ordering::AcqRel) {
             self.report_event(SessionEvent::Damaged);
         }

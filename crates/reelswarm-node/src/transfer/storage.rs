@@ -14,6 +14,8 @@ use tokio::sync::SetOnce;
 
 use super::error::StepError;
 
+pub type CopyReader = fn(&PieceCopy, u32) -> Result<(PooledBuffer, SignedHash), StoreError>;
+
 /// The copy that one seal or fetch writes.
 pub struct Target {
     pub copy: PieceCopy,
@@ -137,13 +139,17 @@ impl PieceStorage {
     }
 
     /// Returns the piece from the first copy that has it intact, and whether a copy has lost it in this call.
-    pub fn read_piece(&self, index: u32) -> (Result<(PooledBuffer, SignedHash), StoreError>, bool) {
+    pub fn read_piece(
+        &self,
+        index: u32,
+        read_copy: CopyReader,
+    ) -> (Result<(PooledBuffer, SignedHash), StoreError>, bool) {
         if let Some((ciphertext, signed_hash)) = self.buffered_pieces.lock().get(&index) {
             return (Ok((ciphertext[..].into(), *signed_hash)), false);
         }
         let (sources, mut last_error) = (self.copies.lock().sources.clone(), None);
         for copy in sources.iter().filter(|copy| copy.has_piece(index)) {
-            match copy.read_piece(index) {
+            match read_copy(copy, index) {
                 Ok(piece) => return (Ok(piece), last_error.is_some()),
                 Err(error) => last_error = Some(error),
             }

@@ -54,16 +54,17 @@ pub(super) struct Backing {
 }
 
 impl Backing {
-    /// Calls `read` with the path and the listing of the content. For a published output, that has a timeout.
+    /// Calls `read` with the path and the listing of the content. For a published output, it always has a timeout.
     fn access_content<T: Send + 'static>(
         &self,
+        has_timeout: bool,
         read: impl FnOnce(&Path, Option<&PackedListing>) -> std::io::Result<T> + Send + 'static,
     ) -> std::io::Result<T> {
         let (path, listing) = (self.header.get_content_path(), self.content.get_listing().cloned());
         let job = move || read(&path, listing.as_deref());
         match self.content {
-            Content::Staged(_) => job(),
-            Content::Published(_) => self.volume_access.run_job(&self.header, job),
+            Content::Staged(_) if !has_timeout => job(),
+            _ => self.volume_access.run_job(&self.header, job),
         }
     }
 }
@@ -248,6 +249,15 @@ impl PlaintextCopy {
 
     /// Reads a piece and seals it again. A mismatch makes the piece absent, or ends the copy if it is published.
     pub fn read_piece(&self, index: u32) -> Result<(PooledBuffer, SignedHash)> {
+        self.reseal_piece(index, false)
+    }
+
+    /// As [`Self::read_piece`], but also gives up on a staged output whose volume does not answer. That keeps the piece.
+    pub fn read_piece_with_timeout(&self, index: u32) -> Result<(PooledBuffer, SignedHash)> {
+        self.reseal_piece(index, true)
+    }
+
+    fn reseal_piece(&self, index: u32, has_timeout: bool) -> Result<(PooledBuffer, SignedHash)> {
         let (backing, file_id) = (self.backing.read(), self.file_id);
         self.check_valid()?;
         let corrupt_piece = StoreError::CorruptPiece { file_id, piece_index: index };
@@ -261,9 +271,15 @@ impl PlaintextCopy {
         }
         let mut buffer = PooledBuffer::new(self.layout.ciphertext_len(index));
         let (offset, length) = (self.layout.plaintext_offset(index), self.layout.plaintext_len(index));
-        let result = backing.access_content(move |path, listing| {
+        let result = backing.access_content(has_timeout, move |path, listing| {
             read_content(path, listing, offset, &mut buffer[..length]).map(|()| buffer)
         });
+        let result = match (result, &backing.content) {
+            (Err(error), Content::Staged(output)) if has_timeout && error.kind() == std::io::ErrorKind::TimedOut => {
+                return Err(error).add_context("read", output.path());
+            }
+            (result, _) => result,
+        };
         let unhashed_buffer = result.as_ref().ok().filter(|_| needs_subtree);
         let subtree_hash = unhashed_buffer.map(|buffer| hash_plaintext_piece(self.layout, index, &buffer[..length]));
         let is_lasting = result.as_ref().err().is_none_or(is_lasting_error);
@@ -283,7 +299,7 @@ impl PlaintextCopy {
     pub fn read_unverified(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
         let (backing, mut bytes) = (self.backing.read(), PooledBuffer::new(buffer.len()));
         let (stamps, publication) = (self.published_stamps.clone(), backing.header.publication);
-        let bytes = backing.access_content(move |path, listing| {
+        let bytes = backing.access_content(true, move |path, listing| {
             let stamps = stamps.get_or_init(|| {
                 let (actual, stamps) = inspect_content(path, listing).ok()?;
                 (actual.fingerprint == publication?.fingerprint).then_some(stamps)
@@ -307,7 +323,7 @@ impl PlaintextCopy {
     /// Drops `range` of a single file from the page cache.
     pub(crate) fn evict_range(&self, range: std::ops::Range<u64>) {
         let size_bytes = self.layout.size_bytes();
-        let _ = self.backing.read().access_content(move |path, _| {
+        let _ = self.backing.read().access_content(true, move |path, _| {
             if reelswarm_sys::should_evict(path, size_bytes) {
                 reelswarm_sys::advise_cache(&open_for_reading(path)?, range, reelswarm_sys::CacheAdvice::Evict);
             }
