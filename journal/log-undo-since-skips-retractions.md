@@ -17,4 +17,7 @@ with its full ID if that does not select it.
 **Alternatives and wrong guesses.** Looking for the retraction when the audit writer formats the share would record it twice,
 because that writer sees a later log.
 
+**What remains.** A file that its own device retracted before the admin's device listed it has no ID in that log. `--undo-since` only
+warns of it, and `restore` needs the ID from `recover`. Asking the holders was not built, because it can delay an urgent removal.
+
 **Cost.** One lookup for each inserted share.

@@ -142,6 +142,15 @@ impl EpochGraph {
         children.filter_map(|child| self.nodes[*child].entry.as_ref())
     }
 
+    /// Returns the devices to which `epoch_ids` or their ancestors are wrapped. Inheritances are left out, because any
+    /// member can claim one.
+    pub fn list_named_devices(&self, epoch_ids: &[EntryId]) -> Vec<DeviceId> {
+        let indexes = epoch_ids.iter().filter_map(|epoch_id| self.node_indexes.get(epoch_id).copied()).collect();
+        let ancestors = self.collect_ancestors(indexes, &mut vec![false; self.nodes.len()]).into_iter();
+        let recipients = ancestors.flat_map(|index| &self.nodes[index].recipients);
+        recipients.map(|index| self.interner.device_ids()[*index as usize]).collect()
+    }
+
     /// Returns `worklist` and its ancestors. `is_visited` is scratch space, all `false` on entry and on return.
     fn collect_ancestors(&self, mut worklist: Vec<usize>, is_visited: &mut [bool]) -> Vec<usize> {
         let mut ancestors = Vec::new();

@@ -9,7 +9,8 @@ use reelswarm_crypto::{DeviceId, FileId};
 use crate::decisions::Validity;
 use crate::payload::Payload;
 use crate::ranges::get_guard_number;
-use crate::{EntryId, EntryKind, Log, VerifiedEntry};
+use crate::retractions::unite_ranges;
+use crate::{EntryId, EntryKind, Log, ShareRanges, VerifiedEntry};
 
 /// A share or a retraction of one file by one device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,6 +103,15 @@ impl Log {
             }
         }
         changes
+    }
+
+    /// Whether `device_id` has retracted own files that are not among `known_ids`, and whose IDs the log lacks. Repetitions
+    /// of a sibling's retractions do not count.
+    pub fn has_unidentified_retractions(&self, device_id: DeviceId, known_ids: impl Iterator<Item = FileId>) -> bool {
+        let ranges = unite_ranges(self.files.get_retractions(device_id).into_iter().flat_map(|all| &all.own));
+        let file_ids = known_ids.filter(|id| id.device() == device_id).chain(self.files.list_device_files(device_id));
+        let known_ranges = ShareRanges::from_iter(file_ids.map(|file_id| file_id.share_number().into()));
+        !known_ranges.union(&ranges.get_guard_ranges()).is_superset(&ranges)
     }
 
     /// Returns the retractions that a `Finalize` can make permanent.

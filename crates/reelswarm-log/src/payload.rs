@@ -258,7 +258,8 @@ pub struct Revoke {
 /// left out some of their devices.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Withhold {
-    /// The author's own share numbers. A stolen sibling could otherwise have keys passed on that it never had.
+    /// The author's own share numbers, or those of a sibling's files that it has reshared. Only the author acts on the
+    /// latter, or a stolen device could have keys passed on that it never had.
     pub ranges: ShareRanges,
     pub member_ids: Vec<MemberId>,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use reelswarm_crypto::{DeviceId, ShareNumber};
+use reelswarm_crypto::{DeviceId, FileId, ShareNumber};
 
 use crate::decisions::Validity;
 use crate::payload::Withhold;
@@ -59,9 +59,18 @@ impl Log {
             .map(|(_, withhold)| withhold)
     }
 
-    /// Returns the members that are entitled to the key of `number`, although its wraps may omit their devices.
-    pub(crate) fn list_entitled_members(&self, number: ShareNumber) -> BTreeSet<MemberId> {
-        let withholdings = self.iter_withholdings(number.device);
+    /// Whether `device_id` was left out of the wraps of `file_id`, and a device of the sharer will now pass the key on.
+    pub fn is_key_owed(&self, file_id: FileId, device_id: DeviceId) -> bool {
+        let member_ids = self.list_entitled_members(file_id.device(), file_id.share_number());
+        let sharer = self.get_member_id(file_id.device());
+        self.may_receive_keys(device_id)
+            && self.get_member_id(device_id).is_some_and(|member_id| member_ids.contains(&member_id))
+            && self.iter_current_device_ids().any(|id| id != device_id && self.get_member_id(id) == sharer)
+    }
+
+    /// Returns the members that are entitled to the key of `number`, although the wraps by `author` may omit their devices.
+    pub(crate) fn list_entitled_members(&self, author: DeviceId, number: ShareNumber) -> BTreeSet<MemberId> {
+        let withholdings = self.iter_withholdings(author);
         let withholdings = withholdings.filter(|withhold| withhold.ranges.contains_range(number.into()));
         withholdings.flat_map(|withhold| &withhold.member_ids).copied().collect()
     }

@@ -185,10 +185,8 @@ impl Author<'_> {
         extensions: &[(DeviceId, DirectWrap)],
         rng: &mut impl CryptoRng,
     ) -> Result<(Vec<VerifiedEntry>, Wraps), AuthorError> {
-        let mut entries = Vec::new();
-        if file_id.device() == self.device_id() {
-            entries = self.record_withheld_keys(&ShareRanges::from_iter([range]), self.log.list_withheld_members())?;
-        }
+        let mut entries =
+            self.record_withheld_keys(&ShareRanges::from_iter([range]), self.log.list_withheld_members())?;
         let max_direct_wraps = MAX_DIRECT_WRAPS.saturating_sub(extensions.len());
         let mut wraps = self.wrap_within_limit(file_key, file_id.as_bytes(), max_direct_wraps, &mut entries, rng)?;
         wraps.devices.extend(extensions);

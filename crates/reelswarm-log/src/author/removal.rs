@@ -174,7 +174,14 @@ impl<'a> Author<'a> {
         {
             revoked_epochs.extend(admit.inherited_epochs.iter().map(|(epoch_id, _)| *epoch_id));
         }
-        let markers = [self.list_revocation_ids(target), vec![Remove::UNCONFIRMED_MARKER]].concat();
+        let mut markers = [self.list_revocation_ids(target), vec![Remove::UNCONFIRMED_MARKER]].concat();
+        let principal_id = match target {
+            RemovalTarget::Device(device_id) => device_id,
+            RemovalTarget::Member(member_id) => member_id.founder(),
+        };
+        if self.log.membership.requires_root(target) && !self.log.has_valid_removal(principal_id) {
+            markers.extend(self.log.list_invitation_survivors(principal_id));
+        }
         split_list(others, MAX_SURVIVORS - markers.len() - admissions.len())
             .map(|chunk| {
                 let entry_ids = admissions.iter().chain(chunk).map(|entry| entry.id());

@@ -1,14 +1,30 @@
-//! Signs `Withhold` entries, and the `Grant`s that pass withheld keys on after a reinstatement.
+//! Signs `Withhold` entries, and the `Grant`s that pass keys on to reinstated members and to further devices of members.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use rand::CryptoRng;
-use reelswarm_crypto::FileId;
+use reelswarm_crypto::{DeviceId, FileId};
 
 use super::{Author, AuthorResult};
 use crate::limits::{MAX_DIRECT_WRAPS, MAX_RETRACT_RANGES, MAX_WITHHELD_MEMBERS};
 use crate::payload::{Payload, Withhold};
-use crate::{Device, FileState, KeyHolderIndex, MemberId, ShareRanges};
+use crate::{Device, EntryId, FileState, KeyHolderIndex, Log, MemberId, RemovalTarget, ShareRanges};
+
+/// The members that are owed the key of a file: `member_ids`, and those of the devices that the wraps name.
+#[derive(Default, PartialEq, Eq, Hash)]
+struct Entitlement {
+    member_ids: BTreeSet<MemberId>,
+    epoch_ids: Vec<EntryId>,
+    device_ids: Vec<DeviceId>,
+}
+
+impl Entitlement {
+    fn list_members(&self, log: &Log) -> BTreeSet<MemberId> {
+        let device_ids =
+            log.epochs.list_named_devices(&self.epoch_ids).into_iter().chain(self.device_ids.iter().copied());
+        device_ids.filter_map(|device_id| log.get_member_id(device_id)).chain(self.member_ids.iter().copied()).collect()
+    }
+}
 
 impl Author<'_> {
     /// Records that `member_ids` are entitled to the keys of this device's files in `ranges`.
@@ -27,10 +43,10 @@ impl Author<'_> {
         Ok(entries)
     }
 
-    /// Gives each key that this member has withheld to the entitled devices that may receive it now, and to no other.
+    /// Gives the key of each file of this member to the entitled devices that lack it and may receive it now, and to no other.
     pub fn grant_withheld_keys(&self, rng: &mut impl CryptoRng) -> AuthorResult {
-        let file_ids = self.list_withheld_files(self.require_current()?.member_id);
-        if file_ids.is_empty() {
+        let entitlements = self.list_entitlements(self.require_current()?.member_id);
+        if entitlements.is_empty() {
             return Ok(Vec::new());
         }
         self.require_quota()?;
@@ -39,16 +55,20 @@ impl Author<'_> {
             Vec::from_iter(log.iter_current_devices().filter(|device| log.may_receive_keys(device.device_id)));
         // Each group wrap would otherwise start a key tree of its own.
         let has_group_epoch = self.keyring.count_uncovered_devices(log) == 0;
-        for file_id in file_ids {
-            let (holders, member_ids) =
-                (index.get_holders(log, file_id), log.list_entitled_members(file_id.share_number()));
-            let (entitled, later_joiners): (Vec<&Device>, Vec<_>) = (devices.iter())
-                .filter(|device| index.find_member(&holders, device.device_id).is_none())
-                .partition(|device| member_ids.contains(&device.member_id));
-            let device_ids = Vec::from_iter(entitled.iter().map(|device| device.device_id));
+        // Most files have the same recipients as many others.
+        let mut missing_devices = HashMap::new();
+        for (file_id, entitlement) in entitlements {
+            let cache_entry = missing_devices.entry((index.get_holders(log, file_id), entitlement));
+            let (device_ids, has_later_joiners) = cache_entry.or_insert_with_key(|(holders, entitlement)| {
+                let member_ids = entitlement.list_members(log);
+                let (entitled, later_joiners): (Vec<&Device>, Vec<_>) = (devices.iter())
+                    .filter(|device| index.find_member(holders, device.device_id).is_none())
+                    .partition(|device| member_ids.contains(&device.member_id));
+                (Vec::from_iter(entitled.iter().map(|device| device.device_id)), !later_joiners.is_empty())
+            });
             let file_key = (!device_ids.is_empty()).then(|| self.keyring.unwrap_file_key(log, file_id));
             let Some(file_key) = file_key.flatten() else { continue };
-            if later_joiners.is_empty() && has_group_epoch {
+            if !*has_later_joiners && has_group_epoch {
                 let wraps = self.wrap_for_group(&file_key, file_id.as_bytes(), &mut entries, rng)?;
                 entries.push(self.sign_grant(file_id, wraps)?);
                 continue;
@@ -60,19 +80,26 @@ impl Author<'_> {
         Ok(entries)
     }
 
-    /// Returns the live and restorable files of `member_id` that a `Withhold` covers.
-    fn list_withheld_files(&self, member_id: MemberId) -> BTreeSet<FileId> {
-        let log = self.log;
-        let device_ids = log.withholdings.keys().filter(|&&device_id| log.get_member_id(device_id) == Some(member_id));
-        let list_files = |&device_id| {
-            log.iter_withholdings(device_id)
-                .flat_map(move |withhold| log.files.list_files_in_ranges(device_id, &withhold.ranges))
-        };
-        (device_ids.flat_map(list_files))
-            .filter(|&file_id| {
-                let state = log.get_file_state(file_id);
-                state == FileState::Live || state.is_restorable()
-            })
-            .collect()
+    /// Returns the live and restorable files of `member_id` that this device has wrapped or that a `Withhold` covers.
+    ///
+    /// Only the author of a wrap knows that it left a device out by ignorance. Any other may lack that device's removal.
+    fn list_entitlements(&self, member_id: MemberId) -> Vec<(FileId, Entitlement)> {
+        let (log, mut entitlements) = (self.log, Vec::new());
+        let device_ids = log.list_covered_devices(RemovalTarget::Member(member_id));
+        for file_id in device_ids.into_iter().flat_map(|device_id| log.list_device_files(device_id)) {
+            let (state, number) = (log.get_file_state(file_id), file_id.share_number());
+            let mut entitlement =
+                Entitlement { member_ids: log.list_entitled_members(number.device, number), ..Entitlement::default() };
+            let own_entries = log.files.get_entries(file_id).iter().filter(|entry| entry.author() == self.device_id());
+            for (_, wraps) in own_entries.filter_map(|entry| entry.decode_payload()?.into_file_wraps()) {
+                entitlement.member_ids.extend(log.list_entitled_members(self.device_id(), number));
+                entitlement.epoch_ids.extend(wraps.epochs.iter().map(|(epoch_id, _)| *epoch_id));
+                entitlement.device_ids.extend(wraps.devices.iter().map(|(device_id, _)| *device_id));
+            }
+            if (state == FileState::Live || state.is_restorable()) && entitlement != Entitlement::default() {
+                entitlements.push((file_id, entitlement));
+            }
+        }
+        entitlements
     }
 }

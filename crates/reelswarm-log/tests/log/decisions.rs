@@ -1,6 +1,6 @@
 //! I13: what the decisions of admins cover, and what those of a removed admin can do.
 
-use reelswarm_crypto::FileId;
+use reelswarm_crypto::{Digest, FileId};
 use reelswarm_log::*;
 
 use crate::keys::assert_recipients;
@@ -297,4 +297,23 @@ fn finalization_leaves_the_retractions_of_a_device_that_is_being_removed_or_is_r
     group.finalize_removals(&[]).unwrap();
     group.publish(ADMIN, |author, _| author.undo_changes(&changes)).unwrap();
     assert_eq!(get_states(&mut group, [file_id]), [FileState::Live]);
+}
+
+#[test]
+fn rejection_voids_only_the_invitations_of_names_that_the_removal_does_not_keep() {
+    let mut group = Group::new(11, 0);
+    let admin = group.add_member(ADMIN, Role::Admin).unwrap();
+    let name_digests = [2, 3].map(|byte| Digest::from_bytes([byte; 32]));
+    let invite_name = |group: &mut Group, index, name_digest, version| {
+        let invite = Invite { name_digest, version, token_id: TokenId::from_bytes([4; 32]), former_member_count: 0 };
+        group.publish_unchecked(index, Payload::Invite(invite));
+        group.sync_all();
+    };
+    name_digests.into_iter().for_each(|digest| invite_name(&mut group, ADMIN, digest, 1));
+    invite_name(&mut group, admin, name_digests[0], 2);
+    group.remove_device(ADMIN, admin).unwrap();
+    name_digests.into_iter().for_each(|digest| invite_name(&mut group, admin, digest, 3));
+    reject_device(&mut group, admin);
+    let log = group.fold_history();
+    assert_eq!(name_digests.map(|digest| log.list_latest_invites(digest)[0].version), [3, 1]);
 }

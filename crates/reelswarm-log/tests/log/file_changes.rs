@@ -206,3 +206,14 @@ fn later_share_of_a_restricted_member_is_unconfirmed_until_the_restriction_ends(
     group.reject_target(ADMIN, target, &[]).unwrap();
     assert_eq!(group.fold_history().select_latest_version(file_ids[0], []), Ok(later_id));
 }
+
+#[test]
+fn own_retraction_of_an_unknown_file_is_detected_unless_it_is_a_reissue() {
+    let (mut group, file_ids) = share_files(27, 2);
+    retract_files(&mut group, SIBLING, &file_ids[..1]);
+    group.publish(SHARER, |author, _| author.reissue_retractions(&file_ids)).unwrap();
+    retract_files(&mut group, SHARER, &file_ids[1..]);
+    let (log, device_id) = (group.fold_history(), file_ids[0].device());
+    assert!(log.has_unidentified_retractions(device_id, std::iter::empty()));
+    assert!(!log.has_unidentified_retractions(device_id, std::iter::once(file_ids[1])));
+}

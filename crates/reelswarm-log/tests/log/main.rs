@@ -11,6 +11,7 @@ mod history;
 mod keys;
 mod membership;
 mod naive_fold;
+mod owed_keys;
 mod removal;
 mod support;
 mod versions;

@@ -135,11 +135,12 @@ impl Control {
         replica.log().list_file_entries(file_id).into_iter().find(|entry| entry.id() == entry_id)
     }
 
-    /// Returns `None` while the key may depend on a `Rekey` or an `Admit` that has not arrived.
+    /// Returns `None` while the key may depend on a `Rekey`, an `Admit` or an automatic `Grant` that has not arrived.
     pub fn unwrap_file_key(&self, file_id: FileId) -> Result<Option<FileKey>, NodeError> {
         let replica = self.lock_replica();
         match replica.unwrap_file_key(file_id) {
             Err(_) if replica.log().has_unresolved_epochs(file_id) => Ok(None),
+            Err(_) if replica.log().is_key_owed(file_id, self.device_id()) => Ok(None),
             result => Ok(Some(result?)),
         }
     }

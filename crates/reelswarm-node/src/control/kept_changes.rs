@@ -64,7 +64,7 @@ impl ChangeSelector<'_> {
         if self.is_empty() {
             return Ok(Default::default());
         }
-        let changes = self.list_candidates(control, author_ids).await?;
+        let (changes, has_unidentified_files) = self.list_candidates(control, author_ids).await?;
         let min_time = self.max_age.map_or(u64::MAX, |age| get_unix_seconds().saturating_sub(age.as_secs()).max(1));
         let mut selection =
             BTreeSet::from_iter(changes.iter().filter(|kept| kept.received_at >= min_time).map(|kept| kept.change));
@@ -89,16 +89,21 @@ impl ChangeSelector<'_> {
                 kept.name, kept.change.file_id
             )
         });
-        Ok((selected, warnings.collect()))
+        let unidentified_warning = (has_unidentified_files && self.max_age.is_some()).then(|| {
+            "files that were retracted before this device listed them stay retracted; `reelswarm recover` shows their \
+             IDs, and `reelswarm restore ID` lists one again"
+                .to_owned()
+        });
+        Ok((selected, warnings.chain(unidentified_warning).collect()))
     }
 
     /// Returns the valid retractions by `author_ids` within the grace period, and their valid shares of listed files and of
-    /// the files that those retractions hide.
+    /// the files that those retractions hide. Also returns whether they have retracted files whose IDs this device lacks.
     async fn list_candidates(
         self,
         control: &Control,
         author_ids: &BTreeSet<DeviceId>,
-    ) -> Result<Vec<KeptChange>, NodeError> {
+    ) -> Result<(Vec<KeptChange>, bool), NodeError> {
         let sibling_ids = {
             let replica = control.lock_replica();
             let member_ids = BTreeSet::from_iter(author_ids.iter().filter_map(|&id| replica.log().get_member_id(id)));
@@ -131,6 +136,8 @@ impl ChangeSelector<'_> {
                 receipts.entry(FileChange { author, file_id, is_retraction: true }).or_default();
             }
         }
+        let has_unidentified_files = (author_ids.iter())
+            .any(|&author| log.has_unidentified_retractions(author, receipts.keys().map(|change| change.file_id)));
         receipts.retain(|change, (_, received_at)| {
             let is_selectable = *received_at >= min_retraction_time
                 || undated_changes.contains(change)
@@ -150,7 +157,7 @@ impl ChangeSelector<'_> {
         let is_candidate = |kept: &KeptChange| {
             retracted_ids.contains(&kept.change.file_id) || (kept.is_listed && log.is_change_valid(kept.change))
         };
-        Ok(changes.filter(is_candidate).collect())
+        Ok((changes.filter(is_candidate).collect(), has_unidentified_files))
     }
 }
 
@@ -271,7 +278,7 @@ pub async fn restore_file(
     let root_key = control.load_root_key(root_key_path).await?;
     let removed_ids = control.lock_replica().log().list_removed_devices();
     let files = [selector.to_owned()];
-    let mut retractions =
+    let (mut retractions, _) =
         ChangeSelector { max_age: None, files: &files, grace_period }.list_candidates(control, &removed_ids).await?;
     retractions.retain(|kept| kept.change.is_retraction);
     let voided_files = control.list_voided_files();

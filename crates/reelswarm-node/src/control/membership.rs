@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use reelswarm_log::{Device, DeviceInfo, Member, Role};
 
+use super::removal_check::join_names;
 use super::{Control, DeviceSummary, MemberSummary};
 
 impl Control {
@@ -17,6 +18,24 @@ impl Control {
             MemberSummary { name: member.name, member_id: member.member_id.to_string(), is_admin, devices }
         };
         replica.log().list_members().into_iter().map(summarize_member).collect()
+    }
+
+    /// Returns a warning if this device has shared files while it did not know some members.
+    pub fn describe_missed_members(&self) -> Option<String> {
+        let replica = self.lock_replica();
+        let (log, files) = (replica.log(), replica.list_missed_members());
+        let file_names =
+            files.iter().filter_map(|(file_id, _)| Some(format!("{:?}", log.get_file(*file_id)?.description.name)));
+        let member_ids = BTreeSet::from_iter(files.iter().flat_map(|(_, member_ids)| member_ids.iter().copied()));
+        let member_names = member_ids.iter().filter_map(|&id| Some(format!("{:?}", log.get_member_name(id)?)));
+        (!files.is_empty()).then(|| {
+            format!(
+                "this device was offline when it shared {}, and gave no key to the new members {}; if they need one, run \
+                 `reelswarm reshare FILE`",
+                join_names(file_names, files.len()),
+                join_names(member_names, member_ids.len())
+            )
+        })
     }
 
     /// Returns a warning if members are listed although a rejected admin has removed them or their devices.

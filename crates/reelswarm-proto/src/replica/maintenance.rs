@@ -40,7 +40,7 @@ pub(super) struct Maintenance {
     rekey_time: Option<Duration>,
     /// This device authored the removal. Others skip the rekey if clean epochs already cover every device.
     is_rekey_required: bool,
-    withheld_keys: WithheldKeys,
+    pub withheld_keys: WithheldKeys,
     retry_time: Duration,
 }
 
@@ -51,7 +51,7 @@ fn draw_turn_delay(core: &Core, rng: &mut StdRng) -> Duration {
 }
 
 impl Maintenance {
-    pub fn new(core: &Core, grace_period: Duration) -> Self {
+    pub fn new(core: &Core, grace_period: Duration, withheld_keys: WithheldKeys) -> Self {
         Self {
             unreviewed_files: BTreeSet::from_iter(core.log.list_device_files(core.device_id)),
             reissues: VecDeque::new(),
@@ -62,7 +62,7 @@ impl Maintenance {
             erased_files: ErasedFiles::new(&core.log, core.now),
             rekey_time: None,
             is_rekey_required: false,
-            withheld_keys: WithheldKeys::new(core.now),
+            withheld_keys,
             retry_time: Duration::ZERO,
         }
     }
@@ -95,7 +95,7 @@ impl Maintenance {
         self.rekey_time = is_rekey_lost.then_some(core.now).or(self.rekey_time);
         self.unreviewed_files.extend(core.log.list_device_files(core.device_id));
         self.reissues.clear();
-        self.withheld_keys.retry_grants(core.now);
+        self.withheld_keys.handle_write_failure(core.now);
         self.preservation_time.get_or_insert(core.now);
         self.retry_time = core.now + RETRY_DELAY;
     }

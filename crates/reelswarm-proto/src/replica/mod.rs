@@ -106,6 +106,7 @@ impl Replica {
         let registers = RegisterPublisher::new(settings.machine_id);
         let grace_period = settings.grace_period;
         let durability = Durability::new(device_id, run_id, settings, &stored, StdRng::from_rng(&mut rng), now)?;
+        let withheld_keys = withheld_keys::WithheldKeys::load(&stored.local_records, now)?;
         let mut synchronizer = Synchronizer::new(device_id, StdRng::from_rng(&mut rng), now);
         for entry in stored.log.iter_entries() {
             synchronizer.insert_entry(entry.into(), EntryOrigin::Disk);
@@ -123,7 +124,7 @@ impl Replica {
             sync_time: now,
         };
         let mut replica = Self {
-            maintenance: Maintenance::new(&core, grace_period),
+            maintenance: Maintenance::new(&core, grace_period, withheld_keys),
             core,
             rng,
             next_share_number: ShareNumber { device: device_id, run_id, counter: 0 },

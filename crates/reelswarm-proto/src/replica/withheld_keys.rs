@@ -1,56 +1,124 @@
-//! Passes the keys of this member's files on to the devices that were left out of their wraps, once those are reinstated.
+//! Passes the keys of this member's files on to the devices that were left out of their wraps, but are entitled to them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use reelswarm_crypto::DeviceId;
-use reelswarm_log::{EntryKind, LogChange, ShareRange, ShareRanges, VerifiedEntry};
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{
+    EntryKind, FileState, Invitation, LogChange, MemberId, Payload, ShareRange, ShareRanges, VerifiedEntry,
+};
 
-use super::Core;
+use super::{Core, Replica, ReplicaError};
+use crate::durability::encode_value;
+use crate::sync::SyncState;
+
+const RECORD_KEY: &[u8] = b"omitted-devices";
 
 /// Lets the other entries of a decision and its `Rekey` arrive first. The random part spreads the devices of one member,
 /// so that usually only one of them signs.
 const GRANT_DELAY: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(6);
 
+type OmittedRanges = BTreeMap<DeviceId, ShareRanges>;
+
 pub(super) struct WithheldKeys {
-    /// The share numbers of this run that omit a device whose removal may still lose its validity. Recording them in the
+    /// The share numbers whose wraps omit a device whose removal may still lose its validity. Recording them in the
     /// log at once would cost a permanent entry for each run, as long as any such removal is not finalized.
-    omitted_ranges: BTreeMap<DeviceId, ShareRanges>,
+    omitted_ranges: OmittedRanges,
+    /// Replaces `omitted_ranges` if the outstanding write succeeds.
+    written_ranges: Option<OmittedRanges>,
+    /// The files that this device has shared since it was last ready.
+    offline_files: Vec<FileId>,
+    /// For each of those, the members whose admissions arrived in the next catch-up.
+    missed_members: BTreeMap<FileId, BTreeSet<MemberId>>,
     grant_time: Option<Duration>,
 }
 
+impl Replica {
+    /// Returns the live files that this run shared while it was out of date, with the members that it did not know then. Those
+    /// may have joined after the share, so only a reshare gives them the key.
+    pub fn list_missed_members(&self) -> Vec<(FileId, &BTreeSet<MemberId>)> {
+        let files = self.maintenance.withheld_keys.missed_members.iter().map(|(file_id, members)| (*file_id, members));
+        files.filter(|(file_id, _)| self.core.log.get_file_state(*file_id) == FileState::Live).collect()
+    }
+}
+
 impl WithheldKeys {
-    pub fn new(now: Duration) -> Self {
-        Self { omitted_ranges: BTreeMap::new(), grant_time: Some(now + GRANT_DELAY.start) }
+    pub fn load(local_records: &[(Vec<u8>, Vec<u8>)], now: Duration) -> Result<Self, ReplicaError> {
+        let record = local_records.iter().find(|(key, _)| key == RECORD_KEY);
+        Ok(Self {
+            omitted_ranges: record
+                .map(|(_, value)| postcard::from_bytes(value))
+                .transpose()
+                .map_err(ReplicaError::InvalidRecord)?
+                .unwrap_or_default(),
+            written_ranges: None,
+            offline_files: Vec::new(),
+            missed_members: BTreeMap::new(),
+            grant_time: Some(now + GRANT_DELAY.start),
+        })
+    }
+
+    /// Returns the local record that has to be written together with the `entries` of a command. An automatic `Grant`
+    /// must not be passed here, because it entitles no later joiner.
+    pub fn record_omissions(&mut self, entries: &[VerifiedEntry], core: &Core) -> Option<(Vec<u8>, Option<Vec<u8>>)> {
+        let ranges = ShareRanges::from_iter(entries.iter().filter_map(|entry| {
+            let range = ShareRange::from(entry.file_id()?.share_number());
+            match entry.kind() {
+                // The later files of this run follow the offer, so they omit the same devices.
+                EntryKind::Offer => Some(ShareRange { last: u32::MAX, ..range }),
+                EntryKind::Share | EntryKind::Grant => Some(range),
+                _ => None,
+            }
+        }));
+        ranges.as_slice().first()?;
+        let (mut omitted_ranges, device_ids) = (self.omitted_ranges.clone(), core.log.list_revocably_removed_devices());
+        omitted_ranges.retain(|id, _| !core.log.has_valid_removal(*id) || device_ids.contains(id));
+        for device_id in device_ids {
+            let device_ranges = omitted_ranges.entry(device_id).or_default();
+            *device_ranges = device_ranges.union(&ranges);
+        }
+        (omitted_ranges != self.omitted_ranges)
+            .then(|| (RECORD_KEY.to_vec(), Some(encode_value(&*self.written_ranges.insert(omitted_ranges)))))
     }
 
     pub fn grant_time(&self) -> Option<Duration> {
         self.grant_time
     }
 
-    pub fn retry_grants(&mut self, now: Duration) {
+    pub fn handle_write_failure(&mut self, now: Duration) {
+        self.written_ranges = None;
         self.grant_time.get_or_insert(now);
     }
 
     pub fn handle_log_change(&mut self, change: &LogChange, is_local: bool, core: &Core, rng: &mut StdRng) {
-        let is_own_record =
-            |entry: &VerifiedEntry| entry.kind() == EntryKind::Withhold && entry.author() == core.device_id;
-        if change.is_validity_changed || change.added.iter().any(is_own_record) {
-            self.grant_time.get_or_insert_with(|| core.now + rng.random_range(GRANT_DELAY));
+        if let Some(ranges) = self.written_ranges.take_if(|_| is_local) {
+            self.omitted_ranges = ranges;
         }
-        for entry in change.added.iter().filter(|entry| is_local && entry.author() == core.device_id) {
-            let range = match (entry.kind(), entry.file_id()) {
-                // The later files of this run follow the offer, so they omit the same devices.
-                (EntryKind::Offer, Some(file_id)) => ShareRange { last: u32::MAX, ..file_id.share_number().into() },
-                (EntryKind::Share, Some(file_id)) => file_id.share_number().into(),
-                _ => continue,
-            };
-            for device_id in core.log.list_revocably_removed_devices() {
-                let ranges = self.omitted_ranges.entry(device_id).or_default();
-                *ranges = ranges.union(&ShareRanges::from_iter([range]));
+        let mut needs_review = change.is_validity_changed;
+        for entry in &change.added {
+            match (entry.kind(), entry.file_id()) {
+                (EntryKind::Withhold, _) => needs_review |= entry.author() == core.device_id,
+                (EntryKind::Share, Some(file_id)) if is_local && core.synchronizer.get_state() != SyncState::Ready => {
+                    self.offline_files.push(file_id);
+                    needs_review = true;
+                }
+                (EntryKind::Grant, Some(file_id)) => _ = self.missed_members.remove(&file_id),
+                (EntryKind::Admit, _) => {
+                    let Some(Payload::Admit(admit)) = entry.decode_payload() else { continue };
+                    let is_sibling = matches!(admit.request.invitation, Invitation::Device { .. });
+                    needs_review |= is_sibling;
+                    let member_id = MemberId::from_founder(admit.request.device_id);
+                    for &file_id in self.offline_files.iter().filter(|_| !is_sibling) {
+                        self.missed_members.entry(file_id).or_default().insert(member_id);
+                    }
+                }
+                _ => {}
             }
+        }
+        if needs_review {
+            self.grant_time.get_or_insert_with(|| core.now + rng.random_range(GRANT_DELAY));
         }
     }
 
@@ -58,6 +126,7 @@ impl WithheldKeys {
         if self.grant_time.take_if(|time| core.now >= *time).is_none() {
             return Vec::new();
         }
+        self.offline_files.clear();
         let (author, log) = (core.get_author(), &core.log);
         let mut members_by_ranges = BTreeMap::<&[ShareRange], BTreeSet<_>>::new();
         for (&device_id, ranges) in self.omitted_ranges.iter().filter(|(id, _)| !log.has_valid_removal(**id)) {

@@ -157,6 +157,10 @@ impl Replica {
             Transaction { authored_entries, start_time: self.core.now, ..std::mem::take(&mut self.writer.next) };
         let mut batch =
             WriteBatch { local_records: self.durability.start_write(self.core.now), ..WriteBatch::default() };
+        if transaction.command.is_some() {
+            let withheld_keys = &mut self.maintenance.withheld_keys;
+            batch.local_records.extend(withheld_keys.record_omissions(&transaction.authored_entries, &self.core));
+        }
         for entry in &transaction.authored_entries {
             transaction.entry_changes.remove(&entry.id());
         }

@@ -165,3 +165,48 @@ fn seeders_leave_the_preservation_of_a_file_to_its_running_holder() {
     assert!(cluster.has_state_everywhere(file_id, FileState::Withdrawn));
     assert_eq!(cluster.count_entries(0, EntryKind::Preserve), 1);
 }
+
+#[test]
+fn sharer_that_restarts_while_it_regards_a_removal_as_valid_passes_the_key_on_after_the_rejection() {
+    let mut cluster = Cluster::new("abcd", 31);
+    let stolen_admin = cluster.add_admin("a");
+    cluster.wait_until_converged();
+    [stolen_admin, 3].into_iter().for_each(|index| cluster.nodes[index].partition = 1);
+    expel_admin(&mut cluster, stolen_admin);
+    let victim_id = cluster.get_device_id(1);
+    let targets = vec![RemovalTarget::Device(victim_id)];
+    cluster
+        .run_command(stolen_admin, Command::Remove { targets, expired_retractions: [].into(), root_key: None })
+        .unwrap();
+    cluster.wait_until(|cluster| cluster.get_replica(3).log().is_removed(victim_id));
+    let file_id = cluster.share_file(3);
+    [stolen_admin, 3].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.nodes[3].partition = 0;
+    cluster.start_node(3);
+    cluster.wait_until_converged();
+    let joiner = cluster.add_member("b");
+    reject_device(&mut cluster, stolen_admin);
+    cluster.wait_until(|cluster| cluster.get_replica(1).unwrap_file_key(file_id).is_ok());
+    cluster.wait_until_converged();
+    assert!(cluster.get_replica(joiner).unwrap_file_key(file_id).is_err());
+}
+
+#[test]
+fn offline_sharer_reports_the_members_that_it_missed_and_gives_them_no_key_before_a_reshare() {
+    let mut cluster = Cluster::new("abc", 32);
+    cluster.nodes[1].partition = 1;
+    cluster.advance_clock(Duration::from_secs(60));
+    let file_id = cluster.share_file(1);
+    let joiner = cluster.add_member("a");
+    cluster.nodes[1].partition = 0;
+    cluster.wait_until_converged();
+    cluster.advance_clock(Duration::from_secs(20));
+    assert!(cluster.get_replica(joiner).unwrap_file_key(file_id).is_err());
+    let member_id = cluster.get_replica(1).log().get_member_id(cluster.get_device_id(joiner)).unwrap();
+    assert_eq!(
+        cluster.get_replica(1).list_missed_members(),
+        [(file_id, &std::collections::BTreeSet::from([member_id]))]
+    );
+    cluster.run_command(1, Command::Reshare(file_id)).unwrap();
+    assert!(cluster.get_replica(1).list_missed_members().is_empty());
+}
