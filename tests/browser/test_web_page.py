@@ -21,7 +21,9 @@ def press_keys(page: Page, *keys: str) -> None:
 
 def replace_text(page: Page, text: str) -> None:
     """Replaces the text of the focused input."""
-    page.locator("input:focus").fill(text)
+    field = page.locator("input:focus")
+    # A path picker can insert its default directory between the two steps of `fill`.
+    wait_until(lambda: field.fill(text) or field.input_value() == text)
 
 
 def submit_dialog(page: Page) -> None:
