@@ -14,26 +14,26 @@ fn grant_keys(group: &mut Group, index: usize) -> usize {
 #[test]
 fn device_whose_inviter_had_missed_a_rekey_gets_the_key_from_the_sharer() {
     let mut group = Group::new(1, 3);
-    group.remove_device(ADMIN, 3).unwrap();
+    group.remove_device(ADMIN, 1).unwrap();
     group.publish(ADMIN, |author, rng| author.rotate_epoch(rng)).unwrap();
     group.sync_node(2, ADMIN);
     let file_id = group.share_file(2);
-    let sibling = group.add_sibling(1).unwrap();
+    let sibling = group.add_sibling(3).unwrap();
     let joiner = group.add_member(ADMIN, Role::Regular).unwrap();
-    assert_recipients(&mut group, file_id, &[3, sibling, joiner]);
+    assert_recipients(&mut group, file_id, &[1, sibling, joiner]);
     assert_eq!([(); 2].map(|()| grant_keys(&mut group, 2)), [1, 0]);
-    assert_recipients(&mut group, file_id, &[3, joiner]);
+    assert_recipients(&mut group, file_id, &[1, joiner]);
 }
 
 #[test]
 fn device_gets_the_keys_that_did_not_fit_into_its_admission() {
     let mut group = Group::new(2, 3);
     // Without a `Rekey`, each share has direct wraps.
-    group.remove_device(ADMIN, 3).unwrap();
+    group.remove_device(ADMIN, 1).unwrap();
     group.sync_all();
     let file_ids = Vec::from_iter((0..MAX_INHERITED_FILES + 2).map(|_| group.share_file(2)));
     group.sync_all();
-    let sibling = group.add_sibling(1).unwrap();
+    let sibling = group.add_sibling(3).unwrap();
     assert_eq!(grant_keys(&mut group, 2), 2);
     group.sync_all();
     assert!(file_ids.iter().all(|&file_id| group.nodes[sibling].has_file_key(file_id)));
