@@ -18,7 +18,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::Digest;
-use reelswarm_store::{EntryKind, IoContext, Result, StoreError, compute_partial_fingerprint, scan_whole_tree};
+use reelswarm_store::{
+    EntryKind, IoContext, Result, StoreError, compute_partial_fingerprint, is_system_path, scan_whole_tree,
+};
 use unicode_normalization::UnicodeNormalization;
 
 use self::commit::append_manifest;
@@ -37,9 +39,9 @@ const CHAIN_FILE_NAME: &str = "ascmhl_chain.xml";
 const MAX_ATTEMPT_COUNT: usize = 200;
 
 /// Returns the fingerprint that `content_path` has once it is at `output_path`. [`write_mhl_manifest`] does not change
-/// it, even if it is interrupted.
+/// it, even if it is interrupted. Neither do the items that a file manager or a server adds.
 pub fn compute_media_fingerprint(content_path: &Path, output_path: &Path) -> Result<Digest> {
-    let is_media = |path: &Path| !path.iter().any(|name| name == HISTORY_DIRECTORY_NAME);
+    let is_media = |path: &Path| !is_system_path(path) && !path.iter().any(|name| name == HISTORY_DIRECTORY_NAME);
     Ok(compute_partial_fingerprint(content_path, output_path, is_media)?.content)
 }
 

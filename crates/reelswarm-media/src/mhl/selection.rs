@@ -7,6 +7,7 @@ use reelswarm_store::Result;
 
 use super::hashing::HashCache;
 use super::history::History;
+use super::ignore::IgnoreRules;
 use super::{HISTORY_DIRECTORY_NAME, build_error, verify_original_hash};
 
 /// `documents` has the content of each file of the history directory by its name. `file_paths` are relative to `root`.
@@ -22,8 +23,11 @@ pub fn verify_selected_files(
         String::from_utf8(content.ok_or_else(|| build_error(path, "the share's history lacks this file"))?)
             .map_err(|_| build_error(path, "this file of the share's history is not in UTF-8"))
     })?;
+    history.remove_link_patterns();
     let present_paths = BTreeSet::from_iter(file_paths.iter().map(String::as_str));
     history.rename_equivalent_paths(&present_paths);
-    let mut paths = present_paths.into_iter().take_while(|_| !is_cancelled());
+    let ignore_rules = IgnoreRules::new(&history.ignore_patterns);
+    let mut paths =
+        present_paths.into_iter().filter(|path| !ignore_rules.is_ignored(path)).take_while(|_| !is_cancelled());
     paths.try_for_each(|path| verify_original_hash(root, path, &history, &mut HashCache::default()))
 }

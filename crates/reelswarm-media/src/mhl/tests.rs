@@ -298,3 +298,26 @@ fn manifest_has_a_date_before_1970_and_ignores_a_dangling_link() {
     fs::write(card.path().join("clips/offline.mov"), "online").unwrap();
     assert!(write_and_read_manifest(card.path()).contains(">clips/link</path>"));
 }
+
+#[test]
+fn system_items_do_not_change_the_media_fingerprint() {
+    let card = create_card();
+    let expected = compute_media_fingerprint(card.path()).unwrap();
+    fs::write(card.path().join("clips/Thumbs.db"), "thumbnails").unwrap();
+    assert_eq!(compute_media_fingerprint(card.path()).unwrap(), expected);
+}
+
+#[test]
+fn selected_file_is_not_verified_once_its_history_ignores_it() {
+    let card = create_card();
+    for (pattern, is_accepted) in [("*.bak", false), ("*.tmp", true)] {
+        let manifest =
+            format!("<hashlist><pattern>{pattern}</pattern><hash><path>notes.tmp</path><md5>0</md5></hash></hashlist>");
+        let (path, c4_hash) = ("1.mhl".to_owned(), HashFormat::C4.hash_bytes(manifest.as_bytes()));
+        let chain = xml::format_chain(&[(1, history::ManifestReference { path: path.clone(), c4_hash })].into());
+        let documents =
+            BTreeMap::from([(CHAIN_FILE_NAME.to_owned(), chain.into_bytes()), (path, manifest.into_bytes())]);
+        let result = verify_selected_files(card.path(), &["notes.tmp".to_owned()], documents, || false);
+        assert_eq!(result.is_ok(), is_accepted, "{result:?}");
+    }
+}
