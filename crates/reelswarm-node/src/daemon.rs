@@ -21,7 +21,7 @@ use crate::file_events::{flush_final_records, run_event_writer, run_share_monito
 use crate::identity::DeviceIdentity;
 use crate::idle_sleep::run_sleep_inhibitor;
 use crate::network_settings::{NetworkSettings, bind_listener};
-use crate::recovery::run_recovery_server;
+use crate::recovery::{run_recovery_server, run_retained_pin_replication};
 use crate::rescue::{run_rescue_receiver, run_rescue_uploader};
 use crate::setup::delete_setup_seed;
 use crate::transfer::{TransferContext, Transfers};
@@ -67,6 +67,7 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     let signing_key = Arc::new(identity.to_signing_key());
     let rate_limits = config.get_rate_limits();
     let (transport, events) = Transport::start(listener, &signing_key, Arc::new(control.clone()), rate_limits);
+    control.attach_transport(&transport);
     let store = control.store().clone();
     let context = TransferContext {
         signing_key,
@@ -92,6 +93,7 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     tokio::spawn(run_share_monitor(control.clone()));
     tokio::spawn(run_reinstatement_polls(control.clone()));
     tokio::spawn(run_rescue_uploader(control.clone(), transport.clone()));
+    tokio::spawn(run_retained_pin_replication(control.clone(), transport.clone()));
     let (rescue_sender, rescue_streams) = mpsc::channel(1);
     tokio::spawn(run_recovery_server(control.clone(), events.uploads, rescue_sender));
     tokio::spawn(run_rescue_receiver(control.clone(), transfers.clone(), rescue_streams));

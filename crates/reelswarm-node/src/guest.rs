@@ -1,5 +1,6 @@
 //! Invitation tokens, and the requests that a device may send to a peer that does not count it as a member.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
@@ -7,6 +8,7 @@ use reelswarm_log::{GroupId, Invitation, JoinRequest, TokenId};
 use serde::{Deserialize, Serialize};
 
 use crate::contacts::EntryList;
+use crate::control::InventoryPage;
 use crate::error::NodeError;
 use crate::record::Record;
 use crate::transport::request_as_guest;
@@ -43,6 +45,12 @@ pub(crate) enum GuestMessage {
     FindRedeemer(TokenId),
     /// The reply has the receiver's wire version and, for an admin's device, the state of its store.
     QueryHealth,
+    /// Only for an admin's device. The reply is one page of the receiver's copies.
+    QueryInventory { removal_proof: EntryList, previous_id: Option<FileId> },
+    /// From a removed device to an admin's. The reply says whether that needs further pages.
+    ReportInventory(InventoryPage),
+    /// Only for an admin's device, which is checking a removal. The reply lists the targets of other admins.
+    AnnounceRemoval { target_ids: BTreeSet<DeviceId>, is_withdrawn: bool },
 }
 
 impl Record for GuestMessage {
@@ -72,19 +80,12 @@ impl Record for CopyReply {
 impl GuestMessage {
     /// After an I/O error the peer may or may not have acted on the message. Every message may be sent again.
     pub async fn send(&self, signing_key: &SigningKey, peer: DeviceId, addresses: &[String]) -> io::Result<GuestReply> {
-        self.request_reply(signing_key, peer, addresses).await
+        decode_reply(request_as_guest(signing_key, addresses, peer, &self.encode()).await?)
     }
+}
 
-    /// As [`Self::send`], for any type of reply.
-    pub async fn request_reply<R: Record>(
-        &self,
-        signing_key: &SigningKey,
-        peer: DeviceId,
-        addresses: &[String],
-    ) -> io::Result<R> {
-        let reply = request_as_guest(signing_key, addresses, peer, &self.encode()).await?;
-        R::decode(&reply).map_err(|error| io::Error::other(format!("cannot decode the reply: {error}")))
-    }
+pub(crate) fn decode_reply<R: Record>(reply: Vec<u8>) -> io::Result<R> {
+    R::decode(&reply).map_err(|error| io::Error::other(format!("cannot decode the reply: {error}")))
 }
 
 #[cfg(test)]

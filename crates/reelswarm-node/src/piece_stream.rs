@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::{FileId, PieceLayout, Signature};
 use reelswarm_store::{PieceCopy, PooledBuffer};
+use tokio::sync::Semaphore;
 
 use crate::blocking::run_blocking;
 use crate::control::Control;
@@ -14,6 +15,26 @@ use crate::transport::UploadStream;
 const BATCH_BYTES: usize = 256 << 10;
 /// For one batch or one reply. It ends a stream that is slower than 2 kB/s, or 35 kB/s with the largest pieces.
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
+/// A slow or busy drive syncs and reads a whole copy at least at this rate.
+const MIN_COMMIT_BYTES_PER_SECOND: u64 = 2_000_000;
+
+/// Bounds the batches in memory. Further streams take turns.
+static BATCH_PERMITS: Semaphore = Semaphore::const_new(32);
+
+fn compute_commit_timeout(size_bytes: u64) -> Duration {
+    STEP_TIMEOUT + Duration::from_secs(size_bytes / MIN_COMMIT_BYTES_PER_SECOND)
+}
+
+/// As [`run_step`], for the commit of a copy of `size_bytes`.
+pub(crate) async fn run_commit<T, E: std::fmt::Display>(
+    size_bytes: u64,
+    commit: impl Future<Output = Result<T, E>>,
+) -> Result<T, NodeError> {
+    tokio::time::timeout(compute_commit_timeout(size_bytes), commit)
+        .await
+        .map_err(NodeError::other)?
+        .map_err(NodeError::other)
+}
 
 pub(crate) async fn run_step<T, E: std::fmt::Display>(
     step: impl Future<Output = Result<T, E>>,
@@ -39,6 +60,7 @@ pub(crate) async fn send_pieces(
     };
     let (layout, mut next_index) = (copy.layout(), first_index);
     while next_index < layout.piece_count() {
+        let _permit = BATCH_PERMITS.acquire().await.map_err(NodeError::other)?;
         let (batch_copy, indexes) = (copy.clone(), iter_batch_indexes(layout, next_index));
         let read_batch = move || indexes.map(|index| batch_copy.read_piece(index)).collect::<Result<Vec<_>, _>>();
         let pieces = run_blocking(read_batch).await;
@@ -74,4 +96,15 @@ pub(crate) async fn receive_batch(
         Ok(pieces)
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn commit_timeout_covers_a_read_of_80_gb_at_20_mb_per_second() {
+        assert!(compute_commit_timeout(80_000_000_000) > Duration::from_secs(4000));
+        assert_eq!(compute_commit_timeout(1000), STEP_TIMEOUT);
+    }
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::messages::Check;
+use crate::control::RecoverableFile;
 use crate::control::fleet::FleetStatus;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -15,4 +16,11 @@ pub struct FleetReport {
     pub status: FleetStatus,
     /// The same facts as sentences, as `doctor` prints them.
     pub checks: Vec<Check>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RecoverableList {
+    pub files: Vec<RecoverableFile>,
+    /// Names the devices that did not answer.
+    pub warnings: Vec<String>,
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Services;
 use super::context::RequestContext;
-use super::fleet_messages::{FleetReport, GetFleet};
+use super::fleet_messages::{FleetReport, GetFleet, RecoverableList};
 use super::handlers::{
     automation, diagnosis, fetching, fleet, membership, own_files, queries, reading, reports, sharing, storage,
     web_page,
@@ -23,8 +23,8 @@ use super::version::{BUILD_VERSION, VERSION_PATH, get_version};
 use crate::automation::{RuleStatus, Subscription, Watch};
 use crate::config::PendingChanges;
 use crate::control::{
-    AtRiskFile, DecisionOutcome, DrainStatus, FileSummary, Freshness, Invitation, NodeState, NodeStatus,
-    RecoverableFile, RemovalPlan, ScrubReport, ShareStatus, UnusedInvitation, explain_error,
+    AtRiskFile, DecisionOutcome, DrainStatus, FileSummary, Freshness, Invitation, NodeState, NodeStatus, RemovalPlan,
+    ScrubReport, ShareStatus, UnusedInvitation, explain_error,
 };
 use crate::error::{ErrorKind, NodeError};
 use crate::file_events::EventPage;
@@ -121,7 +121,7 @@ define_routes! {
     GET  "/v1/at-risk"       ListAtRiskFiles  => FileList<AtRiskFile>,      storage::list_at_risk_files;
     POST "/v1/drain"         SetDraining      => DrainStatus,               storage::set_draining, Local;
     GET  "/v1/drain"         GetDrainStatus   => DrainStatus,               storage::get_drain_status, Local;
-    GET  "/v1/recoverable"   ListRecoverable  => FileList<RecoverableFile>, storage::list_recoverable_files;
+    GET  "/v1/recoverable"   ListRecoverable  => RecoverableList,           storage::list_recoverable_files;
     POST "/v1/recover"       RecoverFile      => FetchedFile,               storage::recover_file;
     GET  "/v1/members"       ListMembers      => MemberList,                membership::list_members;
     POST "/v1/invite"        CreateInvitation => Invitation,                membership::create_invitation, BestEffort;

@@ -20,9 +20,9 @@ use super::fleet::report_health;
 use crate::blocking::run_blocking;
 use crate::contacts::{ContactSelector, EntryList, list_credentials};
 use crate::error::{ErrorKind, NodeError};
-use crate::guest::{GuestMessage, GuestReply};
+use crate::guest::{GuestMessage, GuestReply, decode_reply};
 use crate::record::Record;
-use crate::transport::{GuestRequest, PeerDirectory};
+use crate::transport::{GuestRequest, PeerDirectory, Transport, WeakTransport, request_as_guest};
 
 /// Guest requests that are handled at once. Further ones wait in the transport.
 const MAX_CONCURRENT_GUEST_COUNT: usize = 16;
@@ -54,11 +54,21 @@ pub(super) async fn serve_guests(control: Control, mut requests: mpsc::Receiver<
                     return drop(reply.send(control.check_held_copies(file_ids).await.encode()));
                 }
                 Ok(GuestMessage::QueryHealth) => return drop(reply.send(report_health(&control, peer).await.encode())),
+                Ok(GuestMessage::QueryInventory { removal_proof, previous_id }) => {
+                    return drop(reply.send(control.answer_inventory_query(peer, removal_proof, previous_id).encode()));
+                }
+                Ok(GuestMessage::ReportInventory(page)) => {
+                    return drop(reply.send(control.accept_inventory_page(peer, page).encode()));
+                }
+                Ok(GuestMessage::AnnounceRemoval { target_ids, is_withdrawn }) => {
+                    let result = control.record_removal_announcement(peer, target_ids, is_withdrawn);
+                    return drop(reply.send(result.encode()));
+                }
                 Ok(message) => control.answer_guest(peer, message).await,
                 Err(error) => Err(NodeError::other(format!("the other device cannot decode the request: {error}"))),
             };
             if let Err(error) = &result {
-                tracing::debug!(%peer, %remote_address, %error, "refused a guest request");
+                tracing::debug!(%peer, ?remote_address, %error, "refused a guest request");
             }
             // The guest may have disconnected.
             let _ = reply.send(result.encode());
@@ -78,7 +88,12 @@ impl Control {
             GuestMessage::Present(entries) => self.accept_credentials(peer, entries).await,
             GuestMessage::Ping => Ok(EntryList::default()),
             GuestMessage::QueryCopies(_) => Err(refuse_guest("only current devices exchange their holdings")),
-            GuestMessage::QueryHealth => unreachable!("`serve_guests` answers it with another type of reply"),
+            GuestMessage::QueryHealth
+            | GuestMessage::QueryInventory { .. }
+            | GuestMessage::ReportInventory(_)
+            | GuestMessage::AnnounceRemoval { .. } => {
+                unreachable!("`serve_guests` answers it with another type of reply")
+            }
             GuestMessage::QueryReinstatement => {
                 let replica = self.lock_replica();
                 let proof = replica.log().is_current(peer).then(|| replica.log().list_removal_proof(peer));
@@ -156,7 +171,17 @@ impl Control {
         message: GuestMessage,
     ) -> Result<R, NodeError> {
         let addresses = self.lock_replica().log().get_last_device_info(peer).map(|info| info.addresses.clone());
-        message.request_reply(&self.0.signing_key, peer, &addresses.unwrap_or_default()).await.map_err(NodeError::other)
+        let addresses = addresses.unwrap_or_default();
+        let reply = match self.0.transport.get().and_then(WeakTransport::upgrade) {
+            Some(transport) => transport.request_as_guest(&addresses, peer, &message.encode()).await,
+            None => request_as_guest(&self.0.signing_key, &addresses, peer, &message.encode()).await,
+        };
+        reply.and_then(decode_reply).map_err(NodeError::other)
+    }
+
+    /// Lets guest requests reach the peers that have a link but accept no inbound connection.
+    pub(crate) fn attach_transport(&self, transport: &Transport) {
+        self.0.transport.get_or_init(|| transport.downgrade());
     }
 }
 

@@ -212,13 +212,18 @@ impl Control {
 
     /// Whether `peer` accepts a new connection.
     pub(crate) async fn probe_device(&self, peer: DeviceId) -> bool {
-        matches!(timeout(PROBE_TIMEOUT, self.send_guest_message(peer, GuestMessage::Ping)).await, Ok(Ok(_)))
+        let addresses = self.lock_replica().log().get_last_device_info(peer).map(|info| info.addresses.clone());
+        self.probe_addresses(peer, &addresses.unwrap_or_default()).await
     }
 
     /// Dials the configured address, which the log lacks while the device is isolated.
     pub(crate) async fn probe_own_address(&self) -> bool {
-        let (message, addresses) = (GuestMessage::Ping, self.get_addresses());
-        let ping = message.send(&self.0.signing_key, self.device_id(), &addresses);
+        self.probe_addresses(self.device_id(), &self.get_addresses()).await
+    }
+
+    async fn probe_addresses(&self, peer: DeviceId, addresses: &[String]) -> bool {
+        let message = GuestMessage::Ping;
+        let ping = message.send(&self.0.signing_key, peer, addresses);
         matches!(timeout(PROBE_TIMEOUT, ping).await, Ok(Ok(_)))
     }
 

@@ -23,6 +23,8 @@ pub(super) type DeviceProbe = fn(Control, DeviceId) -> BoxFuture<'static, bool>;
 pub(super) struct KeySurvey {
     pub index: KeyHolderIndex,
     pub groups: Vec<KeyGroup>,
+    /// The devices whose answers count.
+    pub reachable_ids: BTreeSet<DeviceId>,
 }
 
 struct RunningSurvey<'a> {
@@ -48,7 +50,7 @@ impl KeySurvey {
         })
         .await;
         let create_group = |(holders, file_ids)| KeyGroup { holders, file_ids, reachable_members: BTreeSet::new() };
-        Self { index, groups: files_by_holders.into_iter().map(create_group).collect() }
+        Self { index, groups: files_by_holders.into_iter().map(create_group).collect(), reachable_ids: BTreeSet::new() }
     }
 
     /// Probes devices outside `excluded_ids` until each group has `required_count` reachable members, or none is left.
@@ -86,7 +88,10 @@ impl Survey for RunningSurvey<'_> {
     }
 
     fn record_answer(&mut self, device_id: Option<DeviceId>) {
-        let (Some(device_id), KeySurvey { index, groups }) = (device_id, &mut *self.survey) else { return };
+        let (Some(device_id), KeySurvey { index, groups, reachable_ids }) = (device_id, &mut *self.survey) else {
+            return;
+        };
+        reachable_ids.insert(device_id);
         for group in groups.iter_mut().filter(|group| group.reachable_members.len() < self.required_count) {
             group.reachable_members.extend(index.find_member(&group.holders, device_id));
         }

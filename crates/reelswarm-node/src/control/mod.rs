@@ -17,6 +17,7 @@ mod files;
 pub mod fleet;
 mod group_view;
 mod integrity;
+mod inventory;
 mod invitations;
 mod kept_changes;
 mod key_holders;
@@ -27,6 +28,7 @@ mod member_names;
 mod membership;
 mod outputs;
 mod path_probe;
+mod pending_removals;
 mod readiness;
 mod reinstatement;
 mod removal;
@@ -44,8 +46,8 @@ mod unsaved_shares;
 mod views;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -65,6 +67,7 @@ pub(crate) use self::events::IndexEvent;
 pub use self::file_versions::FileVersions;
 pub use self::files::{FileInfo, FileLookup, ShareDescription};
 pub use self::group_view::{FileAvailability, GroupView};
+pub(crate) use self::inventory::InventoryPage;
 use self::invitations::InvitationTable;
 pub(crate) use self::invitations::compute_token_id;
 pub use self::invitations::{DEFAULT_INVITATION_LIFETIME, UnusedInvitation, list_invitations, revoke_invitation};
@@ -92,7 +95,7 @@ use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
 use crate::file_events::{EventLog, ShareMonitor};
 use crate::machine::MachineIdentity;
-use crate::transport::{PeerDirectory, PeerLocation};
+use crate::transport::{PeerDirectory, PeerLocation, WeakTransport};
 use crate::wall_clock::get_unix_time;
 
 type CommandReply = oneshot::Sender<Result<CommandOutput, ReplicaError>>;
@@ -137,6 +140,8 @@ struct Shared {
     invitations: Mutex<InvitationTable>,
     /// Held from the last check of a token until its admission is in the log.
     admission_lock: tokio::sync::Mutex<()>,
+    removals: pending_removals::RemovalState,
+    transport: OnceLock<WeakTransport>,
     /// Locked after `replica`.
     failed_shares: Mutex<FailedShareTable>,
     /// Why the piece store was unusable at its last check.
@@ -274,7 +279,10 @@ impl Control {
     }
 
     /// The command takes effect even if the returned future is dropped.
-    fn run_command(&self, command: Command) -> impl Future<Output = Result<CommandOutput, NodeError>> + use<> {
+    pub(crate) fn run_command(
+        &self,
+        command: Command,
+    ) -> impl Future<Output = Result<CommandOutput, NodeError>> + use<> {
         let result = self.submit_command(command);
         async { Ok(result.await.map_err(NodeError::other)??) }
     }

@@ -3,12 +3,15 @@
 //! Only answers to this check count. The log also lists holders that have died, and a partition looks healthy at first.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileState, Log, MIN_COPY_COUNT};
+use reelswarm_log::{FileState, Log, RemovalTarget};
+use tokio::time::timeout;
 
 use super::Control;
+use super::fleet::{NamedDevice, list_admin_devices, name_devices};
 use super::key_survey::KeySurvey;
 use super::survey::{Survey, run_survey, visit_with_log};
 use crate::error::NodeError;
@@ -17,25 +20,56 @@ use crate::text::abbreviate_id;
 
 /// Files and members that an error names.
 const MAX_NAMED_COUNT: usize = 10;
+/// The withdrawal of a refused removal continues in the background after this time.
+const MAX_WITHDRAWAL_WAIT: Duration = Duration::from_secs(2);
+
+/// The witnesses, on which a removal relies, or else the reason to refuse it.
+type CheckResult = Result<BTreeSet<DeviceId>, String>;
 
 impl Control {
     /// Fails unless, for each file that `removed_ids` hold or can read, another device confirms a copy and another
     /// holder of its key answers. Takes about a minute at most, if 2,000 devices sleep.
     pub(super) async fn check_removal(&self, removed_ids: &BTreeSet<DeviceId>) -> Result<(), NodeError> {
-        let (is_connected, copy_problem, key_problem) =
-            tokio::join!(probe_group(self), check_copies(self, removed_ids), check_keys(self, removed_ids));
-        let problems = if is_connected {
-            Vec::from_iter(copy_problem.into_iter().chain(key_problem))
-        } else {
-            vec![
-                "no other device answers, so this device cannot tell which files the removal would lose; connect it \
-                  to the group and try again"
-                    .to_owned(),
-            ]
-        };
-        if problems.is_empty() {
-            return Ok(());
+        let mut informed_ids = BTreeSet::from_iter(removed_ids.iter().copied().chain(list_admin_devices(self)));
+        let (is_connected, pending_ids, file_ids) = tokio::join!(
+            probe_group(self),
+            self.announce_removal(removed_ids, informed_ids.clone(), false),
+            list_held_files(self, removed_ids)
+        );
+        let mut excluded_ids = removed_ids | &pending_ids;
+        let mut problems = Vec::from_iter((!is_connected).then(|| {
+            "no other device answers, so this device cannot tell which files the removal would lose; connect it to the \
+             group and try again"
+                .to_owned()
+        }));
+        while problems.is_empty() {
+            let (copies, keys) = tokio::join!(
+                check_copies(self, &file_ids, &excluded_ids),
+                check_keys(self, removed_ids, &excluded_ids)
+            );
+            let mut witness_ids = BTreeSet::new();
+            for result in [copies, keys, check_siblings(self, removed_ids, &excluded_ids)] {
+                match result {
+                    Ok(device_ids) => witness_ids.extend(device_ids),
+                    Err(problem) => problems.push(problem),
+                }
+            }
+            if problems.is_empty() {
+                informed_ids.extend(&witness_ids);
+                excluded_ids.extend(self.announce_removal(removed_ids, witness_ids.clone(), false).await);
+                let replica = self.lock_replica();
+                excluded_ids.extend(witness_ids.iter().filter(|&&id| !replica.log().is_current(id)));
+                if witness_ids.is_disjoint(&excluded_ids) {
+                    return Ok(());
+                }
+            }
         }
+        if is_connected {
+            problems.extend(describe_other_removals(self, &(&excluded_ids - removed_ids)));
+        }
+        let (control, target_ids) = (self.clone(), removed_ids.clone());
+        let withdrawal = tokio::spawn(async move { control.announce_removal(&target_ids, informed_ids, true).await });
+        drop(timeout(MAX_WITHDRAWAL_WAIT, withdrawal).await);
         Err(NodeError::refusal(format!(
             "{}. For a device that is stolen or gone for good, pass --force",
             problems.join(". Also, ")
@@ -81,31 +115,71 @@ async fn probe_group(control: &Control) -> bool {
     survey.has_answer
 }
 
-/// Describes the files whose last copy may be on `removed_ids`.
-async fn check_copies(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> Option<String> {
-    let mut held_ids = BTreeSet::new();
+fn describe_other_removals(control: &Control, device_ids: &BTreeSet<DeviceId>) -> Option<String> {
+    let replica = control.lock_replica();
+    let current_ids = device_ids.iter().filter(|&&id| replica.log().is_current(id));
+    let devices = Vec::from_iter(current_ids.map(|&id| NamedDevice::new(replica.log(), id)));
+    (!devices.is_empty())
+        .then(|| format!("another admin is removing {}; try again when that has ended", name_devices(devices.iter())))
+}
+
+/// Fails if another admin is removing all the devices that a member would keep.
+fn check_siblings(
+    control: &Control,
+    removed_ids: &BTreeSet<DeviceId>,
+    excluded_ids: &BTreeSet<DeviceId>,
+) -> CheckResult {
+    let (replica, mut witness_ids) = (control.lock_replica(), BTreeSet::new());
+    let log = replica.log();
+    for member_id in BTreeSet::from_iter(removed_ids.iter().filter_map(|&id| log.get_member_id(id))) {
+        let sibling_ids = &log.list_covered_devices(RemovalTarget::Member(member_id)) - removed_ids;
+        let remaining_ids = sibling_ids.difference(excluded_ids).filter(|&&id| log.is_current(id));
+        match remaining_ids.min_by_key(|&&id| replica.synchronizer().get_presence(id)) {
+            None if !sibling_ids.is_disjoint(excluded_ids) => {
+                let name = log.get_member_name(member_id).unwrap_or_default();
+                return Err(format!("member {name:?} would have no device left"));
+            }
+            witness_id => witness_ids.extend(witness_id),
+        }
+    }
+    Ok(witness_ids)
+}
+
+/// Returns the files that the group has to keep and `removed_ids` may hold.
+async fn list_held_files(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> Vec<FileId> {
+    let (mut held_ids, mut recoverable_ids) = (BTreeSet::new(), BTreeSet::new());
+    let queries = Vec::from_iter(removed_ids.iter().map(|&device_id| control.query_inventory(device_id)));
+    for inventory in join_all(queries).await.into_iter().flatten() {
+        held_ids.extend(inventory.iter_items().map(|item| item.file_id));
+        let pins = inventory.iter_items().filter(|item| item.is_pinned && item.remaining_grace_seconds.is_some());
+        recoverable_ids.extend(pins.map(|item| item.file_id));
+    }
     for &device_id in removed_ids {
-        let replica = control.lock_replica();
-        held_ids.extend(replica.log().list_holdings(device_id).into_iter().map(|(file_id, _)| file_id));
+        let holdings = control.lock_replica().log().list_holdings(device_id);
         // A `Share` can arrive before the holdings of its sharer.
-        held_ids.extend(replica.log().list_device_files(device_id));
+        let shared_ids = control.lock_replica().log().list_device_files(device_id);
+        held_ids.extend(holdings.into_iter().map(|(file_id, _)| file_id).chain(shared_ids));
     }
     let mut file_ids = Vec::new();
     visit_with_log(control, &Vec::from_iter(held_ids), |log, file_id| {
-        let pinners = log.list_pinners(file_id);
-        // The loss of a cached copy changes nothing for a file that keeps all of its pins, even if those are asleep.
-        let keeps_pins = pinners.len() >= MIN_COPY_COUNT.into() && !pinners.iter().any(|id| removed_ids.contains(id));
-        file_ids.extend((is_kept(log.get_file_state(file_id)) && !keeps_pins).then_some(file_id));
+        file_ids
+            .extend((is_kept(log.get_file_state(file_id)) || recoverable_ids.contains(&file_id)).then_some(file_id));
     })
     .await;
-    let file_ids = control.list_unavailable_files(file_ids, removed_ids).await;
+    file_ids
+}
+
+/// Fails unless a device outside `excluded_ids` confirms a copy of each of `file_ids`.
+async fn check_copies(control: &Control, file_ids: &[FileId], excluded_ids: &BTreeSet<DeviceId>) -> CheckResult {
+    let survey = control.survey_copies(file_ids.to_vec(), excluded_ids, 1).await;
+    let file_ids = survey.unconfirmed_ids;
     if file_ids.is_empty() {
-        return None;
+        return Ok(survey.holders);
     }
 
     let mut member_names = BTreeSet::new();
     visit_with_log(control, &file_ids, |log, file_id| {
-        let pinners = log.list_pinners(file_id).into_iter().filter(|id| !removed_ids.contains(id));
+        let pinners = log.list_pinners(file_id).into_iter().filter(|id| !excluded_ids.contains(id));
         member_names.extend(pinners.filter_map(|id| Some(format!("{:?}", log.get_device(id)?.member_name))));
     })
     .await;
@@ -113,21 +187,25 @@ async fn check_copies(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> Op
         0 => String::new(),
         count => format!(", or start the other holders, which belong to {}", join_names(member_names, count)),
     };
-    Some(format!(
+    Err(format!(
         "the removal would lose every copy of {} that a device confirms now; first run `reelswarm drain` on the devices \
          to be removed or `reelswarm seed FILE` on another device{alternative}",
         name_files(control.lock_replica().log(), &file_ids)
     ))
 }
 
-/// Describes the files whose last key holder may be among `removed_ids`.
-async fn check_keys(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> Option<String> {
+/// Fails unless a device outside `excluded_ids` answers for each key that `removed_ids` can derive.
+async fn check_keys(
+    control: &Control,
+    removed_ids: &BTreeSet<DeviceId>,
+    excluded_ids: &BTreeSet<DeviceId>,
+) -> CheckResult {
     let mut survey = KeySurvey::for_states(control, is_kept).await;
     survey.groups.retain(|group| removed_ids.iter().any(|id| survey.index.find_member(&group.holders, *id).is_some()));
-    survey.probe_holders(control, 1, removed_ids, ping_device).await;
+    survey.probe_holders(control, 1, excluded_ids, ping_device).await;
     survey.groups.retain(|group| group.reachable_members.is_empty());
     let file_ids: Vec<_> = survey.groups.into_iter().flat_map(|group| group.file_ids).collect();
-    (!file_ids.is_empty()).then(|| {
+    file_ids.is_empty().then_some(survey.reachable_ids).ok_or_else(|| {
         format!(
             "the removal would leave no device that answers and can derive the key of {}; first start a device \
              of another member that could fetch it, have the sharer run `reelswarm reshare FILE`, or give the member a \
@@ -138,11 +216,11 @@ async fn check_keys(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> Opti
 }
 
 fn name_files(log: &Log, file_ids: &[FileId]) -> String {
-    let files = file_ids.iter().filter_map(|file_id| log.get_file(*file_id));
-    join_names(
-        files.map(|file| format!("{:?} ({})", file.description.name, abbreviate_id(file.file_id))),
-        file_ids.len(),
-    )
+    let name_file = |&file_id: &FileId| match log.get_file(file_id) {
+        Some(file) => format!("{:?} ({})", file.description.name, abbreviate_id(file_id)),
+        None => format!("the recoverable file {}", abbreviate_id(file_id)),
+    };
+    join_names(file_ids.iter().map(name_file), file_ids.len())
 }
 
 pub(super) fn join_names(names: impl IntoIterator<Item = String>, name_count: usize) -> String {

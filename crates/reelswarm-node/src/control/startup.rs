@@ -101,6 +101,8 @@ impl Control {
             verified_change_times: Mutex::new(change_times),
             invitations: Mutex::new(invitations),
             admission_lock: tokio::sync::Mutex::default(),
+            removals: Default::default(),
+            transport: Default::default(),
             failed_shares: Mutex::new(failed_shares),
             store_error: Mutex::default(),
             is_store_hung: watch::Sender::default(),

@@ -5,19 +5,24 @@
 //! [`Request`], outside any link. Release 3583b36 closes it without an answer.
 //!
 //! Invariant: the swarm never serves a retracted file, and a recovering device stores none of its pieces.
+//! `replication` keeps its pins on two machines.
 
+mod replication;
 mod search;
 mod server;
 
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{FileState, Log, VerifiedEntry};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
+pub(crate) use self::replication::run_retained_pin_replication;
 pub(crate) use self::search::{Recovery, RecoverySearch};
 pub(crate) use self::server::run_recovery_server;
 use crate::contacts::EntryList;
+use crate::control::Control;
 use crate::error::NodeError;
 use crate::piece_stream::run_step;
 use crate::transport::{Transport, UploadStream};
@@ -26,6 +31,8 @@ use crate::transport::{Transport, UploadStream};
 const CHUNK_BYTES: usize = 8000;
 /// The entries of one file that a holder sends: at least 15 of the largest size, and all of an ordinary size.
 const MAX_ENTRY_LIST_BYTES: usize = 4_000_000;
+/// The encoded length of an entry.
+const ENTRY_PREFIX_BYTES: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -34,6 +41,9 @@ enum Request {
     Find(Option<String>),
     /// The reply is the pieces from `first_index` on.
     Read { file_id: FileId, first_index: u32 },
+    /// A [`HeldFile`] follows, which `holders` are to pin. The receiver replies with the index of its first missing piece,
+    /// receives the rest, and confirms its pin with an empty message.
+    Pin { holders: Vec<DeviceId>, should_reread: bool },
 }
 
 struct HeldFile {
@@ -42,6 +52,19 @@ struct HeldFile {
 }
 
 impl HeldFile {
+    /// Returns `None` unless this device's copy of `file_id` is in its grace period.
+    fn load(control: &Control, file_id: FileId) -> Option<Self> {
+        let replica = control.lock_replica();
+        let (mut entries, mut total_bytes) = (replica.list_recovery_entries(file_id)?, 0);
+        entries.sort_by_key(VerifiedEntry::kind);
+        entries.retain(|entry| {
+            total_bytes += entry.as_bytes().len() + ENTRY_PREFIX_BYTES;
+            total_bytes <= MAX_ENTRY_LIST_BYTES
+        });
+        let remaining_grace_period = replica.get_remaining_grace_period(file_id)?;
+        Some(Self { remaining_grace_period, entries: entries.into_iter().collect() })
+    }
+
     /// Sends the grace period and the length of the encoded entries, and then those in chunks.
     async fn write_to(&self, stream: &mut UploadStream) -> Result<(), NodeError> {
         let encoding = postcard::to_stdvec(&self.entries).map_err(NodeError::other)?;
@@ -66,6 +89,11 @@ impl HeldFile {
         }
         Ok(Some(Self { remaining_grace_period, entries: postcard::from_bytes(&encoding).map_err(NodeError::other)? }))
     }
+}
+
+/// Whether all of `entries` concern `file_id`, and `log` agrees that it is retracted.
+fn is_retracted_file(log: &Log, file_id: FileId, entries: &[VerifiedEntry]) -> bool {
+    entries.iter().all(|entry| entry.file_id() == Some(file_id)) && log.get_file_state(file_id) == FileState::Retracted
 }
 
 async fn send_request(transport: &Transport, holder: DeviceId, request: Request) -> Result<UploadStream, NodeError> {

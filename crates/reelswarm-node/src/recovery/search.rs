@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
-use reelswarm_log::{EntryKind, FileState, VerifiedEntry};
+use reelswarm_log::{EntryKind, VerifiedEntry};
 use reelswarm_proto::replica;
 use tokio::time::timeout;
 
-use super::{HeldFile, Request, send_request};
+use super::{HeldFile, Request, is_retracted_file, send_request};
 use crate::blocking::run_blocking;
+use crate::control::fleet::{NamedDevice, name_devices};
 use crate::control::{CandidateKind, Control, RecoverableFile, Survey, is_candidate, run_survey, select_candidate};
 use crate::error::{ErrorKind, NodeError};
 use crate::transport::Transport;
@@ -43,8 +44,7 @@ impl Finding {
     fn new(control: &Control, holder: DeviceId, entries: &[VerifiedEntry], grace_period: Duration) -> Option<Self> {
         let file = replica::RecoverableFile::from_entries(entries, grace_period)?;
         let replica = control.lock_replica();
-        let is_consistent = entries.iter().all(|entry| entry.file_id() == Some(file.file_id));
-        (is_consistent && replica.log().get_file_state(file.file_id) == FileState::Retracted).then(|| Self {
+        is_retracted_file(replica.log(), file.file_id, entries).then(|| Self {
             file_key: replica.recover_file_key(entries),
             share: entries.iter().find(|entry| entry.kind() == EntryKind::Share).cloned(),
             holders: vec![holder],
@@ -61,17 +61,20 @@ pub(crate) struct RecoverySearch {
     is_local: bool,
     selector: Option<String>,
     findings: BTreeMap<FileId, Finding>,
+    /// The devices without a complete answer, which may keep further files.
+    silent_ids: Vec<DeviceId>,
 }
 
 impl RecoverySearch {
     pub fn new(control: Control, transport: Transport, is_local: bool) -> Self {
-        Self { control, transport, is_local, selector: None, findings: BTreeMap::new() }
+        Self { control, transport, is_local, selector: None, findings: BTreeMap::new(), silent_ids: Vec::new() }
     }
 
-    /// Returns the files that this device keeps, and those of other devices for which it has the key.
-    pub async fn list_files(mut self) -> Vec<RecoverableFile> {
+    /// Returns the files that this device keeps, and those of other devices for which it has the key. The text is
+    /// a warning that the list may be incomplete.
+    pub async fn list_files(mut self) -> (Vec<RecoverableFile>, Option<String>) {
         self.ask_devices().await;
-        let own_id = self.control.device_id();
+        let (own_id, warning) = (self.control.device_id(), self.describe_silence());
         let files =
             self.findings.into_values().filter_map(|Finding { file, file_key, holders, is_unconfirmed, .. }| {
                 let is_local = holders.contains(&own_id);
@@ -84,7 +87,16 @@ impl RecoverySearch {
                     is_unconfirmed,
                 })
             });
-        files.collect()
+        (files.collect(), warning)
+    }
+
+    fn describe_silence(&self) -> Option<String> {
+        let replica = self.control.lock_replica();
+        let mut devices = Vec::from_iter(self.silent_ids.iter().map(|&id| NamedDevice::new(replica.log(), id)));
+        devices.sort();
+        (!devices.is_empty()).then(|| {
+            format!("devices that did not answer may keep further retracted files: {}", name_devices(devices.iter()))
+        })
     }
 
     /// Finds the file with the ID, the name or the ID prefix `selector`.
@@ -117,6 +129,19 @@ impl RecoverySearch {
             );
             return Err(NodeError::new(ErrorKind::UnknownFile, message));
         }
+        if let Some(silence) = self.describe_silence() {
+            let files = self
+                .findings
+                .values()
+                .map(|Finding { file, .. }| format!("{} ({:?}, {} bytes)", file.file_id, file.name, file.size_bytes));
+            let message = match &Vec::from_iter(files)[..] {
+                [] => format!("no recoverable file matches {selector:?} so far, but {silence}; try again later"),
+                files => {
+                    format!("{selector:?} may be ambiguous, because {silence}; use a full ID: {}", files.join(", "))
+                }
+            };
+            return Err(NodeError::new(ErrorKind::UnknownFile, message));
+        }
         let candidates = self.findings.iter().map(|(&file_id, finding)| (file_id, Some(finding.file.name.as_str())));
         select_candidate(candidates, selector, &RECOVERABLE_FILES)
     }
@@ -125,36 +150,40 @@ impl RecoverySearch {
         let control = self.control.clone();
         let selector = self.selector.clone();
         let list_local_findings = move || Ok::<_, NodeError>(list_local_findings(&control, selector.as_deref()));
-        self.record_answer(run_blocking(list_local_findings).await.unwrap_or_default());
+        self.record_answer((run_blocking(list_local_findings).await.unwrap_or_default(), None));
         if !self.is_local {
             let control = self.control.clone();
             let mut device_ids = Vec::from_iter(control.lock_replica().log().iter_current_device_ids());
-            device_ids.retain(|&device_id| device_id != control.device_id());
+            // A device whose daemon has never run has no copy.
+            device_ids
+                .retain(|&id| id != control.device_id() && control.get_group_view().get_device_info(id).is_some());
             run_survey(&control, self, device_ids).await;
         }
     }
 }
 
 impl Survey for RecoverySearch {
-    type Answer = Vec<Finding>;
+    /// With the device, unless its answer is complete.
+    type Answer = (Vec<Finding>, Option<DeviceId>);
 
     /// Any further device may have another file of the same name, or the intact pieces that the others lack.
     fn is_complete(&self) -> bool {
         false
     }
 
-    fn create_request(&self, holder: DeviceId) -> Option<BoxFuture<'static, Vec<Finding>>> {
+    fn create_request(&self, holder: DeviceId) -> Option<BoxFuture<'static, Self::Answer>> {
         let (control, transport, selector) = (self.control.clone(), self.transport.clone(), self.selector.clone());
         Some(Box::pin(async move {
             let mut findings = Vec::new();
             let result =
                 timeout(ANSWER_TIMEOUT, ask_holder(&control, &transport, holder, selector, &mut findings)).await;
             tracing::debug!(%holder, ?result, file_count = findings.len(), "asked for recoverable files");
-            findings
+            (findings, (!matches!(result, Ok(Ok(())))).then_some(holder))
         }))
     }
 
-    fn record_answer(&mut self, findings: Vec<Finding>) {
+    fn record_answer(&mut self, (findings, silent_id): Self::Answer) {
+        self.silent_ids.extend(silent_id);
         for finding in findings {
             let Some(known) = self.findings.get_mut(&finding.file.file_id) else {
                 self.findings.insert(finding.file.file_id, finding);

@@ -1,19 +1,20 @@
 //! A holder's side of a recovery. Any current device may read the entries and the ciphertext, as it could before the
 //! retraction.
 
-use reelswarm_log::VerifiedEntry;
+use reelswarm_crypto::FileId;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::{HeldFile, MAX_ENTRY_LIST_BYTES, Request};
+use super::replication::receive_copy;
+use super::{HeldFile, Request};
 use crate::blocking::run_blocking;
 use crate::control::{Control, is_candidate};
 use crate::error::NodeError;
 use crate::piece_stream::{run_step, send_pieces};
 use crate::transport::{PeerDirectory, UploadStream};
 
-/// Each takes a descriptor and one batch of pieces. A further connection is closed.
-const MAX_REQUEST_COUNT: usize = 32;
+/// Each takes up to two descriptors. A further connection is closed.
+const MAX_REQUEST_COUNT: usize = 256;
 
 /// Answers the `streams` of current devices, and passes the others to `rescue_streams`.
 pub(crate) async fn run_recovery_server(
@@ -42,8 +43,10 @@ pub(crate) async fn run_recovery_server(
 async fn answer_request(control: &Control, mut stream: UploadStream) -> Result<(), NodeError> {
     match run_step(stream.read_message()).await? {
         Request::Find(selector) => {
-            for file in list_held_files(control, selector).await? {
-                file.write_to(&mut stream).await?;
+            for file_id in list_held_files(control, selector).await? {
+                if let Some(file) = HeldFile::load(control, file_id) {
+                    file.write_to(&mut stream).await?;
+                }
             }
             run_step(stream.write_message(None::<()>)).await
         }
@@ -53,11 +56,12 @@ async fn answer_request(control: &Control, mut stream: UploadStream) -> Result<(
             }
             send_pieces(control, &mut stream, file_id, first_index).await
         }
+        Request::Pin { holders, should_reread } => receive_copy(control, stream, holders, should_reread).await,
     }
 }
 
 /// Without a `selector` it omits the cache: hundreds of devices can cache each file, and its pins list it already.
-async fn list_held_files(control: &Control, selector: Option<String>) -> Result<Vec<HeldFile>, NodeError> {
+async fn list_held_files(control: &Control, selector: Option<String>) -> Result<Vec<FileId>, NodeError> {
     let control = control.clone();
     run_blocking(move || {
         let mut files = control.lock_replica().list_recoverable_files();
@@ -65,19 +69,7 @@ async fn list_held_files(control: &Control, selector: Option<String>) -> Result<
             Some(selector) => is_candidate(file.file_id, &file.name, selector),
             None => control.lock_replica().get_local_copy(file.file_id).is_some_and(|copy| copy.is_pinned),
         });
-        let held_files = files.into_iter().filter_map(|file| {
-            let (mut entries, mut total_bytes) = (control.lock_replica().list_recovery_entries(file.file_id)?, 0);
-            entries.sort_by_key(VerifiedEntry::kind);
-            entries.retain(|entry| {
-                total_bytes += entry.as_bytes().len();
-                total_bytes <= MAX_ENTRY_LIST_BYTES
-            });
-            Some(HeldFile {
-                remaining_grace_period: file.remaining_grace_period,
-                entries: entries.into_iter().collect(),
-            })
-        });
-        Ok::<_, NodeError>(held_files.collect())
+        Ok::<_, NodeError>(files.into_iter().map(|file| file.file_id).collect())
     })
     .await
 }

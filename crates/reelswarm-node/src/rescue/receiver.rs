@@ -1,6 +1,6 @@
 //! A current device's side of a rescue: decides whether the group needs an offered file, and stores it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::{MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply};
 use crate::control::Control;
 use crate::error::NodeError;
-use crate::piece_stream::{receive_batch, run_step};
+use crate::piece_stream::{receive_batch, run_commit, run_step};
 use crate::transfer::{CopyImport, Transfers};
 use crate::transport::UploadStream;
 
@@ -30,8 +30,13 @@ const ABANDONMENT_DELAY: Duration = Duration::from_mins(10);
 /// an editor may have shared just before the removal. `confirm` lifts the limit for the shares that it names.
 const MAX_UNCONFIRMED_BYTES: u64 = 200_000_000_000;
 
-/// The file that an uploader has begun and not finished, and when it last did so.
-type UnfinishedUpload = Arc<Mutex<Option<(FileId, Instant)>>>;
+#[derive(Default)]
+struct UploadHistory {
+    /// The file that the uploader has begun and not finished, and when it last did so.
+    unfinished_upload: Option<(FileId, Instant)>,
+    /// The needed files that this device has refused once because it is draining.
+    deferred_ids: HashSet<FileId>,
+}
 
 pub(crate) async fn run_rescue_receiver(
     control: Control,
@@ -40,7 +45,7 @@ pub(crate) async fn run_rescue_receiver(
 ) {
     let start_time = Instant::now();
     // Only devices that the log knows get a record.
-    let mut uploaders = HashMap::<DeviceId, (TokenBucket, UnfinishedUpload)>::new();
+    let mut uploaders = HashMap::<DeviceId, (TokenBucket, Arc<Mutex<UploadHistory>>)>::new();
     let mut tasks = HashMap::<DeviceId, JoinHandle<()>>::new();
     while let Some(stream) = streams.recv().await {
         let peer = stream.peer();
@@ -49,13 +54,13 @@ pub(crate) async fn run_rescue_receiver(
         if !has_capacity || control.is_removed() || !control.lock_replica().log().is_removed(peer) {
             continue;
         }
-        let (offer_budget, unfinished_upload) = uploaders.entry(peer).or_default();
+        let (offer_budget, history) = uploaders.entry(peer).or_default();
         if !offer_budget.take_tokens(OFFER_RATE, 1, start_time.elapsed()) {
             continue;
         }
-        let (control, transfers, unfinished_upload) = (control.clone(), transfers.clone(), unfinished_upload.clone());
+        let (control, transfers, history) = (control.clone(), transfers.clone(), history.clone());
         let task = tokio::spawn(async move {
-            if let Err(error) = answer_offer(&control, &transfers, stream, &unfinished_upload).await {
+            if let Err(error) = answer_offer(&control, &transfers, stream, &history).await {
                 tracing::debug!(%peer, %error, "ended the upload of a removed device");
             }
         });
@@ -70,28 +75,35 @@ async fn answer_offer(
     control: &Control,
     transfers: &Transfers,
     mut stream: UploadStream,
-    unfinished_upload: &UnfinishedUpload,
+    history: &Mutex<UploadHistory>,
 ) -> Result<(), NodeError> {
     let offer = timeout(OFFER_TIMEOUT, stream.read_message::<Vec<FileId>>()).await;
     let mut file_ids = offer.map_err(NodeError::other)?.map_err(NodeError::other)?;
     file_ids.truncate(MAX_OFFERED_FILE_COUNT);
     let sizes: HashMap<_, _> =
         file_ids.into_iter().filter_map(|id| Some((id, get_rescuable_size(control, id, stream.peer())?))).collect();
-    let needed_ids = control.list_unavailable_files(sizes.keys().copied().collect(), &Default::default()).await;
-    let previous_upload = *unfinished_upload.lock();
+    let needed_ids =
+        control.survey_copies(sizes.keys().copied().collect(), &Default::default(), 1).await.unconfirmed_ids;
+    // The uploader returns only after every other device has had its turn.
+    let is_first_offer = needed_ids.iter().any(|file_id| !history.lock().deferred_ids.contains(file_id));
+    if is_first_offer && control.get_drain_status().is_draining {
+        history.lock().deferred_ids.extend(needed_ids);
+        return Err(NodeError::other("this device is draining, and takes only a copy that no other device takes"));
+    }
+    let previous_upload = history.lock().unfinished_upload;
     let Some(file_id) = select_file(&needed_ids, previous_upload.map(|(id, time)| (id, time.elapsed())))? else {
         return run_step(stream.write_message(OfferReply::Declined)).await;
     };
 
     let mut import = transfers.start_import(file_id, sizes[&file_id]).await?;
-    *unfinished_upload.lock() = Some((file_id, Instant::now()));
+    history.lock().unfinished_upload = Some((file_id, Instant::now()));
     run_step(stream.write_message(OfferReply::Accepted { file_id, first_index: import.next_index() })).await?;
     receive_pieces(&mut stream, &mut import).await?;
     // An upload can take hours, in which an admin may reject the share or other devices may use up the limit.
     get_rescuable_size(control, file_id, stream.peer())
         .ok_or_else(|| NodeError::other(format!("the group no longer takes {file_id}")))?;
-    run_step(import.commit_copy()).await?;
-    *unfinished_upload.lock() = None;
+    run_commit(sizes[&file_id], import.commit_copy()).await?;
+    history.lock().unfinished_upload = None;
     tracing::info!(%file_id, peer = %stream.peer(), "stored a copy that a removed device uploaded");
     run_step(stream.write_message(())).await
 }

@@ -1,6 +1,7 @@
 //! A removed device's side of a rescue. It cannot learn when a holder dies, so it repeats its offers for as long as it runs.
 
-use std::time::Duration;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_store::OutputCondition;
@@ -11,7 +12,7 @@ use crate::blocking::run_blocking;
 use crate::contacts::ContactSelector;
 use crate::control::Control;
 use crate::error::NodeError;
-use crate::piece_stream::{run_step, send_pieces};
+use crate::piece_stream::{run_commit, run_step, send_pieces};
 use crate::transport::{Transport, UploadStream};
 
 /// The pause after a round grows by a quarter between these values. It is multiplied by the number of offers in the round, so that
@@ -33,7 +34,8 @@ struct Uploader {
 pub(crate) async fn run_rescue_uploader(control: Control, transport: Transport) {
     let uploader = Uploader { control: control.clone(), transport };
     loop {
-        control.run_while_removed(uploader.run_rounds()).await;
+        let run_tasks = async { _ = tokio::join!(uploader.run_rounds(), control.run_inventory_reports()) };
+        control.run_while_removed(run_tasks).await;
     }
 }
 
@@ -67,9 +69,15 @@ impl Uploader {
 
     async fn offer_to_group(&self, mut file_ids: Vec<FileId>) {
         let mut decline_count = 0;
-        for receiver in self.rank_receivers() {
+        let mut attempts = VecDeque::from_iter(self.rank_receivers().into_iter().map(|receiver| (receiver, true)));
+        while let Some((receiver, is_first_attempt)) = attempts.pop_front() {
+            let start_time = Instant::now();
             match self.offer_to_device(receiver, &mut file_ids).await {
                 Ok(()) => decline_count += 1,
+                // A draining device takes a file only at its second offer, after the others have had their turn.
+                Err(_) if is_first_attempt && start_time.elapsed() < RETRY_DELAY => {
+                    attempts.push_back((receiver, false))
+                }
                 Err(error) => tracing::debug!(%receiver, %error, "cannot offer the stored copies"),
             }
             if file_ids.is_empty() || decline_count == DECLINING_RECEIVER_COUNT {
@@ -139,6 +147,7 @@ impl Uploader {
 
     async fn upload_copy(&self, mut stream: UploadStream, file_id: FileId, first_index: u32) -> Result<(), NodeError> {
         send_pieces(&self.control, &mut stream, file_id, first_index).await?;
-        run_step(stream.read_message()).await
+        let size_bytes = self.control.lock_replica().get_local_copy(file_id).map_or(0, |copy| copy.size_bytes);
+        run_commit(size_bytes, stream.read_message()).await
     }
 }

@@ -9,6 +9,7 @@ use reelswarm_store::{PieceCopy, StoreError};
 use super::error::{StepError, run_step};
 use super::fill::copy_pieces;
 use super::{FetchOutcome, PreparedOutput, Transfers, run_blocking};
+use crate::audit::AuditAction;
 use crate::control::FileInfo;
 use crate::error::{ErrorKind, NodeError};
 use crate::piece_stream::receive_batch;
@@ -24,6 +25,7 @@ impl Transfers {
         let Recovery { file, file_key, holders, share } = recovery;
         let (file_id, manifest) = (file.file_id, Some((file.manifest_root, file.sealed_digest)));
         let info = FileInfo { name: file.name, size_bytes: file.size_bytes, kind: file.kind, manifest };
+        let path_text = output_path.display().to_string();
         let output = self.stage_output(file_id, &info, file_key, output_path).await?;
         let (target, control) = (PieceCopy::Plaintext(output.copy.clone()), self.context.control.clone());
         let find_missing_piece = || (0..target.layout().piece_count()).find(|&index| !target.has_piece(index));
@@ -50,7 +52,15 @@ impl Transfers {
             return Err(NodeError::new(ErrorKind::UnknownFile, message));
         }
         output.verify_content().await?;
-        PreparedOutput::new(output, None, &file.sealed_digest, share)?.publish().await
+        let (output, control) =
+            (PreparedOutput::new(output, None, &file.sealed_digest, share)?, self.context.control.clone());
+        // A publication outlives a client that disconnects, and so must its record.
+        let publication = tokio::spawn(async move {
+            let record_recovery =
+                |_: &_| control.audit_log().record_action(AuditAction::Recover, Some(file_id), path_text);
+            output.publish().await.inspect(record_recovery)
+        });
+        publication.await.map_err(NodeError::other)?
     }
 
     async fn decrypt_remote_copy(

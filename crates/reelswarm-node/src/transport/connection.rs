@@ -19,7 +19,7 @@ use super::piece_queue::PieceQueue;
 use super::rate_limit::Direction;
 use super::send_queue::LaneWriter;
 use super::tls::TlsStream;
-use super::{LinkEvent, LoadedPiece, Shared, SwarmEvent};
+use super::{LinkEvent, LoadedPiece, Shared, SwarmEvent, callback};
 
 /// Queued messages are joined into one write until it has this size.
 const MAX_COALESCED_BYTES: usize = 16 << 10;
@@ -36,7 +36,7 @@ pub struct WriteQueues {
 
 /// Runs until the connection fails. Without `queues`, it only reads.
 pub async fn run_primary(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     state: &LinkState,
     peer: DeviceId,
     stream: TlsStream,
@@ -54,7 +54,7 @@ pub async fn run_primary(
 
 /// Runs until the connection fails.
 pub async fn run_lane(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     state: &LinkState,
     peer: DeviceId,
     stream: TlsStream,
@@ -68,7 +68,7 @@ pub async fn run_lane(
 }
 
 async fn read_frames(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     state: &LinkState,
     peer: DeviceId,
     mut reader: impl AsyncRead + Unpin,
@@ -85,6 +85,10 @@ async fn read_frames(
         open_payload(&mut cipher, &mut reader, kind, &mut bytes).await?;
         shared.received_bytes.messages.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         shared.rate_limiters.wait_for_message_budget(peer, bytes.len()).await;
+        if let Some(nonce) = callback::decode_request(&bytes).filter(|_| kind == FrameKind::Control) {
+            callback::answer_request(shared, peer, nonce);
+            continue;
+        }
         let is_delivered = match kind {
             FrameKind::Control => shared.control_events.send(LinkEvent::Message(peer, bytes)).await.is_ok(),
             FrameKind::Swarm => shared.swarm_events.send(SwarmEvent::Message(peer, bytes)).await.is_ok(),

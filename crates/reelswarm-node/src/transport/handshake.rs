@@ -35,6 +35,8 @@ pub enum Hello {
     Lane(LinkNonce),
     Guest,
     Upload,
+    /// Answers the request with this nonce. The accepting side sends the next `Hello`.
+    Callback(LinkNonce),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -117,7 +119,11 @@ pub async fn request_as_guest(
     peer: DeviceId,
     request: &[u8],
 ) -> io::Result<Vec<u8>> {
-    let mut stream = connect(&TlsIdentity::new(signing_key), addresses, peer, Hello::Guest, None).await?;
+    let stream = connect(&TlsIdentity::new(signing_key), addresses, peer, Hello::Guest, None).await?;
+    exchange_guest_frames(stream, request).await
+}
+
+pub async fn exchange_guest_frames(mut stream: TlsStream, request: &[u8]) -> io::Result<Vec<u8>> {
     timeout(GUEST_TIMEOUT, async {
         write_frame(&mut stream, FrameKind::GuestRequest, request).await?;
         read_payload(&mut stream, FrameKind::GuestResponse).await

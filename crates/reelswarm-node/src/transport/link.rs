@@ -51,6 +51,10 @@ pub struct LinkHandle {
 }
 
 impl LinkHandle {
+    pub async fn wait_until_closed(&self) {
+        self.messages.closed().await;
+    }
+
     pub fn queue_message(&self, kind: FrameKind, payload: Vec<u8>) {
         let queued_bytes = self.state.queued_message_bytes.fetch_add(payload.len(), Ordering::Relaxed);
         if queued_bytes > MAX_QUEUED_MESSAGE_BYTES || self.messages.try_send((kind, payload)).is_err() {

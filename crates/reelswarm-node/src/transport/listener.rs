@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
+use reelswarm_crypto::DeviceId;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
@@ -14,6 +16,7 @@ use super::frame::{FrameKind, read_payload, write_frame};
 use super::handshake::{GUEST_TIMEOUT, HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, write_handshake};
 use super::link::{self, Connection};
 use super::socket::configure_socket;
+use super::tls::TlsStream;
 use super::{GuestRequest, Shared, UploadStream};
 use crate::accept_retry::retry_accept;
 
@@ -62,7 +65,16 @@ async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
 async fn handle_connection(shared: &Arc<Shared>, socket: TcpStream) -> io::Result<()> {
     configure_socket(&socket)?;
     let remote_address = socket.peer_addr()?;
-    let (mut stream, peer) = timeout(HANDSHAKE_TIMEOUT, shared.tls.accept(socket)).await??;
+    let (stream, peer) = timeout(HANDSHAKE_TIMEOUT, shared.tls.accept(socket)).await??;
+    serve_stream(shared, stream, peer, Some(remote_address)).await
+}
+
+pub(super) async fn serve_stream(
+    shared: &Arc<Shared>,
+    mut stream: TlsStream,
+    peer: DeviceId,
+    remote_address: Option<SocketAddr>,
+) -> io::Result<()> {
     let hello = read_handshake(&mut stream, |version| shared.record_peer_version(peer, version));
     match timeout(HANDSHAKE_TIMEOUT, hello).await?? {
         Hello::Guest => {
@@ -79,6 +91,11 @@ async fn handle_connection(shared: &Arc<Shared>, socket: TcpStream) -> io::Resul
         Hello::Upload => {
             let result = shared.uploads.try_send(UploadStream::new(shared, stream, peer));
             result.map_err(|error| io::Error::other(error.to_string()))
+        }
+        Hello::Callback(nonce) => {
+            let sender = shared.pending_callbacks.lock().remove(&(peer, nonce));
+            let result = sender.and_then(|sender| sender.send(stream).ok());
+            result.ok_or_else(|| io::Error::other("no request waits for this callback"))
         }
         _ if !shared.directory.is_current(peer) => write_handshake(&mut stream, HelloReply::Refused).await,
         hello @ (Hello::Primary(peer_nonce) | Hello::Lane(peer_nonce)) => {

@@ -8,6 +8,7 @@
 //! Invariant: only a device that [`PeerDirectory::is_current`] accepts gets a link. Any other
 //! device gets at most one bounded request and response as a *guest*, or an [`UploadStream`].
 
+mod callback;
 mod connection;
 mod event_loop;
 mod frame;
@@ -44,6 +45,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
+pub use self::callback::WeakTransport;
 pub(crate) use self::event_loop::spawn_on_event_loop;
 use self::frame::FrameKind;
 pub use self::frame::{FRAME_HEADER_BYTES, MAX_CONTROL_MESSAGE_BYTES};
@@ -93,7 +95,8 @@ pub enum SwarmEvent {
 #[derive(Debug)]
 pub struct GuestRequest {
     pub peer: DeviceId,
-    pub remote_address: SocketAddr,
+    /// `None` if this device has dialed the connection at the request of `peer`.
+    pub remote_address: Option<SocketAddr>,
     pub payload: Vec<u8>,
     pub reply: oneshot::Sender<Vec<u8>>,
 }
@@ -140,6 +143,7 @@ struct Shared {
     tls: tls::TlsIdentity,
     directory: Arc<dyn PeerDirectory>,
     links: Mutex<HashMap<DeviceId, LinkHandle>>,
+    pending_callbacks: Mutex<callback::PendingCallbacks>,
     /// The latest wire version of each peer that was current when it stated one.
     peer_versions: Mutex<HashMap<DeviceId, u16>>,
     /// By the name of each other site that was dialed.
@@ -188,6 +192,7 @@ impl Transport {
             tls: tls::TlsIdentity::new(signing_key),
             directory,
             links: Mutex::default(),
+            pending_callbacks: Mutex::default(),
             peer_versions: Mutex::default(),
             handshake_pacers: Mutex::default(),
             lane_permits: Arc::new(Semaphore::new(descriptor_limit.min(1 << 16) as usize / 4)),

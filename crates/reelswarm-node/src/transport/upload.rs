@@ -9,8 +9,9 @@ use reelswarm_store::PooledBuffer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::callback::open_stream;
 use super::frame::{FrameKind, read_payload, read_piece_payload, write_frame};
-use super::handshake::{Hello, connect};
+use super::handshake::Hello;
 use super::rate_limit::Direction;
 use super::tls::TlsStream;
 use super::{Shared, Transport};
@@ -27,7 +28,7 @@ impl Transport {
     /// Dials `peer`, which receives the stream through [`super::TransportEvents::uploads`].
     pub async fn open_upload(&self, peer: DeviceId) -> io::Result<UploadStream> {
         let addresses = self.0.directory.locate_peer(peer).unwrap_or_default().addresses;
-        Ok(UploadStream::new(&self.0, connect(&self.0.tls, &addresses, peer, Hello::Upload, None).await?, peer))
+        Ok(UploadStream::new(&self.0, open_stream(&self.0, &addresses, peer, Hello::Upload).await?, peer))
     }
 }
 

@@ -53,7 +53,7 @@ use reelswarm_log::{EntryKind, FileState, Keyring, Log, LogChange, Payload, Veri
 use self::announcements::{AnnouncementSchedule, Clocks};
 pub(crate) use self::copies::SeedIntent;
 use self::copies::{CopyRecord, CopyTable};
-pub use self::copies::{OutputState, SpaceLease, SpacePurpose, VolumeSpace};
+pub use self::copies::{OutputState, RetainedFile, SpaceLease, SpacePurpose, VolumeSpace};
 use self::declined::DeclinedFiles;
 use self::detector::FailureDetector;
 use self::holder::RequestTable;

@@ -18,6 +18,14 @@ impl Durability {
         self.is_sealing(file_id, state) || (is_replicated(state) && is_held)
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    pub fn is_absent(&self, device_id: DeviceId) -> bool {
+        self.detector.is_absent(device_id)
+    }
+
     pub fn get_local_copy(&self, file_id: FileId) -> Option<LocalCopy> {
         self.copies.get_copy(file_id).map(|copy| LocalCopy {
             file_id,
@@ -42,13 +50,20 @@ impl Durability {
         });
         let pinned_states = pinned_copies.clone().map(|(file_id, _)| log.get_file_state(file_id));
         // A voided share is not withdrawn: an admin can restore it, and this pin may be its last copy.
-        let is_withdrawn = |state: &FileState| matches!(state, FileState::Retracted | FileState::Conflicted);
+        let needed_copies = pinned_copies.clone().filter(|&(file_id, copy)| match log.get_file_state(file_id) {
+            FileState::Retracted => {
+                let has_entries = copy.retention().is_some_and(|retention| !retention.entries.is_empty());
+                copy.is_complete() && (has_entries || log.get_file(file_id).is_some())
+            }
+            state => state != FileState::Conflicted,
+        });
+        let last_copies = self.copies.iter_copies().filter(|(_, copy)| copy.is_last_unpinned_copy());
         StorageStatus {
             quota_bytes: self.settings.quota_bytes,
             used_bytes: self.copies.used_bytes(),
             pinned_bytes: pinned_copies.map(|(_, copy)| copy.size_bytes()).sum(),
             available_bytes: self.copies.get_available_bytes(),
-            pinned_copy_count: pinned_states.clone().filter(|state| !is_withdrawn(state)).count(),
+            pinned_copy_count: needed_copies.count() + last_copies.count(),
             voided_copy_count: pinned_states.filter(|&state| state == FileState::Voided).count(),
             is_draining: self.is_draining,
         }
@@ -112,11 +127,10 @@ impl Durability {
         context: Context,
     ) -> Option<(RecoverableFile, Vec<VerifiedEntry>)> {
         // Reported damage may have been a transient read error, so only the recovery itself decides completeness.
-        let retention = self.copies.get_copy(file_id)?.retention()?;
+        let remaining_grace_period = self.copies.get_remaining_grace_period(file_id, context.now)?;
         // A sibling's retraction leaves the entries in the log.
         let mut entries = context.log.list_file_entries(file_id);
         entries.extend(self.copies.iter_retained_entries(file_id));
-        let remaining_grace_period = self.copies.get_remaining_grace_period(retention, context.now);
         Some((RecoverableFile::from_entries(&entries, remaining_grace_period)?, entries))
     }
 }

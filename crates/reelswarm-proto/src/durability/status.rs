@@ -64,7 +64,8 @@ pub struct StorageStatus {
     pub pinned_bytes: u64,
     /// The room for further pins, including what the cache occupies.
     pub available_bytes: u64,
-    /// Pins of files that are not retracted, and copies that are being sealed. A drain is complete when this is 0.
+    /// Pins of live, restorable or recoverable files, and copies that are being sealed or are about to be pinned.
+    /// A drain is complete when this is 0.
     pub pinned_copy_count: usize,
     /// Those of `pinned_copy_count` whose shares are voided.
     pub voided_copy_count: usize,

@@ -9,7 +9,9 @@ use reelswarm_log::{
     UnconfirmedEffect, VerifiedEntry,
 };
 
-use super::{OutputState, ReplicaError, SpaceLease, SpacePurpose, VerificationJob, VerifiedBatch, VolumeSpace};
+use super::{
+    OutputState, ReplicaError, RetainedFile, SpaceLease, SpacePurpose, VerificationJob, VerifiedBatch, VolumeSpace,
+};
 
 /// The secret keys of this device.
 #[derive(Clone)]
@@ -115,6 +117,14 @@ pub enum Command {
     CollectGarbage,
     /// While draining, the device hands over every pin and accepts none. The setting survives restarts.
     SetDraining(bool),
+    /// Pins the leased, committed and intact copy of a retracted file. If the write fails, the pin may stay.
+    PinRetainedFile(RetainedFile),
+    /// Completes a [`RetainedPinTask`](super::RetainedPinTask), for which `holders` have confirmed their pins.
+    RecordRetainingHolders {
+        file_id: FileId,
+        holders: Vec<DeviceId>,
+        should_release: bool,
+    },
 }
 
 #[derive(Debug)]

@@ -160,6 +160,15 @@ impl Replica {
             Command::CollectGarbage => {
                 return Ok((CommandOutput::FreedBytes(self.durability.copies.collect_garbage()), Vec::new()));
             }
+            Command::PinRetainedFile(file) => {
+                self.durability.copies.pin_retained_file(file, self.core.get_context())?;
+                Vec::new()
+            }
+            Command::RecordRetainingHolders { file_id, holders, should_release } => {
+                let should_release = should_release && self.durability.is_draining();
+                self.durability.copies.record_retaining_holders(file_id, holders, should_release);
+                Vec::new()
+            }
             Command::SetDraining(is_draining) => {
                 self.durability.set_draining(is_draining, log);
                 Vec::new()

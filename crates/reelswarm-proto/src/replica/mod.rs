@@ -16,6 +16,7 @@ mod maintenance;
 mod message;
 mod queries;
 mod registers;
+mod retained_pins;
 mod withheld_keys;
 mod writer;
 
@@ -34,10 +35,11 @@ pub use self::entries::{VerificationJob, VerifiedBatch};
 use self::maintenance::Maintenance;
 pub use self::message::ControlMessage;
 use self::registers::RegisterPublisher;
+pub use self::retained_pins::RetainedPinTask;
 use self::writer::Writer;
 pub use crate::durability::{
-    Backlog, CopyLocation, FileDurability, LocalCopy, OutputState, RecoverableFile, Settings, ShareState, ShareStatus,
-    SpaceLease, SpacePurpose, StorageStatus, StoredCopyInfo, StoredState, VolumeSpace,
+    Backlog, CopyLocation, FileDurability, LocalCopy, OutputState, RecoverableFile, RetainedFile, Settings, ShareState,
+    ShareStatus, SpaceLease, SpacePurpose, StorageStatus, StoredCopyInfo, StoredState, VolumeSpace,
 };
 use crate::durability::{Context, Durability, Output, PlacementPlanner, Refusal};
 pub use crate::error::{ErrorClass, ReplicaError};

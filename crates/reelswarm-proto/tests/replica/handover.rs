@@ -319,3 +319,22 @@ fn restored_releaser_and_its_successor_count_as_two_copies() {
     cluster.wait_until_saved(0, file_id);
     assert_eq!(cluster.list_pinners(file_id), [0, 1, 2, 3]);
 }
+
+#[test]
+fn drain_is_incomplete_while_a_cached_copy_is_the_last_one() {
+    let mut cluster = Cluster::new("aaaaaa", 3);
+    cluster.run_command(0, Command::SetDraining(true)).unwrap();
+    let (file_id, holder) = cluster.save_file(1);
+    let seeder = if holder == 2 { 3 } else { 2 };
+    cluster.seed_file(seeder, file_id);
+    cluster.wait_until(|cluster| cluster.is_listed_seeder(0, seeder, file_id));
+    [1, holder].into_iter().for_each(|index| cluster.stop_node(index));
+    [1, holder].into_iter().for_each(|index| cluster.remove_device(index));
+    cluster.wait_until(|cluster| cluster.get_replica(seeder).log().list_pinners(file_id).is_empty());
+    cluster.advance_clock(Duration::from_secs(1));
+    cluster.run_command(seeder, Command::SetDraining(true)).unwrap();
+    assert_eq!(cluster.get_replica(seeder).get_storage_status().pinned_copy_count, 1);
+    cluster.advance_clock(Duration::from_secs(60));
+    cluster.wait_until(|cluster| cluster.get_replica(seeder).get_storage_status().pinned_copy_count == 0);
+    cluster.wait_until(|cluster| cluster.get_replica(0).log().list_pinners(file_id).len() == 2);
+}

@@ -191,6 +191,17 @@ fn retracted_copy_stays_recoverable_after_a_read_error() {
 }
 
 #[test]
+fn retracted_copy_keeps_the_grants_of_many_reshares() {
+    let mut cluster = Cluster::new("abc", 11);
+    let (file_id, _) = cluster.save_file(0);
+    (0..40).for_each(|_| _ = cluster.run_command(0, Command::Reshare(file_id)).unwrap());
+    assert_eq!(cluster.count_entries(0, EntryKind::Grant), 40);
+    cluster.run_command(0, Command::Retract(file_id)).unwrap();
+    let entries = cluster.get_replica(0).list_recovery_entries(file_id).unwrap();
+    assert_eq!(entries.iter().filter(|entry| entry.kind() == EntryKind::Grant).count(), 40);
+}
+
+#[test]
 fn finalized_device_without_a_removal_confirms_no_copy() {
     let mut cluster = Cluster::new("abc", 1);
     let finalize = Finalize { device_ids: vec![cluster.get_device_id(2)], entry_ids: Vec::new() };

@@ -11,10 +11,10 @@ use reelswarm_node::{ErrorKind, NodeError};
 use super::CommandResult;
 use super::fetching::print_fetched_file;
 use crate::arguments::DrainArguments;
-use crate::output::Failure;
 use crate::output::progress::Progress;
 use crate::output::table::render_table;
 use crate::output::text::{format_count, format_duration, format_size};
+use crate::output::{Failure, print_diagnostic};
 use crate::session::Session;
 
 pub async fn seed_file(session: &Session, file: String, timeout: Option<Seconds>) -> CommandResult {
@@ -92,6 +92,7 @@ fn describe_drain(status: &DrainStatus) -> String {
 
 pub async fn list_recoverable_files(session: &Session) -> CommandResult {
     let reply = session.client.send_request(ListRecoverable {}).await?;
+    reply.warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
     session.format.print_result(&reply, |reply| {
         let rows = reply.files.iter().map(|file| {
             let remaining_time = format_duration(file.remaining_seconds);

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{Node, Workspace, get_string, wait_until};
+use crate::harness::{Node, Workspace, get_string, list_files_recursively, wait_for_equal_indexes, wait_until};
 
 const STORAGE_CONFIG: &str = "storage_role = \"storage\"\nquota = \"1 MB\"";
 /// Leaves no room for a file of these tests.
@@ -103,4 +103,71 @@ fn admin_sees_the_moves_to_a_new_storage_device_until_they_finish() {
     nodes.iter_mut().for_each(|node| node.set_config(""));
     wait_for_check(&nodes[0], "ok", &["storage devices have 900.0 kB pinned"]);
     nodes[0].wait_for_json(&["status"], |status| status["fleet"]["capacity"]["backlog"]["move_bytes"] == 0);
+}
+
+fn is_safe_to_erase(admin: &Node, member: &str) -> bool {
+    let report: Value = serde_json::from_str(&admin.run_command(&["doctor"]).stdout).unwrap();
+    let mut messages = report["checks"].as_array().unwrap().iter().map(|check| get_string(check, "message"));
+    messages.any(|message| message.starts_with("safe to erase") && message.contains(&format!("{member:?}")))
+}
+
+#[test]
+fn finalized_machine_is_safe_to_erase_only_while_two_others_confirm_its_file() {
+    let workspace = Workspace::new();
+    let [mut ana, mut ben, cleo] = workspace.start_group(["ana", "ben", "cleo"]);
+    workspace.write_source("cut.mov", 100_000);
+    let file_id = ben.save_file("cut.mov");
+    ana.run_json(&["remove", "ben"]);
+    wait_for_check(&ana, "ok", &["safe to erase: \"ben\""]);
+    workspace.create_node("intern").join_group(&ana.create_token(&["intern"])).expect_json();
+    ana.run_json(&["remove", "intern"]);
+    // After a restart, ana has neither ben's inventory nor his address.
+    ana.set_config("");
+    wait_for_check(&ana, "ok", &["safe to erase: \"ben\""]);
+
+    ben.stop_daemon();
+    for node in [&ana, &cleo] {
+        let mut paths = list_files_recursively(&node.data_directory.join("store")).into_iter();
+        std::fs::remove_file(paths.find(|path| path.to_string_lossy().contains(&file_id)).unwrap()).unwrap();
+    }
+    assert!(!is_safe_to_erase(&ana, "ben"));
+}
+
+#[test]
+fn machine_is_not_safe_to_erase_before_it_has_reported_the_pins_that_the_log_lacks() {
+    let workspace = Workspace::new();
+    let [mut ana, mut ben, mut cleo] = workspace.start_group(["ana", "ben", "cleo"]);
+    [&mut ana, &mut cleo].into_iter().for_each(Node::stop_daemon);
+    workspace.write_source("cut.mov", 100_000);
+    let file_id = ben.start_share(&["cut.mov"]);
+    ben.wait_for_json(&["list", "--offline"], |reply| reply["files"][0]["file_id"] == file_id);
+    ben.stop_daemon();
+    [&mut ana, &mut cleo].into_iter().for_each(Node::start_daemon);
+    wait_for_equal_indexes(&[&ana, &cleo]);
+    ana.run_json(&["remove", "ben"]);
+    wait_for_check(&ana, "ok", &["no report from \"ben\""]);
+    assert!(!is_safe_to_erase(&ana, "ben"));
+    ben.start_daemon();
+    wait_for_check(&ana, "warning", &["do not erase \"ben\""]);
+}
+
+#[test]
+fn device_whose_daemon_has_never_answered_has_an_unknown_version_and_is_not_outdated() {
+    let workspace = Workspace::new();
+    let [ana, ben] = workspace.start_group(["ana", "ben"]);
+    let archive = workspace.create_node("archive");
+    archive.join_group(&ben.create_token(&["--device"])).expect_json();
+    ana.wait_for_json(&["members"], |reply| reply.to_string().contains(&archive.get_listen_address().to_string()));
+    assert_eq!(wait_for_check(&ana, "ok", &["unknown version", "\"ben\""]), Some(0));
+    assert_eq!(ana.run_json(&["status"])["fleet"]["outdated_devices"].to_string(), "[]");
+}
+
+#[test]
+fn loss_is_not_absorbable_if_the_file_fits_no_single_device() {
+    let workspace = Workspace::new();
+    let [mut ana, mut ben, cleo, _dan] = workspace.start_group(["ana", "ben", "cleo", "dan"]);
+    [&mut ana, &mut ben].into_iter().for_each(|node| node.set_config("quota = '60 kB'"));
+    workspace.write_source("cut.mov", 100_000);
+    cleo.save_file("cut.mov");
+    wait_for_check(&ana, "warning", &["could not absorb", "100.0 kB would need a new copy", "room for 120.0 kB"]);
 }

@@ -3,7 +3,9 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Node, Workspace, collect_field, get_string, list_files_recursively, wait_for_equal_indexes};
+use crate::harness::{
+    Node, Workspace, collect_field, corrupt_store, get_string, list_files_recursively, wait_for_equal_indexes,
+};
 
 /// Starts an admin that holds nothing, and two members that pin `cut.mov`.
 fn start_holders(workspace: &Workspace) -> [Node; 3] {
@@ -85,4 +87,63 @@ fn file_whose_key_holders_leave_or_die_is_at_risk_and_keeps_the_last_one() {
     admin.run_json(&["remove", "sharer"]);
     admin.fetch_file(&file_id, "output").expect_json();
     workspace.assert_equal_files("output", "cut.mov");
+}
+
+#[test]
+fn removal_is_refused_if_the_other_copy_was_modified() {
+    let workspace = Workspace::new();
+    let [admin, bob, mut dave] = start_holders(&workspace);
+    dave.stop_daemon();
+    corrupt_store(&bob.data_directory);
+    admin.run_command(&["remove", "dave"]).expect_failure(1, "every copy of \"cut.mov\"");
+}
+
+#[test]
+fn removal_of_a_seeder_is_refused_while_no_pinned_holder_answers() {
+    let workspace = Workspace::new();
+    let [admin, bob, dave] = start_holders(&workspace);
+    let seeder = workspace.add_node("seeder", &admin, &["seeder"]);
+    wait_for_equal_indexes(&[&admin, &seeder]);
+    seeder.run_json(&["drain"]);
+    let file_id = get_string(&seeder.run_json(&["seed", "cut.mov"]), "file_id");
+    admin.wait_for_json(&["seeders", &file_id], |reply| reply.to_string().contains(r#""member":"seeder""#));
+    drop((bob, dave));
+    admin.run_command(&["remove", "seeder"]).expect_failure(1, "every copy of \"cut.mov\"");
+}
+
+/// Runs the commands at the same time, and counts those that succeed.
+fn count_successes(commands: [(&Node, &[&str]); 2]) -> usize {
+    let commands = commands.map(|(node, arguments)| node.spawn_command(arguments));
+    commands.map(|command| command.wait_for_exit().exit_code).into_iter().filter(|&code| code == Some(0)).count()
+}
+
+#[test]
+fn overlapping_removals_keep_a_copy() {
+    for has_two_admins in [false, true] {
+        let workspace = Workspace::new();
+        let [admin, bob, dave] = start_holders(&workspace);
+        let second_admin = workspace.add_node("second", &admin, &["second", "--admin"]);
+        second_admin.run_json(&["drain"]);
+        wait_for_equal_indexes(&[&admin, &second_admin, &bob, &dave]);
+        let other_admin = if has_two_admins { &second_admin } else { &admin };
+        let success_count = count_successes([(&admin, &["remove", "bob"]), (other_admin, &["remove", "dave"])]);
+        // Two admins can both be refused, which leaves nothing that blocks the next attempt.
+        if has_two_admins && success_count == 0 {
+            admin.run_json(&["remove", "bob"]);
+        } else {
+            assert_eq!(success_count, 1);
+        }
+    }
+}
+
+#[test]
+fn overlapping_removals_of_two_admins_keep_a_device_of_the_member() {
+    let workspace = Workspace::new();
+    let [admin, bob] = workspace.start_group(["admin", "bob"]);
+    let second_admin = workspace.add_node("second", &admin, &["second", "--admin"]);
+    let laptop = workspace.add_node("laptop", &bob, &["--device"]);
+    wait_for_equal_indexes(&[&admin, &second_admin, &bob, &laptop]);
+    let device_ids = [&bob, &laptop].map(|node| get_string(&node.run_json(&["status"]), "device_id"));
+    let [first, second] = device_ids.each_ref().map(|id| ["remove", "--device", id, "--keep-admitted"]);
+    assert!(count_successes([(&admin, &first), (&second_admin, &second)]) <= 1);
 }

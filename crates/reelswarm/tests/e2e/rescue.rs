@@ -205,3 +205,22 @@ fn suspended_device_returns_through_a_device_that_it_knows_as_suspended() {
     second.fetch_file(&file_id, "output").expect_json();
     workspace.assert_equal_files("output", "cut.mov");
 }
+
+#[test]
+fn upload_skips_a_drained_device_while_another_has_room() {
+    let workspace = Workspace::new();
+    let [mut admin, mut sharer, mut holder] = workspace.start_group(["admin", "sharer", "holder"]);
+    admin.run_json(&["drain"]);
+    workspace.write_source("cut.mov", 100_000);
+    sharer.save_file("cut.mov");
+    admin.set_config("storage_role = 'storage'");
+    let successor = workspace.add_node("successor", &admin, &["successor"]);
+    wait_for_equal_indexes(&[&admin, &sharer, &holder, &successor]);
+    sharer.kill_daemon();
+    holder.stop_daemon();
+    admin.run_json(&["remove", "holder", "--force"]);
+    wait_for_equal_indexes(&[&admin, &successor]);
+    holder.start_daemon();
+    successor.wait_for_json(&["status"], |status| status["pinned_bytes"] == 100_000);
+    assert_eq!(admin.run_json(&["status"])["stored_bytes"], 0);
+}

@@ -1,10 +1,11 @@
-//! `recover` on a device that has the key of a retracted file, but no copy.
+//! `recover` on a device that has the key of a retracted file but no copy, and the retirement of that file's holders.
 
 use std::fs;
 
 use serde_json::json;
 
-use crate::harness::{Node, Workspace, collect_field, corrupt_store, wait_for_equal_indexes};
+use crate::fleet::wait_for_check;
+use crate::harness::{Node, Workspace, collect_field, corrupt_store, reserve_port, wait_for_equal_indexes};
 
 /// Shares `path`, moves its pins to two members who joined later, and retracts it. Returns the sharer, a member who has
 /// the key, the two holders and the file ID.
@@ -60,4 +61,74 @@ fn directory_is_recovered_from_other_devices() {
     reader.run_json(&["recover", "card/", "--output", "output"]);
     assert_eq!(fs::read_dir(workspace.get_path("output")).unwrap().count(), 3);
     (0..3).for_each(|index| workspace.assert_equal_files(&format!("output/{index}.mov"), &format!("card/{index}.mov")));
+}
+
+#[test]
+fn retired_holders_hand_over_a_retracted_file_with_its_remaining_time() {
+    for should_drain in [true, false] {
+        let workspace = Workspace::new();
+        workspace.write_source("cut.mov", 600_000);
+        let ([admin, reader, first, second], file_id) = retract_moved_file(&workspace, "cut.mov");
+        let mut successors = ["third", "fourth"].map(|name| workspace.add_node(name, &admin, &[name]));
+        successors.iter_mut().for_each(|node| node.set_config(r#"grace_period = "30d""#));
+        wait_for_equal_indexes(&[&admin, &first, &second, &successors[0], &successors[1]]);
+        for holder in [first, second] {
+            if should_drain {
+                assert_eq!(holder.run_json(&["drain"])["pinned_bytes"], 0);
+            }
+            admin.run_json(&["remove", &holder.name]);
+            admin.wait_for_json(&["status"], |status| {
+                let devices = status["fleet"]["removed_devices"].as_array().unwrap();
+                devices.iter().any(|device| device["member"] == holder.name && device["is_safe_to_erase"] == true)
+            });
+        }
+        assert_eq!(successors.each_ref().map(|node| node.run_json(&["status"])["pinned_bytes"].clone()), [600_000; 2]);
+        let remaining_seconds = reader.run_json(&["recover"])["files"][0]["remaining_seconds"].as_u64().unwrap();
+        assert!((600_000..=604_802).contains(&remaining_seconds), "{remaining_seconds}");
+        reader.run_json(&["recover", &file_id, "--output", "output"]);
+        workspace.assert_equal_files("output", "cut.mov");
+    }
+}
+
+#[test]
+fn last_holder_of_a_retracted_file_is_neither_drained_nor_removed_nor_safe_to_erase() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 50_000);
+    let ([admin, _reader, first, second], _) = retract_moved_file(&workspace, "cut.mov");
+    drop(second);
+    assert_eq!(first.run_json(&["drain", "--no-wait"])["pinned_file_count"], 1);
+    admin.run_command(&["remove", "first"]).expect_failure(1, "every copy of the recoverable file");
+    admin.run_json(&["remove", "first", "--force"]);
+    wait_for_check(&admin, "warning", &["do not erase \"first\""]);
+}
+
+#[test]
+fn incomplete_search_says_so_and_accepts_only_a_full_id() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 50_000);
+    let ([_sharer, reader, _first, second], file_id) = retract_moved_file(&workspace, "cut.mov");
+    drop(second);
+    assert!(reader.run_json(&["recover"])["warnings"].to_string().contains("second"));
+    reader.run_command(&["recover", "cut.mov", "--output", "output"]).expect_failure(6, &file_id);
+    reader.run_json(&["recover", &file_id, "--output", "output"]);
+    workspace.assert_equal_files("output", "cut.mov");
+}
+
+#[test]
+fn holders_that_accept_no_inbound_connection_call_back() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 600_000);
+    let ([admin, reader, mut first, mut second], file_id) = retract_moved_file(&workspace, "cut.mov");
+    drop(reader);
+    let closed_port = reserve_port();
+    for holder in [&mut first, &mut second] {
+        holder.set_config(&format!("advertise = '{}'", closed_port.local_addr().unwrap()));
+    }
+    let address = closed_port.local_addr().unwrap().to_string();
+    admin.wait_for_json(&["members"], |reply| reply.to_string().matches(&address).count() == 2);
+    admin.wait_for_json(&["recover"], |reply| {
+        ["first", "second"].iter().all(|name| !reply["warnings"].to_string().contains(name))
+    });
+    admin.run_json(&["recover", &file_id, "--output", "output"]);
+    workspace.assert_equal_files("output", "cut.mov");
 }

@@ -26,7 +26,11 @@ pub fn list_fleet_warnings(services: &Services, is_admin: bool) -> impl Iterator
 
 /// Reports a removal that is on disk, with the devices that cannot receive it.
 pub async fn report_removal(services: &Services, plan: RemovalPlan) -> Change<RemovalPlan> {
-    let (mut change, devices) = tokio::join!(services.report_change(plan), services.fleet.list_incompatible_devices());
+    let (mut change, devices, ()) = tokio::join!(
+        services.report_change(plan),
+        services.fleet.list_incompatible_devices(),
+        services.fleet.collect_inventories()
+    );
     change.result.warnings.extend((!devices.is_empty()).then(|| describe_incompatible_devices(devices.iter())));
     Change { unreached_devices: devices, ..change }
 }
@@ -49,6 +53,11 @@ fn format_size(size_bytes: u64) -> String {
 
 fn check_current_devices(status: &FleetStatus) -> Vec<Check> {
     let mut checks = check_versions(&status.outdated_devices);
+    if !status.unknown_version_devices.is_empty() {
+        let names = name_devices(status.unknown_version_devices.iter());
+        let message = format!("devices that do not answer have an unknown version, and may need an upgrade: {names}");
+        checks.push(Check::new("versions", Severity::Ok, message));
+    }
     if let Some(capacity) = &status.capacity {
         checks.push(Check::new("capacity", Severity::Ok, describe_capacity(capacity)));
         checks.extend(capacity.devices.iter().filter_map(check_store));
@@ -118,7 +127,8 @@ fn check_largest_device(largest: &LargestDevice) -> Option<Check> {
     } else {
         let message = format!(
             "the group could not absorb the loss of its largest device, {device}: {} would need a new copy, and the \
-             other devices have room for {}; add a storage device",
+             other devices have room for {} in total, and each file needs room on one further machine; add a \
+             storage device",
             format_size(*replaced_bytes),
             format_size(*available_bytes)
         );
@@ -138,11 +148,20 @@ fn check_backlog(backlog: Backlog) -> Option<Check> {
 /// These are no warnings of `status`, because one that concerns a destroyed machine would never end.
 fn check_removed_devices(devices: &[RemovedDevice]) -> Vec<Check> {
     let (safe, needed): (Vec<_>, Vec<_>) = devices.iter().partition(|removed| removed.is_safe_to_erase);
+    let (needed, silent): (Vec<_>, Vec<_>) = needed.into_iter().partition(|removed| removed.dependent_file_count > 0);
     let mut checks = Vec::new();
+    if !silent.is_empty() {
+        let message = format!(
+            "no report from {}: before you erase such a machine, run an up-to-date daemon on it, because it may have \
+             copies that the index does not list",
+            name_devices(silent.iter().map(|removed| &removed.device))
+        );
+        checks.push(Check::new("removed", Severity::Ok, message));
+    }
     if !needed.is_empty() {
         let message = format!(
-            "do not erase {} yet, and keep the daemon running: files that may be there lack two copies or a holder that \
-             answers; see `reelswarm at-risk`",
+            "do not erase {} yet, and keep the daemon running: two other machines have not confirmed each file \
+             that may be there; see `reelswarm at-risk`",
             name_devices(needed.iter().map(|removed| &removed.device))
         );
         checks.push(Check::new("removed", Severity::Warning, message));

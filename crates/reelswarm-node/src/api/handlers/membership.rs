@@ -57,8 +57,10 @@ fn build_change_selector<'a>(services: &Services, max_age: Option<Seconds>, file
 }
 
 pub async fn remove_member(services: &Services, request: RemoveMember) -> Result<Change<RemovalPlan>, NodeError> {
+    let guard = if request.is_forced { None } else { Some(services.control.lock_removals().await) };
     let mut plan = build_removal_plan(services, &request).await?;
     execute_removal(&services.control, &mut plan, request.is_forced, request.root_key_path.as_deref()).await?;
+    drop(guard);
     Ok(report_removal(services, plan).await)
 }
 

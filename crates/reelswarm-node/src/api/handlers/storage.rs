@@ -3,12 +3,12 @@
 use super::fetching::resolve_output_path;
 use super::{Deadline, RequestContext};
 use crate::api::Services;
+use crate::api::fleet_messages::RecoverableList;
 use crate::api::messages::{
     CollectGarbage, FetchedFile, FileList, FileReference, GarbageReport, GetDrainStatus, ListAtRiskFiles,
     ListRecoverable, RecoverFile, ScrubStore, SeedFile, SetDraining, UnseedFile,
 };
-use crate::audit::AuditAction;
-use crate::control::{AtRiskFile, DrainStatus, FileLookup, Freshness, RecoverableFile, ScrubReport};
+use crate::control::{AtRiskFile, DrainStatus, FileLookup, Freshness, ScrubReport};
 use crate::error::{ErrorKind, NodeError};
 use crate::recovery::RecoverySearch;
 
@@ -79,8 +79,9 @@ async fn wait_until_pins_known(services: &Services, deadline: Deadline) -> Resul
 pub async fn list_recoverable_files(
     services: &RequestContext,
     _: ListRecoverable,
-) -> Result<FileList<RecoverableFile>, NodeError> {
-    Ok(FileList { files: create_search(services).list_files().await })
+) -> Result<RecoverableList, NodeError> {
+    let (files, warning) = create_search(services).list_files().await;
+    Ok(RecoverableList { files, warnings: Vec::from_iter(warning) })
 }
 
 fn create_search(services: &RequestContext) -> RecoverySearch {
@@ -92,7 +93,6 @@ pub async fn recover_file(services: &RequestContext, request: RecoverFile) -> Re
     let file_id = recovery.file.file_id;
     let path = resolve_output_path(request.path, std::future::ready(Ok(recovery.file.name.clone()))).await?;
     let outcome = services.transfers.recover_file(recovery, path.to_path_buf()).await?;
-    services.control.audit_log().record_action(AuditAction::Recover, Some(file_id), path.display().to_string());
     Ok(FetchedFile {
         file_id,
         path,

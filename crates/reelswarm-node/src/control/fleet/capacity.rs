@@ -1,6 +1,7 @@
 //! The group's room for durable copies, from the devices' answers.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap};
 
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::FileState;
@@ -10,7 +11,7 @@ use super::NamedDevice;
 use super::health::{Backlog, StorageReport};
 use super::probes::{Outcome, Probe, ProbeTable};
 use crate::control::Control;
-use crate::control::survey::visit_with_log;
+use crate::control::survey::{visit_with_log, visit_with_replica};
 
 /// A device is nearly full when at most this percentage of its capacity for pins is available.
 const NEARLY_FULL_PERCENT: u128 = 20;
@@ -80,6 +81,8 @@ struct Loss {
     replaced_bytes: u64,
     /// The part that each other device has pinned, and therefore cannot take.
     overlap_bytes: HashMap<DeviceId, u64>,
+    /// The size and the remaining holders of each file, the largest first.
+    files: Vec<(u64, Vec<DeviceId>)>,
 }
 
 fn classify_store(probe: Option<&Probe>) -> StoreState {
@@ -146,7 +149,7 @@ pub(super) async fn compute_capacity(control: &Control, probes: &ProbeTable) -> 
         usages.remove(&device_id);
         let loss = measure_loss(control, device_id).await;
         let available_bytes = loss.compute_room(&usages);
-        let is_sufficient = available_bytes >= loss.replaced_bytes;
+        let is_sufficient = loss.can_place_files(&usages, |ids| control.lock_replica().count_machines(ids));
         capacity.largest_device = Some(LargestDevice {
             device: NamedDevice::new(control.lock_replica().log(), device_id),
             replaced_bytes: loss.replaced_bytes,
@@ -165,23 +168,44 @@ fn add_count(total: &mut u64, count: u64) {
 async fn measure_loss(control: &Control, device_id: DeviceId) -> Loss {
     let holdings = control.lock_replica().log().list_holdings(device_id);
     let mut loss = Loss::default();
-    visit_with_log(control, &holdings, |log, (file_id, holding)| {
-        let Some(file) = log.get_file(file_id).filter(|file| holding.is_pinned && file.state == FileState::Live) else {
-            return;
-        };
-        let pinners = log.list_pinners(file_id);
-        if pinners.len() <= file.description.copy_count.into() {
-            add_count(&mut loss.replaced_bytes, file.description.size_bytes);
-            for pinner in pinners {
-                add_count(loss.overlap_bytes.entry(pinner).or_default(), file.description.size_bytes);
+    visit_with_replica(control, &holdings, |replica, (file_id, holding)| {
+        let is_needed = holding.is_pinned && replica.log().get_file_state(file_id) == FileState::Live;
+        let Some(file) = replica.get_file_durability(file_id).filter(|_| is_needed) else { return };
+        let copies = file.copies.iter().filter(|copy| copy.is_counted && copy.device_id != device_id);
+        let holders = Vec::from_iter(copies.map(|copy| copy.device_id));
+        if holders.len() < file.required_copy_count {
+            add_count(&mut loss.replaced_bytes, file.size_bytes);
+            for &holder in &holders {
+                add_count(loss.overlap_bytes.entry(holder).or_default(), file.size_bytes);
             }
+            loss.files.push((file.size_bytes, holders));
         }
     })
     .await;
+    loss.files.sort_by_key(|(size_bytes, _)| Reverse(*size_bytes));
     loss
 }
 
 impl Loss {
+    /// Assigns each whole file to the device with the most room on another machine.
+    fn can_place_files(
+        &self,
+        usages: &HashMap<DeviceId, Usage>,
+        count_machines: impl Fn(&[DeviceId]) -> usize,
+    ) -> bool {
+        let mut rooms =
+            BTreeSet::from_iter(usages.iter().map(|(&device_id, usage)| (usage.available_bytes, device_id)));
+        self.files.iter().all(|(size_bytes, holders)| {
+            let mut candidates = rooms.iter().rev().copied().take_while(|(room_bytes, _)| room_bytes >= size_bytes);
+            let candidate = candidates.find(|(_, id)| {
+                !holders.contains(id) && count_machines(&[&holders[..], &[*id]].concat()) > holders.len()
+            });
+            candidate.is_some_and(|(room_bytes, id)| {
+                rooms.remove(&(room_bytes, id)) && rooms.insert((room_bytes - size_bytes, id))
+            })
+        })
+    }
+
     /// Returns an upper bound, because it lets a file be divided among devices.
     fn compute_room(&self, usages: &HashMap<DeviceId, Usage>) -> u64 {
         let rooms = usages.iter().map(|(device_id, usage)| {

@@ -1,95 +1,142 @@
-//! Decides when a removed machine is safe to erase: no file depends on the copies that it may still have.
+//! Decides when a removed machine is safe to erase: it has said what it stores, and two other machines confirm each file.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, join_all};
+use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileState, Log, MIN_COPY_COUNT};
+use reelswarm_log::{FileState, MIN_COPY_COUNT};
 use reelswarm_proto::replica::Replica;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
 
 use super::NamedDevice;
-use super::probes::{Probe, ProbeTable};
 use crate::control::Control;
+use crate::control::inventory::InventoryItem;
 use crate::control::survey::visit_with_replica;
+
+/// `status` reuses a survey for this multiple of its duration, so that it can show the result of a slow one.
+const REUSE_FACTOR: u32 = 4;
+const MAX_REUSE_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RemovedDevice {
     #[serde(flatten)]
     pub device: NamedDevice,
     pub is_safe_to_erase: bool,
-    /// The files that it may have, and that lack two copies or a holder that answers.
+    /// Whether it has listed its copies since its removal. Otherwise it may have files that the log does not show.
+    pub has_reported: bool,
+    /// The files that it is known to have, and that two other machines have not confirmed.
     pub dependent_file_count: usize,
 }
 
-/// The dependent files of each removed device. The set of a finalized device only shrinks, since the log no longer
-/// says what it holds.
-#[derive(Default)]
-pub(super) struct ErasureTracker(BTreeMap<DeviceId, Vec<FileId>>);
+/// The files with enough confirmations, and until when that result is reused.
+type SurveyResult = (Arc<BTreeSet<FileId>>, Instant);
 
-impl ErasureTracker {
-    /// The log must be up to date.
-    pub async fn update_devices(&mut self, control: &Control, probes: &ProbeTable) {
-        let devices = self.list_changeable_devices(control.lock_replica().log());
-        let held_ids = devices.iter().flat_map(|(_, file_ids)| file_ids.iter().flatten());
-        let mut file_ids = BTreeSet::from_iter(self.0.values().flatten().chain(held_ids).copied());
-        if devices.iter().any(|(_, file_ids)| file_ids.is_none()) {
-            file_ids.extend(control.lock_replica().log().iter_files(|_| true).map(|file| file.file_id));
-        }
-        let mut exposed_ids = BTreeSet::new();
-        visit_with_replica(control, &Vec::from_iter(file_ids), |replica, file_id| {
-            exposed_ids.extend(is_exposed(replica, file_id, probes).then_some(file_id));
-        })
-        .await;
-        for (device_id, file_ids) in devices {
-            self.0.insert(device_id, file_ids.unwrap_or_else(|| exposed_ids.iter().copied().collect()));
-        }
-        self.0.values_mut().for_each(|file_ids| file_ids.retain(|file_id| exposed_ids.contains(file_id)));
-        let replica = control.lock_replica();
-        for (&device_id, file_ids) in &mut self.0 {
-            // The group would not take that copy, and has no other.
-            file_ids.retain(|&id| {
-                !replica.log().is_own_void_share(id, device_id) || !replica.log().list_pinners(id).is_empty()
+/// Has the latest survey, which continues if its client stops waiting.
+#[derive(Default)]
+pub(super) struct ErasureChecker(Mutex<Option<Shared<BoxFuture<'static, Option<SurveyResult>>>>>);
+
+impl ErasureChecker {
+    /// The log must be up to date. A survey that takes longer than `max_wait` confirms nothing yet. Without `max_wait`, it
+    /// waits for a new one. The result is sorted by member.
+    pub async fn list_devices(&self, control: &Control, max_wait: Option<Duration>) -> Vec<RemovedDevice> {
+        let survey = {
+            let mut latest = self.0.lock();
+            let is_expired = |result: &Option<SurveyResult>| result.as_ref().is_none_or(|it| it.1 <= Instant::now());
+            latest.take_if(|survey| max_wait.is_none() || survey.peek().is_some_and(is_expired));
+            let start_survey = || tokio::spawn(survey_copies(control.clone())).map(Result::ok).boxed().shared();
+            latest.get_or_insert_with(start_survey).clone()
+        };
+        let result = timeout(max_wait.unwrap_or(Duration::MAX), tokio::spawn(survey)).await;
+        let confirmed_ids = result.ok().and_then(|result| Some(result.ok()??.0)).unwrap_or_default();
+        let mut devices = Vec::new();
+        for device_id in list_removed_devices(control) {
+            let has_reported = control.has_final_inventory(device_id);
+            let files = list_needed_files(control, device_id).await;
+            let dependent_file_count =
+                files.iter().filter(|(id, is_confirmable)| !(*is_confirmable && confirmed_ids.contains(id))).count();
+            devices.push(RemovedDevice {
+                device: NamedDevice::new(control.lock_replica().log(), device_id),
+                is_safe_to_erase: has_reported && dependent_file_count == 0,
+                has_reported,
+                dependent_file_count,
             });
         }
-    }
-
-    /// Sorted by member.
-    pub fn list_devices(&self, log: &Log) -> Vec<RemovedDevice> {
-        let describe_device = |(&device_id, file_ids): (_, &Vec<_>)| RemovedDevice {
-            device: NamedDevice::new(log, device_id),
-            is_safe_to_erase: file_ids.is_empty(),
-            dependent_file_count: file_ids.len(),
-        };
-        let mut devices: Vec<_> = self.0.iter().map(describe_device).collect();
         devices.sort_by(|left, right| left.device.cmp(&right.device));
         devices
     }
-
-    /// Returns the removed devices that are not finalized or not tracked yet, each with its files. Finalization drops
-    /// a device's holdings, so such a device has `None` and may hold any file.
-    fn list_changeable_devices(&mut self, log: &Log) -> Vec<(DeviceId, Option<Vec<FileId>>)> {
-        self.0.retain(|&device_id, _| log.has_valid_removal(device_id));
-        let device_ids = log.iter_member_names().map(|(device_id, _)| device_id);
-        let list_files = |device_id| {
-            let held_ids = log.list_last_holdings(device_id).into_iter().map(|(file_id, _)| file_id);
-            // A `Share` can arrive without the holdings of its sharer.
-            BTreeSet::from_iter(held_ids.chain(log.list_device_files(device_id))).into_iter().collect()
-        };
-        (device_ids.filter(|id| log.has_valid_removal(*id) && !(log.is_finalized(*id) && self.0.contains_key(id))))
-            .map(|device_id| (device_id, (!log.is_finalized(device_id)).then(|| list_files(device_id))))
-            .collect()
-    }
 }
 
-fn is_exposed(replica: &Replica, file_id: FileId, probes: &ProbeTable) -> bool {
-    let state = replica.log().get_file_state(file_id);
-    // Such a retraction has compacted the `Share`, and no holder has preserved it.
-    if state == FileState::Retracted {
-        return !replica.log().is_validly_retracted(file_id);
+fn list_removed_devices(control: &Control) -> Vec<DeviceId> {
+    let replica = control.lock_replica();
+    let log = replica.log();
+    control.0.removals.inventories.lock().retain(|&device_id, _| log.has_valid_removal(device_id));
+    log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| log.has_valid_removal(*id)).collect()
+}
+
+/// Asks the removed devices that have not reported. Those that take longer than `max_wait` report in the background.
+pub(super) async fn collect_inventories(control: &Control, max_wait: Duration) {
+    let device_ids = list_removed_devices(control).into_iter().filter(|id| !control.has_final_inventory(*id));
+    let tasks = Vec::from_iter(device_ids.map(|device_id| {
+        let control = control.clone();
+        tokio::spawn(async move { control.collect_final_inventory(device_id).await })
+    }));
+    drop(timeout(max_wait, join_all(tasks)).await);
+}
+
+async fn survey_copies(control: Control) -> SurveyResult {
+    collect_inventories(&control, super::INTERIM_DELAY / 2).await;
+    let (start_time, mut file_ids) = (Instant::now(), BTreeSet::new());
+    for device_id in list_removed_devices(&control) {
+        let files = list_needed_files(&control, device_id).await.into_iter();
+        file_ids.extend(files.filter_map(|(file_id, is_confirmable)| is_confirmable.then_some(file_id)));
     }
-    let Some(file) = replica.get_file_durability(file_id) else { return false };
-    let mut pinners = file.copies.iter().filter(|copy| copy.is_pinned);
-    let has_healthy_holder = pinners.any(|copy| probes.get(&copy.device_id).is_some_and(Probe::is_healthy));
-    let is_kept = state == FileState::Live || state.is_restorable();
-    is_kept && (file.pinned_copy_count < MIN_COPY_COUNT.into() || !has_healthy_holder)
+    let survey = control.survey_copies(Vec::from_iter(file_ids.clone()), &BTreeSet::new(), MIN_COPY_COUNT.into()).await;
+    survey.unconfirmed_ids.iter().for_each(|file_id| _ = file_ids.remove(file_id));
+    (Arc::new(file_ids), Instant::now() + MAX_REUSE_TIME.min(REUSE_FACTOR * start_time.elapsed()))
+}
+
+/// Returns the files of `device_id` that the group has to keep, each with whether confirmations would suffice.
+async fn list_needed_files(control: &Control, device_id: DeviceId) -> Vec<(FileId, bool)> {
+    let mut items = {
+        let replica = control.lock_replica();
+        let held_ids = replica.log().list_last_holdings(device_id).into_iter().map(|(file_id, _)| file_id);
+        // A `Share` can arrive without the holdings of its sharer.
+        let file_ids = held_ids.chain(replica.log().list_device_files(device_id));
+        let create_item = |file_id| InventoryItem { file_id, is_pinned: false, remaining_grace_seconds: None };
+        BTreeMap::from_iter(file_ids.map(|file_id| (file_id, create_item(file_id))))
+    };
+    if let Some(inventory) = control.get_final_inventory(device_id) {
+        items.extend(inventory.iter_items().map(|item| (item.file_id, item)));
+    }
+    let mut files = Vec::new();
+    visit_with_replica(control, &Vec::from_iter(items.into_values()), |replica, item| {
+        files.extend(classify_item(replica, device_id, item).map(|is_confirmable| (item.file_id, is_confirmable)));
+    })
+    .await;
+    files
+}
+
+/// Returns `None` if the group does not need the file, and otherwise whether the log shows no lack of copies.
+fn classify_item(replica: &Replica, device_id: DeviceId, item: InventoryItem) -> Option<bool> {
+    let (log, file_id) = (replica.log(), item.file_id);
+    // The group would not take that copy, and has no other.
+    if log.is_own_void_share(file_id, device_id) && log.list_pinners(file_id).is_empty() {
+        return None;
+    }
+    match log.get_file_state(file_id) {
+        // Such a retraction has compacted the `Share`, and no holder has preserved it.
+        FileState::Retracted if !log.is_validly_retracted(file_id) => Some(false),
+        FileState::Retracted => (item.is_pinned && item.remaining_grace_seconds.is_some()).then_some(true),
+        // The `Share` has not reached this device.
+        FileState::Unknown | FileState::Offered => item.is_pinned.then_some(false),
+        FileState::Abandoned | FileState::Conflicted => None,
+        FileState::Live | FileState::Voided | FileState::Withdrawn => {
+            replica.get_file_durability(file_id).map(|file| file.pinned_copy_count >= MIN_COPY_COUNT.into())
+        }
+    }
 }

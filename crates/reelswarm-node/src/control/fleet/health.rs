@@ -65,7 +65,14 @@ pub(in crate::control) async fn report_health(control: &Control, requester: Devi
     Ok(HealthReport { wire_version: WIRE_VERSION, storage })
 }
 
-pub(super) fn is_admin(control: &Control, device_id: DeviceId) -> bool {
+/// Returns the current devices of admins, as far as this device knows.
+pub(in crate::control) fn list_admin_devices(control: &Control) -> Vec<DeviceId> {
+    let mut device_ids = Vec::from_iter(control.lock_replica().log().iter_current_device_ids());
+    device_ids.retain(|&device_id| is_admin(control, device_id));
+    device_ids
+}
+
+pub(in crate::control) fn is_admin(control: &Control, device_id: DeviceId) -> bool {
     let replica = control.lock_replica();
     replica.log().get_device(device_id).is_some_and(|device| device.is_current && device.role == Role::Admin)
 }

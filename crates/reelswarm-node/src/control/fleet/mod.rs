@@ -26,13 +26,13 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 pub use self::capacity::{Capacity, DeviceCapacity, LargestDevice, StoreState, Usage};
-use self::erasure::ErasureTracker;
+use self::erasure::ErasureChecker;
 pub use self::erasure::RemovedDevice;
 pub use self::health::Backlog;
 #[cfg(test)]
 pub(crate) use self::health::HealthReply;
 pub(crate) use self::health::check_store;
-pub(super) use self::health::report_health;
+pub(super) use self::health::{is_admin, list_admin_devices, report_health};
 use self::probes::{PROBE_LIFETIME, ProbeTable, probe_devices};
 pub use self::versions::OutdatedDevice;
 use super::removal_check::join_names;
@@ -49,10 +49,15 @@ const MAX_POLLED_AGE: Duration = Duration::from_secs(30);
 const MAX_AWAITED_AGE: Duration = Duration::from_secs(5);
 /// A refresh publishes the answers so far after this time, which covers three round trips between continents.
 const INTERIM_DELAY: Duration = Duration::from_millis(800);
+/// How long `remove` waits for the inventories of its targets, which may be switched off next.
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FleetStatus {
     pub outdated_devices: Vec<OutdatedDevice>,
+    /// The devices that have not stated their versions to this daemon. Only an admin's `doctor` lists them.
+    #[serde(skip)]
+    pub unknown_version_devices: Vec<NamedDevice>,
     /// Only on an admin's device that reaches the group.
     pub capacity: Option<Capacity>,
     /// Likewise.
@@ -94,7 +99,8 @@ struct Shared {
     transport: Transport,
     probes: Mutex<ProbeTable>,
     /// Held while a status is computed, so that none replaces a later one.
-    erasure: tokio::sync::Mutex<ErasureTracker>,
+    publication_lock: tokio::sync::Mutex<()>,
+    erasure: ErasureChecker,
     /// The start time and the task of the latest background refresh.
     refresh: Mutex<Option<(Instant, JoinHandle<()>)>>,
     /// With the time of its computation.
@@ -103,12 +109,12 @@ struct Shared {
 
 impl Fleet {
     pub fn new(control: Control, transport: Transport) -> Self {
-        let (probes, erasure, refresh) = Default::default();
+        let (probes, publication_lock, erasure, refresh) = Default::default();
         let status = watch::Sender::new((Instant::now(), Arc::default()));
-        Self(Arc::new(Shared { control, transport, probes, erasure, refresh, status }))
+        Self(Arc::new(Shared { control, transport, probes, publication_lock, erasure, refresh, status }))
     }
 
-    /// Returns the latest status at once, and renews an old one in the background.
+    /// Returns the latest status at once, and renews an old one in the background. It omits the removed devices.
     pub fn poll_status(&self) -> Arc<FleetStatus> {
         self.start_refresh(MAX_POLLED_AGE);
         self.0.status.borrow().1.clone()
@@ -117,8 +123,9 @@ impl Fleet {
     /// Returns a recent status, after at most `INTERIM_DELAY` of waiting for other devices.
     pub async fn wait_for_status(&self) -> Arc<FleetStatus> {
         let (start_time, mut receiver) = (self.start_refresh(MAX_AWAITED_AGE), self.0.status.subscribe());
+        let removed_devices = self.list_removed_devices(Some(INTERIM_DELAY)).await;
         let status = receiver.wait_for(|(time, _)| Some(*time) >= start_time).await;
-        status.expect("`self` owns the sender").1.clone()
+        Arc::new(FleetStatus { removed_devices, ..FleetStatus::clone(&status.expect("`self` owns the sender").1) })
     }
 
     /// Asks every device if this is an admin's, which takes 26 s at most in a group of 2,000.
@@ -128,8 +135,26 @@ impl Fleet {
         } else {
             self.select_devices()
         };
-        probe_devices(self, device_ids).await;
-        self.publish_status().await
+        let ((), removed_devices) = tokio::join!(probe_devices(self, device_ids), self.list_removed_devices(None));
+        let mut status = FleetStatus { removed_devices, ..FleetStatus::clone(&*self.publish_status().await) };
+        if self.is_admin() {
+            let Shared { control, transport, .. } = &*self.0;
+            status.unknown_version_devices =
+                versions::list_unknown_devices(control.lock_replica().log(), transport, control.device_id());
+        }
+        Arc::new(status)
+    }
+
+    async fn list_removed_devices(&self, max_wait: Option<Duration>) -> Vec<RemovedDevice> {
+        if !self.is_admin() || self.0.control.get_state() != NodeState::Ready {
+            return Vec::new();
+        }
+        self.0.erasure.list_devices(&self.0.control, max_wait).await
+    }
+
+    /// Asks the removed devices what they store.
+    pub async fn collect_inventories(&self) {
+        erasure::collect_inventories(&self.0.control, INVENTORY_TIMEOUT).await;
     }
 
     /// Returns the current devices that cannot receive an entry, because they have not been upgraded from release
@@ -187,14 +212,12 @@ impl Fleet {
     }
 
     async fn publish_status(&self) -> Arc<FleetStatus> {
-        let (control, mut erasure) = (&self.0.control, self.0.erasure.lock().await);
+        let (control, _guard) = (&self.0.control, self.0.publication_lock.lock().await);
         let mut status = FleetStatus { outdated_devices: self.list_outdated_devices(), ..FleetStatus::default() };
         // To an isolated device, every other one seems to have failed.
         if self.is_admin() && control.get_state() == NodeState::Ready {
             let probes = self.copy_current_probes();
             status.capacity = Some(capacity::compute_capacity(control, &probes).await);
-            erasure.update_devices(control, &probes).await;
-            status.removed_devices = erasure.list_devices(control.lock_replica().log());
         }
         let status = Arc::new(status);
         self.0.status.send_replace((Instant::now(), status.clone()));

@@ -32,15 +32,6 @@ pub(super) struct Probe {
 
 pub(super) type ProbeTable = HashMap<DeviceId, Probe>;
 
-impl Probe {
-    /// Whether the device has just answered, and has a usable store as far as its build reports that.
-    pub fn is_healthy(&self) -> bool {
-        self.outcome == Outcome::Answered
-            && self.start_time.elapsed() < PROBE_LIFETIME
-            && self.storage.as_ref().is_none_or(|storage| storage.problem.is_none())
-    }
-}
-
 struct HealthSurvey<'a>(&'a Fleet);
 
 impl Survey for HealthSurvey<'_> {

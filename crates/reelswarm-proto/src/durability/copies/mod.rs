@@ -4,6 +4,7 @@ mod eviction;
 mod ledger;
 mod outputs;
 mod pending_frees;
+mod recoverable;
 mod state;
 mod totals;
 mod verification;
@@ -19,6 +20,7 @@ use reelswarm_log::{EntryKind, FileState, Holding, Log, VerifiedEntry};
 
 use self::ledger::SpaceLedger;
 pub use self::ledger::{SpaceLease, SpacePurpose, VolumeSpace};
+pub use self::recoverable::RetainedFile;
 pub use self::state::OutputState;
 pub(crate) use self::state::{CopyRecord, SeedIntent};
 use self::state::{CopyState, Pin, RecordedVerification, Retention};
@@ -37,8 +39,9 @@ const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 /// No lack of space ends a grace period this soon. A partition may still hide the removal of the retraction's author, and
 /// all holders' volumes may be full for a moment.
 const MIN_RETENTION: Duration = Duration::from_hours(1);
-/// `Grant` entries that are kept for the recovery of one retracted file. `Share` entries have the same bound again.
-const MAX_RETAINED_GRANTS: usize = 32;
+/// The `Grant` entries that are kept for the recovery of one retracted file: thousands of an ordinary size. `Share` entries
+/// have the same bound again.
+const MAX_RETAINED_GRANT_BYTES: usize = 3_500_000;
 
 pub(crate) struct CopyTable {
     device_id: DeviceId,
@@ -174,7 +177,7 @@ impl CopyTable {
         self.get_copy(file_id).is_some_and(CopyState::is_allocated)
     }
 
-    pub(super) fn iter_copies(&self) -> impl Iterator<Item = (FileId, &CopyState)> + Clone {
+    pub fn iter_copies(&self) -> impl Iterator<Item = (FileId, &CopyState)> + Clone {
         self.copies.iter().map(|(&file_id, copy)| (file_id, copy))
     }
 
@@ -274,6 +277,7 @@ impl CopyTable {
     pub(super) fn set_repair_source(&mut self, file_id: FileId, is_repair_source: bool) {
         if let Some(copy) = self.copies.get_mut(&file_id) {
             self.needs_limit_check |= copy.is_repair_source && !is_repair_source;
+            self.has_visible_change |= copy.is_repair_source != is_repair_source;
             copy.is_repair_source = is_repair_source;
         }
     }
@@ -490,17 +494,17 @@ impl CopyTable {
 
     /// Moves an entry that a retraction compacted into the record of the copy, in the same transaction.
     pub(super) fn retain_dropped_entry(&mut self, entry: &VerifiedEntry, context: Context) {
-        let max_entry_count = match entry.kind() {
-            EntryKind::Grant => MAX_RETAINED_GRANTS,
-            EntryKind::Share => 2 * MAX_RETAINED_GRANTS,
+        let max_total_bytes = match entry.kind() {
+            EntryKind::Grant => MAX_RETAINED_GRANT_BYTES,
+            EntryKind::Share => 2 * MAX_RETAINED_GRANT_BYTES,
             _ => return,
         };
         let Some(file_id) = entry.file_id() else { return };
         self.apply_file_state(file_id, context.log.get_file_state(file_id), context);
         self.marked_files.extend(self.has_copy(file_id).then_some(file_id));
         self.update_record(file_id, |record| {
-            if let Some(retention) =
-                record.retention.as_mut().filter(|retention| retention.entries.len() < max_entry_count)
+            if let Some(retention) = &mut record.retention
+                && retention.entries.iter().map(|bytes| bytes.len()).sum::<usize>() < max_total_bytes
             {
                 retention.entries.push(entry.as_bytes().to_vec().into());
             }
@@ -567,14 +571,15 @@ impl CopyTable {
         if !(copy.is_pinned() || is_whole || copy.has_damage_report || copy.retention().is_some()) {
             return;
         }
-        let remaining = copy.retention().map(|retention| self.get_remaining_grace_period(retention, context.now));
+        let remaining = self.get_remaining_grace_period(file_id, context.now);
         let is_expired = remaining == Some(Duration::ZERO) && copy.may_expire;
         self.copies.entry(file_id).and_modify(|copy| copy.is_in_grace_period = !is_expired);
         let Some(remaining) = remaining else {
             return self.update_record(file_id, |record| {
                 let entries = record.retention.take().map_or_else(Vec::new, |retention| retention.entries);
                 record.retention = Some(Retention { start_uptime: uptime, entries });
-                record.is_retraction_undone = false;
+                (record.is_retraction_undone, record.inherited_grace_seconds) = (false, 0);
+                record.other_holders = context.list_other_pinners(file_id);
             });
         };
         if is_expired {
@@ -584,8 +589,12 @@ impl CopyTable {
         }
     }
 
-    pub(super) fn get_remaining_grace_period(&self, retention: &Retention, now: Duration) -> Duration {
-        self.grace_period.saturating_sub(self.clock.get_uptime(now).saturating_sub(retention.start_uptime))
+    /// Returns `None` unless the grace period of the copy is running.
+    pub fn get_remaining_grace_period(&self, file_id: FileId, now: Duration) -> Option<Duration> {
+        let copy = self.get_copy(file_id)?;
+        let elapsed_time = self.clock.get_uptime(now).saturating_sub(copy.retention()?.start_uptime);
+        let inherited_time = Duration::from_secs(copy.record.inherited_grace_seconds);
+        Some(self.grace_period.saturating_sub(elapsed_time).saturating_sub(inherited_time))
     }
 
     /// Admits a pinned or seeded copy that the store has lost like a new replica, so that it is fetched only if it fits.

@@ -32,6 +32,10 @@ pub struct CopyRecord {
     pub verification: RecordedVerification,
     /// No ciphertext is stored or reserved: the copy stands for an output, or for a running fetch of one.
     pub is_output_only: bool,
+    /// The part of the grace period that had passed when another holder uploaded this copy.
+    pub inherited_grace_seconds: u64,
+    /// The other devices with a pin during the grace period, which the log no longer lists.
+    pub other_holders: Vec<DeviceId>,
 }
 
 /// The state of the published output from which a file can be served.
@@ -56,7 +60,7 @@ pub enum RecordedVerification {
 impl CopyRecord {
     /// A record of an earlier release ends before the last fields, which then have their default values.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ReplicaError> {
-        decode_record(&[bytes, &[0; 4]].concat())
+        decode_record(&[bytes, &[0; 6]].concat())
     }
 }
 
@@ -218,6 +222,11 @@ impl CopyState {
     /// Returns `None` unless the grace period is running.
     pub fn retention(&self) -> Option<&Retention> {
         self.record.retention.as_ref().filter(|_| !self.record.is_retraction_undone)
+    }
+
+    /// Whether this copy is not pinned yet, although no device that is present has a pin.
+    pub fn is_last_unpinned_copy(&self) -> bool {
+        self.is_repair_source && self.has_every_piece() && !self.is_pinned() && !self.is_unrecorded
     }
 
     pub fn is_unrecorded(&self) -> bool {

@@ -1,0 +1,180 @@
+//! Repairs and hands over the pins of retracted files: a holder uploads its copy, with the entries and the remaining time.
+//!
+//! Invariant: a pin ends only after two other machines have read their copies and recorded their pins. A draining device
+//! confirms none, so two that drain together cannot count each other.
+
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use reelswarm_crypto::{DeviceId, FileId, PieceLayout, SignedHash, hash_piece};
+use reelswarm_log::{MAX_COPY_COUNT, MIN_COPY_COUNT};
+use reelswarm_proto::replica::{Command, RecoverableFile, RetainedFile, RetainedPinTask, SpacePurpose};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use super::{HeldFile, Request, is_retracted_file, send_request};
+use crate::blocking::run_blocking;
+use crate::control::{Control, NodeState};
+use crate::error::NodeError;
+use crate::piece_stream::{receive_batch, run_commit, run_step, send_pieces};
+use crate::transport::{Transport, UploadStream};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The pause after a failure doubles up to this value.
+const MAX_RETRY_DELAY: Duration = Duration::from_mins(5);
+/// The devices that one attempt dials besides the known holders. The next attempt draws others.
+const MAX_CANDIDATE_COUNT: usize = 16;
+
+/// The uploads that this device receives at once. A further sender tries another device.
+static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
+
+/// Moves one file at a time on one connection, so that live files get most of the bandwidth.
+pub(crate) async fn run_retained_pin_replication(control: Control, transport: Transport) {
+    let (mut retry_delay, mut retry_time, mut failed_tasks) = (POLL_INTERVAL, Instant::now(), Vec::new());
+    loop {
+        sleep(POLL_INTERVAL).await;
+        if control.get_state() != NodeState::Ready || control.is_removed() {
+            continue;
+        }
+        let tasks = control.lock_replica().list_retained_pin_tasks();
+        if tasks.is_empty() {
+            (retry_delay, retry_time) = (POLL_INTERVAL, Instant::now());
+        } else if Instant::now() >= retry_time {
+            failed_tasks.clear();
+            (retry_delay, retry_time) = (MAX_RETRY_DELAY.min(2 * retry_delay), Instant::now() + retry_delay);
+        }
+        for task in tasks {
+            let key = (task.file_id, task.is_handover);
+            if !failed_tasks.contains(&key)
+                && let Err(error) = replicate_pin(&control, &transport, task).await
+            {
+                tracing::debug!(file_id = %key.0, %error, "cannot place a copy of a retracted file");
+                failed_tasks.push(key);
+            }
+        }
+    }
+}
+
+async fn replicate_pin(control: &Control, transport: &Transport, task: RetainedPinTask) -> Result<(), NodeError> {
+    let (file_id, own_id, required_count) = (task.file_id, control.device_id(), usize::from(MIN_COPY_COUNT));
+    let mut holders = Vec::from_iter((!task.is_handover).then_some(own_id));
+    let mut candidates = list_candidates(control, &task.holders).into_iter();
+    while holders.len() < required_count {
+        if task.is_handover && control.lock_replica().accepts_pins() {
+            return Err(NodeError::other("the drain was cancelled"));
+        }
+        let candidate = candidates.next().ok_or_else(|| NodeError::other("too few machines accept the copy"))?;
+        let next_holders = [&holders[..], &[candidate]].concat();
+        if control.lock_replica().count_machines(&next_holders) == next_holders.len() {
+            match upload_copy(control, transport, candidate, file_id, &next_holders, true).await {
+                Ok(()) => holders = next_holders,
+                Err(error) => tracing::debug!(%file_id, %candidate, %error, "a device takes no retracted file"),
+            }
+        }
+    }
+    if task.is_handover {
+        // The second upload may have taken hours, and the first holder does not know of it yet.
+        upload_copy(control, transport, holders[0], file_id, &holders, false).await?;
+    }
+    holders.retain(|&holder| holder != own_id);
+    let command = Command::RecordRetainingHolders { file_id, holders, should_release: task.is_handover };
+    control.run_command(command).await.map(drop)
+}
+
+/// Returns `holders`, then storage devices, then the devices that are most likely to answer.
+fn list_candidates(control: &Control, holders: &[DeviceId]) -> Vec<DeviceId> {
+    let replica = control.lock_replica();
+    let (log, own_id) = (replica.log(), control.device_id());
+    let mut device_ids = Vec::from_iter(log.iter_current_device_ids().filter(|&device_id| device_id != own_id));
+    device_ids.shuffle(&mut rand::rng());
+    device_ids.sort_by_cached_key(|&id| {
+        let is_storage = log.get_device_info(id).is_some_and(|info| info.is_storage);
+        let is_sibling = log.get_member_id(id) == log.get_member_id(own_id);
+        (!holders.contains(&id), !is_storage, replica.synchronizer().get_presence(id), is_sibling)
+    });
+    let is_storage = |id: &&DeviceId| log.get_device_info(**id).is_some_and(|info| info.is_storage);
+    device_ids.truncate(holders.len() + device_ids.iter().filter(is_storage).count() + MAX_CANDIDATE_COUNT);
+    device_ids
+}
+
+/// Returns once `receiver` has a durable pin of `file_id`.
+async fn upload_copy(
+    control: &Control,
+    transport: &Transport,
+    receiver: DeviceId,
+    file_id: FileId,
+    holders: &[DeviceId],
+    should_reread: bool,
+) -> Result<(), NodeError> {
+    let copy = control.lock_replica().get_local_copy(file_id).filter(|copy| copy.is_complete);
+    let (file, copy) = (HeldFile::load(control, file_id).zip(copy))
+        .ok_or_else(|| NodeError::other(format!("this device has no complete copy of {file_id}")))?;
+    let request = Request::Pin { holders: holders.to_vec(), should_reread };
+    let mut stream = send_request(transport, receiver, request).await?;
+    file.write_to(&mut stream).await?;
+    let first_index = run_step(stream.read_message()).await?;
+    send_pieces(control, &mut stream, file_id, first_index).await?;
+    run_commit(copy.size_bytes, stream.read_message()).await
+}
+
+/// Answers a [`Request::Pin`].
+pub(super) async fn receive_copy(
+    control: &Control,
+    mut stream: UploadStream,
+    holders: Vec<DeviceId>,
+    should_reread: bool,
+) -> Result<(), NodeError> {
+    let refuse_request = || NodeError::other("this device takes no pin of that file");
+    let _permit = UPLOAD_PERMITS.try_acquire().map_err(NodeError::other)?;
+    let HeldFile { remaining_grace_period, entries } =
+        HeldFile::read_from(&mut stream).await?.ok_or_else(refuse_request)?;
+    let group_id = control.lock_replica().log().group_id();
+    let entries = run_blocking(move || entries.verify(group_id).map_err(NodeError::other)).await?;
+    let RecoverableFile { file_id, size_bytes, manifest_root, .. } =
+        RecoverableFile::from_entries(&entries, remaining_grace_period).ok_or_else(refuse_request)?;
+    let check_request = || {
+        let replica = control.lock_replica();
+        let is_accepted = replica.accepts_pins()
+            && holders.len() <= MAX_COPY_COUNT.into()
+            && is_retracted_file(replica.log(), file_id, &entries)
+            && replica.log().is_validly_retracted(file_id)
+            && replica.get_local_copy(file_id).is_none_or(|copy| copy.size_bytes == size_bytes);
+        is_accepted.then_some(()).ok_or_else(refuse_request)
+    };
+    check_request()?;
+
+    let (store, layout) = (control.store().clone(), PieceLayout::new(size_bytes).map_err(NodeError::other)?);
+    let _lease = control.reserve_space(file_id, size_bytes, SpacePurpose::Store).await?;
+    let copy = run_blocking(move || store.create_copy(file_id, layout)).await?;
+    let first_index = (0..layout.piece_count()).take_while(|&index| copy.has_piece(index)).count() as u32;
+    run_step(stream.write_message(first_index)).await?;
+    let mut next_index = first_index;
+    while next_index < layout.piece_count() {
+        let pieces = receive_batch(&mut stream, layout, next_index).await?;
+        let (indexes, copy) = (next_index.., copy.clone());
+        next_index += pieces.len() as u32;
+        run_blocking(move || {
+            pieces.into_iter().zip(indexes).try_for_each(|((signature, ciphertext), index)| {
+                let signed_hash = SignedHash { hash: hash_piece(&ciphertext), signature };
+                signed_hash.verify(file_id, layout, index).map_err(NodeError::other)?;
+                Ok::<_, NodeError>(copy.write_piece(index, &ciphertext, signed_hash)?)
+            })
+        })
+        .await?;
+    }
+    if !copy.is_committed() {
+        run_blocking(move || copy.commit(manifest_root)).await?;
+    }
+    let is_intact = if should_reread || first_index < layout.piece_count() {
+        control.reread_copy(file_id).await
+    } else {
+        control.check_held_copies(vec![file_id]).await? == [true]
+    };
+    if !is_intact {
+        return Err(NodeError::other(format!("the stored copy of {file_id} is damaged")));
+    }
+    check_request()?;
+    let file = RetainedFile { file_id, entries, remaining_grace_period, holders };
+    control.run_command(Command::PinRetainedFile(file)).await?;
+    run_step(stream.write_message(())).await
+}

@@ -1,0 +1,23 @@
+# An interrupted `recover` left no audit record
+
+Found by the tester of the operator's tools.
+
+## How it showed
+
+The client disconnected during the publication. The output appeared, and the audit record lacked it.
+
+## Cause
+
+The handler wrote the record after an await at which the disconnection dropped it, while the publication continued.
+
+## Fix
+
+The publication and its record run in a task of their own.
+
+## Test
+
+`tests/reproductions/fixed/operator_audit_misses_interrupted_recover.py`.
+
+## Cost
+
+None.
