@@ -1,0 +1,41 @@
+"""`touch` on a held directory, which waiting_reason recommends, does not release it.
+
+--control touches a file in the directory.
+"""
+
+import os
+import sys
+import time
+
+import lib
+
+IS_CONTROL = "--control" in sys.argv
+
+
+def write_file(path, size_bytes=1000):
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    with open(path, "wb") as file:
+        file.write(os.urandom(size_bytes))
+
+
+def describe_rule(node, route="watches"):
+    rule = node.get(route)["rules"][0]
+    return {key: rule.get(key) for key in ("error", "waiting_reason")}
+
+
+def run_scenario(world):
+    ana = world.add("ana")
+    directory = f"{ana.home}/exports"
+    os.mkdir(directory)
+    assert ana.cli("watch", directory, "--quiet-period", "1")[0] == 0
+    ana.stop()
+    write_file(f"{directory}/stems/music.pcm")
+    lib.sh(f"cp -a {ana.data} {world.dir}/backup && rm -r {ana.data} && mv {world.dir}/backup {ana.data}")
+    assert ana.start()
+    assert lib.wait(lambda: describe_rule(ana)["waiting_reason"] or ana.ids(), 20)
+    time.sleep(2.5)
+    lib.sh(f"touch {directory}/stems" + "/music.pcm" * IS_CONTROL)
+    world.expect(lib.wait(ana.ids, 10), "touch releases the held directory", describe_rule(ana))
+
+
+lib.run(run_scenario, sys.argv[1])
