@@ -10,7 +10,7 @@ pub struct RetainedPinTask {
     pub file_id: FileId,
     /// The other devices that had a pin, and that are neither removed nor overdue.
     pub holders: Vec<DeviceId>,
-    /// Whether this device's pin is to end. Otherwise another holder is gone, or none is known.
+    /// Whether this device's pin is to end. Otherwise another holder is gone.
     pub is_handover: bool,
 }
 
@@ -23,12 +23,7 @@ impl Replica {
         let tasks = pins.filter_map(|(file_id, copy)| {
             let (mut holders, is_handover) = (copy.record().other_holders.clone(), self.durability.is_draining());
             holders.retain(|&holder| context.log.is_current(holder) && !self.durability.is_absent(holder));
-            // A device that retracts its own share sees the other pins. Without any, the share was never saved.
-            let is_own_retraction =
-                file_id.device() == context.device_id && context.log.is_permanently_retracted(file_id);
-            let is_due = is_handover
-                || (holders.is_empty() && !is_own_retraction)
-                || holders.len() < copy.record().other_holders.len();
+            let is_due = is_handover || holders.len() < copy.record().other_holders.len();
             (is_due && context.log.is_validly_retracted(file_id)).then_some(RetainedPinTask {
                 file_id,
                 holders,

@@ -65,12 +65,12 @@ fn directory_is_recovered_from_other_devices() {
 
 #[test]
 fn retired_holders_hand_over_a_retracted_file_with_its_remaining_time() {
-    for (should_drain, grace_period) in [(true, "1h"), (false, "30d")] {
+    for should_drain in [true, false] {
         let workspace = Workspace::new();
         workspace.write_source("cut.mov", 600_000);
         let ([admin, reader, first, second], file_id) = retract_moved_file(&workspace, "cut.mov");
         let mut successors = ["third", "fourth"].map(|name| workspace.add_node(name, &admin, &[name]));
-        successors.iter_mut().for_each(|node| node.set_config(&format!("grace_period = '{grace_period}'")));
+        successors.iter_mut().for_each(|node| node.set_config(r#"grace_period = "30d""#));
         wait_for_equal_indexes(&[&admin, &first, &second, &successors[0], &successors[1]]);
         for holder in [first, second] {
             if should_drain {
@@ -131,21 +131,4 @@ fn holders_that_accept_no_inbound_connection_call_back() {
     });
     admin.run_json(&["recover", &file_id, "--output", "output"]);
     workspace.assert_equal_files("output", "cut.mov");
-}
-
-#[test]
-fn holder_that_slept_through_the_retraction_places_a_second_pin() {
-    let workspace = Workspace::new();
-    let [admin, sharer, mut holder] = workspace.start_group(["admin", "sharer", "holder"]);
-    admin.run_json(&["drain"]);
-    workspace.write_source("cut.mov", 50_000);
-    let file_id = sharer.save_file("cut.mov");
-    holder.stop_daemon();
-    sharer.run_json(&["retract", &file_id]);
-    wait_for_equal_indexes(&[&admin, &sharer]);
-    drop(sharer);
-    admin.run_json(&["remove", "sharer", "--force"]);
-    admin.run_json(&["drain", "--cancel"]);
-    holder.start_daemon();
-    admin.wait_for_json(&["status"], |status| status["pinned_bytes"] == 50_000);
 }

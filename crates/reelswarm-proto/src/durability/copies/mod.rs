@@ -592,9 +592,9 @@ impl CopyTable {
     /// Returns `None` unless the grace period of the copy is running.
     pub fn get_remaining_grace_period(&self, file_id: FileId, now: Duration) -> Option<Duration> {
         let copy = self.get_copy(file_id)?;
-        let end_uptime = copy.retention()?.start_uptime.saturating_add(self.grace_period);
+        let elapsed_time = self.clock.get_uptime(now).saturating_sub(copy.retention()?.start_uptime);
         let inherited_time = Duration::from_secs(copy.record.inherited_grace_seconds);
-        Some(end_uptime.saturating_sub(self.clock.get_uptime(now)).saturating_sub(inherited_time))
+        Some(self.grace_period.saturating_sub(elapsed_time).saturating_sub(inherited_time))
     }
 
     /// Admits a pinned or seeded copy that the store has lost like a new replica, so that it is fetched only if it fits.

@@ -9,9 +9,6 @@ use super::state::Retention;
 use super::{Context, CopyState, CopyTable};
 use crate::error::ReplicaError;
 
-/// Bounds the time for which another device can occupy this store beyond its own grace period.
-const MAX_GRACE_EXTENSION: Duration = Duration::from_hours(365 * 24);
-
 /// What travels with the ciphertext of a retracted file.
 pub struct RetainedFile {
     pub file_id: FileId,
@@ -29,9 +26,7 @@ impl CopyTable {
         }
         entries.retain(|entry| !context.log.contains_entry(entry.id()));
         holders.retain(|&holder| holder != self.device_id);
-        // The sender may have a longer grace period, which then starts in the future here.
-        let extension = remaining_grace_period.saturating_sub(self.grace_period).min(MAX_GRACE_EXTENSION);
-        let start_uptime = self.clock.get_uptime(context.now) + extension;
+        let start_uptime = self.clock.get_uptime(context.now);
         let elapsed_time = self.grace_period.saturating_sub(remaining_grace_period);
         self.update_record(file_id, |record| {
             if record.retention.is_none() {
