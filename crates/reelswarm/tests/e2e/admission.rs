@@ -68,6 +68,8 @@ fn changes_on_both_sides_of_a_partition_merge_into_one_membership() {
     let workspace = Workspace::new();
     let [mut founder, mut bob, mut carol] = workspace.start_group(["founder", "bob", "carol"]);
     let mut admin = workspace.add_node("admin", &founder, &["admin", "--admin"]);
+    // With the only storage device, a side of the partition is a quorum.
+    admin.set_config(r#"storage_role = "storage""#);
     wait_for_equal_indexes(&[&founder, &admin, &bob, &carol]);
     [&mut admin, &mut bob, &mut carol].into_iter().for_each(Node::stop_daemon);
     founder.run_json(&["remove", "bob", "--force"]);
@@ -127,6 +129,9 @@ fn relayed_entries_of_a_removed_admin_admit_nobody_and_are_undone_by_a_rejection
 fn returning_device_revives_neither_a_retracted_file_nor_a_removed_member() {
     let workspace = Workspace::new();
     let [mut admin, mut sleeper, mut removed] = workspace.start_group(["admin", "sleeper", "removed"]);
+    // With the only storage device, a side of the partition is a quorum.
+    sleeper.set_config(r#"storage_role = "storage""#);
+    wait_for_equal_indexes(&[&admin, &sleeper, &removed]);
     workspace.write_source("cut.mov", 50_000);
     let file_id = admin.save_file("cut.mov");
     [&mut sleeper, &mut removed].into_iter().for_each(Node::stop_daemon);

@@ -75,7 +75,11 @@ fn suspended_fetcher_that_loses_its_address_finishes_without_rereading_its_piece
 
     fetch.wait_for_exit().expect_json();
     let (read_bytes, relayed_bytes) = (count_read_bytes() - initial_read_bytes, relay.count_relayed_bytes());
-    assert!(read_bytes < 500_000, "the fetcher read {read_bytes} bytes from its disk");
+    // The output is read back once before its publication.
+    assert!(
+        (FILE_BYTES..FILE_BYTES + 500_000).contains(&(read_bytes as usize)),
+        "the fetcher read {read_bytes} bytes from its disk"
+    );
     assert!(relayed_bytes < FILE_BYTES + 500_000, "the fetch transferred {relayed_bytes} bytes");
     workspace.assert_equal_files("output", "cut.mov");
     assert_eq!(wait_for_equal_indexes(&[&sharer, &fetcher])["file_count"], 2);

@@ -36,6 +36,7 @@ pub(super) fn get_wire_version(log: &Log, transport: &Transport, own_id: DeviceI
 fn has_token_admission(log: &Log, device_id: DeviceId) -> bool {
     log.list_admission_chain(device_id)
         .iter()
+        .filter(|entry| entry.version() > 1)
         .any(|entry| matches!(entry.decode_payload(), Some(Payload::Admit(admit)) if admit.token_id.is_some()))
 }
 

@@ -133,6 +133,9 @@ impl Synchronizer {
         self.outbox.send_message(peer, SyncMessage::ProbeReply { summary, is_subscribed, timestamp_ms });
         if !self.neighbours.has_subscriptions() && self.get_presence(peer) != Presence::Reachable {
             self.probe_peer(peer);
+        } else if self.is_missing_from_quorum(peer) {
+            // No search finds a peer that accepts no inbound connection.
+            self.neighbours.send_probe(peer, false, summary, &mut self.outbox, self.now);
         }
     }
 

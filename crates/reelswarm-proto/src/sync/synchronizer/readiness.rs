@@ -178,6 +178,15 @@ impl Synchronizer {
         *deadline = (self.now + timeout).min(*deadline);
     }
 
+    pub(super) fn is_missing_from_quorum(&self, peer: DeviceId) -> bool {
+        let PartialReconciliations { peers, has_quorum, .. } = &self.partial_reconciliations;
+        self.is_operating()
+            && self.quorum_deadline.is_some()
+            && self.reconciler.is_idle()
+            && !has_quorum
+            && !peers.contains(&peer)
+    }
+
     /// Each new syncing peer causes further probes, so a group that starts as a whole has a quorum after a few round trips.
     fn extend_quorum_search(&mut self) {
         let (summary, known_peers) = (self.summarize_set(), &self.partial_reconciliations.peers);
