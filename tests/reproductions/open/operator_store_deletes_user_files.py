@@ -15,7 +15,7 @@ IS_CONTROL = "--control" in sys.argv
 
 
 def run_scenario(world):
-    ana = next(world.add(name, machine=name) for name in ("ana", "ben", "cleo"))
+    ana, _, _ = (world.add(name, machine=name) for name in ("ana", "ben", "cleo"))
     volume = f"{world.dir}/media"
     lib.sh(f"mkdir {volume} && mount -t tmpfs -o size=200m tmpfs {volume} && mkdir {volume}/recipes {volume}/empty")
     world.mounts.append(volume)
