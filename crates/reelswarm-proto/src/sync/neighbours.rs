@@ -243,7 +243,12 @@ impl Neighbours {
             .unanswered_probes
             .extract_if(.., |_, probe| now >= probe.send_time + peers.adapt_timeout(probe.timeout.max(min_timeout)))
             .collect();
-        for (peer, _) in expired_probes {
+        for (peer, probe) in expired_probes {
+            // A peer that accepts no inbound connection can subscribe while a dial to it is failing.
+            let subscriber_deadline = self.subscriber_deadlines.get(&peer).copied();
+            if !self.is_subscribed_to(peer) && subscriber_deadline > Some(probe.send_time + SUBSCRIBER_TIMEOUT) {
+                continue;
+            }
             self.remove_peer(peer, now);
             peers.record_presence(peer, Presence::Unreachable, now);
             // TCP's retransmission backoff would keep the old link silent for minutes after a partition heals.
