@@ -4,14 +4,19 @@ Steps: send the request, and close the connection as soon as the output exists. 
 Promise: O13. Expected: each output has a record.
 --control reads each reply before it closes the connection.
 """
-import json, os, socket, sys, time
+import json
+import os
+import socket
+import sys
+import time
+
 import lib
 
 IS_CONTROL = "--control" in sys.argv
 
 
 def write_output(node, route, file_id, path):
-    body = json.dumps(dict(file=file_id, path=path))
+    body = json.dumps({"file": file_id, "path": path})
     headers = f"Host: localhost\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n"
     with socket.socket(socket.AF_UNIX) as connection:
         connection.connect(f"{node.data}/api.sock")
