@@ -23,6 +23,7 @@ from faulttest.theft import TheftDriver
 from faulttest.turnover import driver as turnover
 from faulttest.versions.driver import VersionDriver
 from faulttest.volume import enter_private_mount_namespace
+from faulttest.volumes import driver as volumes
 
 
 class Scenario(NamedTuple):
@@ -45,6 +46,8 @@ SCENARIOS = {
     "outputs": Scenario(outputs.OutputDriver, outputs.select_profile, 19),
     # Four devices share, and two are storage devices.
     "versions": Scenario(VersionDriver, settings.select_profile_without_quota, 12),
+    # Two are storage devices, and eight others each run one case of a damaged staging.
+    "volumes": Scenario(volumes.VolumeDriver, volumes.select_profile, 12),
 }
 
 

@@ -1,4 +1,4 @@
-"""Counts the copies of saved files on the disks themselves, without asking a daemon."""
+"""Counts the pinned copies of saved files on the disks themselves, without asking a daemon."""
 
 from collections import Counter
 
@@ -7,7 +7,7 @@ from faulttest.catalog import SharedFile
 from faulttest.group import Group
 from faulttest.node import Node
 from faulttest.settings import get_quota_bytes
-from faulttest.stores import hash_copy, measure_copies, read_entry_database
+from faulttest.stores import hash_copy, hash_pin, measure_copies, read_entry_database
 
 # A scan is not atomic, so it can miss a copy that is handed over to a machine which it has already read.
 MAX_SCAN_COUNT = 3
@@ -22,13 +22,13 @@ def list_holders(group: Group, file: SharedFile) -> list[Node]:
 
 
 def find_copies(group: Group, file: SharedFile, nodes: list[Node]) -> dict[int, str]:
-    """Returns ciphertext hashes by node index. Stops at `file.copy_count` equal copies."""
+    """Returns the ciphertext hashes of pins by node index. Stops at `file.copy_count` equal copies."""
     # The damaged node is read last, since the checker disregards its copy until the repair.
     nodes = sorted(nodes, key=lambda node: node is group.damaged_node)
     for _ in range(MAX_SCAN_COUNT):
         hashes_by_node = {}
         for node in nodes:
-            if ciphertext_hash := hash_copy(node, file.file_id, file.size_bytes):
+            if ciphertext_hash := hash_pin(node, file.file_id, file.size_bytes):
                 hashes_by_node[node.index] = ciphertext_hash
                 if has_required_copies(hashes_by_node, file):
                     return hashes_by_node

@@ -27,7 +27,7 @@ class SharedFile:
     content: str = ""
     # Computed together with the size of a directory. Empty for a single file.
     directory_digest: str = ""
-    # `pending`, `saved` or `failed` as last reported, or `untracked` once the driver has stopped waiting for it.
+    # `pending`, `saved` or `failed` as last reported, or `untracked` once no device can report it any more.
     state: str = "pending"
     is_retraction_requested: bool = False
     # The retraction is unconfirmed, so an admin can still undo it.

@@ -113,6 +113,7 @@ class RandomDriver(RoundDriver):
         storage_probes.probe_recovery(group, self._recovery, outputs, crowd.file)
         self._recovery.probe_used_token()
         self._recovery.retire_removed_node()
+        self._recovery.probe_lost_stagings()
         map_concurrently(outputs.inspect_directory, group.machines, 2)
         map_concurrently(JobObserver.inspect_directories, jobs.values(), 2)
 

@@ -39,6 +39,8 @@ class Group:
         self.catalog = Catalog()
         # The machine whose data the current round has destroyed, until the group has repaired the loss.
         self.damaged_node: Node | None = None
+        # The machine whose volume has failed under its daemon. Neither clients nor audits use it.
+        self.unreadable_node: Node | None = None
         # The machine whose device is being removed. Its daemon may still be running.
         self.removed_node: Node | None = None
         self.removed_device = ""
@@ -51,8 +53,8 @@ class Group:
         return next(self._serial_numbers)
 
     def list_current_nodes(self) -> list[Node]:
-        removed_nodes = [self.removed_node, *self.removal_targets]
-        return [node for node in self.machines[:-1] if node.device and node not in removed_nodes]
+        excluded_nodes = [self.unreadable_node, self.removed_node, *self.removal_targets]
+        return [node for node in self.machines[:-1] if node.device and node not in excluded_nodes]
 
     def list_single_device_editors(self) -> list[Node]:
         nodes = self.list_current_nodes()

@@ -11,7 +11,7 @@ from typing import Any, Literal
 
 from faulttest.content import delete_path, describe_plaintext, measure_size_bytes
 from faulttest.group import Group
-from faulttest.history import ABSENT, Call, Phase
+from faulttest.history import ABSENT, STAGING_DIRECTORY_PREFIX, Call, Phase
 from faulttest.node import CLIENT_TIMEOUT_S, Node
 from faulttest.volume import sync_path, write_durably
 
@@ -101,6 +101,9 @@ class OutputObserver:
             is_retained = not chosen_path and self._retain_or_delete(node, path)
         history.record_event("output", node.index, start, path=str(path), is_retained=is_retained, **contents)
         return calls
+
+    def has_staging(self, node: Node) -> bool:
+        return any(self._get_output_directory(node).glob(f"{STAGING_DIRECTORY_PREFIX}*"))
 
     def inspect_directory(self, node: Node) -> None:
         """Records and deletes every file in the output directory of `node`. No fetch may be running."""

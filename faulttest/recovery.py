@@ -64,6 +64,7 @@ class Recovery:
         self._reconcile_catalog()
         self._resolve_pending_shares()
         self.wait_for_repair([node for node in self._group.list_current_nodes() if node is self._group.damaged_node])
+        self._wait_for_unsaved_files()
         self.measure_convergence("repair")
 
     def wait_for_repair(self, inspected_nodes: list[Node]) -> None:
@@ -158,6 +159,13 @@ class Recovery:
         map_concurrently(lambda node: self._workload.outputs.fetch_files(node, [file.file_id], timeout_s, phase), nodes)
         return file
 
+    def probe_lost_stagings(self) -> None:
+        """A device that has lost the record of a staging has to remove it when it next fetches into that directory."""
+        outputs = self._workload.outputs
+        if nodes := [node for node in self._group.list_current_nodes() if outputs.has_staging(node)]:
+            self._history.record_event("lost_staging", nodes=[node.index for node in nodes])
+            self.probe_later_file(nodes, VERIFY_TIMEOUT_S, Phase.VERIFY)
+
     def retire_removed_node(self) -> None:
         """A removed device that is still running tries to fetch a new file, and is then erased."""
         node = self._group.removed_node
@@ -202,16 +210,29 @@ class Recovery:
             if is_interrupted and (sharer := self._group.find_node(file.sharer)):
                 sharer.run_command("retract", file.file_id)
 
+    def _wait_for_unsaved_files(self) -> None:
+        """Waits until each listed file that no client saw saved has its pins, or is in `at-risk`."""
+        start = self._history.get_time()
+        files = [file for file in self._catalog.list_files() if file.state in ("untracked", "failed")]
+
+        def is_repaired_or_reported() -> bool:
+            file_ids = self._admin.run_command("list", phase=Phase.VERIFY).list_file_ids()
+            file_ids -= self._admin.run_command("at-risk", phase=Phase.VERIFY).list_file_ids()
+            files[:] = [file for file in files if file.file_id in file_ids]
+            copies = scan_copies(self._group, files, self._group.list_current_nodes())
+            files[:] = [file for file in files if not has_required_copies(copies[file.file_id], file)]
+            return not files
+
+        poll_until(is_repaired_or_reported, time.monotonic() + REPAIR_TIMEOUT_S, 1)
+        self._history.record_event("unsaved_audit", None, start, file_ids=[file.file_id for file in files])
+
     def _resolve_pending_shares(self) -> None:
         def poll_share(file: SharedFile) -> None:
             sharer = self._group.find_node(file.sharer)
-            # The damaged node may have lost the only copy of a pending share, which then stays pending.
-            must_resolve = sharer is not None and sharer is not self._group.damaged_node
             if sharer:
-                call = sharer.run_command("status", file.file_id, phase=Phase.RESOLVE if must_resolve else Phase.LOAD)
+                call = sharer.run_command("status", file.file_id, phase=Phase.RESOLVE)
                 self._workload.update_file(file, call)
-                must_resolve &= call.exit_code != ExitCode.UNKNOWN_FILE
-            if file.state == "pending" and not must_resolve:
+            if not sharer or call.exit_code == ExitCode.UNKNOWN_FILE:
                 file.state = "untracked"
 
         def is_resolved() -> bool:

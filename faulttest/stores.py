@@ -1,4 +1,4 @@
-"""Reads and damages a data directory behind its daemon. Only this module knows the formats on disk."""
+"""Reads and damages a data directory behind its daemon. With `database`, only this module knows the formats."""
 
 import os
 import random
@@ -7,6 +7,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from faulttest.content import compute_piece_bytes, delete_path, describe_plaintext
+from faulttest.database import read_local_record
 from faulttest.history import hash_bytes
 from faulttest.node import Node
 from faulttest.volume import sync_path
@@ -25,6 +26,8 @@ COMMIT_FRAME_PREFIX = b"\x01\x00\x00\x00\x02"
 LOG_DAMAGE = b"FAULTTEST-DAMAGE"
 # In the first frame of an output's record, the format version, the size, the kind and the path follow these bytes.
 OUTPUT_RECORD_MAGIC = b"RSWMOUTP"
+# docs/formats/durability.md specifies the local record of a copy. The file ID follows, as a byte string.
+COPY_RECORD_KEY_PREFIX = b"replica/\x01"
 
 
 def hash_copy(node: Node, file_id: str, size_bytes: int) -> str | None:
@@ -39,6 +42,19 @@ def hash_copy(node: Node, file_id: str, size_bytes: int) -> str | None:
             data_hash = hash_bytes(os.pread(descriptor, size_bytes, data_offset))
             return hash_bytes(os.pread(descriptor, HEADER_BYTES, 0) + data_hash.encode())
     return None
+
+
+def hash_pin(node: Node, file_id: str, size_bytes: int) -> str | None:
+    """Like `hash_copy`, but None for cache, which the daemon may delete at any time."""
+    id_bytes = bytes.fromhex(file_id)
+    key = COPY_RECORD_KEY_PREFIX + bytes([len(id_bytes)]) + id_bytes
+    with node.volume.lock:
+        if not (record := read_local_record(node.data_directory / DATABASE_FILE_NAME, key)):
+            return None
+        offset = 0
+        for _ in ("size_bytes", "last use in seconds", "its nanoseconds", "is_seeded"):
+            _, offset = _decode_varint(record, offset)
+        return hash_copy(node, file_id, size_bytes) if record[offset] else None
 
 
 def list_recorded_ids(node: Node) -> set[str]:
@@ -90,6 +106,16 @@ def corrupt_files(node: Node, rng: random.Random) -> dict[str, str]:
                     damage[path.stem] = kind
         sync_path(node.data_directory)
     return damage
+
+
+def tear_copies(node: Node) -> None:
+    """Zeroes the second half of the piece data of every copy, as in a backup that was taken during its transfer."""
+    with node.volume.lock:
+        for path in (node.data_directory / STORE_DIRECTORY_NAME).glob("*.copy"):
+            with suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
+                size_bytes = int.from_bytes(file.read(HEADER_BYTES)[HEADER_SIZE_FIELD], "little")
+                os.pwrite(file.fileno(), bytes(size_bytes // 2), _compute_offsets(size_bytes)[0] + size_bytes // 2)
+                os.fsync(file.fileno())
 
 
 def damage_recipes(node: Node, rng: random.Random) -> dict[str, str]:

@@ -83,12 +83,17 @@ class Volume:
         # A child between fork and exec briefly holds the descriptors of other threads, which makes the mount busy.
         wait_until(self.try_unmount, 30, f"unmount of {self.path}")
 
+    def fail_file_system(self) -> None:
+        """Drops the unsynced writes. Every access then fails with EIO, until the volume is mounted again."""
+        with self.lock, open(self._control_path, "rb", buffering=0) as control:
+            fcntl.ioctl(control, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+
     def drop_unsynced_writes(self) -> bool:
         """Remounts as after a power loss. Returns whether the control file reverted to its synced content."""
         with self.lock:
             with open(self._control_path, "r+b", buffering=0) as control:
                 control.write(UNSYNCED_CONTROL)
-                fcntl.ioctl(control, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+                self.fail_file_system()
             self.unmount_image()
             self.mount_image()
             return self._control_path.read_bytes() == SYNCED_CONTROL

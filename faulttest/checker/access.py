@@ -82,10 +82,7 @@ def check_refusals(model: Model) -> Iterator[Violation]:
         if not share.must_exist_during(call) or model.may_be_removed(call.device, call.start, call.end):
             continue
         if call.exit_code == ExitCode.UNKNOWN_FILE:
-            # A device that has the offer and the sharer's removal, but not yet the share, sees an abandoned file.
-            is_propagated = model.get_propagation_time(share.saved_time) < call.start
-            is_wrong = is_propagated or not model.may_be_removed(share.call.device, call.start, call.end)
-            is_wrong &= not model.may_be_voided(call.operand, call)
+            is_wrong = not model.may_be_voided(call.operand, call)
         else:
             admission_time = model.get_admission_time(call.device)
             is_wrong = model.must_have_key(call.device, share) or any(
@@ -94,7 +91,9 @@ def check_refusals(model: Model) -> Iterator[Violation]:
                 and model.get_propagation_time(reshare.end) < call.start
                 and not model.may_be_lost(reshare)
                 and not model.may_be_rejected(reshare, call.end)
-                and not model.may_be_removed(call.device, reshare.start, reshare.end)
+                and not (
+                    model.may_be_removed(call.device, reshare.start, reshare.end) and model.may_leave_group(reshare)
+                )
                 for reshare in reshares[call.operand]
             )
         if is_wrong:

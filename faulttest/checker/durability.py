@@ -4,9 +4,11 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from faulttest.checker.model import Model, Violation
-from faulttest.history import Phase, get_member_name
+from faulttest.history import ExitCode, Phase, get_member_name
 
 REQUIRED_OTHER_MEMBER_COUNT = 2
+# The intact copies on other running machines that an unforced `remove`, and "safe to erase", have to be based on.
+REQUIRED_COPY_COUNTS = {"remove": 1, "erasure": 2}
 
 
 def check_saved_files_listed(model: Model) -> Iterator[Violation]:
@@ -30,7 +32,7 @@ def check_copy_counts(model: Model) -> Iterator[Violation]:
             if count < expected_count and model.shares[file_id].must_be_stored_during(audit):
                 yield Violation(
                     audit,
-                    f"saved file {file_id} has {count} intact copies after {audit.details['trigger']}, "
+                    f"saved file {file_id} has {count} intact pins after {audit.details['trigger']}, "
                     f"expected {expected_count}; ciphertext hashes by node: {hashes}",
                 )
 
@@ -51,12 +53,24 @@ def check_repairs(model: Model) -> Iterator[Violation]:
         suffix = f"after {repair.end - repair.start:.0f} s without faults"
         for file_id, hashes in repair.details["copies"].items():
             if (count := _count_equal_copies(hashes.values())) < model.shares[file_id].copy_count:
-                yield Violation(repair, f"saved file {file_id} has {count} intact copies {suffix}: {hashes}")
+                yield Violation(repair, f"saved file {file_id} has {count} intact pins {suffix}: {hashes}")
         for file_id in repair.details["at_risk"]:
             yield Violation(repair, f"saved file {file_id} is still at risk {suffix}")
         for node, file_ids in repair.details["false_holdings"].items():
             for file_id in file_ids:
                 yield Violation(repair, f"node {node} announces {file_id} without an intact copy {suffix}")
+
+
+def check_retirements(model: Model) -> Iterator[Violation]:
+    """A device is removed without `--force`, or called safe to erase, only if other machines have its files."""
+    for audit in model.events["retirement_audit"]:
+        trigger = audit.details["trigger"]
+        for file_id, nodes in audit.details["holders"].items():
+            if len(nodes) < (expected_count := REQUIRED_COPY_COUNTS[trigger]):
+                yield Violation(audit, f"{file_id} is intact on nodes {nodes} at {trigger}, expected {expected_count}")
+    for retirement in model.events["retirement"]:
+        if nodes := retirement.details["unsafe_nodes"]:
+            yield Violation(retirement, f"the removed nodes {nodes} never became safe to erase")
 
 
 def check_pending_shares(model: Model) -> Iterator[Violation]:
@@ -70,6 +84,13 @@ def check_pending_shares(model: Model) -> Iterator[Violation]:
     for file_id, call in last_polls.items():
         if call.reply.get("state") == "pending":
             yield Violation(call, f"{file_id} stays pending without faults: {call.reply.get('reason')}")
+        elif call.exit_code == ExitCode.UNKNOWN_FILE and (share := model.shares.get(file_id)):
+            may_be_gone = model.may_be_lost(share.call) or model.may_be_voided(file_id, call)
+            if call.end < share.retraction_time and not may_be_gone:
+                yield Violation(call, f"the sharer has forgotten its pending share {file_id}: {call.stderr}")
+    for audit in model.events["unsaved_audit"]:
+        for file_id in audit.details["file_ids"]:
+            yield Violation(audit, f"the listed, unsaved file {file_id} lacks pins and is not in `at-risk`")
 
 
 def _count_equal_copies(hashes: Iterable[str]) -> int:

@@ -180,6 +180,16 @@ class Model:
             for removal in self.removals[device]
         )
 
+    def may_leave_group(self, call: Call) -> bool:
+        """Returns whether the caller is removed or loses its disk before the next reinstatement has propagated."""
+        rejections = [item for item in self.calls["reject"] if item.context.get("reinstated_devices")]
+        times = (self.get_propagation_time(item.end) for item in rejections)
+        end = next((time for time in times if time > call.start), math.inf)
+        return self.may_be_removed(call.device, call.start, end) or any(
+            fault.details["device"] == call.device and call.start <= fault.start <= end
+            for fault in self.destructive_faults
+        )
+
     def may_be_unconfirmed(self, call: Call) -> bool:
         """Returns whether a removal of the caller may have missed the entry of `call`."""
         return self.may_be_removed(call.device, call.start, self.get_propagation_time(call.end))
@@ -215,8 +225,8 @@ class Model:
 
     def must_have_key(self, device: str, share: Share) -> bool:
         """Disregards `reshare`. A further device inherits the keys of its member's first one, which admitted it."""
-        # A member gets no key while it is suspended.
-        if any(
+        # The sharer passes the key on after a reinstatement, which takes its membership and its local records.
+        if self.may_leave_group(share.call) and any(
             self.may_be_removed(sibling, share.call.start, share.call.end)
             and share.call.start < self.get_propagation_time(call.end)
             for call in self.calls["reject"]

@@ -54,6 +54,9 @@ def check_run_validity(model: Model) -> Iterator[Violation]:
             yield Violation(start, "no device seeded from an output alone")
         if not any(event.details["staged_bytes"] for event in model.events["resumption"]):
             yield Violation(start, "no fetch was interrupted in mid-transfer")
+    has_damaged_staging = any(fault.details["name"].startswith("staging_") for fault in model.events["fault"])
+    if start.details["scenario"] == "volumes" and not has_damaged_staging:
+        yield Violation(start, "no staging was damaged in mid-transfer")
     for theft in model.events["theft"]:
         if any(model.shares[file_id].saved_time == math.inf for file_id in theft.details["late_ids"]):
             yield Violation(theft, "a late share of the removed device was never saved")

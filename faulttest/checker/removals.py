@@ -171,19 +171,21 @@ def _find_acceptance(model: Model, device: str, removal: Removal) -> Call | None
 def _list_late_retractions(model: Model, device: str) -> list[Call]:
     """Returns the retractions of agreed files that `device` signed after an admin had acknowledged its removal.
 
-    Only a remaining holder can republish a share, so the result is empty if a second member was removed meanwhile.
+    Only a remaining holder can republish a share. If a second member was removed meanwhile, the file needs such a pin.
     """
     request = next((call for call in model.removals[device][-1].requests if call.is_success), None)
     if not request:
         return []
     end = model.get_propagation_time(request.end)
     concurrent_requests = [call for call in model.calls["remove"] if model.get_propagation_time(call.end) == end]
-    if len({get_member_name(name) for call in concurrent_requests for name in call.context["devices"]}) > 1:
-        return []
+    members = {get_member_name(name) for call in concurrent_requests for name in call.context["devices"]}
+    audits = (event for event in model.events["remaining_pins"] if event.start > request.end)
+    pinned_ids: list[str] = next((audit.details["file_ids"] for audit in audits), [])
     return [
         call
         for call in model.calls["retract"]
         if call.device == device and call.is_success and request.end < call.start
         if (share := model.shares.get(call.operand)) and share.retraction_time == call.start
         if model.get_propagation_time(share.saved_time) < request.start
+        if len(members) == 1 or call.operand in pinned_ids
     ]

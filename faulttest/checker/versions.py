@@ -8,10 +8,11 @@ from http import HTTPStatus
 from typing import Any
 
 from faulttest.checker.model import Model, Violation
+from faulttest.checker.plaintext import TRAFFIC_OVERHEAD_FACTOR
 from faulttest.history import Call, Event, Phase
 
 # An edit replaces a twelfth of a file. The link also carries recipes, packet headers and a played range.
-MAX_MEDIAN_DELTA_RATIO = 0.5
+MAX_DELTA_RATIO = 0.5
 
 
 def check_version_lists(model: Model) -> Iterator[Violation]:
@@ -45,10 +46,11 @@ def check_latest_versions(model: Model) -> Iterator[Violation]:
 
 def check_deltas(model: Model) -> Iterator[Violation]:
     for event in model.events["delta"]:
-        if (ratio := statistics.median(_list_delta_ratios(model, event))) > MAX_MEDIAN_DELTA_RATIO:
-            yield Violation(
-                event, f"the median device received {ratio:.2f} of the file, expected at most {MAX_MEDIAN_DELTA_RATIO}"
-            )
+        for node, ratio in zip(event.details["nodes"], _list_delta_ratios(model, event), strict=True):
+            if ratio > MAX_DELTA_RATIO:
+                yield Violation(
+                    event, f"node {node} received {ratio:.2f} of the file, expected at most {MAX_DELTA_RATIO}"
+                )
 
 
 def check_played_bytes(model: Model) -> Iterator[Violation]:
@@ -124,7 +126,14 @@ def _count_required_events(model: Model) -> dict[str, int]:
 
 
 def _list_delta_ratios(model: Model, event: Event) -> list[float]:
-    return [size / model.shares[event.details["file_id"]].size_bytes for size in event.details["received_bytes"]]
+    """Omits the traffic for the copies of other files that each device has stored meanwhile."""
+    size_bytes = model.shares[event.details["file_id"]].size_bytes
+    return [
+        max(0, received_bytes - TRAFFIC_OVERHEAD_FACTOR * stored_bytes) / size_bytes
+        for received_bytes, stored_bytes in zip(
+            event.details["received_bytes"], event.details["other_stored_bytes"], strict=True
+        )
+    ]
 
 
 def _is_complete(read: Event) -> bool:

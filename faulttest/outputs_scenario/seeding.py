@@ -9,7 +9,6 @@ from contextlib import contextmanager
 from functools import partial
 
 from bench.concurrency import map_concurrently
-from faulttest.audit import list_holders
 from faulttest.content import delete_path
 from faulttest.group import Group
 from faulttest.history import Phase
@@ -19,7 +18,7 @@ from faulttest.outputs_scenario.subject import Subject, list_workstations, save_
 from faulttest.partitions import isolate_hosts
 from faulttest.recovery import REPAIR_TIMEOUT_S, VERIFY_TIMEOUT_S, Recovery, poll_until
 from faulttest.settings import GRACE_PERIOD_S, has_storage_role
-from faulttest.stores import hash_copy, list_recorded_ids
+from faulttest.stores import hash_copy, hash_pin, list_recorded_ids
 from faulttest.workload import REQUEST_TIMEOUT_S, Workload, retract_file
 
 FILE_SIZE_RANGE = (1_000_000, 5_000_000)
@@ -147,9 +146,9 @@ class SeedingRound:
         """With every pin out of reach, only the output can supply a new one."""
         start, file = self._history.get_time(), subject.file
 
-        def hash_copies(is_storage: bool) -> list[str | None]:
-            nodes = [node for node in list_holders(self._group, file) if has_storage_role(node.index) == is_storage]
-            return [hash_copy(node, file.file_id, file.size_bytes) for node in nodes]
+        def hash_copies(is_storage: bool) -> list[str]:
+            nodes = [node for node in self._group.list_current_nodes() if has_storage_role(node.index) == is_storage]
+            return list(filter(None, (hash_pin(node, file.file_id, file.size_bytes) for node in nodes)))
 
         poll_until(lambda: len(hash_copies(False)) >= file.copy_count, time.monotonic() + REPAIR_TIMEOUT_S, 1)
         subject.record_event("last_pin", start, hashes=hash_copies(False), isolated_hashes=hash_copies(True))

@@ -17,7 +17,6 @@ from faulttest.workload import Workload, retract_file
 
 # At the link rate, these take at least 4 to 5 s.
 FILE_SIZE_RANGE = (24_000_000, 30_000_000)
-PEAK_FRACTION_RANGE = (0.3, 0.5)
 # A daemon syncs its staging 2 s after a write.
 CHECKPOINT_DELAY_S = 4
 # Three times the limit, so that a miss is measured rather than only detected.
@@ -79,7 +78,7 @@ class StagingRound:
         def update_job(command: str) -> None:
             node.run_command("jobs", command, call.reply.get("job_id"), path=str(subject.path))
 
-        self._wait_for_peak(subject)
+        subject.wait_for_peak()
         if action == "power_loss_in_transfer":
             subject.restart_daemon("power_loss")
             self._wait_for_output(subject)
@@ -123,7 +122,7 @@ class StagingRound:
         with ThreadPoolExecutor(1) as pool:
             # The output is not polled, because that would keep its volume busy.
             fetch = pool.submit(node.run_command, *arguments, kill_after_s=1.5 * COMMAND_TIMEOUT_S)
-            self._wait_for_peak(subject)
+            subject.wait_for_peak()
             if action == "power_loss_in_transfer":
                 subject.restart_daemon("power_loss")
                 self._observe_cleanup(subject, "optional")
@@ -151,19 +150,11 @@ class StagingRound:
             self._workload.outputs.fetch_files(node, file_ids, VERIFY_TIMEOUT_S, Phase.VERIFY, path=path)
             self._observe_cleanup(subject, "absent")
 
-    def _get_completed_bytes(self, subject: Subject) -> int:
-        transfers = subject.node.run_command("transfers").reply.get("transfers", [])
-        return int(sum(item["completed_bytes"] for item in transfers if item["file_id"] == subject.file.file_id))
-
-    def _wait_for_peak(self, subject: Subject) -> None:
-        peak_bytes = subject.rng.uniform(*PEAK_FRACTION_RANGE) * subject.file.size_bytes
-        poll_until(lambda: self._get_completed_bytes(subject) >= peak_bytes, time.monotonic() + COMMAND_TIMEOUT_S, 0.1)
-
     @contextmanager
     def _disconnect_subject(self, subject: Subject) -> Iterator[int]:
         """Yields a number of bytes that the fetch had received CHECKPOINT_DELAY_S earlier."""
         subject.set_offline(True)
-        staged_bytes = self._get_completed_bytes(subject)
+        staged_bytes = subject.get_completed_bytes()
         time.sleep(CHECKPOINT_DELAY_S)
         yield staged_bytes
         subject.set_offline(False)

@@ -18,6 +18,8 @@ from faulttest.volume import sync_path
 from faulttest.workload import Workload
 
 UNMOUNT_TIMEOUT_S = 30
+PEAK_FRACTION_RANGE = (0.3, 0.5)
+PEAK_TIMEOUT_S = 20
 
 
 @dataclass
@@ -40,6 +42,14 @@ class Subject:
     def record_event(self, kind: str, start: float | None = None, **details: object) -> None:
         details |= {"case": self.case, "file_id": self.file.file_id}
         self.group.history.record_event(kind, self.node.index, start, **details)
+
+    def get_completed_bytes(self) -> int:
+        transfers = self.node.run_command("transfers").reply.get("transfers", [])
+        return int(sum(item["completed_bytes"] for item in transfers if item["file_id"] == self.file.file_id))
+
+    def wait_for_peak(self) -> None:
+        peak_bytes = self.rng.uniform(*PEAK_FRACTION_RANGE) * self.file.size_bytes
+        poll_until(lambda: self.get_completed_bytes() >= peak_bytes, time.monotonic() + PEAK_TIMEOUT_S, 0.1)
 
     def set_offline(self, is_offline: bool) -> None:
         if is_offline != self.is_offline:

@@ -236,6 +236,30 @@ class DurabilityTests(CheckerTestCase):
             self.history.share_file("f2", "pending", exit_code, reason)
             self.assert_failed_checks("pending_shares")
 
+    def test_only_a_destroyed_disk_excuses_a_forgotten_share(self) -> None:
+        self.history.share_file("f2", "pending", 3, "needs 1 more copy")
+        self.history.add_call(0, "status f2", exit_code=6, phase=Phase.RESOLVE)
+        self.assert_failed_checks("pending_shares")
+        self.history.destroy_disk(0)
+        self.assert_failed_checks()
+
+    def test_unsaved_file_is_neither_repaired_nor_reported(self) -> None:
+        for file_ids, expected in (([], []), (["f2"], ["pending_shares"])):
+            self.history.add_event("unsaved_audit", file_ids=file_ids)
+            self.assert_failed_checks(*expected)
+
+    def test_machine_is_retired_without_enough_other_copies(self) -> None:
+        for trigger, nodes in (("remove", [1]), ("erasure", [1, 2])):
+            self.setUp()
+            self.history.add_event("retirement_audit", trigger=trigger, holders={FILE_ID: nodes})
+            self.assert_failed_checks()
+            self.history.add_event("retirement_audit", trigger=trigger, holders={FILE_ID: nodes[1:]})
+            self.assert_failed_checks("retirements")
+
+    def test_removed_machine_never_becomes_safe_to_erase(self) -> None:
+        self.history.add_event("retirement", unsafe_nodes=[2])
+        self.assert_failed_checks("retirements")
+
     def test_share_stays_pending(self) -> None:
         reply = {"file_id": "f2", "state": "pending", "reason": "needs 1 more copy"}
         self.history.add_call(0, "status f2", reply, phase=Phase.RESOLVE)

@@ -63,6 +63,20 @@ class RemovalTests(CheckerTestCase):
         self.history.fetch_file(2, exit_codes=(5,))
         self.assert_failed_checks("refusals")
 
+    def test_only_a_removed_sharer_excuses_a_key_that_a_suspension_withheld(self) -> None:
+        for sharer_node, expected in ((0, []), (1, ["refusals"])):
+            self.setUp()
+            self.remove_device(0, 2)
+            self.history.share_file("f2")
+            self.history.calls[-1] = replace(self.history.calls[-1], node=sharer_node, device=DEVICES[sharer_node])
+            self.remove_device(1, 0)
+            self.agree_on_members(1)
+            self.reject_sharer(reinstated_devices=[DEVICES[2]])
+            self.history.current_nodes.append(2)
+            self.agree_on_members(1, 2)
+            self.history.fetch_file(2, "f2", exit_codes=(5,))
+            self.assert_failed_checks(*expected)
+
     def test_reshare_is_void_only_if_unconfirmed_and_rejected(self) -> None:
         for is_agreed, is_rejected in ((False, True), (False, False), (True, True)):
             self.setUp()
@@ -98,11 +112,10 @@ class RemovalTests(CheckerTestCase):
         self.history.agree_on_list(FILE_ID, trigger="heal")
         self.assert_failed_checks("saved_files_listed")
 
-    def test_missed_share_is_unknown_only_until_the_heal(self) -> None:
+    def test_missed_share_is_awaited_and_never_unknown(self) -> None:
         self.remove_device(1, 0)
         self.history.share_file("f2")
-        self.history.fetch_file(1, "f2", exit_codes=(6,))
-        self.history.agree_on_list(FILE_ID, "f2")
+        self.history.fetch_file(1, "f2", exit_codes=(3,))
         self.assert_failed_checks()
         self.history.fetch_file(1, "f2", exit_codes=(6,))
         self.assert_failed_checks("refusals")
@@ -125,6 +138,18 @@ class RemovalTests(CheckerTestCase):
             self.reject_sharer(kind)
             self.history.agree_on_list(*([FILE_ID] if is_listed else []), trigger="restoration")
             self.assert_failed_checks(*([] if is_listed else ["rejections"]))
+
+    def test_second_removal_excuses_a_late_retraction_only_without_a_remaining_pin(self) -> None:
+        for pinned_ids, expected in (([], []), ([FILE_ID], ["rejections"])):
+            self.setUp()
+            self.remove_device(1, 0)
+            self.remove_device(1, 2)
+            self.history.add_call(0, f"retract {FILE_ID}")
+            self.history.agree_on_list()
+            self.history.add_event("remaining_pins", file_ids=pinned_ids)
+            self.reject_sharer()
+            self.history.agree_on_list(trigger="restoration")
+            self.assert_failed_checks(*expected)
 
     def test_sibling_retracts_a_file_again_after_the_rejection(self) -> None:
         for exit_code, expected in ((0, []), (6, ["rejections"])):

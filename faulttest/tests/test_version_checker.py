@@ -71,9 +71,10 @@ class VersionTests(CheckerTestCase):
             self.assert_failed_checks(*expected)
 
     def test_version_is_transferred_whole(self) -> None:
-        self.history.add_event("delta", 0, file_id=NEXT_ID, received_bytes=[1, 1, SIZE_BYTES])
+        details: dict[str, Any] = {"file_id": NEXT_ID, "nodes": [1, 2, 3], "received_bytes": [1, 1, SIZE_BYTES]}
+        self.history.add_event("delta", 0, **details, other_stored_bytes=[0, 0, SIZE_BYTES])
         self.assert_failed_checks()
-        self.history.add_event("delta", 0, file_id=NEXT_ID, received_bytes=[1, SIZE_BYTES, SIZE_BYTES])
+        self.history.add_event("delta", 0, **details, other_stored_bytes=[0, 0, 0])
         self.assert_failed_checks("deltas")
 
     def test_range_has_wrong_bytes(self) -> None:

@@ -7,9 +7,10 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from bench.concurrency import map_concurrently
+from faulttest.audit import scan_copies
 from faulttest.catalog import SharedFile
 from faulttest.group import Group
-from faulttest.history import Call, ExitCode, Phase
+from faulttest.history import Call, ExitCode, Phase, get_member_name
 from faulttest.load import Load, start_load
 from faulttest.node import Node
 from faulttest.recovery import VERIFY_TIMEOUT_S, Recovery, poll_until
@@ -64,6 +65,7 @@ class RemovalRounds:
             if request.nodes[0].device_id in group.list_current_device_ids():
                 replace(request, admin=group.admin).send_request("--force", phase=Phase.VERIFY)
         recovery.measure_convergence("removal")
+        self._record_remaining_pins()
         withheld_file = recovery.probe_later_file(targets, 2, Phase.LOAD)
         for node in self._decide_entries(requests, decision, rng):
             self._workload.outputs.fetch_files(node, [withheld_file.file_id], VERIFY_TIMEOUT_S, Phase.VERIFY)
@@ -74,6 +76,16 @@ class RemovalRounds:
         """Their withdrawn files have by now outlived the grace period, and some of their holders."""
         rejections = [self._reject_entries(self._group.admin, *item) for item in self._undecided_device_ids.items()]
         self._restore_files(rejections)
+
+    def _record_remaining_pins(self) -> None:
+        """Records the retracted files of the targets' members that a remaining device pins."""
+        group = self._group
+        members = {node.member for node in group.removal_targets}
+        files = [file for file in group.catalog.list_files() if get_member_name(file.sharer) in members]
+        copies = scan_copies(
+            group, [file for file in files if file.is_retraction_requested], group.list_current_nodes()
+        )
+        group.history.record_event("remaining_pins", file_ids=[file_id for file_id, pins in copies.items() if pins])
 
     def _list_siblings(self, node: Node) -> list[Node]:
         """The result includes `node`."""

@@ -16,6 +16,7 @@ from faulttest.history import Phase
 from faulttest.load import start_load
 from faulttest.node import Node
 from faulttest.schedule import PARTITIONS, ROUND_DURATION_S, Fault
+from faulttest.stores import measure_copies
 from faulttest.versions.client import FAULT_NAMES, VersionClient
 from faulttest.versions.stack import Stack
 from faulttest.workload import retract_file
@@ -96,6 +97,8 @@ class VersionDriver(RoundDriver):
             stack.sharer.run_command("versions", stack.root.file_id, phase=Phase.VERIFY)
             client.fetch_version(stack, file, Phase.VERIFY)
 
+        nodes = [client.node for client in self._clients if client.node is not stack.sharer]
+        earlier_copies = list(map(measure_copies, nodes))
         start, before = group.history.get_time(), group.network.read_traffic().hosts
         with ThreadPoolExecutor(1) as pool:
             throttling = pool.submit(_throttle_daemon, stack.sharer)
@@ -103,9 +106,20 @@ class VersionDriver(RoundDriver):
             self._run_clients(read_version)
             throttling.result()
         after = group.network.read_traffic().hosts
-        indexes = [client.node.index for client in self._clients if client.node is not stack.sharer]
-        sizes = [after[index].down - before[index].down for index in indexes]
-        group.history.record_event("delta", stack.sharer.index, start, file_id=file.file_id, received_bytes=sizes)
+        details = {
+            "nodes": [node.index for node in nodes],
+            "received_bytes": [after[node.index].down - before[node.index].down for node in nodes],
+            # A pin of another file may arrive on the same link.
+            "other_stored_bytes": [
+                sum(
+                    max(0, size_bytes - copies.get(file_id, 0))
+                    for file_id, size_bytes in measure_copies(node).items()
+                    if file_id != file.file_id
+                )
+                for node, copies in zip(nodes, earlier_copies, strict=True)
+            ],
+        }
+        group.history.record_event("delta", stack.sharer.index, start, file_id=file.file_id, **details)
 
     def _probe_retraction(self, stack: Stack, rng: random.Random) -> None:
         """Every device plays the oldest version, is searched for plaintext, and reads again after the retraction."""

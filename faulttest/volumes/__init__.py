@@ -1,0 +1,1 @@
+"""The `volumes` scenario: a volume does not hold what its daemon has written to it."""
