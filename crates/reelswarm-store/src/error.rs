@@ -62,6 +62,8 @@ pub enum StoreError {
          or delete {owner_path:?} if that device no longer uses it"
     )]
     StoreOfOtherDevice { path: PathBuf, owner_path: PathBuf },
+    #[error("the stored copy {path:?} denies access; give the store's files to the daemon's user with chown")]
+    CopyAccessDenied { path: PathBuf },
     #[error("{path:?} has format version {version}, which this release cannot read; upgrade reelswarm")]
     UnsupportedVersion { path: PathBuf, version: u32 },
     #[error("stored piece {piece_index} of file {file_id:.12} is corrupt or was deleted")]

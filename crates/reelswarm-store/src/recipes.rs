@@ -100,6 +100,8 @@ impl RecipeTable {
 
 fn delete_oldest_tables(directory: &Path, max_bytes: u64) -> io::Result<()> {
     let describe_table = |entry: fs::DirEntry| {
+        // The user may have a directory of this name in the store's directory.
+        entry.file_name().to_str()?.parse::<FileId>().ok()?;
         let metadata = entry.metadata().ok()?;
         Some((Reverse(metadata.modified().ok()?), reelswarm_sys::get_allocated_bytes(Ok(metadata)), entry.path()))
     };
@@ -151,5 +153,19 @@ mod tests {
         });
         delete_oldest_tables(directory.path(), 250_000).unwrap();
         assert_eq!(paths.map(|path| path.exists()), [true, false, true]);
+    }
+
+    #[test]
+    fn files_of_the_user_in_the_store_directory_are_never_deleted() {
+        let directory = tempfile::tempdir().unwrap();
+        let table_directory = directory.path().join(DIRECTORY_NAME);
+        fs::create_dir(&table_directory).unwrap();
+        let table_path = table_directory.join(FileId::from_bytes([1; FileId::LENGTH]).to_string());
+        let paths = [directory.path().join("camera.path"), table_directory.join("episode.mov"), table_path];
+        paths.iter().for_each(|path| fs::write(path, [1; 10_000]).unwrap());
+        let store = PieceStore::open(directory.path()).unwrap();
+        crate::OutputStore::open(store.into(), reelswarm_crypto::DeviceId::from_bytes([7; 32])).unwrap();
+        delete_oldest_tables(&table_directory, 0).unwrap();
+        assert_eq!(paths.map(|path| path.exists()), [true, true, false]);
     }
 }

@@ -4,6 +4,7 @@
 pub mod fault_injection;
 mod mounts;
 mod socket_owner;
+mod superblock;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(target_os = "macos", path = "macos.rs")]
 mod system;
@@ -21,6 +22,7 @@ pub use mounts::{
     find_device_root, find_mount_point, is_mounted, may_store_zeros_as_holes, read_mount_id, read_mount_table,
 };
 pub use socket_owner::is_client_owned_by_user;
+pub use superblock::has_common_superblock;
 pub use system::{
     USER_ATTRIBUTE_PREFIX, advise_cache, evict_cached_pages, has_stable_inodes, has_visible_writer,
     is_every_write_observable, may_delay_frees, probe_lease, protect_dirty_pages, start_mapping_search,

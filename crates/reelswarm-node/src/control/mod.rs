@@ -148,6 +148,7 @@ struct Shared {
     store_error: Mutex<Option<String>>,
     /// A read of the store's volume has timed out and has not returned yet. Each further call would block a thread.
     is_store_hung: watch::Sender<bool>,
+    restoration: Option<maintenance::Restoration>,
     served_ids: Mutex<BTreeSet<FileId>>,
 }
 

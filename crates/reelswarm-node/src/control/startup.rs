@@ -14,7 +14,7 @@ use tokio::sync::{Notify, broadcast, watch};
 use super::change_times::ChangeTimes;
 use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
-use super::maintenance::ScrubProgress;
+use super::maintenance::{Restoration, ScrubProgress};
 use super::outputs::PublishedOutputs;
 use super::storage::convert_usage;
 use super::unsaved_shares::FailedShareTable;
@@ -64,6 +64,7 @@ impl Control {
             is_committed,
         };
         let copies: Vec<_> = store.list_copies()?.into_iter().map(describe_copy).collect();
+        let restoration = Restoration::detect_change(directory, &local_records)?;
         let change_times = ChangeTimes::load(&local_records, &copies);
         let machine = MachineIdentity::new(config.machine_name.as_deref(), identity.group_id);
         let outputs = PublishedOutputs::load(OutputStore::open(store.clone(), signing_key.device_id())?)?;
@@ -74,6 +75,9 @@ impl Control {
             Replica::new(keys, build_settings(config, &machine), stored_state, rand::make_rng(), Duration::ZERO)?;
         if is_database_empty {
             replica.record_empty_start();
+        }
+        if restoration.is_some() {
+            replica.record_restored_start();
         }
         let control = Self(Arc::new(Shared {
             directory: directory.clone(),
@@ -106,6 +110,7 @@ impl Control {
             failed_shares: Mutex::new(failed_shares),
             store_error: Mutex::default(),
             is_store_hung: watch::Sender::default(),
+            restoration,
             has_log_backlog: false.into(),
             served_ids: Mutex::default(),
         }));

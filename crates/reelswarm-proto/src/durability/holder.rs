@@ -256,6 +256,8 @@ impl Durability {
             is_takeover && self.copies.get_copy(file_id).is_some_and(|copy| copy.is_given_up() || copy.is_pinned());
         if context.refusal.is_some() {
             context.refusal
+        } else if self.copies.get_copy(file_id).is_some_and(|copy| copy.has_recurring_damage) {
+            Some(Refusal::FetchFailure)
         } else if self.is_draining || is_declined {
             Some(Refusal::Releasing)
         } else if (!self.copies.has_sealed_copy(file_id) && self.copies.fetch_count() >= MAX_REPLICA_FETCHES)

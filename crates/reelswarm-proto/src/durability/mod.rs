@@ -476,6 +476,7 @@ impl Durability {
         self.prune_share_record(file_id, context.log);
         self.copies.apply_file_state(file_id, state, context);
         self.copies.reallocate_copy(file_id, state, context);
+        self.copies.verify_repaired_copy(file_id, context.now);
         self.review_declined_file(file_id, context.log);
         self.accept_requests(file_id, state, context);
         self.prune_unannounced_pins(file_id, context);

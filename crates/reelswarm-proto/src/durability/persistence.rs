@@ -33,7 +33,12 @@ impl Durability {
         }
         if let Some(reading) = self.confirmed_reading {
             let running_time = self.copies.get_uptime(context.now).saturating_sub(reading.uptime);
-            let downtime = unix_time.saturating_sub(reading.unix_time).saturating_sub(running_time);
+            let expected_time = reading.unix_time.saturating_add(running_time);
+            if unix_time < expected_time && expected_time - unix_time <= 2 * MAX_CLOCK_DIFFERENCE {
+                // No peer notices a step this small. With a new reading, the next step forward would be credited again.
+                return;
+            }
+            let downtime = unix_time.saturating_sub(expected_time);
             // A faulty time server steps both clocks.
             let downtime = downtime.min(self.settings.grace_period / 2);
             if downtime >= MIN_CREDITED_DOWNTIME {

@@ -60,6 +60,7 @@ impl Replica {
     pub(super) fn insert_entry(&mut self, entry: VerifiedEntry, origin: EntryOrigin) {
         let (entry_id, is_local) = (entry.id(), origin == EntryOrigin::Local);
         let is_holdings = entry.kind() == EntryKind::Holdings;
+        let was_current = self.core.log.is_current(self.core.device_id);
         let Core { log, synchronizer, sync_time, .. } = &mut self.core;
         let was_only_device = log.current_device_count() == 1;
         let peer = if let EntryOrigin::Batch(batch_id) = origin { synchronizer.get_batch_peer(batch_id) } else { None };
@@ -81,6 +82,10 @@ impl Replica {
             }
         }
         change.changed_devices.iter().for_each(|&device_id| self.mirror_device(device_id));
+        if !was_current && self.core.log.is_current(self.core.device_id) {
+            // A suspended device could not sign the changes of its registers.
+            self.registers.schedule_full_publication(self.core.now);
+        }
         if was_only_device && self.core.log.current_device_count() > 1 && !is_local {
             // This device was ready only for lack of peers, and the admission that it had forgotten shows an old disk.
             self.core.has_reconciled = false;

@@ -152,6 +152,12 @@ impl Replica {
         self.core.synchronizer.record_empty_start();
     }
 
+    /// Call it right after [`Self::new`] if the database may be a backup. It may then lack pins that the group counts, so
+    /// no complete copy is deleted before the reconciliation.
+    pub fn record_restored_start(&mut self) {
+        self.durability.copies.mark_unrecorded_copies();
+    }
+
     /// Exactly one [`Action::CompleteCommand`] with `command_id` follows.
     pub fn handle_command(&mut self, command_id: CommandId, command: Command, now: Duration) {
         self.advance_clock(now);

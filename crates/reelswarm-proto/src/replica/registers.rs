@@ -182,7 +182,7 @@ impl RegisterPublisher {
         }
         self.publication_time = None;
         self.published_files = std::mem::take(&mut self.changed_files);
-        // Authoring fails for a removed device and beyond two million holdings. A retry would change neither.
+        // Authoring fails beyond two million holdings, and for a removed device, whose reinstatement publishes again.
         let author = core.get_author();
         if !std::mem::take(&mut self.needs_full_publication) {
             let changes = self

@@ -89,8 +89,8 @@ fn nearly_full_volume_ends_only_as_many_grace_periods_as_one_that_frees_at_once(
     for free_delay in FREE_DELAYS {
         let mut cluster = Cluster::new("aab", 2);
         for _ in 0..8 {
-            let (file_id, _) = cluster.save_file(0);
-            cluster.run_command(0, Command::Retract(file_id)).unwrap();
+            let (file_id, _) = cluster.save_file(INDEX);
+            cluster.run_command(INDEX, Command::Retract(file_id)).unwrap();
         }
         cluster.wait_until_converged();
         cluster.advance_clock(Duration::from_hours(1));

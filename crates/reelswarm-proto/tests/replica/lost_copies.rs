@@ -7,9 +7,9 @@ use reelswarm_log::{EntryKind, FileState};
 use reelswarm_proto::durability::Operation;
 use reelswarm_proto::replica::{Command, Event, OutputState, SpacePurpose};
 
-use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT};
+use crate::cluster::{Cluster, FILE_BYTES, STEP, TIMEOUT};
 use crate::handover::build_request;
-use crate::node::DiskMode;
+use crate::node::{DiskMode, StoredCopy};
 use crate::rebalancing::assign_machines;
 use crate::space::publish_output;
 
@@ -137,4 +137,39 @@ fn pin_that_is_requested_during_a_partial_fetch_counts_with_the_size_of_the_shar
     cluster.send_event(2, build_request(&cluster, file_id, Operation::Store));
     cluster.advance_clock(Duration::from_secs(5));
     assert!(cluster.nodes[2].disk.copies.is_empty());
+}
+
+/// The next write of this copy does not reach the drive intact.
+fn inject_faulty_write(cluster: &mut Cluster, index: usize, file_id: FileId) {
+    let empty_copy = StoredCopy { size_bytes: FILE_BYTES, ..StoredCopy::default() };
+    cluster.nodes[index].disk.copies.entry(file_id).or_insert(empty_copy).is_corrupt = true;
+}
+
+#[test]
+fn repeated_small_clock_steps_do_not_end_a_grace_period() {
+    let mut cluster = Cluster::new("aab", 10);
+    cluster.reconfigure_nodes([2], |node| {
+        (node.settings.grace_period, node.settings.storage_absence_delay) = (Duration::from_hours(1), TIMEOUT / 4);
+    });
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.run_command(0, Command::Retract(file_id)).unwrap();
+    let initial_offset = cluster.nodes[replica].wall_clock_offset;
+    for step_index in 0..20 {
+        cluster.nodes[replica].wall_clock_offset = initial_offset + Duration::from_mins(9) * (step_index % 2);
+        cluster.advance_clock(Duration::from_secs(3));
+        assert!(cluster.list_pinners(file_id).contains(&replica), "step_index={step_index}");
+    }
+}
+
+#[test]
+fn holder_whose_repairs_stay_damaged_is_replaced() {
+    let mut cluster = Cluster::new("aab", 11);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.send_event(replica, Event::CopyDamaged(file_id));
+    for _ in 0..TIMEOUT.as_millis() / STEP.as_millis() {
+        inject_faulty_write(&mut cluster, replica, file_id);
+        cluster.run_step();
+    }
+    assert_eq!(cluster.list_pinners(file_id), [0, 1]);
+    assert!(!is_listed_pinner(&cluster, 0, replica, file_id));
 }

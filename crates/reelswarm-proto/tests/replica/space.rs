@@ -153,9 +153,9 @@ fn preallocated_replicas_count_once_and_yield_to_other_data() {
 #[test]
 fn retracted_pins_end_early_only_on_a_nearly_full_volume_and_never_for_a_replica() {
     let mut cluster = Cluster::new("aab", 7);
-    let file_ids = [(); 3].map(|()| cluster.save_file(0).0);
+    let file_ids = [(); 3].map(|()| cluster.save_file(2).0);
     for file_id in file_ids.into_iter().rev() {
-        cluster.run_command(0, Command::Retract(file_id)).unwrap();
+        cluster.run_command(2, Command::Retract(file_id)).unwrap();
         cluster.wait_until_converged();
     }
     cluster.advance_clock(Duration::from_hours(1));
@@ -169,16 +169,16 @@ fn retracted_pins_end_early_only_on_a_nearly_full_volume_and_never_for_a_replica
 }
 
 #[test]
-fn retracted_pin_survives_a_full_volume_for_an_hour() {
+fn full_volumes_end_only_the_sharers_retracted_pin_and_only_after_an_hour() {
     let mut cluster = Cluster::new("aab", 7);
     let (file_id, replica) = cluster.save_file(0);
     cluster.run_command(0, Command::Retract(file_id)).unwrap();
     cluster.wait_until_converged();
-    set_capacity(&mut cluster, replica, 1);
+    [1, 0, 2].into_iter().for_each(|index| set_capacity(&mut cluster, index, 1));
     cluster.advance_clock(Duration::from_mins(59));
-    assert_eq!(list_presence(&cluster, replica, [file_id]), [true]);
+    assert_eq!(cluster.list_pinners(file_id), [0, replica]);
     cluster.advance_clock(Duration::from_mins(2));
-    assert_eq!(list_presence(&cluster, replica, [file_id]), [false]);
+    assert_eq!(cluster.list_pinners(file_id), [replica]);
 }
 
 pub fn publish_output(cluster: &mut Cluster, index: usize, file_id: FileId) {

@@ -28,7 +28,7 @@ pub struct StoredCopy {
     /// The device and inode numbers of `file`.
     identity: (u64, u64),
     is_invalid: AtomicBool,
-    /// The file has unreadable or corrupt records after `log_end`. The first append removes them.
+    /// The file has unreadable, corrupt or unmarked records after `log_end`. The first append removes them.
     has_damaged_log: AtomicBool,
     state: Mutex<CopyState>,
     write_finished: Condvar,
@@ -38,14 +38,17 @@ pub struct StoredCopy {
 }
 
 impl StoredCopy {
-    /// Replays the log of `file` and removes the unfinished transaction after its last marker. A damaged log is kept
+    /// Replays the log of `file` and removes a torn record after its last marker. A damaged log is kept
     /// until a repair has pieces to record: the error may be transient, and this copy the last one.
     pub(super) fn load(file: File, path: PathBuf, file_id: FileId, layout: PieceLayout) -> Result<Self> {
-        let ReplayedLog { state, log_end, has_read_error } = CopyState::replay_log(&file, file_id, layout);
+        let ReplayedLog { state, log_end, has_read_error, has_unmarked_pieces } =
+            CopyState::replay_log(&file, file_id, layout);
         let metadata = file.metadata().add_context("inspect", &path)?;
         let has_damaged_log = !state.is_committed
             && metadata.len() > log_end
-            && (has_read_error || format::ends_with_commit_marker(&file, file_id, metadata.len()).unwrap_or(true));
+            && (has_read_error
+                || has_unmarked_pieces
+                || format::ends_with_commit_marker(&file, file_id, metadata.len()).unwrap_or(true));
         if metadata.len() != log_end && !has_damaged_log {
             // Without the sync, power loss could bring back an old marker behind new, unsynced records.
             file.set_len(log_end).and_then(|()| reelswarm_sys::sync_file(&file)).add_context("resize", &path)?;

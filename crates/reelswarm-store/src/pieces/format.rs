@@ -19,7 +19,7 @@ const FORMAT_VERSION: u32 = 1;
 const LOG_ALIGNMENT_BYTES: u64 = 4096;
 /// An encoded item has at most 119 bytes, so a record stays under `MAX_PAYLOAD_BYTES`.
 pub(super) const MAX_RECORD_ITEM_COUNT: usize = 1024;
-const MARKER_FRAME_BYTES: u64 = FRAME_OVERHEAD_BYTES as u64 + 1;
+pub(super) const MARKER_FRAME_BYTES: u64 = FRAME_OVERHEAD_BYTES as u64 + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct PieceMetadata {

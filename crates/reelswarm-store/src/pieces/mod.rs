@@ -49,6 +49,8 @@ pub struct PieceStore {
     location: StoreLocation,
     /// The copies whose log was damaged at its last replay, so that its last marker proves nothing.
     damaged_log_ids: Mutex<HashSet<FileId>>,
+    /// The copies whose owner or mode has denied this process access.
+    denied_ids: Mutex<HashSet<FileId>>,
     shards: [Mutex<OpenCopies>; SHARD_COUNT],
     /// The store's volume. Its lock is acquired after that of a shard.
     allocations: Mutex<Allocations>,
@@ -83,6 +85,7 @@ impl PieceStore {
             directory: location.directory.clone(),
             location,
             damaged_log_ids: Mutex::default(),
+            denied_ids: Mutex::default(),
             shards: std::array::from_fn(|_| Mutex::default()),
             allocations: Mutex::default(),
             output_allocations: Mutex::default(),
@@ -212,8 +215,17 @@ impl PieceStore {
     }
 
     /// Creates an unnamed file, because the mode and the mount flags do not show every volume that refuses writes.
+    /// Also fails while a copy denies access.
     pub fn check_writable(&self) -> Result<()> {
         self.check_available()?;
+        let denied_ids = self.denied_ids.lock().clone();
+        for file_id in denied_ids {
+            let path = self.get_copy_path(file_id);
+            if open_private_file(&path, false).is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
+                return Err(StoreError::CopyAccessDenied { path });
+            }
+            self.denied_ids.lock().remove(&file_id);
+        }
         tempfile::tempfile_in(&self.directory).map(drop).add_context("write to", &self.directory)
     }
 
@@ -265,7 +277,9 @@ impl PieceStore {
         self.check_available()?;
         let device_number = read_device_number(directory)?;
         let find_volume = || (device_number, self.output_allocations.lock().entry(device_number).or_default().clone());
-        Ok((device_number != read_device_number(&self.directory)?).then(find_volume))
+        let is_other_volume = device_number != read_device_number(&self.directory)?
+            && !reelswarm_sys::has_common_superblock(directory, &self.directory);
+        Ok(is_other_volume.then(find_volume))
     }
 
     fn find_copy(&self, shard: &mut OpenCopies, file_id: FileId) -> Result<Option<Arc<StoredCopy>>> {
@@ -304,7 +318,16 @@ impl PieceStore {
     fn open_copy_file(&self, file_id: FileId) -> Result<Option<(File, PathBuf)>> {
         self.check_available()?;
         let path = self.get_copy_path(file_id);
-        Ok(allow_missing(open_private_file(&path, false)).add_context("open", &path)?.map(|file| (file, path)))
+        // A volume that has become read-only can still be evacuated.
+        let result = open_private_file(&path, false).or_else(|error| match error.kind() {
+            io::ErrorKind::ReadOnlyFilesystem => File::open(&path),
+            io::ErrorKind::PermissionDenied => {
+                self.denied_ids.lock().insert(file_id);
+                File::open(&path)
+            }
+            _ => Err(error),
+        });
+        Ok(allow_missing(result).add_context("open", &path)?.map(|file| (file, path)))
     }
 
     fn list_file_ids(&self) -> Result<Vec<FileId>> {

@@ -17,7 +17,7 @@ pub(super) struct CopyState {
     pub dirty_pieces: Vec<u32>,
     /// Indices with a write in progress.
     pub writing_pieces: HashSet<u32>,
-    /// The last metadata of each piece that became absent after a commit.
+    /// The last metadata of each piece that became absent after a commit, or that no valid marker covers.
     pub discarded_pieces: BTreeMap<u32, PieceMetadata>,
 }
 
@@ -27,6 +27,8 @@ pub(super) struct ReplayedLog {
     /// The end offset of that marker.
     pub log_end: u64,
     pub has_read_error: bool,
+    /// Records of pieces follow `log_end`.
+    pub has_unmarked_pieces: bool,
 }
 
 impl CopyState {
@@ -52,7 +54,30 @@ impl CopyState {
                 }
             }
         }
-        ReplayedLog { state, log_end, has_read_error }
+        let mut replay = ReplayedLog { state, log_end, has_read_error, has_unmarked_pieces: false };
+        if !replay.state.is_committed {
+            replay.has_unmarked_pieces = replay.state.salvage_pieces(file, file_id, log_end);
+        }
+        replay
+    }
+
+    /// Adds the records from `offset` on to `discarded_pieces`, whose data a repair verifies. The marker that covered
+    /// them may be damaged, and is then skipped. Returns whether there is such a record.
+    fn salvage_pieces(&mut self, file: &File, file_id: FileId, mut offset: u64) -> bool {
+        let read_record = |offset| format::read_record(file, file_id, offset).ok().flatten();
+        let mut has_record = false;
+        while let Some((record, end)) = read_record(offset).or_else(|| read_record(offset + format::MARKER_FRAME_BYTES))
+        {
+            offset = end;
+            let Record::Pieces(pieces) = record else { continue };
+            has_record = true;
+            for (piece_index, metadata) in pieces {
+                if let (Some(None), Some(metadata)) = (self.pieces.get(piece_index as usize), metadata) {
+                    self.discarded_pieces.insert(piece_index, metadata);
+                }
+            }
+        }
+        has_record
     }
 
     pub fn get_piece(&self, piece_index: u32) -> Option<&PieceMetadata> {

@@ -433,3 +433,22 @@ fn fuzzed_records_with_valid_checksums_never_yield_wrong_pieces() {
         }
     }
 }
+
+#[test]
+fn pieces_behind_a_corrupt_marker_are_restored_without_another_copy() {
+    let fixture = Fixture::new(THREE_PIECE_BYTES);
+    drop(fixture.create_committed_copy());
+    let (file, content) = (File::open(&fixture.copy_path).unwrap(), fs::read(&fixture.copy_path).unwrap());
+    let (_, checkpoint_offset) =
+        format::read_record(&file, FILE_ID, format::get_log_offset(fixture.layout)).unwrap().unwrap();
+    for offset in [checkpoint_offset, content.len() as u64 - 3] {
+        fs::write(&fixture.copy_path, &content).unwrap();
+        fixture.overwrite_bytes(offset, &[content[offset as usize] ^ 1]);
+        assert!(!fixture.verify_copy().1);
+        let copy = fixture.create_copy();
+        copy.restore_pieces();
+        copy.commit(fixture.manifest_root).unwrap();
+        drop(copy);
+        assert_eq!(fixture.verify_copy(), (3, true));
+    }
+}

@@ -348,6 +348,10 @@ fn summarize_output(file_id: FileId, record_path: &Path) -> Result<Option<Output
 
 /// Keeps the record while the parent of its directory is missing, because that volume may be reconnected.
 fn remove_earlier_staging(record_path: &Path) {
+    // The store's directory may also have files of the user.
+    if !record_path.file_name().is_some_and(|name| name.as_bytes().starts_with(STAGING_PREFIX.as_bytes())) {
+        return;
+    }
     let Ok(record) = fs::read(record_path) else { return };
     let path = Path::new(OsStr::from_bytes(&record));
     // A torn record may name an ancestor of the staging directory, which must never be removed.

@@ -78,3 +78,24 @@ fn scrub_repairs_a_copy_that_stays_recoverable_after_retraction() {
     workspace.assert_equal_files("output", "cut.mov");
     assert_eq!(holder.run_json(&["list"])["files"], json!([]));
 }
+
+#[test]
+fn offline_gc_frees_cache_unless_the_data_directory_was_restored() {
+    let workspace = Workspace::new();
+    let mut nodes = workspace.start_group(["alice", "bob", "carol"]);
+    workspace.write_source("cut.mov", 1000);
+    let file_id = nodes[0].save_file("cut.mov");
+    let mut dave = workspace.add_node("dave", &nodes[0], &["dave"]);
+    for command in ["seed", "unseed"] {
+        dave.run_json(&[command, &file_id]);
+    }
+    dave.stop_daemon();
+    nodes.iter_mut().for_each(|node| node.stop_daemon());
+    let restored = workspace.create_node("restored");
+    restored.copy_device(&dave);
+    // The backup cannot know whether its device has pinned the copy since.
+    for (mut node, expected_bytes) in [(restored, 0), (dave, 1000)] {
+        node.start_daemon();
+        assert_eq!(node.run_json(&["gc"])["freed_bytes"], expected_bytes);
+    }
+}

@@ -1,16 +1,19 @@
 //! Periodic work that compares the replica's state with the disk.
 
+mod restoration;
 mod scrub;
 mod store_monitor;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use reelswarm_crypto::FileId;
+use reelswarm_proto::replica::Event;
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::restoration::Restoration;
 pub(crate) use self::scrub::ScrubProgress;
 use crate::blocking::run_blocking;
 use crate::config::Config;
@@ -45,6 +48,7 @@ pub(crate) fn start_maintenance(
     let max_outage_duration = config.repair_delay.min(config.storage_repair_delay);
     tokio::spawn(run_presence_checks(control.clone(), interval, max_outage_duration));
     tokio::spawn(store_monitor::run_store_monitor(control.clone(), interval, max_outage_duration));
+    tokio::spawn(restoration::finish_restoration(control.clone()));
     tokio::spawn(scrub::run_startup_verification(control.clone()));
     tokio::spawn(scrub::run_background_scrub(control.clone(), config.clone(), scrub_progress));
     tokio::spawn(run_contact_updates(control.clone(), directory.clone()));
@@ -62,7 +66,7 @@ async fn run_free_space_reports(control: Control) {
 ///
 /// A device whose store is disconnected still answers pings, so only its own withdrawal makes the others repair.
 async fn run_presence_checks(control: Control, interval: Duration, max_outage_duration: Duration) {
-    let mut outage_start_times = HashMap::new();
+    let (mut outage_start_times, mut returned_ids) = (HashMap::new(), HashSet::new());
     loop {
         sleep(interval).await;
         let previous_start_times = std::mem::take(&mut outage_start_times);
@@ -74,7 +78,29 @@ async fn run_presence_checks(control: Control, interval: Duration, max_outage_du
                 report_unexpected_damage(&control, file_id);
             }
         }
+        returned_ids = report_returned_copies(&control, &returned_ids).await;
     }
+}
+
+/// Reports the copies that were withdrawn in an outage and are committed again. No fetch completes those of retracted
+/// or unseeded files. A copy must be among `previous_ids`, the last result, so that a transfer or deletion can end first.
+async fn report_returned_copies(control: &Control, previous_ids: &HashSet<FileId>) -> HashSet<FileId> {
+    let (copies, store) = (control.lock_replica().list_local_copies(), control.store().clone());
+    let is_committed =
+        move |file_id: &FileId| matches!(store.get_copy_summary(*file_id), Ok(Some(summary)) if summary.is_committed);
+    let incomplete_ids = copies.into_iter().filter(|copy| !copy.is_complete).map(|copy| copy.file_id);
+    let file_ids: HashSet<_> = run_blocking(move || Ok::<_, NodeError>(incomplete_ids.filter(is_committed).collect()))
+        .await
+        .unwrap_or_default();
+    for &file_id in file_ids.intersection(previous_ids) {
+        let has_pending_deletion = !control.0.pending_deletions.borrow().is_empty();
+        control.update_replica(|replica, now| {
+            if !has_pending_deletion && replica.get_local_copy(file_id).is_some_and(|copy| !copy.is_complete) {
+                replica.handle_event(Event::CopyCompleted { file_id, should_seed: false }, now);
+            }
+        });
+    }
+    file_ids
 }
 
 /// Returns the complete copies that the store does not report as committed, and whether an error is the cause.

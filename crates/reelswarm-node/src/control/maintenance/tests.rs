@@ -1,4 +1,4 @@
-//! The set-up of the tests of periodic work.
+//! Tests of the presence check, and the set-up that the other tests of periodic work share.
 
 use reelswarm_crypto::{FileId, PieceLayout, Signature, SignedHash, hash_piece};
 use reelswarm_proto::replica::SpacePurpose;
@@ -6,7 +6,7 @@ use reelswarm_proto::transfer::TransferKind;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
-use super::list_complete_copies;
+use super::{list_complete_copies, report_returned_copies};
 use crate::control::tests::{Admin, start_transfers};
 use crate::control::{Control, CopyLease};
 use crate::transfer::Transfers;
@@ -36,4 +36,14 @@ impl StoreFixture {
         assert_eq!(list_complete_copies(&control), [file_id]);
         Self { root, control, file_id, _driver, _lease }
     }
+}
+
+#[tokio::test]
+async fn copy_that_no_fetch_repairs_is_complete_again_after_an_outage() {
+    let fixture = StoreFixture::new(true).await;
+    fixture.control.report_copy_damaged(fixture.file_id);
+    let returned_ids = report_returned_copies(&fixture.control, &Default::default()).await;
+    assert_eq!(list_complete_copies(&fixture.control), []);
+    report_returned_copies(&fixture.control, &returned_ids).await;
+    assert_eq!(list_complete_copies(&fixture.control), [fixture.file_id]);
 }

@@ -36,8 +36,7 @@ const FETCH_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// Separates the attempts to find room for a copy that the store has lost.
 const ALLOCATION_RETRY_DELAY: Duration = Duration::from_mins(1);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(2);
-/// No lack of space ends a grace period this soon. A partition may still hide the removal of the retraction's author, and
-/// all holders' volumes may be full for a moment.
+/// No lack of space ends a grace period this soon, because a volume may be full for only a moment.
 const MIN_RETENTION: Duration = Duration::from_hours(1);
 /// The `Grant` entries that are kept for the recovery of one retracted file: thousands of an ordinary size. `Share` entries
 /// have the same bound again.
@@ -85,6 +84,8 @@ impl CopyTable {
         for info in &stored.copies {
             let create_copy = || CopyState { is_unrecorded: true, ..CopyState::with_size(info.size_bytes) };
             let copy = copies.entry(info.file_id).or_insert_with(create_copy);
+            // The record is older than this ciphertext.
+            copy.is_unrecorded |= info.is_committed && copy.record.is_output_only;
             (copy.is_complete, copy.is_unallocated, copy.record.is_output_only) = (info.is_committed, false, false);
             if info.is_committed {
                 // An earlier release may have recorded the size of a selection of the directory.
@@ -118,6 +119,14 @@ impl CopyTable {
             timers: TimerSet::default(),
             has_visible_change: false,
             copies,
+        }
+    }
+
+    /// Treats each complete cached copy like one without a record.
+    pub fn mark_unrecorded_copies(&mut self) {
+        for (&file_id, copy) in &mut self.copies {
+            copy.is_unrecorded |= copy.is_complete && !copy.is_pinned() && copy.retention().is_none();
+            self.marked_files.insert(file_id);
         }
     }
 
@@ -402,6 +411,9 @@ impl CopyTable {
     pub fn handle_copy_damaged(&mut self, file_id: FileId, now: Duration) {
         self.copies.entry(file_id).and_modify(|copy| copy.has_damage_report = true);
         if let Some(copy) = self.copies.get_mut(&file_id).filter(|copy| copy.is_complete) {
+            copy.has_recurring_damage = copy.damage_time.is_some() && copy.verification.is_none();
+            // A replica that is refused for this starts again in other blocks.
+            copy.is_provisional |= copy.has_recurring_damage && copy.is_requested;
             // A failing disk would otherwise alternate between fetch and verification without a pause.
             copy.fetch_retry_time = copy.damage_time.replace(now).map_or(now, |time| time + MIN_REPAIR_INTERVAL);
         }
@@ -413,6 +425,7 @@ impl CopyTable {
             self.has_visible_change |= copy.is_complete != is_complete;
             copy.is_complete = is_complete;
             copy.verification = verification;
+            copy.has_recurring_damage &= verification.is_none();
             (copy.is_being_reread, copy.is_checking_presence) = (false, false);
             (copy.first_fetch_deadline, copy.presence_time) = (None, None);
             copy.is_provisional &= !is_complete;
@@ -543,7 +556,9 @@ impl CopyTable {
         copy.is_in_grace_period = false;
         let uptime = self.clock.get_uptime(context.now);
         let delay = copy.retention().map(|retention| (retention.start_uptime + MIN_RETENTION).saturating_sub(uptime));
-        let may_end_early = copy.may_expire && delay == Some(Duration::ZERO);
+        // A partition of any length can hide the removal of the retraction's author. Only one device of each file
+        // may therefore delete its pin early, and a saved file has pins on two.
+        let may_end_early = copy.may_expire && file_id.device() == self.device_id && delay == Some(Duration::ZERO);
         self.needs_limit_check |= !std::mem::replace(&mut copy.may_end_early, may_end_early) && may_end_early;
         if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
             self.timers.schedule_timer(file_id, context.now + delay);
@@ -609,6 +624,14 @@ impl CopyTable {
             || self.allocate_copy(file_id, size_bytes, SpacePurpose::Store, context.now).is_err()
         {
             self.timers.schedule_timer(file_id, context.now + ALLOCATION_RETRY_DELAY);
+        }
+    }
+
+    /// Repeats the request for the reread that ends `has_recurring_damage`, because the queue may be full.
+    pub(super) fn verify_repaired_copy(&mut self, file_id: FileId, now: Duration) {
+        if self.get_copy(file_id).is_some_and(|copy| copy.has_recurring_damage && copy.is_complete) {
+            self.ensure_verified(file_id, Requirement::RECENT, now);
+            self.timers.schedule_timer(file_id, now + FETCH_RETRY_DELAY);
         }
     }
 
@@ -691,7 +714,7 @@ impl CopyTable {
         let copy = self.copies.get(&file_id).filter(|copy| copy.has_every_piece() && state != FileState::Retracted);
         copy.map_or_else(Holding::default, |copy| Holding {
             is_seeded: copy.record.is_seeded,
-            is_pinned: copy.is_pinned() && copy.is_complete,
+            is_pinned: copy.is_pinned() && copy.is_complete && !copy.has_recurring_damage,
         })
     }
 }

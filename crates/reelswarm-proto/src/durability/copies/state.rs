@@ -122,11 +122,11 @@ pub struct CopyState {
     pub(super) rescue_lease_count: u32,
     /// When such an upload created the pin, until enough other holders have answered since.
     pub rescue_time: Option<Duration>,
-    /// The copy was found without a record. The log tells after reconciliation whether it was pinned.
+    /// The copy was found without a current record. The log tells after reconciliation whether it was pinned.
     pub(super) is_unrecorded: bool,
     /// The file is retracted for good, so its pin may end without a handover.
     pub(super) may_expire: bool,
-    /// `may_expire` holds and `MIN_RETENTION` has passed, so a nearly full volume may delete the pin.
+    /// `may_expire` holds, this device is the sharer and `MIN_RETENTION` has passed, so a nearly full volume may delete the pin.
     pub(super) may_end_early: bool,
     /// The file is retracted, and only eviction or `gc` may delete this copy yet.
     pub(super) is_in_grace_period: bool,
@@ -149,6 +149,8 @@ pub struct CopyState {
     pub(super) presence_time: Option<Duration>,
     /// Damage has been reported to this process, possibly before the copy was complete.
     pub(super) has_damage_report: bool,
+    /// A repair has left the copy damaged, and no reread has succeeded since. Its pin is not announced meanwhile.
+    pub has_recurring_damage: bool,
     pub(super) damage_time: Option<Duration>,
     pub(super) fetch_retry_time: Duration,
 }

@@ -1,0 +1,13 @@
+# A reinstated device keeps stale holdings
+
+**Found by** the tester of the core.
+
+**How it showed.** A suspended device ran `gc`. After `reject` it was still listed as a seeder.
+
+**Cause.** It could not sign the change, and dropped it.
+
+**Fix.** A device publishes all of its registers when it becomes current again.
+
+**Test.** `tests/reproductions/fixed/core_reinstated_device_keeps_stale_holdings.py`.
+
+**Cost.** None.
