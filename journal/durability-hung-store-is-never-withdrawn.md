@@ -6,7 +6,7 @@
 
 **Cause.** The presence check awaited its thread without a timeout.
 
-**Fix.** A monitor reads one block of another copy each minute, on one thread and, on Linux, past the page cache. After 20 s without a result, `status` warns, and reservations fail instead of blocking further threads. After the lower repair delay, all copies are withdrawn.
+**Fix.** A monitor reads one block of another copy each minute, on one thread and, on Linux, past the page cache. After 20 s without a result, `status` warns, and reservations wait without blocking further threads. After the lower repair delay, all copies are withdrawn.
 
 **Test.** `hung_store_is_reported_and_its_copies_are_withdrawn_only_after_the_repair_delay`.
 

@@ -53,6 +53,7 @@ impl Control {
     ) -> Result<CopyLease, NodeError> {
         let mut retry_delay = Duration::ZERO;
         loop {
+            self.wait_for_responsive_store().await;
             self.report_free_space().await?;
             // In a task of its own, the lease is created and released even if the caller stops waiting.
             let (control, reservation) =
