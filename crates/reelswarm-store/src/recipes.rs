@@ -146,7 +146,7 @@ mod tests {
     fn oldest_tables_are_deleted_first() {
         let directory = tempfile::tempdir().unwrap();
         let paths = [2, 0, 1].map(|seconds| {
-            let path = directory.path().join(seconds.to_string());
+            let path = directory.path().join(FileId::from_bytes([seconds as u8; FileId::LENGTH]).to_string());
             fs::write(&path, vec![1; 100_000]).unwrap();
             File::open(&path).unwrap().set_modified(UNIX_EPOCH + Duration::from_secs(seconds)).unwrap();
             path
