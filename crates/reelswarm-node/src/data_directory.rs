@@ -4,7 +4,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use reelswarm_store::{allow_missing, create_file, replace_file, sync_parent_directory};
@@ -60,6 +60,13 @@ impl DataDirectory {
 
     pub(crate) fn contacts_path(&self) -> PathBuf {
         self.0.join("contacts")
+    }
+
+    /// The identity file is never written again, and no program can set a ctime, so a restored one has another ctime.
+    pub(crate) fn read_identity_change_time(&self) -> Result<(i64, i64), NodeError> {
+        let path = self.identity_path();
+        let metadata = path.metadata().map_err(describe_io_error("inspect", &path))?;
+        Ok((metadata.ctime(), metadata.ctime_nsec()))
     }
 
     pub(crate) fn store_volume_path(&self) -> PathBuf {

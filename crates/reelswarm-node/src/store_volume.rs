@@ -1,16 +1,19 @@
-//! Remembers the mount point of the piece store's volume. After an unmount, the path alone looks like an empty store.
+//! Remembers the piece store's volume. After an unmount, or on another drive, the path alone looks like an empty store.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::SystemTime;
 use std::{fs, io};
 
+use reelswarm_store::PieceStore;
 use reelswarm_sys::find_device_root;
 use serde::{Deserialize, Serialize};
 
 use crate::data_directory::{DataDirectory, describe_io_error, read_optional_file, replace_private_file};
 use crate::error::NodeError;
 use crate::record::Record;
+use crate::volume::VolumeIdentity;
 
 /// Both paths are canonical.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -21,6 +24,39 @@ struct StoreVolume {
 
 impl Record for StoreVolume {
     const TYPE_NAME: &'static str = "store-volume";
+}
+
+/// The record of an earlier release ends after `volume`, and that release ignores the other fields.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct IdentifiedVolume {
+    volume: StoreVolume,
+    volume_id: Option<u64>,
+    created_at: Option<SystemTime>,
+    identity_change_time: (i64, i64),
+}
+
+impl Record for IdentifiedVolume {
+    const TYPE_NAME: &'static str = StoreVolume::TYPE_NAME;
+}
+
+impl IdentifiedVolume {
+    fn read_identity(directory: &DataDirectory, volume: StoreVolume) -> Result<Self, NodeError> {
+        let [store_path, mount_point] =
+            [&volume.store_path, &volume.mount_point].map(|bytes| Path::new(OsStr::from_bytes(bytes)));
+        let VolumeIdentity { volume_id, created_at, .. } =
+            VolumeIdentity::read(store_path, mount_point).map_err(describe_io_error("inspect", store_path))?;
+        Ok(Self { volume, volume_id, created_at, identity_change_time: directory.read_identity_change_time()? })
+    }
+
+    fn load_record(directory: &DataDirectory) -> Result<Option<Self>, NodeError> {
+        Ok(read_optional_file(&directory.store_volume_path())?.and_then(|bytes| Self::decode(&bytes).ok()))
+    }
+
+    /// Whether this is provably the `expected` volume, or the data directory was restored, which may be on new hardware.
+    fn may_get_empty_store(&self, expected: &Self) -> bool {
+        self.identity_change_time != expected.identity_change_time
+            || (self == expected && (self.volume_id.is_some() || self.created_at.is_some()))
+    }
 }
 
 impl StoreVolume {
@@ -40,7 +76,8 @@ impl StoreVolume {
     }
 }
 
-/// Fails if the existing directory `store_path` was last used on a volume that is not mounted now.
+/// Fails if the existing directory `store_path` was last used on a volume that is not mounted now, and another one would
+/// get an empty store in its place.
 pub(crate) fn check_store_volume(directory: &DataDirectory, store_path: &Path) -> Result<(), NodeError> {
     match (StoreVolume::load_record(directory)?, StoreVolume::inspect_path(store_path)) {
         // Both mount points are prefixes of one path, so the shorter one belongs to the enclosing volume.
@@ -54,6 +91,17 @@ pub(crate) fn check_store_volume(directory: &DataDirectory, store_path: &Path) -
                 directory.store_volume_path().display()
             )))
         }
+        (Some(expected), Ok(actual)) if actual == expected && !PieceStore::exists(store_path) => {
+            let actual = IdentifiedVolume::read_identity(directory, actual)?;
+            if IdentifiedVolume::load_record(directory)?.is_some_and(|expected| actual.may_get_empty_store(&expected)) {
+                return Ok(());
+            }
+            Err(NodeError::other(format!(
+                "{} has no store, and may be on another drive than before; connect the store's drive, or delete {} to start an empty store there",
+                store_path.display(),
+                directory.store_volume_path().display()
+            )))
+        }
         _ => Ok(()),
     }
 }
@@ -62,10 +110,17 @@ pub(crate) fn check_store_volume(directory: &DataDirectory, store_path: &Path) -
 pub(crate) fn record_store_volume(directory: &DataDirectory, store_path: &Path) -> Result<(), NodeError> {
     let inspect_path = |path| StoreVolume::inspect_path(path).map_err(describe_io_error("inspect", path));
     let (volume, record_path) = (inspect_path(store_path)?, directory.store_volume_path());
-    if volume.mount_point == inspect_path(directory.path())?.mount_point
-        || StoreVolume::load_record(directory)?.as_ref() == Some(&volume)
-    {
+    if volume.mount_point == inspect_path(directory.path())?.mount_point {
         return Ok(());
     }
-    replace_private_file(&record_path, &volume.encode()).map_err(describe_io_error("write", &record_path))
+    let has_mount_point = StoreVolume::load_record(directory)?.as_ref() == Some(&volume);
+    let volume = IdentifiedVolume::read_identity(directory, volume)?;
+    if IdentifiedVolume::load_record(directory)?.as_ref() == Some(&volume) {
+        return Ok(());
+    }
+    match replace_private_file(&record_path, &volume.encode()) {
+        Err(error) if has_mount_point => tracing::warn!(%error, "cannot record the identity of the store's volume"),
+        result => result.map_err(describe_io_error("write", &record_path))?,
+    }
+    Ok(())
 }

@@ -9,7 +9,11 @@ Promises: B6, F10, S14, M12.
 Expected: dan is not listed as a seeder after his reinstatement.
 --control runs `gc` after the reinstatement.
 """
-import os, sys, time
+
+import os
+import sys
+import time
+
 import lib
 
 IS_CONTROL = "--control" in sys.argv

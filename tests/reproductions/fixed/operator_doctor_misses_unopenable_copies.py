@@ -4,7 +4,9 @@ Steps: stop cleo, give the files of her store another owner, and start her daemo
 Promises: O10, O11, S9. Expected: the copy is repaired, or `doctor` reports an error on cleo and on the admin.
 --control keeps the owner.
 """
+
 import sys
+
 import lib
 
 IS_CONTROL = "--control" in sys.argv

@@ -5,7 +5,9 @@ failing array), and her daemon restarts. ana's laptop is off. ben fetches the fi
 Promises: O3, B3, S13. Expected: the intact copy is served.
 --control leaves the volume writable.
 """
+
 import sys
+
 import lib
 
 IS_CONTROL = "--control" in sys.argv

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 use reelswarm_proto::replica::StoredCopyInfo;
-use reelswarm_store::{DatabaseBatch, LocalRecord};
+use reelswarm_store::{CopySummary, DatabaseBatch, LocalRecord};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -49,6 +49,17 @@ impl ChangeTimes {
         self.times.get(&file_id).copied()
     }
 
+    /// Whether a backup may have read the committed `copy` while it was written. One that began after the last write
+    /// restores that write's mtime, which is the recorded ctime. `is_restored` refers to the data directory.
+    pub fn may_be_torn(&self, copy: &CopySummary, is_restored: bool) -> bool {
+        copy.is_committed
+            && match self.get_time(copy.file_id) {
+                Some(ChangeTime(time)) => time != copy.change_time && time != copy.modification_time,
+                // Otherwise the daemon has only stopped before it wrote the record.
+                None => is_restored || copy.change_time != copy.modification_time,
+            }
+    }
+
     pub fn set_time(&mut self, file_id: FileId, time: ChangeTime) {
         self.times.insert(file_id, time);
         self.dirty_ids.insert(file_id);
@@ -81,6 +92,31 @@ pub(super) async fn run_change_time_writes(control: Control) {
             && let Err(error) = control.commit_batch(DatabaseBatch { local_records, ..DatabaseBatch::default() }).await
         {
             tracing::debug!(%error, "cannot record the ctimes of verified copies");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_may_be_torn_unless_its_times_show_that_it_is_the_verified_one() {
+        let file_id = FileId::from_bytes([1; FileId::LENGTH]);
+        for (recorded_seconds, change_seconds, modification_seconds, is_restored, expected) in [
+            (Some(5), 5, 4, true, false),
+            (Some(5), 9, 5, true, false),
+            (Some(5), 9, 4, false, true),
+            (Some(5), 9, 9, false, true),
+            (None, 5, 5, false, false),
+            (None, 5, 5, true, true),
+            (None, 9, 5, false, true),
+        ] {
+            let mut times = ChangeTimes::default();
+            recorded_seconds.into_iter().for_each(|seconds| times.set_time(file_id, ChangeTime((seconds, 0))));
+            let (change_time, modification_time) = ((change_seconds, 0), (modification_seconds, 0));
+            let copy = CopySummary { file_id, size_bytes: 1, is_committed: true, change_time, modification_time };
+            assert_eq!(times.may_be_torn(&copy, is_restored), expected, "{recorded_seconds:?} {copy:?}");
         }
     }
 }

@@ -63,7 +63,8 @@ impl Control {
             size_bytes,
             is_committed,
         };
-        let copies: Vec<_> = store.list_copies()?.into_iter().map(describe_copy).collect();
+        let summaries = store.list_copies()?;
+        let copies: Vec<_> = summaries.iter().copied().map(describe_copy).collect();
         let restoration = Restoration::detect_change(directory, &local_records)?;
         let change_times = ChangeTimes::load(&local_records, &copies);
         let machine = MachineIdentity::new(config.machine_name.as_deref(), identity.group_id);
@@ -78,6 +79,10 @@ impl Control {
         }
         if restoration.is_some() {
             replica.record_restored_start();
+        }
+        let is_restored = is_database_empty || restoration.as_ref().is_some_and(|restoration| restoration.is_certain);
+        for summary in summaries.iter().filter(|summary| change_times.may_be_torn(summary, is_restored)) {
+            replica.set_possibly_torn(summary.file_id, true);
         }
         let control = Self(Arc::new(Shared {
             directory: directory.clone(),
@@ -140,10 +145,8 @@ fn open_store(directory: &DataDirectory, config: &Config, device_id: DeviceId) -
     config.check_store_directory(directory)?;
     let store_path = config.resolve_store_path(directory);
     // A link leads out of the data directory, like a configured path.
-    let store = match config.store_directory.is_some() || store_path.is_symlink() {
-        true => PieceStore::open_configured(&store_path, device_id)?,
-        false => PieceStore::open(&store_path)?,
-    };
+    let is_configured = config.store_directory.is_some() || store_path.is_symlink();
+    let store = PieceStore::open_owned(&store_path, device_id, is_configured)?;
     record_store_volume(directory, &store_path)?;
     Ok(store)
 }

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use reelswarm_crypto::{DeviceId, ShareNumber, SigningKey};
+use reelswarm_crypto::{DeviceId, FileId, ShareNumber, SigningKey};
 use reelswarm_log::{Author, Keyring, Log, LogChange, MachineId};
 pub use reelswarm_log::{MAX_COPY_COUNT, MIN_COPY_COUNT};
 
@@ -156,6 +156,16 @@ impl Replica {
     /// no complete copy is deleted before the reconciliation.
     pub fn record_restored_start(&mut self) {
         self.durability.copies.mark_unrecorded_copies();
+    }
+
+    /// While `may_be_torn` is set, the pin of `file_id` is not announced. The driver clears it after it has read the copy.
+    pub fn set_possibly_torn(&mut self, file_id: FileId, may_be_torn: bool) {
+        self.durability.copies.set_possibly_torn(file_id, may_be_torn);
+    }
+
+    /// Lists the pins first.
+    pub fn list_possibly_torn_copies(&self) -> Vec<FileId> {
+        self.durability.copies.list_possibly_torn_copies()
     }
 
     /// Exactly one [`Action::CompleteCommand`] with `command_id` follows.

@@ -173,3 +173,14 @@ fn holder_whose_repairs_stay_damaged_is_replaced() {
     assert_eq!(cluster.list_pinners(file_id), [0, 1]);
     assert!(!is_listed_pinner(&cluster, 0, replica, file_id));
 }
+
+#[test]
+fn pin_that_may_be_torn_is_announced_only_after_its_reread() {
+    let mut cluster = Cluster::new("aab", 12);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.nodes[1].partition = 1;
+    for may_be_torn in [true, false] {
+        cluster.get_process(replica).replica.set_possibly_torn(file_id, may_be_torn);
+        cluster.wait_until(|cluster| is_listed_pinner(cluster, 0, replica, file_id) != may_be_torn);
+    }
+}

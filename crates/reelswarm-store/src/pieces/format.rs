@@ -19,7 +19,9 @@ const FORMAT_VERSION: u32 = 1;
 const LOG_ALIGNMENT_BYTES: u64 = 4096;
 /// An encoded item has at most 119 bytes, so a record stays under `MAX_PAYLOAD_BYTES`.
 pub(super) const MAX_RECORD_ITEM_COUNT: usize = 1024;
-pub(super) const MARKER_FRAME_BYTES: u64 = FRAME_OVERHEAD_BYTES as u64 + 1;
+const MARKER_FRAME_BYTES: u64 = FRAME_OVERHEAD_BYTES as u64 + 1;
+/// The search for a record behind damage ends after this many bytes, which hold two records of the maximal length.
+const MAX_DAMAGED_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct PieceMetadata {
@@ -68,6 +70,19 @@ pub(super) fn encode_record(file_id: FileId, offset: u64, record: &Record) -> Ve
 /// Returns the record at `offset` and its end offset, or `None` if no valid record starts there.
 pub(super) fn read_record(file: &File, file_id: FileId, offset: u64) -> io::Result<Option<(Record, u64)>> {
     Ok(read_frame(file, file_id, offset)?.and_then(|(payload, end)| Some((postcard::from_bytes(&payload).ok()?, end))))
+}
+
+/// As [`read_record`], for the first valid record at or after `offset`. Skips the rest of a block that is unreadable.
+pub(super) fn find_record(file: &File, file_id: FileId, mut offset: u64) -> Option<(Record, u64)> {
+    let end = file.metadata().ok()?.len().min(offset + MAX_DAMAGED_BYTES);
+    while offset < end {
+        match read_record(file, file_id, offset) {
+            Ok(Some(result)) => return Some(result),
+            Ok(None) => offset += 1,
+            Err(_) => offset = (offset + 1).next_multiple_of(LOG_ALIGNMENT_BYTES),
+        }
+    }
+    None
 }
 
 /// Tests for a commit without replaying the log.

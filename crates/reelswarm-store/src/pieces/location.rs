@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use reelswarm_crypto::DeviceId;
+use reelswarm_sys::is_mounted;
 
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::file_io::{open_private_file, sync_directory};
@@ -27,19 +28,22 @@ struct DirectoryIdentity {
 pub(super) struct StoreLocation {
     /// Canonical.
     pub directory: PathBuf,
-    /// `None` for a store inside the data directory, which belongs to that directory's device.
     owner_id: Option<DeviceId>,
+    /// The directory is never created, because the user has chosen its path.
+    is_configured: bool,
     /// The store is available while this file exists.
     sentinel_path: PathBuf,
-    /// While this directory keeps its identity, a missing sentinel means that the store was deleted, and not unplugged.
-    anchor: Option<(PathBuf, DirectoryIdentity)>,
+    /// While the directory, or its parent, has this identity, a missing sentinel means that the store was deleted, and
+    /// not unplugged. `None` where an identity cannot show that.
+    identity: Option<DirectoryIdentity>,
+    parent_identity: Option<DirectoryIdentity>,
 }
 
 impl StoreLocation {
-    /// Creates the store unless it exists. With `owner_id`, it never creates `directory` itself.
-    pub fn open(directory: &Path, owner_id: Option<DeviceId>) -> Result<Self> {
-        if !directory.join(MARKER_FILE_NAME).exists() {
-            if owner_id.is_none() {
+    /// Creates the store unless it exists. With `is_configured`, it never creates `directory` itself.
+    pub fn open(directory: &Path, owner_id: Option<DeviceId>, is_configured: bool) -> Result<Self> {
+        if !has_marker(directory) {
+            if !is_configured {
                 create_directory(directory)?;
             }
             create_empty_file(&directory.join(MARKER_FILE_NAME))?;
@@ -49,16 +53,13 @@ impl StoreLocation {
         check_store_version(&marker_path)?;
         let owner_path = owner_id.map(|owner_id| claim_store(&directory, owner_id)).transpose()?.flatten();
 
-        let parent = directory.parent().unwrap_or(&directory);
-        let (identity, parent_identity) = (read_identity(&directory)?, read_identity(parent)?);
-        let anchor = if identity.device_number != parent_identity.device_number {
-            identity.creation_time.map(|_| (directory.clone(), identity))
-        } else if owner_id.is_some() {
-            Some((directory.clone(), identity))
-        } else {
-            Some((parent.to_owned(), parent_identity))
+        let read_unique_identity = |path: &Path| {
+            read_identity(path).ok().filter(|identity| identity.creation_time.is_some() || !is_mounted(path))
         };
-        Ok(Self { directory, owner_id, sentinel_path: owner_path.unwrap_or(marker_path), anchor })
+        let parent = directory.parent().filter(|_| !is_mounted(&directory));
+        let (identity, parent_identity) = (read_unique_identity(&directory), parent.and_then(read_unique_identity));
+        let sentinel_path = owner_path.unwrap_or(marker_path);
+        Ok(Self { directory, owner_id, is_configured, sentinel_path, identity, parent_identity })
     }
 
     /// Fails unless the store is at its path. A store that was deleted is created again, so that its copies are repaired.
@@ -66,17 +67,31 @@ impl StoreLocation {
         if self.sentinel_path.exists() {
             return Ok(());
         }
-        let is_unchanged =
-            |(path, expected): &(PathBuf, _)| read_identity(path).is_ok_and(|actual| actual == *expected);
-        if !self.anchor.as_ref().is_some_and(is_unchanged) {
+        if !self.is_volume_present() || (self.is_configured && !self.directory.is_dir()) {
             return Err(StoreError::StoreUnavailable { path: self.directory.clone() });
         }
-        match self.owner_id {
-            Some(owner_id) => _ = claim_store(&self.directory, owner_id)?,
-            None => create_directory(&self.directory)?,
+        if !self.is_configured {
+            create_directory(&self.directory)?;
         }
+        self.owner_id.map(|owner_id| claim_store(&self.directory, owner_id)).transpose()?;
         create_empty_file(&self.directory.join(MARKER_FILE_NAME))
     }
+
+    /// Whether the store has left its path although its volume is there.
+    pub fn is_deleted(&self) -> bool {
+        matches!(self.sentinel_path.try_exists(), Ok(false)) && self.is_volume_present()
+    }
+
+    fn is_volume_present(&self) -> bool {
+        let has_identity = |path: &Path, expected| read_identity(path).is_ok_and(|actual| Some(actual) == expected);
+        has_identity(&self.directory, self.identity)
+            || (self.directory.parent().is_some_and(|parent| has_identity(parent, self.parent_identity))
+                && !is_mounted(&self.directory))
+    }
+}
+
+pub(super) fn has_marker(directory: &Path) -> bool {
+    directory.join(MARKER_FILE_NAME).exists()
 }
 
 pub(super) fn read_device_number(path: &Path) -> Result<u64> {

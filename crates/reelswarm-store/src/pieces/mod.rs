@@ -67,17 +67,24 @@ pub struct CopySummary {
     pub is_committed: bool,
     /// The seconds and nanoseconds of the file's ctime. Every write advances it, and no process can restore it.
     pub change_time: (i64, i64),
+    /// The same of its mtime, which a backup keeps.
+    pub modification_time: (i64, i64),
 }
 
 impl PieceStore {
-    /// Opens the store in `directory`, which is inside a data directory, or creates it if its parent exists.
+    /// Opens the store in `directory` whatever its owner, or creates it if its parent exists.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
-        Self::open_location(StoreLocation::open(directory.as_ref(), None)?)
+        Self::open_location(StoreLocation::open(directory.as_ref(), None, false)?)
     }
 
-    /// Opens or creates the store of `owner_id` in the existing `directory`. Fails if it is another device's store.
-    pub fn open_configured(directory: &Path, owner_id: DeviceId) -> Result<Self> {
-        Self::open_location(StoreLocation::open(directory, Some(owner_id))?)
+    /// Opens or creates the store of `owner_id`. Fails if it is another device's store. With `is_configured`, `directory`
+    /// must exist.
+    pub fn open_owned(directory: &Path, owner_id: DeviceId, is_configured: bool) -> Result<Self> {
+        Self::open_location(StoreLocation::open(directory, Some(owner_id), is_configured)?)
+    }
+
+    pub fn exists(directory: &Path) -> bool {
+        location::has_marker(directory)
     }
 
     fn open_location(location: StoreLocation) -> Result<Self> {
@@ -104,6 +111,11 @@ impl PieceStore {
 
     pub fn directory(&self) -> &Path {
         &self.directory
+    }
+
+    /// Whether the store was deleted or renamed, as opposed to unplugged.
+    pub fn is_deleted(&self) -> bool {
+        self.location.is_deleted()
     }
 
     /// Opens the copy of `file_id`, or creates it. The caller has reserved its space.
@@ -175,7 +187,8 @@ impl PieceStore {
             && open_copy.is_none_or(|copy| copy.is_committed());
         let size_bytes = layout.map_or(metadata.len(), |layout| layout.size_bytes());
         let change_time = (metadata.ctime(), metadata.ctime_nsec());
-        Ok(Some(CopySummary { file_id, size_bytes, is_committed, change_time }))
+        let modification_time = (metadata.mtime(), metadata.mtime_nsec());
+        Ok(Some(CopySummary { file_id, size_bytes, is_committed, change_time, modification_time }))
     }
 
     /// Durably deletes the copy of `file_id`, if there is one, and invalidates its handles.

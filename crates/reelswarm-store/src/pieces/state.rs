@@ -61,13 +61,11 @@ impl CopyState {
         replay
     }
 
-    /// Adds the records from `offset` on to `discarded_pieces`, whose data a repair verifies. The marker that covered
-    /// them may be damaged, and is then skipped. Returns whether there is such a record.
+    /// Adds the records from `offset` on to `discarded_pieces`, whose data a repair verifies. Damaged frames are skipped.
+    /// Returns whether there is such a record.
     fn salvage_pieces(&mut self, file: &File, file_id: FileId, mut offset: u64) -> bool {
-        let read_record = |offset| format::read_record(file, file_id, offset).ok().flatten();
         let mut has_record = false;
-        while let Some((record, end)) = read_record(offset).or_else(|| read_record(offset + format::MARKER_FRAME_BYTES))
-        {
+        while let Some((record, end)) = format::find_record(file, file_id, offset) {
             offset = end;
             let Record::Pieces(pieces) = record else { continue };
             has_record = true;

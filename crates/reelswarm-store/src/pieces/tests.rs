@@ -308,7 +308,7 @@ fn unplugged_volume_is_not_recreated() {
     // Linux leaves an empty mount point.
     fs::create_dir(&mount_point).unwrap();
     assert_error!(store.create_copy(FILE_ID, fixture.layout), StoreUnavailable);
-    assert!(PieceStore::open_configured(&mount_point.join("pieces"), OWNER_ID).is_err());
+    assert!(PieceStore::open_owned(&mount_point.join("pieces"), OWNER_ID, true).is_err());
     assert!(list_names(&mount_point).is_empty());
 }
 
@@ -318,35 +318,54 @@ fn configured_store_has_one_owner() {
     let fixture = Fixture::new(1);
     fixture.create_committed_copy();
     let (directory, other_id) = (fixture.copy_path.parent().unwrap(), DeviceId::from_bytes([8; 32]));
-    let store = PieceStore::open_configured(directory, OWNER_ID).unwrap();
-    let Err(StoreError::StoreOfOtherDevice { owner_path, .. }) = PieceStore::open_configured(directory, other_id)
+    let store = PieceStore::open_owned(directory, OWNER_ID, true).unwrap();
+    let Err(StoreError::StoreOfOtherDevice { owner_path, .. }) = PieceStore::open_owned(directory, other_id, true)
     else {
         panic!("two devices opened {directory:?}");
     };
-    assert!(PieceStore::open_configured(directory, OWNER_ID).unwrap().list_copies().unwrap()[0].is_committed);
+    assert!(PieceStore::open_owned(directory, OWNER_ID, true).unwrap().list_copies().unwrap()[0].is_committed);
 
     fs::remove_file(owner_path).unwrap();
-    PieceStore::open_configured(directory, other_id).unwrap();
+    PieceStore::open_owned(directory, other_id, true).unwrap();
     assert_error!(store.delete_copy(FILE_ID), StoreOfOtherDevice);
     assert!(fixture.copy_path.exists());
 }
 
 #[test]
-fn configured_store_is_recreated_only_in_its_own_emptied_directory() {
-    let fixture = Fixture::new(1);
-    let [directory, renamed_directory] = ["store", "old"].map(|name| fixture.directory.path().join(name));
-    fs::create_dir(&directory).unwrap();
-    let store = PieceStore::open_configured(&directory, OWNER_ID).unwrap();
-    fs::rename(&directory, &renamed_directory).unwrap();
-    assert_error!(store.measure_volume(), StoreUnavailable);
-    fs::create_dir(&directory).unwrap();
-    assert_error!(store.create_copy(FILE_ID, fixture.layout), StoreUnavailable);
-    fs::remove_dir(&directory).unwrap();
+fn default_store_has_one_owner_also_after_its_deletion() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, other_id) = (root.path().join("store"), DeviceId::from_bytes([8; 32]));
+    let store = PieceStore::open_owned(&directory, OWNER_ID, false).unwrap();
+    for is_configured in [false, true] {
+        assert_error!(PieceStore::open_owned(&directory, other_id, is_configured), StoreOfOtherDevice);
+        fs::remove_dir_all(&directory).unwrap();
+        store.measure_volume().unwrap();
+    }
+}
 
-    fs::rename(&renamed_directory, &directory).unwrap();
-    fs::read_dir(&directory).unwrap().for_each(|entry| fs::remove_file(entry.unwrap().path()).unwrap());
-    store.create_copy(FILE_ID, fixture.layout).unwrap();
-    assert_eq!(list_names(&directory).len(), 3);
+#[test]
+fn configured_store_is_recreated_only_in_an_existing_directory_of_its_own_volume() {
+    let fixture = Fixture::new(1);
+    let [volume, unplugged_volume] = ["volume", "unplugged"].map(|name| fixture.directory.path().join(name));
+    let directory = volume.join("store");
+    fs::create_dir_all(&directory).unwrap();
+    let store = PieceStore::open_owned(&directory, OWNER_ID, true).unwrap();
+    fs::rename(&volume, &unplugged_volume).unwrap();
+    fs::create_dir_all(&directory).unwrap();
+    assert_error!(store.create_copy(FILE_ID, fixture.layout), StoreUnavailable);
+    assert!(!store.is_deleted() && list_names(&directory).is_empty());
+    fs::remove_dir_all(&volume).unwrap();
+    fs::rename(&unplugged_volume, &volume).unwrap();
+
+    fs::rename(&directory, volume.join("old")).unwrap();
+    assert_error!(store.measure_volume(), StoreUnavailable);
+    assert!(store.is_deleted() && !directory.exists());
+    fs::create_dir(&directory).unwrap();
+    for _ in 0..2 {
+        store.create_copy(FILE_ID, fixture.layout).unwrap();
+        assert_eq!(list_names(&directory).len(), 3);
+        fs::read_dir(&directory).unwrap().for_each(|entry| fs::remove_file(entry.unwrap().path()).unwrap());
+    }
 }
 
 #[test]
@@ -451,4 +470,18 @@ fn pieces_behind_a_corrupt_marker_are_restored_without_another_copy() {
         drop(copy);
         assert_eq!(fixture.verify_copy(), (3, true));
     }
+}
+
+#[test]
+fn pieces_behind_a_corrupt_record_are_restored() {
+    let fixture = Fixture::new(THREE_PIECE_BYTES);
+    drop(fixture.create_committed_copy());
+    // The length of the record of piece 0.
+    fixture.overwrite_bytes(format::get_log_offset(fixture.layout), &[0xff; 4]);
+    let copy = fixture.create_copy();
+    assert_eq!(copy.restore_pieces(), 2);
+    fixture.write_piece(&copy, 0).unwrap();
+    copy.commit(fixture.manifest_root).unwrap();
+    drop(copy);
+    assert_eq!(fixture.verify_copy(), (3, true));
 }

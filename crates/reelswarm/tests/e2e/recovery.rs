@@ -223,7 +223,7 @@ fn pinned_copy_is_deleted_when_the_grace_period_ends() {
     holder.set_config(r#"grace_period = "1s""#);
     sharer.run_json(&["retract", &file_id]);
     wait_until(|| match &list_files_recursively(&holder.data_directory.join("store"))[..] {
-        [_marker_file] => Ok(()),
+        [_marker_file, _owner_file] => Ok(()),
         paths => Err(format!("the store holds {paths:?}")),
     });
     holder.run_command(&["--offline", "recover", &file_id, "--output", "output"]).expect_failure(6, "recoverable");
@@ -337,16 +337,17 @@ fn store_that_is_an_unplugged_mount_point_is_not_taken_for_an_empty_store() {
     workspace.create_directory("volume");
     let mount_point = workspace.get_path("volume");
     node.set_config(&format!("store_directory = {mount_point:?}"));
-    // The second volume replaces the first one, and is accepted although it is empty.
-    for _ in 0..2 {
-        node.start_daemon_after(
-            crate::harness::MOUNT_NAMESPACE_LAUNCHER,
-            &format!("mount -t tmpfs tmpfs {mount_point:?}"),
-        );
-        node.stop_daemon();
-        node.run_command(&["daemon"]).expect_failure(1, "is not mounted");
-        workspace.assert_empty_directory("volume");
-    }
+    let (launcher, script) =
+        (crate::harness::MOUNT_NAMESPACE_LAUNCHER, format!("mount -t tmpfs tmpfs {mount_point:?}"));
+    node.start_daemon_after(launcher, &script);
+    node.stop_daemon();
+    node.run_command(&["daemon"]).expect_failure(1, "is not mounted");
+    workspace.assert_empty_directory("volume");
+    // A second volume replaces the first one.
+    fs::remove_file(node.data_directory.join("store-volume")).unwrap();
+    node.start_daemon_after(launcher, &script);
+    node.stop_daemon();
+    node.run_command(&["daemon"]).expect_failure(1, "is not mounted");
     fs::remove_file(node.data_directory.join("store-volume")).unwrap();
     node.start_daemon();
 }

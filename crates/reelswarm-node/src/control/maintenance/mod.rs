@@ -103,12 +103,12 @@ async fn report_returned_copies(control: &Control, previous_ids: &HashSet<FileId
     file_ids
 }
 
-/// Returns the complete copies that the store does not report as committed, and whether an error is the cause.
+/// Returns the complete copies that the store does not report as committed, and whether an outage may be the cause.
 async fn list_absent_copies(control: &Control) -> Vec<(FileId, bool)> {
     let (file_ids, store) = (list_complete_copies(control), control.store().clone());
     let inspect_copy = move |file_id| match store.get_copy_summary(file_id) {
         Ok(Some(summary)) if summary.is_committed => None,
-        result => Some((file_id, result.is_err())),
+        result => Some((file_id, result.is_err() && !store.is_deleted())),
     };
     run_blocking(move || Ok::<_, NodeError>(file_ids.into_iter().filter_map(inspect_copy).collect()))
         .await

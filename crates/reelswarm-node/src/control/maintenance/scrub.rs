@@ -69,6 +69,11 @@ impl Control {
 }
 
 pub(super) async fn run_startup_verification(control: Control) {
+    // The other holders replace a pin that is not announced, so these copies cannot wait.
+    let file_ids = control.lock_replica().list_possibly_torn_copies();
+    for file_id in file_ids {
+        verify_changed_copy(&control, file_id).await;
+    }
     sleep(STARTUP_VERIFICATION_DELAY).await;
     verify_changed_copies(&control).await;
 }
@@ -81,14 +86,18 @@ async fn verify_changed_copies(control: &Control) {
     let has_record = |file_id| control.0.verified_change_times.lock().get_time(file_id).is_some();
     copies.sort_by_cached_key(|copy| (!copy.is_pinned, has_record(copy.file_id)));
     for file_id in copies.into_iter().filter(|copy| copy.is_complete).map(|copy| copy.file_id) {
-        if matches!(control.check_copy_presence(file_id).await, Event::CopyPresent(_)) {
-            continue;
-        }
+        verify_changed_copy(control, file_id).await;
+    }
+}
+
+async fn verify_changed_copy(control: &Control, file_id: FileId) {
+    if !matches!(control.check_copy_presence(file_id).await, Event::CopyPresent(_)) {
         wait_for_store(control).await;
         if matches!(control.check_copy_content(file_id).await, Event::CopyDamaged(_)) {
             report_unexpected_damage(control, file_id);
         }
     }
+    control.update_replica(|replica, _| replica.set_possibly_torn(file_id, false));
 }
 
 async fn wait_for_store(control: &Control) {

@@ -130,6 +130,20 @@ impl CopyTable {
         }
     }
 
+    pub fn set_possibly_torn(&mut self, file_id: FileId, may_be_torn: bool) {
+        if let Some(copy) = self.copies.get_mut(&file_id).filter(|copy| copy.may_be_torn != may_be_torn) {
+            copy.may_be_torn = may_be_torn;
+            self.mark_file(file_id);
+        }
+    }
+
+    /// Lists the pins first.
+    pub fn list_possibly_torn_copies(&self) -> Vec<FileId> {
+        let mut copies = Vec::from_iter(self.iter_copies().filter(|(_, copy)| copy.may_be_torn));
+        copies.sort_by_key(|(_, copy)| !copy.is_pinned());
+        copies.into_iter().map(|(file_id, _)| file_id).collect()
+    }
+
     pub(super) fn take_outputs(&mut self) -> Vec<Output> {
         std::mem::take(&mut self.outputs)
     }
@@ -426,6 +440,7 @@ impl CopyTable {
             copy.is_complete = is_complete;
             copy.verification = verification;
             copy.has_recurring_damage &= verification.is_none();
+            copy.may_be_torn &= verification.is_none();
             (copy.is_being_reread, copy.is_checking_presence) = (false, false);
             (copy.first_fetch_deadline, copy.presence_time) = (None, None);
             copy.is_provisional &= !is_complete;
@@ -714,7 +729,7 @@ impl CopyTable {
         let copy = self.copies.get(&file_id).filter(|copy| copy.has_every_piece() && state != FileState::Retracted);
         copy.map_or_else(Holding::default, |copy| Holding {
             is_seeded: copy.record.is_seeded,
-            is_pinned: copy.is_pinned() && copy.is_complete && !copy.has_recurring_damage,
+            is_pinned: copy.is_pinned() && copy.is_complete && !copy.has_recurring_damage && !copy.may_be_torn,
         })
     }
 }

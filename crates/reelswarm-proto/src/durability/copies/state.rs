@@ -151,6 +151,8 @@ pub struct CopyState {
     pub(super) has_damage_report: bool,
     /// A repair has left the copy damaged, and no reread has succeeded since. Its pin is not announced meanwhile.
     pub has_recurring_damage: bool,
+    /// A backup may have read the copy while it was written. Its pin is not announced before a reread.
+    pub(super) may_be_torn: bool,
     pub(super) damage_time: Option<Duration>,
     pub(super) fetch_retry_time: Duration,
 }
