@@ -8,8 +8,8 @@
 
 **Fix.** They are kept until the next append, and a repair restores each piece whose data matches its hash. A damaged marker within the log is skipped.
 
-**Test.** `pieces_behind_a_corrupt_marker_are_restored_without_another_copy`.
+**Test.** `pieces_behind_a_corrupt_marker_are_restored_without_another_copy` and `tests/reproductions/fixed/core_damaged_commit_marker_destroys_intact_copy.py`.
 
 **Rejected approaches and wrong guesses.** The fix for [an unreadable log](durability-unreadable-piece-log-stops-scrub.md) recognized damage by an intact last marker, and so missed this.
 
-**Cost.** Records behind a damaged record of pieces are still not used.
+**Cost.** None.

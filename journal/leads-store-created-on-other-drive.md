@@ -8,8 +8,8 @@
 
 **Fix.** A running daemon initializes a configured store again only in the same directory, which now includes its creation time. A mount point without a creation time is never initialized again.
 
-**Test.** `configured_store_is_recreated_only_in_its_own_emptied_directory`.
+**Test.** `configured_store_is_recreated_only_in_an_existing_directory_of_its_own_volume`.
 
 **Rejected approaches and wrong guesses.** `f_fsid` would not help: several file systems derive it from the device number.
 
-**Cost.** An emptied store at the root of a FUSE or FAT volume needs a restart. A start still accepts an empty configured directory, because that is how a dead drive is replaced.
+**Cost.** An emptied store at the root of a FUSE or FAT volume needs a restart. [A later fix](leads-empty-store-on-other-drive.md) covers a start.

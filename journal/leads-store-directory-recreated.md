@@ -8,6 +8,6 @@
 
 **Fix.** The store knows that it is configured, and never creates its directory. See [the other drive](leads-store-created-on-other-drive.md).
 
-**Test.** `configured_store_is_recreated_only_in_its_own_emptied_directory`.
+**Test.** `configured_store_is_recreated_only_in_an_existing_directory_of_its_own_volume`.
 
-**Cost.** A deleted configured directory is an outage, so its copies are replaced after the lower repair delay and not at once.
+**Cost.** A deleted configured directory became an outage, which was [a regression](recheck-recreated-store-directory-keeps-pins.md).

@@ -12,4 +12,4 @@
 
 **Rejected approaches and wrong guesses.** Withholding such copies until their reread was not built: moving a store of 100 TB would make the group repair all of it.
 
-**Cost.** A restored or moved store is read once. A torn copy counts until its turn.
+**Cost.** A restored or moved store is read once. [A later fix](restored-torn-copy-counts-until-reread.md) keeps a torn copy from counting until its turn.

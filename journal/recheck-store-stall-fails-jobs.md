@@ -8,6 +8,6 @@
 
 **Fix.** They wait until it responds, without taking a thread.
 
-**Test.** None yet. The reproduction has not been repeated with this change.
+**Test.** `tests/reproductions/fixed/recheck_store_stall_fails_jobs.py`.
 
 **Cost.** A job waits for as long as the store hangs.

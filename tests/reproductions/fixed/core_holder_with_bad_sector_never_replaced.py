@@ -81,7 +81,7 @@ def check_repair(world, drive, store_path):
     ben = world.add("ben", machine="ben", store_directory=store_path, site="rome")
     cleo = world.add("cleo", machine="cleo")
     assert world.converge()
-    file_id = ana.share(size=32 * lib.MB)
+    file_id = ana.share(size=32 * lib.MB, saved=120)
     copy_path = f"{store_path}/{file_id}.copy"
     assert file_id in world.saved and os.path.exists(copy_path) and not cleo.has_copy(file_id)
     with open(copy_path, "rb") as file:
