@@ -125,7 +125,8 @@ class HolderRound:
                 RemovalRequest(group.admin, [node], [node.member]).send_request("--force", phase=Phase.VERIFY)
 
         def erase_safe_machines() -> bool:
-            devices = admin.run_command("status", phase=Phase.VERIFY).reply.get("removed_devices", [])
+            fleet = admin.run_command("status", phase=Phase.VERIFY).reply.get("fleet") or {}
+            devices = fleet.get("removed_devices", [])
             safe_ids = {device["device_id"] for device in devices if device["is_safe_to_erase"]}
             if safe_nodes := [node for node in targets if node.device and node.device_id in safe_ids]:
                 self._audit_copies("erasure", targets + dead_nodes)
