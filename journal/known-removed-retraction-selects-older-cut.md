@@ -23,13 +23,20 @@ Refusing until the republication was rejected: if nobody else ever had the share
 decide, and names would stay blocked for good. Storing the compacted entries would not help a device that never had
 them.
 
-If every device that still has the share is off for longer than the wait, the older cut is still selected.
+With only the timeout, the older cut was still selected if every device with the share stayed off. The pins in the log are
+the evidence for that case: a device that pins a file of which the log has no entry has not seen a retraction. After the wait, a name or
+`--latest` of the same member now exits 6 until each such device has returned or is removed. The set of those pins is fixed when the wait
+ends, and stored, because a large group always has sleeping devices with newer stale pins.
+
+A share that no other device had pinned is still covered only by the timeout.
 
 ## Test
 
 `late_retraction_does_not_pass_a_name_to_another_file`, and
-`tests/reproductions/fixed/known_removed_retraction_selects_older_cut.py`.
+`tests/reproductions/fixed/known_removed_retraction_selects_older_cut.py`. For stopped holders,
+`erased_version_is_awaited_until_its_stopped_holder_returns` and `known_removed_retraction_outlasts_stopped_holders.py`.
 
 ## Cost
 
-Those commands can start up to 60 s late after such a retraction, whatever name they select.
+Those commands can start up to 60 s late after such a retraction, whatever name they select. If nobody has the erased share, the stale
+pin of an unrelated file blocks that member's names until its device starts. Full IDs always work.

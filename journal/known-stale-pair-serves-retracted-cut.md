@@ -34,7 +34,7 @@ and `woken_minority_is_isolated_and_vouches_for_no_started_device`.
 `replacement_by_a_removed_device_is_marked_and_reaches_neither_a_name_nor_a_subscription` used a stale pair in its
 set-up, which now includes the only storage device.
 
-Two tests in `admission.rs` have the same change. `dial_out_only_devices_send_and_receive_gossip` failed too. The first guess
+`dial_out_only_devices_send_and_receive_gossip` failed too. The first guess
 was that a search cannot find a quorum of devices that accept no connections, so a device now also probes those that probe
 it. The cause was another: a failed dial to such a device ended the subscription that it had made meanwhile.
 

@@ -222,6 +222,21 @@ impl DecisionTable {
         self.evaluate_revocations(removals, entry.author(), is_listed, |removal| removal.has_survivor(entry.id()))
     }
 
+    /// Returns the share numbers of `device_id` that its `removals` confirm and no `Revoke` lists. Its own retractions of
+    /// these are valid.
+    pub fn list_undisputed_ranges<'a>(
+        &self,
+        removals: impl Iterator<Item = &'a Removal> + Clone,
+        device_id: DeviceId,
+    ) -> ShareRanges {
+        let valid_removals = removals.clone().filter(|removal| removal.is_valid);
+        let confirmed =
+            valid_removals.filter_map(|removal| self.confirmed_ranges.get(&(removal.entry.id(), device_id)));
+        let revoked = removals.flat_map(|removal| self.get_revocations(removal, device_id));
+        ShareRanges::from_iter(confirmed.flat_map(ShareRanges::as_slice).copied())
+            .subtract(&revoked.flat_map(|revocation| revocation.ranges.as_slice()).copied().collect())
+    }
+
     /// Returns the validity of the retraction of `number` by the sharing device, which has `removals` or is restricted.
     pub fn evaluate_own_retraction<'a>(
         &self,

@@ -57,6 +57,7 @@ pub enum EntryKind {
     Revoke,
     Withhold,
     RevokeRetractions,
+    Loss,
     /// An entry of a later release.
     Unknown,
 }
@@ -86,6 +87,7 @@ impl EntryKind {
             Revoke,
             Withhold,
             RevokeRetractions,
+            Loss,
         ];
         kinds.get(usize::from(tag)).copied().unwrap_or(Unknown)
     }

@@ -1,9 +1,10 @@
-//! Finds the files whose `Share` a removed device has taken out of the log (I13).
+//! Finds the files whose `Share` a removed or restricted device has taken out of the log (I13).
 
-use reelswarm_crypto::ShareNumber;
+use reelswarm_crypto::{DeviceId, ShareNumber};
 
 use crate::decisions::Validity;
-use crate::{Log, ShareRanges};
+use crate::retractions::unite_ranges;
+use crate::{FileRef, Log, ShareRanges};
 
 /// Bounds the work for a retraction of numbers that no file has. Such numbers count as erased, so the limit hides no
 /// such retraction.
@@ -13,15 +14,37 @@ impl Log {
     /// Returns the share numbers that pass [`Self::is_number_erased`].
     pub fn list_erased_numbers(&self) -> Vec<ShareNumber> {
         let mut erased_numbers = Vec::new();
-        for (admission, _) in self.membership.iter_devices().filter(|(_, is_current)| !is_current) {
-            let device = admission.device_id;
-            let retractions = self.files.get_retractions(device).into_iter().flat_map(|all| &all.own);
-            let numbers = retractions.flat_map(|retraction| retraction.ranges.as_slice()).flat_map(|range| {
+        let Self { membership, files, .. } = self;
+        let devices = membership.iter_devices().map(|(admission, _)| admission.device_id);
+        for device in devices.filter(|&device| !membership.may_receive_keys(device)) {
+            let Some(retractions) = files.get_retractions(device) else { continue };
+            let valid_ranges = membership.decisions().list_undisputed_ranges(membership.iter_removals(device), device);
+            let known_ranges = files.list_device_files(device).into_iter().map(|id| id.share_number().into()).collect();
+            let ranges = unite_ranges(&retractions.own).subtract(&valid_ranges.union(&known_ranges));
+            let numbers = ranges.as_slice().iter().flat_map(|range| {
                 (range.first..=range.last).map(move |counter| ShareNumber { device, run_id: range.run_id, counter })
             });
-            erased_numbers.extend(numbers.filter(|&number| self.is_number_erased(number)).take(MAX_NUMBERS_PER_DEVICE));
+            erased_numbers.extend(numbers.take(MAX_NUMBERS_PER_DEVICE).filter(|&number| self.is_number_erased(number)));
         }
         erased_numbers
+    }
+
+    /// Iterates over the references that have [`Self::list_unresolved_pinners`]. Takes time proportional to the files.
+    pub fn iter_unresolved_pins(&self) -> impl Iterator<Item = FileRef> {
+        self.holdings.iter_references().filter(|&file_ref| !self.list_unresolved_pinners(file_ref).is_empty())
+    }
+
+    /// Returns the current devices that pin `file_ref`, if the log has no entry of that file. They have not seen its
+    /// retraction yet, so they still have its `Share`.
+    pub fn list_unresolved_pinners(&self, file_ref: FileRef) -> Vec<DeviceId> {
+        if self.files.resolve_reference(file_ref).next().is_some() {
+            return Vec::new();
+        }
+        self.holdings
+            .list_holders(file_ref)
+            .into_iter()
+            .filter_map(|(id, holding)| holding.is_pinned.then_some(id))
+            .collect()
     }
 
     /// Whether a retraction that is not valid has compacted the file with `number`, and no device has republished it.

@@ -79,16 +79,30 @@ impl Log {
         let entries = changes.iter().flat_map(|&change| self.list_change_entries(change));
         let mut entries = BTreeMap::from_iter(entries.map(|entry| (entry.id(), entry)));
         let changes = BTreeSet::from_iter(changes);
-        entries.retain(|_, entry| match entry.decode_payload() {
-            Some(Payload::Retract(retract) | Payload::PersistentRetract(retract)) => (self
-                .files
-                .list_files_in_ranges(retract.device_id, &retract.ranges)
-                .into_iter())
-            .map(|file_id| FileChange { author: entry.author(), file_id, is_retraction: true })
-            .all(|change| changes.contains(&change) || self.is_retraction_revoked(change, Validity::Unconfirmed)),
-            _ => true,
-        });
+        entries.retain(|_, entry| self.list_other_files(entry, &changes).is_empty());
         entries.into_keys().collect()
+    }
+
+    /// Returns the other files whose retractions share an entry with `changes`. If there is one, undoing `changes` takes a
+    /// `RevokeRetractions`.
+    pub fn list_unselected_files(&self, changes: &[FileChange]) -> BTreeSet<FileId> {
+        let entries = changes.iter().flat_map(|&change| self.list_change_entries(change));
+        let (entries, changes) =
+            (BTreeMap::from_iter(entries.map(|entry| (entry.id(), entry))), BTreeSet::from_iter(changes));
+        entries.into_values().flat_map(|entry| self.list_other_files(entry, &changes)).collect()
+    }
+
+    /// Returns the files that `entry` still retracts besides those of `changes`.
+    fn list_other_files(&self, entry: &VerifiedEntry, changes: &BTreeSet<&FileChange>) -> Vec<FileId> {
+        let Some(Payload::Retract(retract) | Payload::PersistentRetract(retract)) = entry.decode_payload() else {
+            return Vec::new();
+        };
+        let mut file_ids = self.files.list_files_in_ranges(retract.device_id, &retract.ranges);
+        file_ids.retain(|&file_id| {
+            let change = FileChange { author: entry.author(), file_id, is_retraction: true };
+            !changes.contains(&change) && !self.is_retraction_revoked(change, Validity::Unconfirmed)
+        });
+        file_ids
     }
 
     /// Returns the valid retractions of the files of `device_ids` by their siblings, except compacted ones.

@@ -13,6 +13,7 @@ use crate::files::FileTable;
 use crate::finalization::Finalizations;
 use crate::holdings::HoldingsTable;
 use crate::invitations::InviteTable;
+use crate::losses::LossTable;
 use crate::membership::Membership;
 use crate::payload::{DeviceInfo, Payload, Role};
 use crate::postponed::{Delivery, PostponedPool};
@@ -77,6 +78,7 @@ pub struct Log {
     pub(crate) finalizations: Finalizations,
     pub(crate) invites: InviteTable,
     pub(crate) withholdings: WithholdingTable,
+    pub(crate) losses: LossTable,
     /// Cached, because each share needs it and computing it visits every device.
     pub(crate) withheld_members: OnceLock<BTreeSet<MemberId>>,
     pub(crate) usage: UsageTable,
@@ -102,6 +104,7 @@ impl Log {
             finalizations: Finalizations::default(),
             invites: InviteTable::default(),
             withholdings: WithholdingTable::default(),
+            losses: LossTable::default(),
             withheld_members: OnceLock::new(),
             usage: UsageTable::default(),
             shards: ShardCache::default(),
@@ -271,6 +274,10 @@ impl Log {
             }
             Payload::Withhold(withhold) => {
                 self.withholdings.entry(entry.author()).or_default().push((entry.clone(), withhold));
+                return true;
+            }
+            Payload::Loss { file_id, version, is_lost } => {
+                self.add_loss(entry, file_id, (version, is_lost));
                 return true;
             }
             Payload::Preserve(encoding) => {

@@ -140,6 +140,10 @@ impl HoldingsTable {
             .fold(Holding::default(), |holding, holder| holding.union(holder.holding()))
     }
 
+    pub fn iter_references(&self) -> impl Iterator<Item = FileRef> {
+        self.holders.keys().copied()
+    }
+
     /// Returns each holder once, by device ID.
     pub fn list_holders(&self, file_ref: FileRef) -> Vec<(DeviceId, Holding)> {
         let mut holders: Vec<(DeviceId, Holding)> = self

@@ -29,14 +29,17 @@ impl InviteTable {
     }
 }
 
+/// An admin chooses its digests, and could make one equal to the ID of an entry that it withholds until its removal.
+fn derive_survivor_id(name_digest: Digest) -> EntryId {
+    EntryId::from_bytes(blake3::derive_key("reelswarm v2 invited name survivor", name_digest.as_bytes()))
+}
+
 impl Log {
-    /// Returns the survivors with which a removal keeps the invitations of `author`. They are name digests, because a
+    /// Returns the survivors with which a removal keeps the invitations of `author`. They stand for names, because a
     /// later invitation replaces the entry. An empty result keeps all, also later ones.
     pub(crate) fn list_invitation_survivors(&self, author: DeviceId) -> Vec<EntryId> {
         let names = self.invites.0.iter().filter(|(_, registers)| registers.contains_key(&author));
-        let ids = Vec::from_iter(
-            names.map(|(digest, _)| EntryId::from_bytes(*digest.as_bytes())).chain([INVITATIONS_MARKER]),
-        );
+        let ids = Vec::from_iter(names.map(|(digest, _)| derive_survivor_id(*digest)).chain([INVITATIONS_MARKER]));
         if ids.len() <= MAX_KEPT_NAMES { ids } else { Vec::new() }
     }
 
@@ -45,7 +48,7 @@ impl Log {
         let is_named = |id| self.membership.iter_valid_removals(author).any(|removal| removal.has_survivor(id));
         self.membership.is_rejected(author)
             && is_named(INVITATIONS_MARKER)
-            && !is_named(EntryId::from_bytes(*name_digest.as_bytes()))
+            && !is_named(derive_survivor_id(name_digest))
     }
 
     /// Returns the invitations for `name_digest` that no other one replaces. Several exist only if they were concurrent.

@@ -25,6 +25,7 @@ mod invitations;
 mod key_holders;
 mod keyring;
 mod limits;
+mod losses;
 mod membership;
 mod payload;
 mod postponed;

@@ -80,6 +80,12 @@ pub enum Payload {
         device_id: DeviceId,
         retract: Retract,
     },
+    /// Says whether the only copy of the author's unsaved share `file_id` is lost. The highest `version` counts.
+    Loss {
+        file_id: FileId,
+        version: u64,
+        is_lost: bool,
+    },
 }
 
 impl Payload {

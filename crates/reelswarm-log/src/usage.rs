@@ -29,6 +29,7 @@ impl Account {
 /// What storing one entry would cost.
 #[derive(Clone, Copy, Debug)]
 pub struct Charge {
+    pub kind: EntryKind,
     pub account: Account,
     pub cost_bytes: u64,
     /// What the entry adds to `used_bytes` if it supersedes no other. At least `cost_bytes`.
@@ -133,7 +134,9 @@ impl UsageTable {
         let (cost_bytes, used_bytes) = (usage.get_cost(), self.get_used_bytes(account));
         let member_device_count = self.current_device_counts[&account.member_id];
         let retained_bytes = cost_bytes + get_retention_cost(entry);
-        let charge = Charge { account, cost_bytes, retained_bytes, used_bytes, member_device_count, peer, is_relayed };
+        let kind = entry.kind();
+        let charge =
+            Charge { kind, account, cost_bytes, retained_bytes, used_bytes, member_device_count, peer, is_relayed };
         (cost_bytes > 0).then_some(charge)
     }
 

@@ -76,6 +76,9 @@ impl Payload {
                 description.validate()?;
                 wraps.validate(MAX_EPOCH_WRAPS, MAX_DIRECT_WRAPS)
             }
+            &Self::Loss { file_id, .. } => {
+                (file_id.device() == author).then_some(()).ok_or(EntryError::ForeignFile { author, file_id })
+            }
             Self::Abandon { .. } | Self::Machine { .. } | Self::Invite(_) => Ok(()),
             Self::Reject { suspension_ids, .. } => {
                 check_length("suspension list", suspension_ids.len(), 0..=MAX_SURVIVORS)

@@ -53,10 +53,16 @@ impl Version {
 pub struct VersionStack {
     /// By number and file ID. At least one is visible; the others include those that an unconfirmed entry hides.
     versions: Vec<Version>,
+    /// The listed files that have left the stack, because they pass [`Log::is_share_lost`]. Sorted.
+    lost_ids: Vec<FileId>,
 }
 
 impl VersionStack {
-    fn new(mut versions: Vec<Version>) -> Option<Self> {
+    fn new(mut versions: Vec<Version>, is_lost: impl Fn(FileId) -> bool) -> Option<Self> {
+        let has_other_version = versions.iter().any(|version| version.is_visible() && !is_lost(version.file_id));
+        let lost_versions = versions.extract_if(.., |version| has_other_version && is_lost(version.file_id));
+        let mut lost_ids = Vec::from_iter(lost_versions.map(|version| version.file_id));
+        lost_ids.sort_unstable();
         versions.sort_unstable_by_key(|version| (version.number(), version.file_id));
         let confirmed_versions = versions.iter().filter(|version| !version.is_unconfirmed);
         let ancestors: HashSet<_> =
@@ -78,7 +84,11 @@ impl VersionStack {
             version.is_replaced = ancestors.contains(&version.get_position())
                 || highest.as_ref().is_some_and(|highest| is_distant_ancestor(version, highest));
         }
-        versions.iter().any(Version::is_visible).then_some(Self { versions })
+        versions.iter().any(Version::is_visible).then_some(Self { versions, lost_ids })
+    }
+
+    pub fn lost_ids(&self) -> &[FileId] {
+        &self.lost_ids
     }
 
     /// Iterates over the listed and offered versions, oldest first.
@@ -128,7 +138,7 @@ impl Log {
         let versions = retained_versions.chain(compacted_versions).filter(|version| {
             version.link.first_ref == first_ref && self.get_member_id(version.file_id.device()) == sharer
         });
-        VersionStack::new(versions.collect())
+        VersionStack::new(versions.collect(), |file_id| self.is_share_lost(file_id))
             .ok_or_else(|| VersionError::NotLive { file_id, state: self.get_file_state(file_id) })
     }
 

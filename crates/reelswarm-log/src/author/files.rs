@@ -1,4 +1,4 @@
-//! Signs `Offer`, `Abandon`, `Share`, `Grant`, `Retract`, `PersistentRetract` and `Preserve` entries.
+//! Signs `Offer`, `Abandon`, `Share`, `Grant`, `Loss`, `Retract`, `PersistentRetract` and `Preserve` entries.
 
 use std::collections::BTreeMap;
 
@@ -52,6 +52,16 @@ impl Author<'_> {
     pub fn abandon_offer(&self, file_id: FileId) -> AuthorResult {
         self.require_current()?;
         Ok(vec![self.sign_payload(&Payload::Abandon { file_id })?])
+    }
+
+    /// Publishes whether the only copy of this device's unsaved share `file_id` is lost, unless the log says so already.
+    pub fn report_loss(&self, file_id: FileId, is_lost: bool) -> AuthorResult {
+        self.require_current()?;
+        let (version, was_lost) = self.log.losses.get(&file_id).map_or((0, false), |(value, _)| *value);
+        if is_lost == was_lost {
+            return Ok(Vec::new());
+        }
+        Ok(vec![self.sign_payload(&Payload::Loss { file_id, version: version.saturating_add(1), is_lost })?])
     }
 
     /// `record` is the metadata of a single file, or empty. The `Share` repeats the version link of the `Offer`.

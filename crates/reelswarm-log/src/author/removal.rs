@@ -48,7 +48,10 @@ impl<'a> Author<'a> {
                 && !undone_ids.contains(&entry.id())
         };
         // A suspension can name a share that a later retraction has compacted, and that only a `Preserve` still has.
-        let file_ids = devices.iter().flat_map(|&device_id| self.log.files.list_device_files(device_id));
+        // The `Grant`s of such a file are preserved too, and a sibling may have signed them.
+        let member = devices.iter().find_map(|&device_id| self.log.get_member_id(device_id)).map(RemovalTarget::Member);
+        let sharer_ids = self.log.list_covered_devices(member.unwrap_or(target));
+        let file_ids = sharer_ids.into_iter().flat_map(|device_id| self.log.files.list_device_files(device_id));
         let preserved_entries = file_ids
             .filter(|&file_id| self.log.files.is_compacted(file_id) && !self.log.is_validly_retracted(file_id))
             .flat_map(|file_id| self.log.files.get_entries(file_id));
@@ -267,6 +270,7 @@ fn can_survive(entry: &VerifiedEntry) -> bool {
             | Revoke
             | Withhold
             | RevokeRetractions
+            | Loss
             | Unknown
     )
 }

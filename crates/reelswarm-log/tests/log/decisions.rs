@@ -317,3 +317,23 @@ fn rejection_voids_only_the_invitations_of_names_that_the_removal_does_not_keep(
     let log = group.fold_history();
     assert_eq!(name_digests.map(|digest| log.list_latest_invites(digest)[0].version), [3, 1]);
 }
+
+#[test]
+fn name_digest_of_an_invitation_keeps_no_withheld_admission_valid() {
+    let mut group = Group::new(12, 0);
+    let admin = group.add_member(ADMIN, Role::Admin).unwrap();
+    group.sync_all();
+    let clone = group.clone_node(admin);
+    let hidden = group.add_member(clone, Role::Regular).unwrap();
+    let hidden_id = group.nodes[hidden].device_id;
+    let chain = group.nodes[clone].log.list_admission_chain(hidden_id);
+    let admission = chain.iter().find(|entry| entry.author() == group.nodes[admin].device_id).unwrap();
+    let (name_digest, token_id) = (Digest::from_bytes(*admission.id().as_bytes()), TokenId::from_bytes([4; 32]));
+    group.publish_unchecked(
+        admin,
+        Payload::Invite(Invite { name_digest, version: 1, token_id, former_member_count: 0 }),
+    );
+    group.sync_node(ADMIN, admin);
+    group.remove_device(ADMIN, admin).unwrap();
+    assert!(!group.fold_history().is_current(hidden_id));
+}

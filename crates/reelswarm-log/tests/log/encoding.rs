@@ -218,6 +218,7 @@ fn build_test_vectors() -> Vec<VerifiedEntry> {
             member_ids: vec![MemberId::from_founder(device_id)],
         }),
         Payload::RevokeRetractions { removal_id, device_id, retract },
+        Payload::Loss { file_id, version: 1, is_lost: true },
     ];
     entries.extend(payloads.iter().map(|payload| sign_entry(&device_key, group_id, payload).unwrap()));
     entries

@@ -217,3 +217,41 @@ fn own_retraction_of_an_unknown_file_is_detected_unless_it_is_a_reissue() {
     assert!(log.has_unidentified_retractions(device_id, std::iter::empty()));
     assert!(!log.has_unidentified_retractions(device_id, std::iter::once(file_ids[1])));
 }
+
+#[test]
+fn removal_of_a_sibling_keeps_its_grant_of_a_restored_file() {
+    let (mut group, file_ids) = share_files(28, 1);
+    let file_id = file_ids[0];
+    group.remove_device(ADMIN, SHARER).unwrap();
+    retract_files(&mut group, SHARER, &file_ids);
+    group.sync_all();
+    group.preserve_file(HOLDER, file_id).unwrap();
+    group.sync_all();
+    group.reject_target(ADMIN, RemovalTarget::Device(file_id.device()), &[]).unwrap();
+    let joiner = group.add_member(ADMIN, Role::Regular).unwrap();
+    group.sync_all();
+    group.publish(SIBLING, |author, rng| author.grant_file(file_id, rng)).unwrap();
+    group.sync_all();
+    group.remove_device(ADMIN, SIBLING).unwrap();
+    group.sync_all();
+    let node = &group.nodes[joiner];
+    assert!(node.has_file_key(file_id) && !node.keyring.is_file_key_unconfirmed(&node.log, file_id));
+}
+
+#[test]
+fn erased_numbers_skip_a_wide_confirmed_retraction_and_include_those_of_a_restricted_device() {
+    let (mut group, file_ids) = share_files(29, 1);
+    let device_id = group.nodes[HOLDER].device_id;
+    let ranges = (0..100).map(|run_id| ShareRange { run_id, first: 0, last: u32::MAX }).collect();
+    group.publish_unchecked(HOLDER, Payload::Retract(Retract { device_id, ranges }));
+    group.sync_all();
+    group.remove_device(ADMIN, HOLDER).unwrap();
+    assert_eq!(group.fold_history().list_erased_numbers(), []);
+
+    let target = RemovalTarget::Device(group.nodes[SECOND_ADMIN].device_id);
+    group.remove_member(SECOND_ADMIN, SHARER).unwrap();
+    group.publish(ADMIN, |author, _| author.remove_and_reject(target, &[])).unwrap();
+    group.sync_all();
+    retract_files(&mut group, SHARER, &file_ids);
+    assert_eq!(group.fold_history().list_erased_numbers(), [file_ids[0].share_number()]);
+}

@@ -23,8 +23,8 @@ use super::version::{BUILD_VERSION, VERSION_PATH, get_version};
 use crate::automation::{RuleStatus, Subscription, Watch};
 use crate::config::PendingChanges;
 use crate::control::{
-    AtRiskFile, DecisionOutcome, DrainStatus, FileSummary, Freshness, Invitation, NodeState, NodeStatus, RemovalPlan,
-    ScrubReport, ShareStatus, UnusedInvitation, explain_error,
+    AtRiskFile, DecisionOutcome, DrainStatus, FileSummary, Freshness, Invitation, NodeStatus, RemovalPlan, ScrubReport,
+    ShareStatus, UnusedInvitation, explain_error,
 };
 use crate::error::{ErrorKind, NodeError};
 use crate::file_events::EventPage;
@@ -183,7 +183,7 @@ fn build_response<T>(services: &Services, result: Result<impl EncodeReply<T>, No
         Err(error) => (get_status_code(&error), Json(ErrorReply { error: explain_error(&services.control, error) }))
             .into_response(),
     };
-    if services.control.get_state() == NodeState::Isolated {
+    if services.control.may_be_stale() {
         response.headers_mut().insert(ISOLATED_HEADER, HeaderValue::from_static("true"));
     }
     response

@@ -1,12 +1,13 @@
 //! Resolves what a user typed to a stack of versions or to one of them, and describes the stack.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
-use reelswarm_crypto::{FileId, ShareKind};
+use reelswarm_crypto::{DeviceId, FileId, ShareKind};
 use reelswarm_log::{FileState, ResolveError, Version};
 use tokio::time::{Instant, sleep};
 
+use super::selector::has_id_prefix;
 use super::{Control, VersionSummary};
 use crate::error::{ErrorKind, NodeError};
 use crate::text::abbreviate_id;
@@ -14,6 +15,7 @@ use crate::text::abbreviate_id;
 /// The time in which the group converges after a partition.
 const SILENT_SHARER_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_NAMED_HOLDER_COUNT: usize = 5;
 
 pub struct FileVersions<'a>(pub &'a Control);
 
@@ -35,11 +37,48 @@ impl FileVersions<'_> {
             Err(_) => {}
         }
         loop {
-            let remaining_time = self.0.lock_replica().get_republication_wait();
             let file_id = self.select_fetched(selector, is_latest)?;
-            let Some(remaining_time) = remaining_time else { return Ok(file_id) };
-            sleep(remaining_time.min(POLL_INTERVAL)).await;
+            let (remaining_time, holder_ids) = {
+                let replica = self.0.lock_replica();
+                (replica.get_republication_wait(file_id), replica.list_awaited_holders(file_id))
+            };
+            if let Some(remaining_time) = remaining_time {
+                sleep(remaining_time.min(POLL_INTERVAL)).await;
+            } else if !holder_ids.is_empty() && (is_latest || !has_id_prefix(file_id, selector)) {
+                return Err(self.describe_erased_version(file_id, &holder_ids));
+            // A republication that has just ended the wait can change the selection.
+            } else if self.select_fetched(selector, is_latest)? == file_id {
+                return Ok(file_id);
+            }
         }
+    }
+
+    fn describe_erased_version(&self, file_id: FileId, holder_ids: &BTreeSet<DeviceId>) -> NodeError {
+        let replica = self.0.lock_replica();
+        let devices = holder_ids.iter().take(MAX_NAMED_HOLDER_COUNT).filter_map(|&id| replica.log().get_device(id));
+        let names = Vec::from_iter(
+            devices.map(|device| format!("{} ({})", device.member_name, abbreviate_id(device.device_id))),
+        );
+        let message = format!(
+            "an unconfirmed retraction by a removed device may hide a later version, which stopped devices may have, \
+             such as {}; start or remove them, or fetch the listed version by its full ID: {file_id}",
+            names.join(", ")
+        );
+        NodeError::new(ErrorKind::UnknownFile, message)
+    }
+
+    /// Returns once the share of `file_id` has failed for lack of a copy, unless this device has one.
+    pub async fn wait_for_loss(&self, file_id: FileId) -> NodeError {
+        self.0.wait_until(|| self.find_loss(file_id)).await
+    }
+
+    fn find_loss(&self, file_id: FileId) -> Option<NodeError> {
+        let replica = self.0.lock_replica();
+        (replica.log().is_share_lost(file_id) && !replica.get_local_copy(file_id).is_some_and(|copy| copy.is_complete))
+            .then(|| {
+                let message = format!("the share of file {file_id} has failed, because its only copy was lost");
+                NodeError::new(ErrorKind::UnknownFile, message)
+            })
     }
 
     fn is_file_known(&self, file_id: FileId) -> bool {
@@ -50,7 +89,8 @@ impl FileVersions<'_> {
     }
 
     /// Returns an error once the device that seals `file_id` has been silent for [`SILENT_SHARER_TIMEOUT`], if there is
-    /// an earlier version. That is not delivered instead, because the device may only be asleep.
+    /// an earlier version. That is not delivered instead, because the device may only be asleep. A lost share
+    /// ends likewise.
     pub async fn detect_silent_sharer(&self, file_id: FileId, get_completed_bytes: impl Fn() -> u64) -> NodeError {
         let (sharer, mut activity_time, mut completed_bytes) = (file_id.device(), Instant::now(), 0);
         loop {
@@ -61,6 +101,9 @@ impl FileVersions<'_> {
             }
             if activity_time.elapsed() < SILENT_SHARER_TIMEOUT {
                 continue;
+            }
+            if let Some(error) = self.find_loss(file_id) {
+                return error;
             }
             if let Some(earlier_id) = self.find_sealed_predecessor(file_id)
                 && !self.0.probe_device(sharer).await
@@ -139,7 +182,7 @@ impl FileVersions<'_> {
     fn is_one_stack(&self, file_ids: &[FileId]) -> bool {
         let Ok(stack) = self.0.lock_replica().log().get_version_stack(file_ids[0]) else { return false };
         let version_ids: HashSet<_> = stack.iter_versions().map(|version| version.file_id).collect();
-        file_ids.iter().all(|file_id| version_ids.contains(file_id))
+        file_ids.iter().all(|file_id| version_ids.contains(file_id) || stack.lost_ids().contains(file_id))
     }
 }
 

@@ -14,13 +14,17 @@ use reelswarm_proto::replica::Command;
 use tokio::time::timeout;
 
 use super::Control;
+use super::fleet::{NamedDevice, name_devices};
 use super::selector::{CandidateKind, select_candidate};
 use crate::audit::AuditAction;
 use crate::error::{ErrorKind, NodeError};
+use crate::transport::WeakTransport;
 use crate::wall_clock::get_unix_seconds;
 
 /// Holders republish a compacted `Share` 3 s after they see that its retraction is void.
 const REPUBLICATION_TIMEOUT: Duration = Duration::from_secs(20);
+/// The first wire version whose fold applies a `RevokeRetractions`.
+const RANGE_REVOCATION_WIRE_VERSION: u16 = 4;
 
 const KEPT_FILES: CandidateKind = CandidateKind {
     noun: "kept share or retraction",
@@ -219,6 +223,27 @@ fn select_file<'a>(
     select_candidate(files, selector, kind)
 }
 
+/// Fails if undoing `changes` would split the index (I15), because a device is known to run a release that ignores it.
+fn check_release_support(control: &Control, changes: &[KeptChange]) -> Result<(), NodeError> {
+    let Some(transport) = control.0.transport.get().and_then(WeakTransport::upgrade) else { return Ok(()) };
+    let replica = control.lock_replica();
+    let log = replica.log();
+    let other_ids = log.list_unselected_files(&Vec::from_iter(changes.iter().map(|kept| kept.change)));
+    let is_outdated = |id: &DeviceId| {
+        changes.iter().all(|kept| kept.change.author != *id)
+            && transport.get_peer_version(*id).is_some_and(|version| version < RANGE_REVOCATION_WIRE_VERSION)
+    };
+    let devices = Vec::from_iter(log.iter_current_device_ids().filter(is_outdated).map(|id| NamedDevice::new(log, id)));
+    let Some(other_id) = other_ids.first().filter(|_| !devices.is_empty()) else { return Ok(()) };
+    Err(NodeError::refusal(format!(
+        "nothing was changed: the same command retracted {} other files, such as {other_id}, and the release on {} cannot \
+         list only some of them again. Upgrade those devices first, or undo all of the files with --undo of `remove` or \
+         `reject`. `remove` without undo options works meanwhile",
+        other_ids.len(),
+        name_devices(devices.iter())
+    )))
+}
+
 /// Runs `command`, which undoes `changes`, and returns a warning for each file that does not come back.
 ///
 /// No removal could name a `Share` that its retraction had compacted, so this names it once a holder has republished it.
@@ -228,6 +253,7 @@ pub(super) async fn run_undoing_command(
     changes: &[KeptChange],
     root_key: Option<Arc<SigningKey>>,
 ) -> Result<Vec<String>, NodeError> {
+    check_release_support(control, changes)?;
     let voided_ids =
         BTreeSet::from_iter(changes.iter().filter(|kept| !kept.change.is_retraction).map(|kept| kept.change.file_id));
     let retractions = changes.iter().filter(|kept| !voided_ids.contains(&kept.change.file_id));

@@ -242,6 +242,11 @@ impl Control {
                 "another daemon runs a clone of this data directory, so this device confirms no copies; \
                  stop one of them",
             ),
+            (
+                replica.is_restored_alone(),
+                "this data directory was restored or copied, and knows no other device. If any joined after the backup, \
+                 its index is stale: run it at its earlier address, where they dial it, or join the group as a new device",
+            ),
             (replica.log().needs_upgrade(), "the group has entries of a newer format; upgrade reelswarm"),
         ];
         let warnings = conditions.into_iter().filter_map(|(is_met, warning)| is_met.then_some(warning));

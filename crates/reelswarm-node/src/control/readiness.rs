@@ -40,6 +40,11 @@ impl Control {
         self.query_present(get_node_state)
     }
 
+    /// Whether answers come from an index that no other device vouches for.
+    pub(crate) fn may_be_stale(&self) -> bool {
+        self.query_present(|replica| get_node_state(replica) == NodeState::Isolated || replica.is_restored_alone())
+    }
+
     /// Whether this process has ever been [`NodeState::Ready`].
     pub(crate) fn has_reconciled(&self) -> bool {
         self.lock_replica().synchronizer().has_reached_group()

@@ -27,6 +27,7 @@ use crate::error::NodeError;
 use crate::file_events::{EventLog, ShareMonitor};
 use crate::identity::DeviceIdentity;
 use crate::machine::MachineIdentity;
+use crate::setup::detect_restore;
 use crate::store_volume::record_store_volume;
 
 struct LoadedDatabase {
@@ -74,8 +75,9 @@ impl Control {
         let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
         let mut replica =
             Replica::new(keys, build_settings(config, &machine), stored_state, rand::make_rng(), Duration::ZERO)?;
-        if is_database_empty {
-            replica.record_empty_start();
+        replica.detect_empty_start();
+        if detect_restore(directory) {
+            replica.record_restore();
         }
         if restoration.is_some() {
             replica.record_restored_start();

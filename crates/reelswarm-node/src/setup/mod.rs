@@ -3,6 +3,7 @@
 //! Invariant: the identity file is written last. A directory without it can be set up again after any crash.
 
 mod join;
+mod origin;
 mod pending;
 mod root_key;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use reelswarm_store::{DatabaseBatch, EntryDatabase};
 use serde::{Deserialize, Serialize};
 
 pub use self::join::{find_enrollment, join_group};
+pub(crate) use self::origin::detect_restore;
 use self::pending::PendingSetup;
 pub(crate) use self::pending::delete_setup_seed;
 pub use self::root_key::{back_up_root_key, restore_root_key};
@@ -65,12 +67,15 @@ pub fn init_group(
 ) -> Result<Enrollment, NodeError> {
     let setup = PendingSetup::begin(directory, network, &[])?;
     let rng = &mut rand::rng();
-    let root_key = SigningKey::generate(rng);
+    let exported_key = root_key_path.map(|path| root_key::recover_export(directory, path)).transpose()?.flatten();
+    let is_exported = exported_key.is_some();
+    let root_key = exported_key.unwrap_or_else(|| SigningKey::generate(rng));
     let keyring = Keyring::new(setup.signing_key.device_id(), setup.agreement_key.clone());
     let (group_id, entries) =
         create_group(&root_key, &setup.signing_key, &keyring, group_name.trim(), member_name.trim(), rng)?;
     match root_key_path {
-        Some(path) => root_key::export_root_key(directory, &root_key, path)?,
+        Some(_) if is_exported => {}
+        Some(path) => root_key::export_new_root_key(directory, &root_key, path)?,
         None => root_key::save_root_key(directory, &root_key)?,
     }
     setup.commit(&Log::load(group_id, entries))

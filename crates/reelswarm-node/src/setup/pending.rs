@@ -6,7 +6,8 @@ use reelswarm_crypto::{AgreementKey, SigningKey};
 use reelswarm_log::{DeviceInfo, Log};
 use zeroize::Zeroizing;
 
-use super::{Enrollment, NetworkOptions};
+use super::root_key::get_pending_export_path;
+use super::{Enrollment, NetworkOptions, detect_restore};
 use crate::config::Config;
 use crate::data_directory::{
     DataDirectory, DirectoryLock, describe_io_error, read_optional_file, replace_private_file,
@@ -57,6 +58,7 @@ impl<'a> PendingSetup<'a> {
         replace_private_file(&config_path, self.config_text.as_bytes())
             .map_err(describe_io_error("write", &config_path))?;
         DeviceIdentity::new(log, &self.signing_key, &self.agreement_key).save(self.directory)?;
+        detect_restore(self.directory);
         delete_setup_seed(self.directory)?;
         Ok(enrollment)
     }
@@ -104,6 +106,7 @@ fn load_or_create_seed(directory: &DataDirectory) -> Result<Zeroizing<Vec<u8>>, 
 
 /// The daemon repeats this step, in case the setup crashed between writing the identity and deleting the seed.
 pub(crate) fn delete_setup_seed(directory: &DataDirectory) -> Result<(), NodeError> {
-    let path = directory.setup_seed_path();
-    if path.exists() { fs::remove_file(&path).map_err(describe_io_error("delete", &path)) } else { Ok(()) }
+    let paths = [get_pending_export_path(directory), directory.setup_seed_path()];
+    let mut existing_paths = paths.iter().filter(|path| path.exists());
+    existing_paths.try_for_each(|path| fs::remove_file(path).map_err(describe_io_error("delete", path)))
 }

@@ -2,16 +2,70 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use reelswarm_crypto::SigningKey;
-use reelswarm_store::{delete_file, sync_parent_directory};
+use reelswarm_crypto::{DeviceId, SigningKey};
+use reelswarm_store::{allow_missing, delete_file, sync_parent_directory};
 use reelswarm_sys::sync_file;
+use serde::{Deserialize, Serialize};
 
-use crate::data_directory::{DataDirectory, FILE_MODE, describe_io_error, replace_private_file};
+use crate::data_directory::{DataDirectory, FILE_MODE, describe_io_error, read_optional_file, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
 use crate::identity::{DeviceIdentity, encode_root_key, read_group_root_key, read_root_key};
+use crate::record::Record;
+
+/// The export that an unfinished `init` has begun. It has only the public half of the root key.
+#[derive(Serialize, Deserialize)]
+struct PendingExport {
+    root_id: DeviceId,
+    path: Vec<u8>,
+}
+
+impl Record for PendingExport {
+    const TYPE_NAME: &'static str = "setup-export";
+}
+
+pub(super) fn get_pending_export_path(directory: &DataDirectory) -> PathBuf {
+    directory.path().join("setup-export")
+}
+
+/// Returns the key that an interrupted `init` of `directory` has exported to `path`. Deletes an export that it left empty.
+pub(super) fn recover_export(directory: &DataDirectory, path: &Path) -> Result<Option<SigningKey>, NodeError> {
+    let content = read_optional_file(&get_pending_export_path(directory))?;
+    let Some(export) = content.and_then(|content| PendingExport::decode(&content).ok()) else { return Ok(None) };
+    if let Ok(root_key) = read_group_root_key(path, Some(export.root_id)) {
+        File::open(path)
+            .and_then(|file| sync_file(&file))
+            .and_then(|()| sync_parent_directory(path))
+            .map_err(describe_io_error("write", path))?;
+        return Ok(Some(root_key));
+    }
+    let is_empty = path.symlink_metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() == 0);
+    if is_empty && export.path == path.as_os_str().as_bytes() {
+        delete_file(path).map_err(describe_io_error("delete", path))?;
+    }
+    Ok(None)
+}
+
+/// Exports the root key of a group that does not exist yet, so that [`recover_export`] finds it after a crash.
+pub(super) fn export_new_root_key(
+    directory: &DataDirectory,
+    root_key: &SigningKey,
+    path: &Path,
+) -> Result<(), NodeError> {
+    // An interrupted `init` without `--root-key` may have left the key of its group.
+    let stale_path = directory.root_key_path();
+    allow_missing(delete_file(&stale_path)).map_err(describe_io_error("delete", &stale_path))?;
+    // An existing file is not this setup's, and fails the export.
+    if path.symlink_metadata().is_err() {
+        let export = PendingExport { root_id: root_key.device_id(), path: path.as_os_str().as_bytes().to_vec() };
+        let record_path = get_pending_export_path(directory);
+        replace_private_file(&record_path, &export.encode()).map_err(describe_io_error("write", &record_path))?;
+    }
+    export_root_key(directory, root_key, path)
+}
 
 /// Writes the root key to `output_path`, which must not exist. The original is deleted only once the copy is durable.
 pub fn back_up_root_key(
@@ -39,11 +93,7 @@ pub fn restore_root_key(directory: &DataDirectory, input_path: &Path) -> Result<
 }
 
 /// Writes `root_key` durably to the new file `output_path`, which must be outside `directory`.
-pub(super) fn export_root_key(
-    directory: &DataDirectory,
-    root_key: &SigningKey,
-    output_path: &Path,
-) -> Result<(), NodeError> {
+fn export_root_key(directory: &DataDirectory, root_key: &SigningKey, output_path: &Path) -> Result<(), NodeError> {
     let parent_path = output_path.parent().and_then(|path| path.canonicalize().ok());
     if parent_path.zip(directory.path().canonicalize().ok()).is_some_and(|(parent, data)| parent.starts_with(data)) {
         let message =

@@ -59,6 +59,30 @@ fn interrupted_setup_keeps_its_keys_and_can_be_repeated() {
 }
 
 #[test]
+fn interrupted_init_reuses_its_exported_root_key_and_no_other_file() {
+    let options = build_options("127.0.0.1:7400");
+    for is_export_empty in [false, true] {
+        let (root, directory) = create_directory();
+        let (key_path, other_path) = (root.path().join("root-key.txt"), root.path().join("other"));
+        let init_with_key = |path| init_group(&directory, "valmora", "ana", &options, Some(path));
+        // The configuration is written after the export.
+        drop(PendingSetup::begin(&directory, &options, &[]).unwrap());
+        fs::create_dir(directory.config_path()).unwrap();
+        init_with_key(&key_path).unwrap_err();
+        fs::remove_dir(directory.config_path()).unwrap();
+        assert!(key_path.exists());
+        if is_export_empty {
+            fs::write(&key_path, "").unwrap();
+        }
+        fs::write(&other_path, "").unwrap();
+        assert_eq!(init_with_key(&other_path).unwrap_err().kind, ErrorKind::OutputExists);
+        init_with_key(&key_path).unwrap();
+        assert!(!directory.root_key_path().exists() && !directory.path().join("setup-export").exists());
+        restore_root_key(&directory, &key_path).unwrap();
+    }
+}
+
+#[test]
 fn wildcard_listen_address_needs_an_advertised_address() {
     let (_root, directory) = create_directory();
     let mut options = build_options("0.0.0.0:7400");

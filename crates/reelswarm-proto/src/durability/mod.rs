@@ -140,6 +140,8 @@ pub(crate) enum Output {
     Send(DeviceId, DurabilityMessage),
     /// Must be sent only after every change so far is durable, and dropped if that write fails.
     SendAfterWrite(DeviceId, DurabilityMessage),
+    /// A sealed share has failed or resumed.
+    PublishLoss(FileId),
     /// The log disagrees with [`CopyTable::get_holding`].
     PublishHolding {
         file_id: FileId,

@@ -11,7 +11,7 @@ use super::copies::Requirement;
 use super::holder::REQUEST_LIFETIME;
 use super::records::{RecordKey, ShareRecord};
 use super::search::Demand;
-use super::{Claim, Context, Durability, HolderStatus, Operation, Refusal};
+use super::{Claim, Context, Durability, HolderStatus, Operation, Output, Refusal};
 
 /// Members besides the sharer that must have the entry on disk.
 pub(super) const REQUIRED_ENTRY_MEMBERS: usize = 2;
@@ -108,6 +108,11 @@ impl Durability {
         self.copies.unseed_file(file_id);
         self.copies.end_pin(file_id);
         self.set_share_record(file_id, ShareRecord::Failed { reason });
+        self.outputs.push(Output::PublishLoss(file_id));
+    }
+
+    pub fn has_share_failed(&self, file_id: FileId) -> bool {
+        matches!(self.shares.get(&file_id), Some(ShareRecord::Failed { .. }))
     }
 
     /// Makes a failed share pending again, because a complete copy has appeared.
@@ -118,6 +123,7 @@ impl Durability {
         }
         self.shares.remove(&file_id);
         self.mark_record(RecordKey::Share(file_id));
+        self.outputs.push(Output::PublishLoss(file_id));
     }
 
     /// Seeds and pins the copy that sealing has committed.

@@ -40,6 +40,11 @@ impl VerificationJob {
     }
 }
 
+/// Whether only a device that has reconciled signs `entry`, and no list of contacts has it.
+pub(super) fn is_history(entry: &VerifiedEntry) -> bool {
+    matches!(entry.kind(), EntryKind::Machine | EntryKind::Holdings)
+}
+
 impl Replica {
     pub(super) fn insert_verified_batch(&mut self, batch: VerifiedBatch) {
         for entry in &batch.entries {
@@ -91,10 +96,20 @@ impl Replica {
             self.core.has_reconciled = false;
             self.core.synchronizer.restart_reconciliation();
         }
+        let has_successor = change.dropped.iter().any(|entry| entry.kind() == EntryKind::Retract);
         for added in &change.added {
+            if has_successor && added.kind() == EntryKind::Retract {
+                self.core.synchronizer.record_successor(added.id());
+            }
             let is_authored_here = is_local && added.id() == entry_id;
             let origin = if is_local && !is_authored_here { EntryOrigin::External } else { origin };
             self.core.synchronizer.insert_entry(added.into(), origin);
+            if is_history(added) {
+                self.core.synchronizer.record_history();
+            }
+            if is_authored_here && added.kind() == EntryKind::Machine {
+                self.core.synchronizer.record_first_publication();
+            }
             if !is_authored_here {
                 self.writer.insert_entry(added.clone());
             }
@@ -129,6 +144,9 @@ impl Replica {
             let info = core.log.get_device_info(device_id);
             core.synchronizer.set_device(device_id, info.map(|info| info.site.as_str()));
             core.synchronizer.set_storage_role(device_id, info.is_some_and(|info| info.is_storage));
+            if core.log.get_machine_id(device_id).is_some() {
+                core.synchronizer.record_established_device(device_id);
+            }
         } else if device_id != core.device_id {
             core.synchronizer.remove_device(device_id);
             self.actions.push_back(Action::Disconnect(device_id));

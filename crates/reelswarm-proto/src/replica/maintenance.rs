@@ -1,5 +1,5 @@
-//! Entries that a device authors without a command: rekeys, reissued retractions, abandoned offers, preserved shares
-//! and withheld keys.
+//! Entries that a device authors without a command: rekeys, reissued retractions, abandoned offers, lost and
+//! preserved shares, and withheld keys.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use reelswarm_crypto::FileId;
-use reelswarm_log::{EntryKind, FileState, LogChange, VerifiedEntry};
+use reelswarm_log::{EntryKind, FileState, LogChange, Payload, VerifiedEntry};
 
 use super::Core;
 use super::compacted_entries::CompactedEntries;
@@ -25,7 +25,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const PRESERVATION_DELAY: Duration = Duration::from_secs(3);
 
 pub(super) struct Maintenance {
-    /// Files of this device that may need a `Retract` or an `Abandon`.
+    /// Files of this device that may need a `Retract`, an `Abandon` or a `Loss`.
     unreviewed_files: BTreeSet<FileId>,
     /// Files that a sibling has retracted, in ascending order of the time at which this device reissues that.
     reissues: VecDeque<(Duration, FileId)>,
@@ -51,7 +51,7 @@ fn draw_turn_delay(core: &Core, rng: &mut StdRng) -> Duration {
 }
 
 impl Maintenance {
-    pub fn new(core: &Core, grace_period: Duration, withheld_keys: WithheldKeys) -> Self {
+    pub fn new(core: &Core, grace_period: Duration, withheld_keys: WithheldKeys, erased_files: ErasedFiles) -> Self {
         Self {
             unreviewed_files: BTreeSet::from_iter(core.log.list_device_files(core.device_id)),
             reissues: VecDeque::new(),
@@ -59,12 +59,16 @@ impl Maintenance {
             preservation_time: Some(core.now + PRESERVATION_DELAY),
             cache_preservation_time: None,
             compacted_entries: CompactedEntries::default(),
-            erased_files: ErasedFiles::new(&core.log, core.now),
+            erased_files,
             rekey_time: None,
             is_rekey_required: false,
             withheld_keys,
             retry_time: Duration::ZERO,
         }
+    }
+
+    pub fn schedule_review(&mut self, file_id: FileId) {
+        self.unreviewed_files.insert(file_id);
     }
 
     pub fn handle_log_change(&mut self, change: &LogChange, is_local: bool, core: &Core, rng: &mut StdRng) {
@@ -73,6 +77,12 @@ impl Maintenance {
             file_id.device() == core.device_id && core.log.get_file_state(**file_id) != FileState::Live
         };
         self.unreviewed_files.extend(change.changed_files.iter().filter(|file_id| !is_local && needs_review(file_id)));
+        // A device that was restored from a backup receives its own entries.
+        for entry in change.added.iter().filter(|entry| !is_local && entry.author() == core.device_id) {
+            if let Some(Payload::Loss { file_id, .. }) = entry.decode_payload() {
+                self.schedule_review(file_id);
+            }
+        }
         let is_late_retraction =
             |entry: &VerifiedEntry| entry.kind() == EntryKind::Retract && !core.log.may_receive_keys(entry.author());
         if change.is_validity_changed || change.added.iter().any(is_late_retraction) {
@@ -155,6 +165,10 @@ impl Maintenance {
                 // Not a `Retract`: this disk may be a backup from the middle of a seal that was completed and saved.
                 FileState::Offered if !durability.is_sealing(file_id, FileState::Offered) => {
                     entries.extend(author.abandon_offer(file_id).unwrap_or_default());
+                }
+                FileState::Live => {
+                    entries
+                        .extend(author.report_loss(file_id, durability.has_share_failed(file_id)).unwrap_or_default());
                 }
                 _ => {}
             }

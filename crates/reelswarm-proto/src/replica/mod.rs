@@ -94,6 +94,7 @@ pub struct Replica {
     is_notification_pending: bool,
     pending_log_changes: Vec<LogChange>,
     is_sync_clock_stopped: bool,
+    is_restored: bool,
 }
 
 impl Replica {
@@ -109,6 +110,7 @@ impl Replica {
         let grace_period = settings.grace_period;
         let durability = Durability::new(device_id, run_id, settings, &stored, StdRng::from_rng(&mut rng), now)?;
         let withheld_keys = withheld_keys::WithheldKeys::load(&stored.local_records, now)?;
+        let erased_files = erased_files::ErasedFiles::load(&stored.local_records, &stored.log, now)?;
         let mut synchronizer = Synchronizer::new(device_id, StdRng::from_rng(&mut rng), now);
         for entry in stored.log.iter_entries() {
             synchronizer.insert_entry(entry.into(), EntryOrigin::Disk);
@@ -126,7 +128,7 @@ impl Replica {
             sync_time: now,
         };
         let mut replica = Self {
-            maintenance: Maintenance::new(&core, grace_period, withheld_keys),
+            maintenance: Maintenance::new(&core, grace_period, withheld_keys, erased_files),
             core,
             rng,
             next_share_number: ShareNumber { device: device_id, run_id, counter: 0 },
@@ -141,15 +143,24 @@ impl Replica {
             is_notification_pending: false,
             pending_log_changes: Vec::new(),
             is_sync_clock_stopped: false,
+            is_restored: false,
         };
         replica.mirror_all_devices();
         replica.advance_state();
         Ok(replica)
     }
 
-    /// Call it right after [`Self::new`] if the database had no entries. See [`Synchronizer::record_empty_start`].
-    pub fn record_empty_start(&mut self) {
-        self.core.synchronizer.record_empty_start();
+    /// Call it right after [`Self::new`]. A database that was lost counts as empty, however often the process restarts, until
+    /// it has more than the entries of its contacts. See [`Synchronizer::record_empty_start`].
+    pub fn detect_empty_start(&mut self) {
+        if !self.core.log.iter_entries().any(entries::is_history) {
+            self.core.synchronizer.record_empty_start();
+        }
+    }
+
+    /// Records that the data directory was restored or copied at some time.
+    pub fn record_restore(&mut self) {
+        self.is_restored = true;
     }
 
     /// Call it right after [`Self::new`] if the database may be a backup. It may then lack pins that the group counts, so
@@ -305,6 +316,7 @@ impl Replica {
             }
         }
         self.update_device_state();
+        self.maintenance.erased_files.update_awaited_pins(&self.core);
         self.advance_durability();
         while self.is_write_due() {
             self.start_write();
@@ -360,6 +372,7 @@ impl Replica {
                 Output::SendAfterWrite(peer, message) => {
                     self.writer.defer_message(peer, ControlMessage::Durability(message))
                 }
+                Output::PublishLoss(file_id) => self.maintenance.schedule_review(file_id),
                 Output::PublishHolding { file_id, is_urgent } => {
                     self.registers.schedule_holding(file_id, is_urgent, &self.core, &mut self.rng);
                 }

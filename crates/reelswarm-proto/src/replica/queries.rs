@@ -1,5 +1,6 @@
 //! Read-only access to a replica's state.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
@@ -44,6 +45,11 @@ impl Replica {
         self.core.has_reconciled && !self.core.synchronizer.is_resuming()
     }
 
+    /// A backup from before the first join cannot be told from a group of one device, and has no address to dial.
+    pub fn is_restored_alone(&self) -> bool {
+        self.is_restored && self.core.log.current_device_count() == 1
+    }
+
     pub fn is_removed(&self) -> bool {
         self.core.log.is_removed(self.core.device_id) || self.core.log.is_finalized(self.core.device_id)
     }
@@ -79,9 +85,15 @@ impl Replica {
         })
     }
 
-    /// Returns for how much longer a share that a removed device has erased may still be republished.
-    pub fn get_republication_wait(&self) -> Option<Duration> {
-        self.maintenance.erased_files.get_remaining_time(&self.core.log, self.core.now)
+    /// Returns for how much longer a share that a removed device has erased may still be republished, and be
+    /// selected instead of `file_id`.
+    pub fn get_republication_wait(&self, file_id: FileId) -> Option<Duration> {
+        self.maintenance.erased_files.get_remaining_time(file_id, &self.core)
+    }
+
+    /// Returns the devices that may still republish an erased later version of `file_id` after that wait.
+    pub fn list_awaited_holders(&self, file_id: FileId) -> BTreeSet<DeviceId> {
+        self.maintenance.erased_files.list_awaited_holders(file_id, &self.core.log)
     }
 
     /// Also fails while a retraction that is not valid has compacted a later version, which no device has republished yet.

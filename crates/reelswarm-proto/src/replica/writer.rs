@@ -32,14 +32,14 @@ struct Transaction {
 }
 
 impl Transaction {
-    /// Whether this transaction stores a received entry of `author` whose ID begins with `short_id`.
-    fn has_received_entry(&self, short_id: ShortId, author: DeviceId) -> bool {
+    /// Whether this transaction stores a received entry of one of `authors` whose ID begins with `short_id`.
+    fn has_received_entry(&self, short_id: ShortId, authors: [Option<DeviceId>; 2]) -> bool {
         let mut min_id = [0; 32];
         min_id[..short_id.0.len()].copy_from_slice(&short_id.0);
         self.entry_changes
             .range(EntryId::from_bytes(min_id)..)
             .take_while(|(entry_id, _)| ShortId::from(**entry_id) == short_id)
-            .any(|(_, entry)| entry.as_ref().is_some_and(|entry| entry.author() == author))
+            .any(|(_, entry)| entry.as_ref().is_some_and(|entry| authors.contains(&Some(entry.author()))))
     }
 }
 
@@ -79,16 +79,22 @@ impl Writer {
 
 /// Whether the user is told if no other device has an entry of `kind`. Shares have receipts instead.
 fn is_propagation_reported(kind: EntryKind) -> bool {
-    use EntryKind::{Abandon, Admit, DeviceInfo, Holdings, Invite, Machine, Offer, Rekey, Share, Withhold};
-    !matches!(kind, Offer | Abandon | Share | Invite | Admit | Rekey | Holdings | DeviceInfo | Machine | Withhold)
+    use EntryKind::{Abandon, Admit, DeviceInfo, Holdings, Invite, Loss, Machine, Offer, Rekey, Share, Withhold};
+    !matches!(
+        kind,
+        Offer | Abandon | Loss | Share | Invite | Admit | Rekey | Holdings | DeviceInfo | Machine | Withhold
+    )
 }
 
 impl Replica {
-    /// An author takes the return of its entry as proof of storage, so such an entry waits for its commit.
+    /// An author takes the return of its entry as proof of storage, so such an entry waits for its commit. Any peer
+    /// may have signed with the root key.
     pub(super) fn push_entries(&mut self, peer: DeviceId, entries: Vec<PushedEntry>) {
         let (unwritten_entries, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| {
             let mut transactions = self.writer.outstanding.iter().chain([&self.writer.next]);
-            transactions.any(|transaction| transaction.has_received_entry(entry.short_id, peer))
+            transactions.any(|transaction| {
+                transaction.has_received_entry(entry.short_id, [Some(peer), self.core.log.root_id()])
+            })
         });
         if !unwritten_entries.is_empty() {
             self.writer.defer_message(peer, ControlMessage::Sync(SyncMessage::Push { entries: unwritten_entries }));
@@ -157,6 +163,7 @@ impl Replica {
             Transaction { authored_entries, start_time: self.core.now, ..std::mem::take(&mut self.writer.next) };
         let mut batch =
             WriteBatch { local_records: self.durability.start_write(self.core.now), ..WriteBatch::default() };
+        batch.local_records.extend(self.maintenance.erased_files.take_changed_record());
         if transaction.command.is_some() {
             let withheld_keys = &mut self.maintenance.withheld_keys;
             batch.local_records.extend(withheld_keys.record_omissions(&transaction.authored_entries, &self.core));

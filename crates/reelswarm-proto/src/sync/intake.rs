@@ -7,13 +7,14 @@
 //! A flooder can give every device different entries before they learn of each other's. Each device therefore grants
 //! only its share of one burst for the whole group, and that burst shrinks with the member's unused quota. A rate
 //! alone exceeds the quota once entries spread slowly, so [`GrowthRecord`] also limits each device to its share of the rest.
+//! Only running devices take entries, so the shares are divided among those.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use reelswarm_log::{AUTHORING_QUOTA_BYTES, Account, Charge, MEMBER_QUOTA_BYTES};
+use reelswarm_log::{AUTHORING_QUOTA_BYTES, Account, Charge, EntryKind, MEMBER_QUOTA_BYTES};
 
 use super::neighbours::DRAWN_PEER_COUNT;
 use crate::rate_limit::{Rate, RateLimiter};
@@ -27,7 +28,8 @@ const REFILL_SECONDS: u64 = 8;
 /// The larger bursts for drawn peers add up to the group's burst divided by this.
 const DRAWN_BURST_DIVISOR: u64 = 4;
 /// The growth allowances of all devices add up to the unused quota divided by this. Drawn peers add a quarter, and a
-/// device can spend its allowance once on entries that fit and once on random acceptance, so it has to exceed 2.5.
+/// device can spend its allowance once on entries that fit and once on random acceptance, so it has to exceed 2.5
+/// times the sum of the [`Budget`]s.
 const GROWTH_DIVISOR: u64 = 3;
 /// A device remembers what it took for one to two periods. The quota holds if entries spread within half a period.
 const GROWTH_PERIOD: Duration = Duration::from_secs(120);
@@ -50,6 +52,35 @@ pub(super) enum Source {
     Drawn,
     /// This device is catching up from a drawn peer, which delivers all that its member ever published.
     CatchUp,
+}
+
+/// A burst and an allowance. A reserve takes what `General` refuses, so that a member's backlog of grants or admissions
+/// does not delay its later shares, and no backlog delays its retractions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Budget {
+    General,
+    RetractionReserve,
+    ShareReserve,
+}
+
+impl Budget {
+    fn find_reserve(kind: EntryKind) -> Option<Self> {
+        use EntryKind::*;
+        match kind {
+            Retract | PersistentRetract | Remove | Abandon | Loss => Some(Self::RetractionReserve),
+            Offer | Share | Rekey | Withhold | Holdings => Some(Self::ShareReserve),
+            _ => None,
+        }
+    }
+
+    /// Returns how many times smaller than `General` this budget is.
+    fn get_divisor(self) -> u64 {
+        match self {
+            Self::General => 1,
+            Self::RetractionReserve => 8,
+            Self::ShareReserve => 16,
+        }
+    }
 }
 
 /// What this device took directly from one account in one period.
@@ -110,23 +141,22 @@ impl GrowthRecord {
 }
 
 pub(super) struct Intake {
-    direct_limiter: RateLimiter,
+    direct_limiters: BTreeMap<Budget, RateLimiter>,
     excess_limiter: RateLimiter,
-    growth_records: BTreeMap<Account, GrowthRecord>,
+    growth_records: BTreeMap<(Account, Budget), GrowthRecord>,
     period_end_time: Duration,
 }
 
 /// Returns the number of parts of the group's burst and allowance, of which this device grants one to `source`.
-fn count_shares(charge: Charge, source: Source, peer_count: u64) -> u64 {
+fn count_shares(charge: Charge, source: Source, running_count: u64) -> u64 {
     let drawn_share_count = DRAWN_BURST_DIVISOR * DRAWN_PEER_COUNT as u64 * charge.member_device_count.max(1);
-    if source == Source::Drawn { drawn_share_count.min(peer_count) } else { peer_count }
+    if source == Source::Drawn { drawn_share_count.min(running_count) } else { running_count }
 }
 
 impl Intake {
     pub fn new() -> Self {
         Self {
-            // Each charge sets this rate.
-            direct_limiter: RateLimiter::new(EXCESS_RATE),
+            direct_limiters: BTreeMap::new(),
             excess_limiter: RateLimiter::new(EXCESS_RATE),
             growth_records: BTreeMap::new(),
             period_end_time: GROWTH_PERIOD,
@@ -137,7 +167,7 @@ impl Intake {
         &mut self,
         charge: Charge,
         source: Source,
-        peer_count: u64,
+        running_count: u64,
         rng: &mut StdRng,
         now: Duration,
     ) -> bool {
@@ -153,15 +183,30 @@ impl Intake {
         if source == Source::CatchUp {
             return true;
         }
-        let (unused_bytes, share_count) = (quota_bytes - charge.used_bytes, count_shares(charge, source, peer_count));
+        let share_count = count_shares(charge, source, running_count);
+        let mut budgets = [Budget::General].into_iter().chain(Budget::find_reserve(charge.kind));
+        budgets.any(|budget| self.charge_budget(budget, charge, share_count * budget.get_divisor(), rng, now))
+    }
+
+    fn charge_budget(
+        &mut self,
+        budget: Budget,
+        charge: Charge,
+        share_count: u64,
+        rng: &mut StdRng,
+        now: Duration,
+    ) -> bool {
+        let unused_bytes = charge.account.quota_bytes() - charge.used_bytes;
         let burst_tokens = unused_bytes.max(MIN_UNUSED_BYTES).div_ceil(UNUSED_QUOTA_DIVISOR * share_count);
-        self.direct_limiter.rate = Rate { burst_tokens, tokens_per_second: burst_tokens.div_ceil(REFILL_SECONDS) };
+        let rate = Rate { burst_tokens, tokens_per_second: burst_tokens.div_ceil(REFILL_SECONDS) };
+        let limiter = self.direct_limiters.entry(budget).or_insert_with(|| RateLimiter::new(rate));
+        limiter.rate = rate;
         // An entry that exceeds the burst empties the bucket, and passes with the probability that keeps the mean rate.
         let token_count = charge.cost_bytes.min(burst_tokens);
         let expected_bytes = charge.retained_bytes * token_count / charge.cost_bytes;
         let allowance_bytes = unused_bytes.saturating_sub(QUOTA_MARGIN_BYTES) / (GROWTH_DIVISOR * share_count);
-        let growth_record = self.growth_records.entry(charge.account).or_default();
-        self.direct_limiter.take_tokens(founder_id, token_count, now)
+        let growth_record = self.growth_records.entry((charge.account, budget)).or_default();
+        limiter.take_tokens(charge.account.member_id.founder(), token_count, now)
             && growth_record.accept_charge(charge, expected_bytes, allowance_bytes, rng)
     }
 
@@ -170,7 +215,7 @@ impl Intake {
             self.period_end_time = now + GROWTH_PERIOD;
             self.growth_records.retain(|_, record| record.start_period());
         }
-        self.direct_limiter.remove_full_buckets(now);
+        self.direct_limiters.values_mut().for_each(|limiter| limiter.remove_full_buckets(now));
         self.excess_limiter.remove_full_buckets(now);
     }
 }
@@ -185,6 +230,7 @@ mod tests {
     fn create_charge(cost_bytes: u64, used_bytes: u64) -> Charge {
         let account = Account { member_id: MemberId::from_bytes([1; 32]), is_current: true };
         Charge {
+            kind: EntryKind::Grant,
             account,
             cost_bytes,
             retained_bytes: cost_bytes,
@@ -264,6 +310,21 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn backlog_leaves_reserves_for_shares_and_retractions() {
+        let (mut intake, mut rng, mut used_bytes) = (Intake::new(), StdRng::seed_from_u64(1), 0);
+        let accepted_bytes = [EntryKind::Grant, EntryKind::Share, EntryKind::Retract].map(|kind| {
+            let initial_bytes = used_bytes;
+            let build_charge = |used_bytes| Charge { kind, ..create_charge(512, used_bytes) };
+            while intake.accept_charge(build_charge(used_bytes), Source::Drawn, 2000, &mut rng, Duration::ZERO) {
+                used_bytes += 512;
+            }
+            used_bytes - initial_bytes
+        });
+        assert!(accepted_bytes[1] > 30 << 10 && accepted_bytes[2] > 60 << 10, "{accepted_bytes:?}");
+        assert!(accepted_bytes[1] + accepted_bytes[2] < accepted_bytes[0] / 5, "{accepted_bytes:?}");
     }
 
     #[test]

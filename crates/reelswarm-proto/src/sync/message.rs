@@ -47,6 +47,13 @@ pub struct SetSummary {
     pub is_syncing: bool,
 }
 
+impl SetSummary {
+    /// Sent by a device that started with an empty database. To an earlier release, it is merely a different root.
+    pub(super) fn new_empty_start() -> Self {
+        Self { root: Digest::from_bytes([0; 32]), is_syncing: true }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeQuery {
     pub prefix: Prefix,

@@ -10,6 +10,7 @@
 //!
 //! `docs/formats/sync.md` specifies the messages, timers and limits.
 
+mod draws;
 mod gossip;
 mod index;
 mod intake;
@@ -23,6 +24,7 @@ mod pulls;
 mod reconciler;
 mod relay;
 mod session;
+mod successors;
 mod superseded;
 mod synchronizer;
 #[cfg(test)]
@@ -98,6 +100,7 @@ impl From<EntryKind> for EntryClass {
             | EntryKind::PersistentRetract
             | EntryKind::Revoke
             | EntryKind::RevokeRetractions
+            | EntryKind::Loss
             | EntryKind::Withhold => EntryClass::Urgent,
             EntryKind::Holdings | EntryKind::Unknown => EntryClass::Background,
         }

@@ -11,6 +11,7 @@ use rand::RngExt;
 use reelswarm_crypto::DeviceId;
 
 use super::Outbox;
+use super::draws::DrawHistory;
 use super::message::{SetSummary, SyncMessage};
 use super::peers::{Peers, Presence};
 
@@ -65,6 +66,7 @@ struct Subscription {
 pub(super) struct Neighbours {
     /// Whether probes may be waiting behind a backlog. Closing a slow neighbour's link would then discard its entries.
     pub is_backlog_queued: bool,
+    pub draws: DrawHistory,
     /// Oldest first.
     subscriptions: Vec<Subscription>,
     subscriber_deadlines: BTreeMap<DeviceId, Duration>,
@@ -125,7 +127,9 @@ impl Neighbours {
             self.reset_search_backoff();
         }
         self.remove_subscriber(peer);
-        self.unanswered_probes.remove(&peer);
+        if self.unanswered_probes.remove(&peer).is_some_and(|probe| probe.is_drawn) {
+            self.draws.record_outcome(false, now);
+        }
         // Failed samples suggest a partition. The smaller side fails more often, so it samples faster.
         if self.sampled_peer == Some(peer) {
             self.next_sample_time = self.next_sample_time.min(Some(now + RETRY_INTERVAL));
@@ -190,6 +194,7 @@ impl Neighbours {
         let Some((_, probe)) = self.unanswered_probes.extract_if(peer..=peer, is_match).next() else { return false };
         if probe.is_drawn {
             self.record_drawn_peer(peer);
+            self.draws.record_outcome(true, now);
         }
         self.sampled_peer.take_if(|sampled_peer| *sampled_peer == peer);
         let renewal_time = now + RENEWAL_INTERVAL.mul_f64(peers.rng.random_range(0.75..1.25));
@@ -243,7 +248,11 @@ impl Neighbours {
             .unanswered_probes
             .extract_if(.., |_, probe| now >= probe.send_time + peers.adapt_timeout(probe.timeout.max(min_timeout)))
             .collect();
+        self.draws.remove_expired_outcomes(now);
         for (peer, probe) in expired_probes {
+            if probe.is_drawn {
+                self.draws.record_outcome(false, now);
+            }
             // A peer that accepts no inbound connection can subscribe while a dial to it is failing.
             let subscriber_deadline = self.subscriber_deadlines.get(&peer).copied();
             if !self.is_subscribed_to(peer) && subscriber_deadline > Some(probe.send_time + SUBSCRIBER_TIMEOUT) {

@@ -52,6 +52,8 @@ pub(super) struct Peers {
     devices_by_site: BTreeMap<SiteId, Vec<DeviceId>>,
     /// May include this device.
     storage_devices: BTreeSet<DeviceId>,
+    /// The devices that have reconciled at some time, which may include this one.
+    established_devices: BTreeSet<DeviceId>,
     observations: BTreeMap<DeviceId, (Presence, Duration)>,
     ban_deadlines: BTreeMap<DeviceId, Duration>,
     mute_deadlines: BTreeMap<DeviceId, Duration>,
@@ -74,6 +76,7 @@ impl Peers {
             devices: Vec::new(),
             devices_by_site: BTreeMap::new(),
             storage_devices: BTreeSet::new(),
+            established_devices: BTreeSet::new(),
             observations: BTreeMap::new(),
             ban_deadlines: BTreeMap::new(),
             mute_deadlines: BTreeMap::new(),
@@ -108,6 +111,14 @@ impl Peers {
         }
     }
 
+    pub fn record_established_device(&mut self, device: DeviceId) {
+        self.established_devices.insert(device);
+    }
+
+    pub fn is_established(&self, device: DeviceId) -> bool {
+        self.established_devices.contains(&device)
+    }
+
     /// Returns the other storage devices, if this device is one.
     pub fn list_storage_peers(&self) -> Vec<DeviceId> {
         let is_storage = self.storage_devices.contains(&self.own_device);
@@ -115,9 +126,10 @@ impl Peers {
     }
 
     /// Whether `others` and this device are most of the group, most of its storage devices, or a sample of most sites.
-    pub fn is_quorum(&self, others: &BTreeSet<DeviceId>) -> bool {
-        let devices =
-            || others.iter().filter(|device| self.sites_by_device.contains_key(device)).chain([&self.own_device]);
+    /// With `has_started_empty`, this device counts only if it is new.
+    pub fn is_quorum(&self, others: &BTreeSet<DeviceId>, has_started_empty: bool) -> bool {
+        let own_device = (!has_started_empty || !self.is_established(self.own_device)).then_some(&self.own_device);
+        let devices = || others.iter().filter(|device| self.sites_by_device.contains_key(device)).chain(own_device);
         let storage_count = devices().filter(|device| self.storage_devices.contains(device)).count();
         let sites = BTreeSet::from_iter(others.iter().filter_map(|&device| self.get_site(device)).chain(self.own_site));
         2 * devices().count() > self.len() + 1

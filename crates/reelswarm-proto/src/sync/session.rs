@@ -132,6 +132,10 @@ impl Session {
         !self.requests.is_empty()
     }
 
+    pub fn has_query(&self) -> bool {
+        self.requests.values().any(|(request, _)| matches!(request, Request::Ranges(_)))
+    }
+
     pub fn is_difference_large(&self) -> bool {
         let listed_id_count: usize = self.queued_ranges.iter().map(|range| usize::from(range.max_listed_ids)).sum();
         listed_id_count > LARGE_DIFFERENCE_ID_COUNT
@@ -309,7 +313,7 @@ impl Session {
 
     fn build_request(&mut self, index: &EntryIndex, verification: &VerificationQueue) -> Option<Request> {
         // One query stays in flight during a bulk load, so that the IDs do not run out for a round trip.
-        let has_query = self.requests.values().any(|(request, _)| matches!(request, Request::Ranges(_)));
+        let has_query = self.has_query();
         let missing_id_limit = if has_query { MAX_ENTRIES_PER_MESSAGE } else { MAX_MISSING_IDS };
         if self.queued_ranges.is_empty() || self.missing_ids.len() >= missing_id_limit {
             let ids = std::iter::from_fn(|| self.missing_ids.pop());

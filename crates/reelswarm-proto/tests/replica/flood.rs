@@ -158,6 +158,7 @@ fn syncing_device_limits_a_peer_that_it_did_not_draw() {
         let (cost_bytes, peer) = (ENTRY_BYTES, Some(flooder));
         let is_refused = |&used_bytes: &u64| {
             let charge = Charge {
+                kind: EntryKind::Unknown,
                 account,
                 cost_bytes,
                 retained_bytes: cost_bytes,

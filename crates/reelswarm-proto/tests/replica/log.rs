@@ -159,6 +159,23 @@ fn founder_that_forgot_every_peer_keeps_its_copy_and_reconciles_when_one_appears
 }
 
 #[test]
+fn removal_by_the_root_key_is_propagated_only_once_another_disk_has_it() {
+    let mut cluster = Cluster::new("aab", 21);
+    let admin = cluster.add_admin("a");
+    cluster.wait_until_converged();
+    cluster.stop_node(admin);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.disk_mode = crate::node::DiskMode::Full);
+    let targets = vec![reelswarm_log::RemovalTarget::Device(cluster.get_device_id(admin))];
+    let root_key = Some(cluster.root_key.clone().into());
+    cluster.run_command(0, Command::Remove { targets, expired_retractions: [].into(), root_key }).unwrap();
+    cluster.advance_clock(Duration::from_secs(10));
+    assert!(!cluster.get_replica(2).log().is_current(cluster.get_device_id(admin)));
+    assert!(!cluster.get_replica(0).synchronizer().is_propagated());
+    cluster.nodes[1].disk_mode = crate::node::DiskMode::Healthy;
+    cluster.wait_until(|cluster| cluster.get_replica(0).synchronizer().is_propagated());
+}
+
+#[test]
 fn pin_survives_a_lost_database_and_a_first_reconciliation_with_a_stale_peer() {
     let mut cluster = Cluster::new("aaab", 10);
     cluster.nodes[1].partition = 1;

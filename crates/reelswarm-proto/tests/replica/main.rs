@@ -19,3 +19,4 @@ mod saving;
 mod space;
 mod storage;
 mod successors;
+mod versions;

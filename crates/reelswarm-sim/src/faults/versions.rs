@@ -23,8 +23,10 @@ impl VersionPaths {
     }
 
     fn check_stack(&self, log: &Log, first_id: FileId) -> CheckResult {
-        let is_visible = |file_id| matches!(log.get_file_state(file_id), FileState::Live | FileState::Offered);
+        let is_listed = |file_id| matches!(log.get_file_state(file_id), FileState::Live | FileState::Offered);
         let paths = self.0.iter().filter(|(_, path)| path[0] == first_id).map(|(&file_id, path)| (file_id, path));
+        let has_intact_version = paths.clone().any(|(file_id, _)| is_listed(file_id) && !log.is_share_lost(file_id));
+        let is_visible = |file_id| is_listed(file_id) && !(has_intact_version && log.is_share_lost(file_id));
         let visible_paths = paths.clone().filter(|(file_id, _)| is_visible(*file_id));
         let mut expected = Vec::from_iter(visible_paths.clone().map(|(file_id, path)| (path.len() as u32, file_id)));
         expected.sort_unstable();

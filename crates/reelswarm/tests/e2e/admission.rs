@@ -10,6 +10,17 @@ fn list_member_names(node: &Node) -> Vec<String> {
     collect_field(&node.run_json(&["members"])["members"], "name").into_iter().map(str::to_owned).collect()
 }
 
+/// Returns once the joiner has the index of `inviter`, and has noticed that the two are no quorum.
+fn join_stale_inviter(workspace: &Workspace, name: &str, inviter: &Node, invite_arguments: &[&str]) -> Node {
+    let mut node = workspace.create_node(name);
+    node.join_group(&inviter.create_token(invite_arguments)).expect_json();
+    node.start_daemon();
+    node.wait_for_json(&["status"], |status| {
+        status["state"] == "isolated" && status["index_digest"] == inviter.run_json(&["status"])["index_digest"]
+    });
+    node
+}
+
 #[test]
 fn join_can_be_repeated_after_a_lost_reply_and_a_crash_of_the_inviter() {
     let workspace = Workspace::new();
@@ -68,8 +79,6 @@ fn changes_on_both_sides_of_a_partition_merge_into_one_membership() {
     let workspace = Workspace::new();
     let [mut founder, mut bob, mut carol] = workspace.start_group(["founder", "bob", "carol"]);
     let mut admin = workspace.add_node("admin", &founder, &["admin", "--admin"]);
-    // With the only storage device, a side of the partition is a quorum.
-    admin.set_config(r#"storage_role = "storage""#);
     wait_for_equal_indexes(&[&founder, &admin, &bob, &carol]);
     [&mut admin, &mut bob, &mut carol].into_iter().for_each(Node::stop_daemon);
     founder.run_json(&["remove", "bob", "--force"]);
@@ -77,7 +86,7 @@ fn changes_on_both_sides_of_a_partition_merge_into_one_membership() {
     [&mut founder, &mut dave].into_iter().for_each(Node::stop_daemon);
     admin.start_daemon();
     admin.run_json(&["remove", "carol", "--force"]);
-    let erin = workspace.add_node("erin", &admin, &["erin"]);
+    let erin = join_stale_inviter(&workspace, "erin", &admin, &["erin"]);
 
     [&mut founder, &mut dave, &mut bob, &mut carol].into_iter().for_each(Node::start_daemon);
     wait_for_equal_indexes(&[&founder, &admin, &dave, &erin]);
@@ -129,9 +138,6 @@ fn relayed_entries_of_a_removed_admin_admit_nobody_and_are_undone_by_a_rejection
 fn returning_device_revives_neither_a_retracted_file_nor_a_removed_member() {
     let workspace = Workspace::new();
     let [mut admin, mut sleeper, mut removed] = workspace.start_group(["admin", "sleeper", "removed"]);
-    // With the only storage device, a side of the partition is a quorum.
-    sleeper.set_config(r#"storage_role = "storage""#);
-    wait_for_equal_indexes(&[&admin, &sleeper, &removed]);
     workspace.write_source("cut.mov", 50_000);
     let file_id = admin.save_file("cut.mov");
     [&mut sleeper, &mut removed].into_iter().for_each(Node::stop_daemon);
@@ -140,8 +146,9 @@ fn returning_device_revives_neither_a_retracted_file_nor_a_removed_member() {
     admin.stop_daemon();
 
     sleeper.start_daemon();
-    let laptop = workspace.add_node("laptop", &sleeper, &["--device"]);
-    laptop.wait_until_listed(&file_id);
+    let laptop = join_stale_inviter(&workspace, "laptop", &sleeper, &["--device"]);
+    laptop.run_command(&["list"]).expect_failure(3, "--offline");
+    assert_eq!(collect_field(&laptop.run_json(&["list", "--offline"])["files"], "file_id"), [&file_id]);
     admin.start_daemon();
     assert_eq!(wait_for_equal_indexes(&[&admin, &sleeper, &laptop])["file_count"], 0);
     assert_eq!(list_member_names(&laptop), ["admin", "sleeper"]);
@@ -223,4 +230,22 @@ fn inviter_on_a_rolled_back_volume_refuses_a_used_token_and_accepts_an_unused_on
     other.join_group(&unused_token).expect_failure(1, "only 1 of the 2 other devices");
     laptop.start_daemon();
     other.join_group(&unused_token).expect_json();
+}
+
+#[test]
+fn founder_restored_from_before_the_first_join_warns_until_it_finds_the_group() {
+    let workspace = Workspace::new();
+    let [mut founder] = workspace.start_group(["founder"]);
+    founder.back_up_device();
+    assert_eq!(founder.run_command(&["list"]).stderr, "");
+    let mut bob = workspace.add_node("bob", &founder, &["bob"]);
+    [&mut founder, &mut bob].into_iter().for_each(Node::stop_daemon);
+
+    founder.restore_device();
+    assert!(founder.run_command(&["list"]).stderr.contains("may be stale"));
+    let diagnosis = founder.run_command(&["doctor"]);
+    assert!(diagnosis.exit_code == Some(1) && diagnosis.stdout.contains("earlier address"), "{}", diagnosis.stdout);
+    bob.start_daemon();
+    wait_for_equal_indexes(&[&founder, &bob]);
+    assert_eq!(founder.run_command(&["list"]).stderr, "");
 }

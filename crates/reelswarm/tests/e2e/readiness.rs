@@ -114,13 +114,18 @@ fn two_emptied_devices_do_not_make_each_other_ready() {
     nodes.iter_mut().for_each(Node::stop_daemon);
     for node in &mut nodes[..2] {
         fs::remove_file(node.data_directory.join("entries.redb")).unwrap();
-        node.start_daemon();
     }
-    // Every attempt has to fail. The last one does so after the two devices have found each other.
-    wait_until(|| {
-        let failure = nodes[1].run_command(&["list"]).expect_failure(3, "--offline").to_string();
-        if failure.contains("still catching up") { Ok(()) } else { Err(failure) }
-    });
+    // The second start finds the entries of the contacts in the database.
+    for _ in 0..2 {
+        nodes[..2].iter_mut().for_each(Node::start_daemon);
+        // Every attempt has to fail. The last one does so after the two devices have found each other.
+        wait_until(|| {
+            let failure = nodes[1].run_command(&["list"]).expect_failure(3, "--offline").to_string();
+            if failure.contains("still catching up") { Ok(()) } else { Err(failure) }
+        });
+        nodes[..2].iter_mut().for_each(Node::stop_daemon);
+    }
+    nodes[..2].iter_mut().for_each(Node::start_daemon);
     nodes[2].start_daemon();
     assert_eq!(list_names(&nodes[1].run_json(&["list"])), ["cut.mov"]);
 }

@@ -1,7 +1,6 @@
 //! The right to read one file through one address.
 
 use std::convert::Infallible;
-use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +12,7 @@ use tokio::sync::SetOnce;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::control::{Control, Freshness};
+use crate::control::{Control, FileVersions, Freshness};
 use crate::error::NodeError;
 use crate::transfer::{RangeReader, Transfers};
 
@@ -45,7 +44,7 @@ pub struct Grant {
 }
 
 impl Grant {
-    /// It ends, permanently, when a fetch of the file would.
+    /// It ends, permanently, when a fetch of the file would, or when the only copy is lost.
     pub fn start(media: Media, control: Control, transfers: Transfers) -> Arc<Self> {
         let (token, (end_reason, idle_reader)) = (blake3::Hash::from_bytes(rand::random()), Default::default());
         let grant = Arc::new(Self { media, token, control, transfers, end_reason, idle_reader });
@@ -55,7 +54,8 @@ impl Grant {
 
     async fn watch_log(self: Arc<Self>) {
         let Media { file_id, accepts_unconfirmed, .. } = self.media;
-        let withdrawal = self.transfers.run_until_withdrawn(file_id, pending::<Result<Infallible, _>>());
+        let loss = async { Err::<Infallible, _>(FileVersions(&self.control).wait_for_loss(file_id).await) };
+        let withdrawal = self.transfers.run_until_withdrawn(file_id, loss);
         let Err(reason) =
             self.run_until_ended(self.transfers.run_while_confirmed(file_id, accepts_unconfirmed, withdrawal)).await;
         self.end_grant(reason);

@@ -86,6 +86,8 @@ impl Synchronizer {
                 self.relay.handle_reply(peer, sequence, &self.peers);
             }
             SyncMessage::QueryRanges { request_id, partition, salt, ranges } => {
+                let successor_ids = self.successors.take_successors(peer, salt, &self.index, now);
+                push_entries(peer, &successor_ids, reader, &mut self.outbox);
                 let replies = ranges.into_iter().map(|range| self.index.answer_query(partition, range, salt)).collect();
                 self.outbox.send_message(peer, SyncMessage::RangeReplies { request_id, replies });
             }
@@ -146,9 +148,21 @@ impl Synchronizer {
 
     fn handle_push(&mut self, peer: DeviceId, mut entries: Vec<PushedEntry>) {
         entries.iter().for_each(|entry| self.propagation.remove_entry(entry.short_id));
-        if self.verification.has_capacity(peer) && !self.peers.is_muted(peer) {
-            entries.retain(|entry| self.index.resolve_short_id(entry.short_id).is_none());
+        if self.peers.is_muted(peer) {
+            return;
+        }
+        entries.retain(|entry| self.index.resolve_short_id(entry.short_id).is_none());
+        let (has_capacity, has_new_entries) = (self.verification.has_capacity(peer), !entries.is_empty());
+        if has_capacity {
             self.verification.submit_batch(peer, false, entries, &mut self.outbox);
+        }
+        // Before a listing, the peer pushes the successors of entries that it no longer lists. A catch-up needs them.
+        let is_needed = has_new_entries && !self.is_up_to_date();
+        if let Some(session) =
+            self.reconciler.sessions.get_mut(&peer).filter(|session| is_needed && session.has_query())
+        {
+            session.has_omissions |= !has_capacity;
+            session.await_batch(self.verification.get_last_batch_id());
         }
     }
 

@@ -22,6 +22,7 @@ use super::propagation::PropagationTracker;
 use super::pulls::{MAX_PULLS_PER_PEER, PullTable};
 use super::reconciler::Reconciler;
 use super::relay::Relay;
+use super::successors::SuccessorTable;
 use super::verification::VerificationQueue;
 use super::{BatchId, EntryClass, EntryOrigin, EntryReader, EntrySummary, Outbox, SyncAction, SyncState};
 use crate::rate_limit::{Rate, RateLimiter};
@@ -55,6 +56,7 @@ pub struct Synchronizer {
     relay: Relay,
     propagation: PropagationTracker,
     reconciler: Reconciler,
+    successors: SuccessorTable,
     precedence: Precedence,
     verification: VerificationQueue,
     message_limiter: RateLimiter,
@@ -63,7 +65,10 @@ pub struct Synchronizer {
     refusal_limiter: RateLimiter,
     outbox: Outbox,
     state: SyncState,
+    /// Ends when the device reaches the group, or turns out to be new.
     has_started_empty: bool,
+    /// See [`Self::record_history`].
+    has_history: bool,
     has_reconciled: bool,
     has_reached_group: bool,
     /// Set from a start or a long suspension until the device has the entries of an up-to-date peer or of a quorum. After
@@ -89,6 +94,7 @@ impl Synchronizer {
             relay: Relay::default(),
             propagation: PropagationTracker::default(),
             reconciler: Reconciler::default(),
+            successors: SuccessorTable::default(),
             precedence: Precedence::default(),
             verification: VerificationQueue::default(),
             message_limiter: RateLimiter::new(PEER_MESSAGE_RATE),
@@ -98,6 +104,7 @@ impl Synchronizer {
             outbox: Outbox::default(),
             state: SyncState::Syncing,
             has_started_empty: false,
+            has_history: false,
             has_reconciled: false,
             has_reached_group: false,
             quorum_deadline: Some(now + MINORITY_TIMEOUT),
@@ -146,6 +153,11 @@ impl Synchronizer {
     /// Must follow [`Self::set_device`].
     pub fn set_storage_role(&mut self, device: DeviceId, is_storage: bool) {
         self.peers.set_storage_role(device, is_storage);
+    }
+
+    /// Records that the log shows an earlier reconciliation of `device`, so that an empty database of it is a lost one.
+    pub fn record_established_device(&mut self, device: DeviceId) {
+        self.peers.record_established_device(device);
     }
 
     pub fn remove_device(&mut self, device: DeviceId) {
@@ -207,6 +219,11 @@ impl Synchronizer {
         self.propagation.remove_entry(entry_id.into());
     }
 
+    /// Reports a stored entry that has compacted another, if no session of a peer may miss both.
+    pub fn record_successor(&mut self, entry_id: EntryId) {
+        self.successors.record_successor(entry_id);
+    }
+
     /// Reports an entry that the log will never store again, so that sessions do not request it.
     pub fn record_superseded_entry(&mut self, entry_id: EntryId) {
         self.verification.superseded_ids.insert(entry_id);
@@ -237,8 +254,8 @@ impl Synchronizer {
             Some(peer) if !self.is_up_to_date() && self.reconciler.sessions.contains_key(&peer) => Source::CatchUp,
             Some(_) => Source::Drawn,
         };
-        let peer_count = self.peers.len().max(1) as u64;
-        let is_accepted = self.intake.accept_charge(charge, source, peer_count, &mut self.peers.rng, now);
+        let running_count = self.neighbours.draws.estimate_running_count(self.peers.len().max(1) as u64);
+        let is_accepted = self.intake.accept_charge(charge, source, running_count, &mut self.peers.rng, now);
         if let Some(peer) = charge.peer.filter(|_| !is_accepted) {
             self.reconciler.sessions.entry(peer).and_modify(|session| session.has_refusals = true);
             if !self.refusal_limiter.take_tokens(peer, charge.cost_bytes, now) {
@@ -301,6 +318,9 @@ impl Synchronizer {
 
     fn summarize_set(&self) -> SetSummary {
         let is_syncing = !self.is_up_to_date();
+        if is_syncing && self.has_started_empty {
+            return SetSummary::new_empty_start();
+        }
         SetSummary { root: self.index.get_root(), is_syncing }
     }
 
@@ -314,6 +334,7 @@ impl Synchronizer {
         self.peers.remove_expired_records(self.now);
         self.verification.remove_expired_records(self.now);
         self.intake.remove_expired_records(self.now);
+        self.successors.remove_expired_sessions(self.now);
         for limiter in [&mut self.message_limiter, &mut self.gossip_limiter, &mut self.refusal_limiter] {
             limiter.remove_full_buckets(self.now);
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 
 use super::{ISOLATION_TIMEOUT, Synchronizer};
+use crate::sync::message::SetSummary;
 use crate::sync::reconciler::Reconciler;
 use crate::sync::{Presence, SyncMessage, SyncState};
 
@@ -28,6 +29,8 @@ const LINK_RESET_THRESHOLD: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub(super) struct PartialReconciliations {
     peers: BTreeSet<DeviceId>,
+    /// Those of `peers` that have not lost their databases, and so count toward a quorum.
+    voters: BTreeSet<DeviceId>,
     /// When the device stops waiting for a ready peer.
     deadline: Option<Duration>,
     /// Whether `peers` include an up-to-date one, or form a quorum.
@@ -67,9 +70,20 @@ impl Synchronizer {
         self.reconciler.has_ready_source()
     }
 
-    /// Records that this process started with an empty database, so that one syncing peer never makes it ready.
+    /// Records that this process started without a history, so that it forms no quorum with one syncing peer.
     pub fn record_empty_start(&mut self) {
         self.has_started_empty = true;
+    }
+
+    /// Records that this device has published its first state, so that it was empty because it is new.
+    pub fn record_first_publication(&mut self) {
+        self.has_started_empty = false;
+    }
+
+    /// Records that an entry has arrived that only a reconciled device signs. A peer of an empty device may have lost its
+    /// database too, and then supplies none.
+    pub fn record_history(&mut self) {
+        self.has_history = true;
     }
 
     /// Returns to the state of a new process.
@@ -125,10 +139,10 @@ impl Synchronizer {
         self.reconciler.record_root(self.index.get_root(), now);
         for peer in self.reconciler.remove_muted_peers(&self.peers) {
             // This device has all that it takes from that peer. It would otherwise stay syncing if no other answers.
-            self.record_reconciliation(peer, false, true);
+            self.record_reconciliation(peer, None, true);
         }
         for (peer, summary) in self.reconciler.take_covered_candidates() {
-            self.record_reconciliation(peer, summary.is_syncing, false);
+            self.record_reconciliation(peer, Some(summary), false);
         }
         while !self.reconciler.is_idle() {
             let is_up_to_date = self.is_up_to_date();
@@ -138,7 +152,7 @@ impl Synchronizer {
             });
             let Some((peer, session)) = finished_sessions.next() else { return };
             if !session.has_omissions {
-                self.record_reconciliation(peer, session.peer_summary.is_syncing, session.has_refusals);
+                self.record_reconciliation(peer, Some(session.peer_summary), session.has_refusals);
             } else if !self.is_up_to_date() {
                 self.probe_peer(peer);
             }
@@ -147,14 +161,20 @@ impl Synchronizer {
     }
 
     /// Records that this device has all entries that it takes from `peer`.
-    fn record_reconciliation(&mut self, peer: DeviceId, is_peer_syncing: bool, has_refusals: bool) {
+    fn record_reconciliation(&mut self, peer: DeviceId, summary: Option<SetSummary>, has_refusals: bool) {
         if self.is_up_to_date() {
             return;
         }
         let is_new_peer = self.partial_reconciliations.peers.insert(peer);
         let peer_count = self.partial_reconciliations.peers.len();
-        self.partial_reconciliations.has_quorum |=
-            !is_peer_syncing || self.peers.is_quorum(&self.partial_reconciliations.peers);
+        let is_peer_syncing = summary.is_some_and(|summary| summary.is_syncing);
+        if summary != Some(SetSummary::new_empty_start()) || !self.peers.is_established(peer) {
+            self.partial_reconciliations.voters.insert(peer);
+        }
+        let has_sources = !self.has_started_empty || peer_count >= RESTART_PEER_COUNT;
+        self.partial_reconciliations.has_quorum |= !is_peer_syncing
+            || peer_count >= self.peers.len()
+            || (has_sources && self.peers.is_quorum(&self.partial_reconciliations.voters, self.has_started_empty));
         if !(is_peer_syncing || has_refusals) || peer_count >= self.peers.len() {
             return self.set_state(SyncState::Ready);
         }
@@ -166,11 +186,10 @@ impl Synchronizer {
         }
         let mut timeout = self.peers.adapt_timeout(READY_PEER_TIMEOUT);
         if is_peer_syncing && !self.has_reconciled && peer_count < RESTART_PEER_COUNT {
-            // A peer with an intact database becomes ready by itself, and then ends this wait.
-            if self.has_started_empty {
+            if self.has_started_empty && !self.has_history {
                 return;
             }
-            if peer_count < self.peers.len().div_ceil(2) {
+            if self.has_started_empty || peer_count < self.peers.len().div_ceil(2) {
                 timeout = MINORITY_TIMEOUT;
             }
         }
@@ -202,6 +221,8 @@ impl Synchronizer {
             self.set_state(SyncState::Syncing);
             // A session that was postponed before the isolation would not find the entries written since.
             self.reconciler.clear_candidates();
+            // The failed probes say nothing about the other devices.
+            self.neighbours.draws = Default::default();
             self.neighbours.reset_search_backoff();
         }
     }
@@ -222,7 +243,7 @@ impl Synchronizer {
     fn set_state(&mut self, state: SyncState) {
         let was_up_to_date = self.is_up_to_date();
         if state == SyncState::Ready && (self.partial_reconciliations.has_quorum || self.peers.is_empty()) {
-            (self.has_reached_group, self.quorum_deadline) = (true, None);
+            (self.has_reached_group, self.quorum_deadline, self.has_started_empty) = (true, None, false);
         }
         (self.state, self.partial_reconciliations) = (state, PartialReconciliations::default());
         if state == SyncState::Ready && !was_up_to_date {

@@ -1,10 +1,15 @@
 //! When a device counts as reconciled (invariant I4), and when its entries count as propagated.
 
+use std::collections::VecDeque;
 use std::time::Duration;
+
+use reelswarm_log::EntryId;
 
 use super::cluster::{Cluster, get_device_id};
 use super::start_cluster;
 use crate::sync::EntryClass::Urgent;
+use crate::sync::index::Partition;
+use crate::sync::message::SetSummary;
 use crate::sync::{SyncAction, SyncMessage, SyncState};
 
 fn is_any_resuming(cluster: &Cluster) -> bool {
@@ -93,8 +98,39 @@ fn two_stale_devices_wait_for_the_rest_of_the_group() {
     }
 }
 
+#[test]
+fn empty_device_works_with_a_lone_stale_peer_as_an_isolated_pair() {
+    let mut cluster = Cluster::new(6, 1, 1);
+    cluster.preload_entries(&[1, 2, 3, 4, 5], Urgent, 10);
+    cluster.nodes[0].synchronizer.record_empty_start();
+    cluster.nodes[0].synchronizer.record_history();
+    cluster.is_blocked = |first, second| (first < 2) != (second < 2);
+    cluster.advance_seconds(45);
+    assert_eq!(list_request_states::<2>(&cluster), [SyncState::Isolated; 2]);
+    assert!(cluster.nodes[0].synchronizer.has_reconciled() && !cluster.nodes[0].synchronizer.has_reached_group());
+    cluster.is_blocked = |_, _| false;
+    cluster.run_until(15, |cluster| list_request_states::<2>(cluster) == [SyncState::Ready; 2]);
+}
+
 fn list_request_states<const N: usize>(cluster: &Cluster) -> [SyncState; N] {
     std::array::from_fn(|index| cluster.nodes[index].synchronizer.get_request_state())
+}
+
+#[test]
+fn storage_device_that_has_lost_its_database_is_no_quorum() {
+    let mut cluster = Cluster::new(5, 1, 1);
+    cluster.preload_entries(&[1, 2, 3, 4], Urgent, 10);
+    for node in &mut cluster.nodes {
+        node.synchronizer.set_storage_role(get_device_id(0), true);
+        node.synchronizer.record_established_device(get_device_id(0));
+    }
+    cluster.nodes[0].synchronizer.record_empty_start();
+    cluster.nodes[0].synchronizer.record_history();
+    cluster.is_blocked = |first, second| (first < 2) != (second < 2);
+    cluster.advance_seconds(60);
+    assert_eq!(list_request_states::<2>(&cluster), [SyncState::Isolated; 2]);
+    cluster.is_blocked = |_, _| false;
+    cluster.run_until(15, |cluster| list_request_states::<2>(cluster) == [SyncState::Ready; 2]);
 }
 
 #[test]
@@ -124,6 +160,47 @@ fn session_that_missed_a_listed_entry_does_not_end_the_catch_up() {
     cluster.nodes[1].entries = entries;
     cluster.run_until(5, |cluster| cluster.get_state(0) == SyncState::Ready);
     assert!(cluster.is_converged());
+}
+
+#[test]
+fn catch_up_receives_the_successor_of_an_entry_that_is_compacted_between_two_listings() {
+    let mut cluster = start_cluster(2, 2);
+    cluster.preload_entries(&[0, 1], Urgent, 2000);
+    cluster.preload_entries(&[1], Urgent, 1);
+    let is_missing = |cluster: &Cluster, id: &EntryId| !cluster.nodes[0].entries.contains_key(id);
+    let compacted_id = *cluster.nodes[1].entries.keys().find(|id| is_missing(&cluster, id)).unwrap();
+    cluster.nodes[0].synchronizer.restart_reconciliation();
+    let mut successor_id = None;
+    let (mut queue, now) = (VecDeque::new(), cluster.now);
+    let summary = SetSummary { root: cluster.nodes[1].synchronizer.get_root(), is_syncing: false };
+    queue.push_back((0, SyncMessage::SetChanged { summary }));
+    while let Some((index, message)) = queue.pop_front() {
+        let is_content_query = matches!(message, SyncMessage::QueryRanges { partition: Partition::Content, .. });
+        let node = &mut cluster.nodes[index];
+        node.synchronizer.handle_message(get_device_id(1 - index), message, &node.entries, now);
+        let mut actions = VecDeque::from(node.synchronizer.poll_actions(&node.entries, now));
+        while let Some(action) = actions.pop_front() {
+            match action {
+                SyncAction::Send { message, .. } => queue.push_back((1 - index, message)),
+                SyncAction::Verify { batch_id, entries } => {
+                    node.apply_batch(batch_id, entries, now);
+                    actions.extend(node.synchronizer.poll_actions(&node.entries, now));
+                }
+                SyncAction::Disconnect { .. } => {}
+            }
+        }
+        if is_content_query && index == 1 && successor_id.is_none() {
+            cluster.nodes[1].entries.remove(&compacted_id);
+            cluster.nodes[1].synchronizer.remove_entry(compacted_id);
+            cluster.preload_entries(&[1], Urgent, 1);
+            successor_id = cluster.nodes[1].entries.keys().copied().find(|id| is_missing(&cluster, id));
+            cluster.nodes[1].synchronizer.record_successor(successor_id.unwrap());
+        }
+        if cluster.get_state(0) == SyncState::Ready {
+            break;
+        }
+    }
+    assert!(cluster.get_state(0) == SyncState::Ready && !is_missing(&cluster, &successor_id.unwrap()));
 }
 
 #[test]

@@ -1,0 +1,44 @@
+"""Restoring one file of a bulk retraction makes an earlier release list differently, if the admin has not met it.
+
+Steps:
+1. cleo runs release 62e5c46. ben's laptop retracts two files of his desktop with one command, and is removed.
+2. cleo stops, and the admin's daemon restarts. The admin restores one of the files.
+3. cleo starts again.
+
+Promises: B11, I15. Needs REELSWARM_62E5C46_BINARY.
+Expected: all devices list the same files, whether or not `restore` is refused.
+--control leaves out the stop and the restart, so that the admin's daemon knows cleo's release.
+"""
+
+import os
+import sys
+
+import lib
+
+IS_CONTROL = "--control" in sys.argv
+
+
+def run_scenario(world):
+    ana, ben = (world.add(name, machine=name) for name in ("ana", "ben"))
+    laptop = world.add("laptop", device_of=ben, machine="laptop")
+    new_binary, old_binary = world.binary, os.environ["REELSWARM_62E5C46_BINARY"]
+    world.binary = old_binary
+    cleo = world.add("cleo", machine="cleo")
+    world.binary = new_binary
+    file_ids = [ben.share(tags=["season-1"]) for _ in range(2)]
+    assert set(file_ids) <= set(world.saved) and world.converge()
+    assert laptop.cli("retract", "--tag", "season-1")[0] == 0 and world.converge()
+    laptop.stop()
+    assert ana.cli("remove", "--device", laptop.device_id, "--force")[0] == 0 and world.converge()
+    if not IS_CONTROL:
+        cleo.stop()
+        ana.stop()
+        assert ana.start()
+    world.say("restore:", ana.cli("restore", file_ids[0]))
+    if not IS_CONTROL:
+        world.binary = old_binary
+        assert cleo.start()
+    world.expect(lib.wait(lambda: ana.ids() == cleo.ids(), 10), "both releases list the same files")
+
+
+lib.run(run_scenario, sys.argv[1])
