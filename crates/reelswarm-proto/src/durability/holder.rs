@@ -37,8 +37,6 @@ pub(super) struct OpenRequest {
     options: RequestOptions,
     /// Space is allocated, and the copy will be pinned when it is complete.
     is_accepted: bool,
-    /// The copy was incomplete when the request was accepted.
-    has_fetched: bool,
     /// When the peer first asked for `operation`.
     arrival_time: Duration,
     renewal_time: Duration,
@@ -52,7 +50,6 @@ impl OpenRequest {
     fn get_requirement(&self, min_read_time: Duration) -> Requirement {
         match self.operation {
             Operation::Query => Requirement::Level(self.options.verification_level),
-            Operation::Store if self.has_fetched => Requirement::Level(self.options.verification_level),
             // The file can do without this pin, or the release that follows demands a read of one of the pins.
             Operation::Store if self.options.is_rebalance => Requirement::Level(self.options.verification_level),
             Operation::Takeover if self.options.is_background => Requirement::Level(self.options.verification_level),
@@ -107,7 +104,6 @@ impl RequestTable {
                 operation,
                 options,
                 is_accepted,
-                has_fetched: repeated.is_some_and(|request| request.has_fetched),
                 arrival_time,
                 renewal_time: now,
                 last_answer: None,
@@ -225,8 +221,6 @@ impl Durability {
                 }
                 continue;
             }
-            self.requests.get_request(file_id, peer).has_fetched |=
-                self.copies.get_copy(file_id).is_none_or(|copy| !copy.is_complete());
             if !self.copies.has_sealed_copy(file_id) {
                 if request.options.is_background {
                     self.announcements.defer_evictions(self.read_clocks(context));

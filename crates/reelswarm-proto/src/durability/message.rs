@@ -123,9 +123,9 @@ pub enum VerificationLevel {
     /// Every piece was checked in the last minutes.
     #[default]
     Recent,
-    /// Every piece was checked at some time, and the copy's file has not changed since.
+    /// Like `ReadFromDrive`, but the hashes with which an earlier release wrote the copy suffice.
     Recorded,
-    /// Like `Recorded`, and that check read the drive.
+    /// Every piece was read from the drive at some time, and the copy's file has not changed since.
     ReadFromDrive,
 }
 

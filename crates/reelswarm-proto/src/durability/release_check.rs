@@ -1,7 +1,7 @@
 //! Decides which verification each request demands of the receiver's copy.
 //!
 //! A release gives up an intact copy, so one remaining copy must have just been read from its drive. The others need
-//! only a recorded verification. That read is requested last, when nothing else can make the release fail. For a
+//! only an earlier read. The new one is requested last, when nothing else can make the release fail. For a
 //! rebalancing, which leaves its copy as cache, the holder may answer from a read of the last day.
 
 use std::cmp::Reverse;
@@ -21,8 +21,8 @@ impl Collection {
     pub fn get_verification_level(&self) -> VerificationLevel {
         match self.purpose {
             Purpose::Save => VerificationLevel::Recent,
-            Purpose::Release if !self.search.is_background => VerificationLevel::ReadFromDrive,
-            Purpose::Release | Purpose::Repair | Purpose::Rebalance => VerificationLevel::Recorded,
+            Purpose::Release | Purpose::Rebalance => VerificationLevel::ReadFromDrive,
+            Purpose::Repair => VerificationLevel::Recorded,
         }
     }
 

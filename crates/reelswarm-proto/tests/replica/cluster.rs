@@ -321,6 +321,7 @@ impl Cluster {
         let file_id = self.share_file(index);
         self.wait_until_saved(index, file_id);
         self.advance_clock(Duration::from_secs(1));
+        self.reset_verification_counts();
         (file_id, self.list_pinners(file_id).into_iter().find(|&pinner| pinner != index).unwrap())
     }
 
@@ -394,6 +395,11 @@ impl Cluster {
 
     pub fn count_entries(&self, index: usize, kind: EntryKind) -> usize {
         self.get_replica(index).log().iter_entries().filter(|entry| entry.kind() == kind).count()
+    }
+
+    /// Excludes the reads so far, such as the first one of each pin, from `successful_verification_count`.
+    pub fn reset_verification_counts(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.successful_verification_count = 0);
     }
 
     pub fn count_started_fetches(&self) -> usize {

@@ -146,6 +146,32 @@ fn inject_faulty_write(cluster: &mut Cluster, index: usize, file_id: FileId) {
 }
 
 #[test]
+fn faulty_write_of_either_copy_does_not_save_a_share() {
+    for victim in [0, 2] {
+        let mut cluster = Cluster::new("aab", 8);
+        let file_id = cluster.begin_share(0, FILE_BYTES, 2);
+        // The replica gets its pieces from the sharer's memory.
+        cluster.advance_clock(Duration::from_secs(2));
+        inject_faulty_write(&mut cluster, victim, file_id);
+        cluster.finish_share(0, file_id);
+        cluster.nodes[2].disk.copies.get_mut(&file_id).unwrap().is_committed = true;
+        cluster.get_process(2).fetches.clear();
+        cluster.send_event(2, Event::CopyCompleted { file_id, should_seed: false });
+        cluster.wait_until_saved(0, file_id);
+    }
+}
+
+#[test]
+fn faulty_write_of_a_repair_is_not_announced_as_a_pin() {
+    let mut cluster = Cluster::new("aab", 9);
+    let (file_id, replica) = cluster.save_file(0);
+    inject_faulty_write(&mut cluster, 1, file_id);
+    cluster.remove_device(replica);
+    cluster.wait_until(|cluster| is_listed_pinner(cluster, 0, 1, file_id));
+    assert!(cluster.nodes[1].disk.has_intact_copy(file_id));
+}
+
+#[test]
 fn repeated_small_clock_steps_do_not_end_a_grace_period() {
     let mut cluster = Cluster::new("aab", 10);
     cluster.reconfigure_nodes([2], |node| {

@@ -276,14 +276,14 @@ fn deleted_or_corrupt_large_copy_does_not_save_a_share() {
 }
 
 #[test]
-fn long_replica_transfer_causes_no_reread() {
+fn long_replica_transfer_causes_one_read_of_each_copy() {
     let mut cluster = Cluster::new("abc", 15);
     let file_id = cluster.begin_share(0, LARGE_FILE_BYTES, 2);
     cluster.finish_share(0, file_id);
     cluster.advance_clock(Duration::from_secs(590));
     cluster.assert_pending(0, file_id, "a replica has received");
     cluster.wait_until_saved(0, file_id);
-    assert!(cluster.nodes.iter().all(|node| node.successful_verification_count == 0));
+    assert!(cluster.nodes.iter().all(|node| node.successful_verification_count == node.disk.copies.len()));
 }
 
 #[test]

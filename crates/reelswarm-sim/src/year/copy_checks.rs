@@ -177,6 +177,7 @@ impl World {
     pub fn update_pinners(&mut self, file_id: FileId, pinners: Vec<usize>) {
         if self.oracle.files[&file_id].copies.pinners != pinners {
             self.trace_file(FOUNDER_INDEX, file_id, format!("observes the pins {pinners:?}"));
+            self.check_faulty_writes(file_id, &pinners);
         }
         let corrupt_names = Vec::from_iter(
             pinners.iter().filter(|&&index| self.is_corrupt(index, file_id)).map(|&index| self.name_machine(index)),

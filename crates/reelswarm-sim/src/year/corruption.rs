@@ -18,6 +18,8 @@ const SCRUB_INTERVAL: Duration = Duration::from_hours(30 * 24);
 /// A release may rely on a reread that is this old, and one that leaves its copy as cache on one of the last day.
 const MAX_REREAD_AGE: Duration = HOUR;
 const MAX_REBALANCE_REREAD_AGE: Duration = DAY;
+/// A new replica for which a shorter delay is drawn is corrupt from its commit on.
+const MAX_FAULTY_WRITE_DELAY: Duration = Duration::from_mins(1);
 
 impl World {
     /// Whether the copy has damage that its machine has not found.
@@ -26,10 +28,30 @@ impl World {
     }
 
     /// Called for each new copy. The delay is log-uniform, so both faulty writes and slow decay are frequent.
-    pub fn schedule_corruption(&mut self, machine_index: usize, file_id: FileId) {
-        if self.rng.random_ratio(self.scenario.options.corruption_per_mille, 1000) {
-            let delay = self.draw_delay(10_000, SCRUB_INTERVAL.as_millis() as u32);
-            self.schedule_after(delay, YearEvent::Operation(machine_index, Operation::Corrupt(file_id)));
+    pub fn schedule_corruption(&mut self, machine_index: usize, file_id: FileId, is_replica: bool) {
+        if !self.rng.random_ratio(self.scenario.options.corruption_per_mille, 1000) {
+            return;
+        }
+        let delay = self.draw_delay(10_000, SCRUB_INTERVAL.as_millis() as u32);
+        let copy = self.machines[machine_index].get_replica().get_local_copy(file_id);
+        if delay > MAX_FAULTY_WRITE_DELAY || !is_replica || copy.is_some_and(|copy| copy.is_pinned) {
+            return self.schedule_after(delay, YearEvent::Operation(machine_index, Operation::Corrupt(file_id)));
+        }
+        self.count_event("copy.FaultyWrite");
+        self.oracle.corruption_times.insert((file_id, machine_index), self.now);
+        self.oracle.faulty_writes.insert(((file_id, machine_index), self.now));
+        self.schedule_operation(machine_index, Duration::ZERO..SCRUB_INTERVAL, Operation::Scrub(file_id));
+    }
+
+    /// A file's only pin is exempt, because a device pins the last copy without reading it.
+    pub fn check_faulty_writes(&mut self, file_id: FileId, pinners: &[usize]) {
+        let is_faulty = |&&index: &&usize| {
+            let key = (file_id, index);
+            self.oracle.corruption_times.get(&key).is_some_and(|&time| self.oracle.faulty_writes.contains(&(key, time)))
+        };
+        if let Some(index) = pinners.iter().find(is_faulty).filter(|_| pinners.len() > 1) {
+            let description = format!("is pinned by machine {index}, whose write was faulty");
+            self.report_file_violation(ViolationKind::UnreadPin, file_id, description);
         }
     }
 

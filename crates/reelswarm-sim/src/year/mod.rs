@@ -113,6 +113,10 @@ mod tests {
     use super::*;
 
     fn run_small_group(seed_count: u64, day_count: u32) -> YearReport {
+        run_with_corruption(seed_count, day_count, 50)
+    }
+
+    fn run_with_corruption(seed_count: u64, day_count: u32, corruption_per_mille: u32) -> YearReport {
         let seeds = SeedOptions { first_seed: 0, seed_count, thread_count: None, should_trace: false };
         let machine_count = Some(7);
         run_seeds(&YearOptions {
@@ -120,7 +124,7 @@ mod tests {
             day_count,
             machine_count,
             incident_interval_days: 1,
-            corruption_per_mille: 50,
+            corruption_per_mille,
             is_studio: false,
             should_run_every_probe: false,
         })
@@ -136,6 +140,13 @@ mod tests {
             assert!(report.event_counts.contains_key(name), "the run has no event {name}");
         }
         assert!(report.traffic_gigabytes["repair"] > 0);
+    }
+
+    #[test]
+    fn faulty_write_never_becomes_a_pin() {
+        let report = run_with_corruption(2, 2, 1000);
+        assert!(report.event_counts.contains_key("copy.FaultyWrite"));
+        assert!(!report.violations.contains_key(&ViolationKind::UnreadPin), "{:?}", report.violations);
     }
 
     #[test]

@@ -35,6 +35,7 @@ pub enum ViolationKind {
     SpareCopyMissing,
     SurplusPin,
     UnverifiedRelease,
+    UnreadPin,
     ReplicaWhileDraining,
     RepeatedReread,
     ExcessiveRereads,
@@ -109,6 +110,8 @@ pub(super) struct Oracle {
     pub last_replication_time: Duration,
     /// When each corrupt copy that its machine has not found was damaged, by file and machine index.
     pub corruption_times: BTreeMap<(FileId, usize), Duration>,
+    /// The items of `corruption_times`, present or past, whose copies were corrupt from their commit on.
+    pub faulty_writes: BTreeSet<((FileId, usize), Duration)>,
     pub losses: Vec<Loss>,
     pub max_due_hours: BTreeMap<ViolationKind, u64>,
     /// The number of events at the last line of progress.
@@ -165,6 +168,7 @@ impl World {
                 self.trace_file(machine_index, file_id, "reports it saved".into());
                 self.count_completion(machine_index, "Save");
                 self.oracle.get_file(file_id).is_saved = true;
+                self.check_faulty_writes(file_id, &self.list_pinners(file_id));
             }
             if state != Some(ShareState::Pending) {
                 self.oracle.pending_shares.remove(&(machine_index, file_id));

@@ -335,7 +335,7 @@ impl World {
         if kind == TransferKind::Output {
             self.machines[machine_index].disk.outputs.insert(file_id, self.oracle.get_size(file_id));
         } else {
-            self.schedule_corruption(machine_index, file_id);
+            self.schedule_corruption(machine_index, file_id, kind == TransferKind::Replica);
             self.machines[machine_index].disk.copies.update_copy(file_id, |copy| copy.is_committed = true);
         }
         if let Some(event) = kind.build_completion_event(file_id) {

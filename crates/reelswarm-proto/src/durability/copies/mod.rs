@@ -26,8 +26,8 @@ pub(crate) use self::state::{CopyRecord, SeedIntent};
 use self::state::{CopyState, Pin, RecordedVerification, Retention};
 use self::totals::CopyTotals;
 pub(crate) use self::verification::Requirement;
-use self::verification::{Verification, compute_max_fetch_duration};
-use self::verification_queue::VerificationQueue;
+use self::verification::Verification;
+use self::verification_queue::{ReadPriority, VerificationQueue};
 use super::timers::{TimerSet, UptimeClock};
 use super::{Context, Nonce, Output, PinId, Settings, StoredState, is_replicated};
 use crate::error::ReplicaError;
@@ -265,11 +265,7 @@ impl CopyTable {
     /// As [`Self::register_use`], but the ledger also counts the ciphertext.
     fn register_copy(&mut self, file_id: FileId, size_bytes: u64, now: Duration) -> &mut CopyState {
         let copy = self.register_use(file_id, size_bytes, now);
-        if std::mem::take(&mut copy.record.is_output_only) {
-            let size_bytes = copy.size_bytes();
-            copy.first_fetch_deadline = Some(now + compute_max_fetch_duration(size_bytes));
-            self.ledger.add_copy(size_bytes);
-        } else if std::mem::take(&mut copy.is_unallocated) {
+        if std::mem::take(&mut copy.record.is_output_only) | std::mem::take(&mut copy.is_unallocated) {
             copy.record.size_bytes = copy.record.size_bytes.max(size_bytes);
             let size_bytes = copy.size_bytes();
             self.ledger.add_copy(size_bytes);
@@ -307,13 +303,10 @@ impl CopyTable {
 
     /// Seeds and pins the copy that sealing has committed.
     pub(super) fn commit_sealed_copy(&mut self, file_id: FileId, size_bytes: u64, now: Duration) {
-        if self.register_copy(file_id, size_bytes, now).has_damage_report {
-            // Replicas read pieces during sealing, so the report of a damaged one can precede this call.
-            self.set_integrity(file_id, true, None);
-            self.ensure_verified(file_id, Requirement::RECENT, now);
-        } else {
-            self.set_integrity(file_id, true, Some(Verification::new(None, size_bytes, now)));
-        }
+        self.register_copy(file_id, size_bytes, now);
+        self.set_integrity(file_id, true, None);
+        // The read runs while the replicas fetch and read their own copies.
+        self.ensure_verified(file_id, Requirement::RECENT, now);
         self.announce_copy(file_id);
         self.create_pin(file_id, None);
     }
@@ -379,10 +372,7 @@ impl CopyTable {
             self.outputs.push(Output::DeleteCopy(file_id));
             return;
         };
-        // A report about an unknown copy may have crossed its deletion, so it does not count as a verification.
         let copy = self.copies.get(&file_id);
-        let first_fetch_deadline = copy.and_then(|copy| copy.first_fetch_deadline);
-        let is_first_fetch = first_fetch_deadline.is_some_and(|time| context.now <= time);
         let was_complete = copy.is_some_and(|copy| copy.is_complete);
         let is_repaired_pin = !was_complete && copy.is_some_and(CopyState::is_pinned);
         if should_seed || !self.has_sealed_copy(file_id) {
@@ -390,15 +380,11 @@ impl CopyTable {
         }
         self.end_fetch(file_id);
         if !was_complete {
-            self.set_integrity(file_id, true, is_first_fetch.then(|| Verification::new(None, size_bytes, context.now)));
-            if first_fetch_deadline.is_some() {
-                // A slow fetch has also checked every piece, but not recently.
-                self.update_record(file_id, |record| record.verification = RecordedVerification::Hashed);
-            }
+            self.set_integrity(file_id, true, None);
         }
         if is_repaired_pin {
             // The fetch replaced only the pieces that were known to be damaged.
-            self.ensure_verified(file_id, Requirement::RECENT, context.now);
+            self.verification_queue.request_read(file_id, size_bytes, ReadPriority::RepairedPin, context.now);
         }
         if should_seed {
             self.announce_copy(file_id);
@@ -442,10 +428,10 @@ impl CopyTable {
             copy.has_recurring_damage &= verification.is_none();
             copy.may_be_torn &= verification.is_none();
             (copy.is_being_reread, copy.is_checking_presence) = (false, false);
-            (copy.first_fetch_deadline, copy.presence_time) = (None, None);
+            copy.presence_time = None;
             copy.is_provisional &= !is_complete;
             self.verification_queue.remove_read(file_id);
-            let recorded = verification.map(Verification::to_record).unwrap_or_default();
+            let recorded = verification.map_or(RecordedVerification::None, |_| RecordedVerification::ReadFromDrive);
             self.update_record(file_id, |record| record.verification = recorded);
             self.mark_file(file_id);
         }
@@ -481,9 +467,9 @@ impl CopyTable {
             }
             return is_present;
         }
-        match copy.verification.and_then(Verification::get_next_reread_time).filter(|&time| now < time) {
+        match copy.verification.map(Verification::get_next_reread_time).filter(|&time| now < time) {
             Some(time) => self.timers.schedule_timer(file_id, time),
-            None => self.verification_queue.request_read(file_id, copy.size_bytes(), requirement.is_urgent(), now),
+            None => self.verification_queue.request_read(file_id, copy.size_bytes(), requirement.get_priority(), now),
         }
         false
     }
@@ -644,8 +630,8 @@ impl CopyTable {
 
     /// Repeats the request for the reread that ends `has_recurring_damage`, because the queue may be full.
     pub(super) fn verify_repaired_copy(&mut self, file_id: FileId, now: Duration) {
-        if self.get_copy(file_id).is_some_and(|copy| copy.has_recurring_damage && copy.is_complete) {
-            self.ensure_verified(file_id, Requirement::RECENT, now);
+        if let Some(copy) = self.copies.get(&file_id).filter(|copy| copy.has_recurring_damage && copy.is_complete) {
+            self.verification_queue.request_read(file_id, copy.size_bytes(), ReadPriority::RepairedPin, now);
             self.timers.schedule_timer(file_id, now + FETCH_RETRY_DELAY);
         }
     }
@@ -673,9 +659,6 @@ impl CopyTable {
             self.fetch_count += 1;
             copy.fetched_bytes = Some(0);
             self.outputs.push(Output::FetchCopy(file_id));
-        }
-        if copy.lease_count == 0 && copy.fetched_bytes.is_none() {
-            copy.first_fetch_deadline = None;
         }
         self.totals.update_copy(file_id, Some(copy));
     }

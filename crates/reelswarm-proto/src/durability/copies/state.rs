@@ -52,7 +52,7 @@ pub enum OutputState {
 pub enum RecordedVerification {
     #[default]
     None,
-    /// A seal or a fetch hashed the pieces before they reached the disk.
+    /// Written by earlier releases for a seal or a fetch. It supports no release, because the write may have been faulty.
     Hashed,
     ReadFromDrive,
 }
@@ -140,9 +140,6 @@ pub struct CopyState {
     pub(super) is_provisional: bool,
     /// Until when the fetch continues without a request.
     pub(super) resume_deadline: Duration,
-    /// Until when the running fetch counts as a verification: it created the copy and has not been interrupted, so it
-    /// hashes every piece. Any other fetch reuses stored pieces without reading them.
-    pub(super) first_fetch_deadline: Option<Duration>,
     pub(super) verification: Option<Verification>,
     pub(super) is_checking_presence: bool,
     /// A presence check supports only the decisions that are made when its result arrives.

@@ -1,8 +1,10 @@
-//! How long one check of every piece of a copy supports receipts.
+//! How long one read of every piece of a copy supports receipts. A seal or a fetch supports none: it hashes the pieces
+//! before they reach the drive.
 
 use std::time::Duration;
 
 use super::state::{CopyState, RecordedVerification};
+use super::verification_queue::ReadPriority;
 use crate::durability::VerificationLevel;
 
 const MIN_VALIDITY: Duration = Duration::from_secs(5);
@@ -41,15 +43,17 @@ impl Requirement {
         }
     }
 
-    /// Whether a save or a new pin waits for the verification.
-    pub(super) fn is_urgent(self) -> bool {
-        matches!(self, Self::Level(VerificationLevel::Recent))
+    pub(super) fn get_priority(self) -> ReadPriority {
+        if matches!(self, Self::Level(VerificationLevel::Recent)) {
+            ReadPriority::NewPin
+        } else {
+            ReadPriority::Release
+        }
     }
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Verification {
-    /// `None` for a seal or a fetch, which hash the pieces before they reach the disk.
     pub reread_start_time: Option<Duration>,
     end_time: Duration,
     validity: Duration,
@@ -65,13 +69,8 @@ impl Verification {
         Self { reread_start_time: None, end_time: now, validity }
     }
 
-    pub fn to_record(self) -> RecordedVerification {
-        self.reread_start_time.map_or(RecordedVerification::Hashed, |_| RecordedVerification::ReadFromDrive)
-    }
-
-    /// Returns `None` unless this verification was a reread.
-    pub fn get_next_reread_time(self) -> Option<Duration> {
-        self.reread_start_time.map(|_| self.end_time + MIN_REREAD_INTERVAL)
+    pub fn get_next_reread_time(self) -> Duration {
+        self.end_time + MIN_REREAD_INTERVAL
     }
 
     pub fn is_valid(self, now: Duration) -> bool {
@@ -84,11 +83,6 @@ impl Verification {
             self.validity = self.validity.max(now - self.end_time + VALIDITY_CAP).min(compute_max_validity(size_bytes));
         }
     }
-}
-
-/// A first fetch that takes longer than this is not a verification, because its earliest pieces are too old.
-pub(super) fn compute_max_fetch_duration(size_bytes: u64) -> Duration {
-    compute_max_validity(size_bytes).max(VALIDITY_CAP)
 }
 
 fn compute_max_validity(size_bytes: u64) -> Duration {

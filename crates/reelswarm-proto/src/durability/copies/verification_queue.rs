@@ -5,20 +5,30 @@ use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 
-/// More than one, so that a small file does not wait behind a large one. Releases leave the last one to urgent reads.
+/// More than one, so that a small file does not wait behind a large one. The last one is reserved for new pins.
 const MAX_RUNNING_COUNT: usize = 4;
 /// Beyond either bound, a request of a release is refused as `Busy`. A disk reads the bytes in 7 minutes at 500 MB/s.
 const MAX_WAITING_COUNT: usize = 64;
 const MAX_WAITING_BYTES: u64 = 200_000_000_000;
-/// Beyond this bound, an urgent read is refused too.
+/// The bound for the reads of each higher priority.
 const MAX_URGENT_WAITING_COUNT: usize = 4 * MAX_WAITING_COUNT;
 /// Requesters poll every 8 s at least. A waiting read that nobody has requested for this long is dropped.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// What waits for a read, in ascending order of priority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReadPriority {
+    Release,
+    /// Only this device, which has repaired its pin. After an outage of the store, every pin needs such a read.
+    RepairedPin,
+    /// A save, or another device's repair.
+    NewPin,
+}
+
 struct WaitingRead {
     file_id: FileId,
     size_bytes: u64,
-    is_urgent: bool,
+    priority: ReadPriority,
     request_time: Duration,
 }
 
@@ -30,14 +40,16 @@ pub(super) struct VerificationQueue {
 }
 
 impl VerificationQueue {
-    /// Adds or renews the read of `file_id`, unless it is running or the queue is full. `is_urgent` marks a read that a
-    /// save or a repair waits for.
-    pub fn request_read(&mut self, file_id: FileId, size_bytes: u64, is_urgent: bool, now: Duration) {
-        let has_room = if is_urgent { self.waiting_reads.len() < MAX_URGENT_WAITING_COUNT } else { !self.is_full() };
+    /// Adds or renews the read of `file_id`, unless it is running or the queue is full.
+    pub fn request_read(&mut self, file_id: FileId, size_bytes: u64, priority: ReadPriority, now: Duration) {
+        let has_room = match priority {
+            ReadPriority::Release => !self.is_full(),
+            _ => self.waiting_reads.iter().filter(|read| read.priority == priority).count() < MAX_URGENT_WAITING_COUNT,
+        };
         if let Some(read) = self.waiting_reads.iter_mut().find(|read| read.file_id == file_id) {
-            (read.is_urgent, read.request_time) = (read.is_urgent || is_urgent, now);
+            (read.priority, read.request_time) = (read.priority.max(priority), now);
         } else if has_room && !self.start_times.contains_key(&file_id) {
-            self.waiting_reads.push_back(WaitingRead { file_id, size_bytes, is_urgent, request_time: now });
+            self.waiting_reads.push_back(WaitingRead { file_id, size_bytes, priority, request_time: now });
         }
     }
 
@@ -60,8 +72,11 @@ impl VerificationQueue {
         if free_count == 0 {
             return None;
         }
-        self.waiting_reads.retain(|read| read.is_urgent || now < read.request_time + REQUEST_TIMEOUT);
-        let index = self.waiting_reads.iter().position(|read| read.is_urgent).or((free_count > 1).then_some(0))?;
+        self.waiting_reads
+            .retain(|read| read.priority > ReadPriority::Release || now < read.request_time + REQUEST_TIMEOUT);
+        let priority = self.waiting_reads.iter().map(|read| read.priority).max();
+        let priority = priority.filter(|&priority| priority == ReadPriority::NewPin || free_count > 1)?;
+        let index = self.waiting_reads.iter().position(|read| read.priority == priority)?;
         let file_id = self.waiting_reads.remove(index)?.file_id;
         self.start_times.insert(file_id, now);
         Some(file_id)
@@ -70,5 +85,22 @@ impl VerificationQueue {
     pub fn remove_read(&mut self, file_id: FileId) {
         self.start_times.remove(&file_id);
         self.waiting_reads.retain(|read| read.file_id != file_id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_for_a_save_starts_at_once_although_every_pin_was_repaired() {
+        let (mut queue, now) = (VerificationQueue::default(), Duration::ZERO);
+        let build_id = |index: usize| FileId::from_bytes(std::array::from_fn(|byte| (index >> (8 * (byte % 2))) as u8));
+        for index in 1..=2 * MAX_URGENT_WAITING_COUNT {
+            queue.request_read(build_id(index), 1, ReadPriority::RepairedPin, now);
+            queue.start_next_read(now);
+        }
+        queue.request_read(build_id(0), 1, ReadPriority::NewPin, now);
+        assert_eq!(queue.start_next_read(now), Some(build_id(0)));
     }
 }
