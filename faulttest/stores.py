@@ -161,7 +161,7 @@ def delete_state(node: Node) -> None:
 
 def delete_rules_and_jobs(node: Node) -> None:
     """For a clone. All machines share one mount namespace, so these would write to the original's volume."""
-    for name in ("jobs", "subscriptions", "watches"):
+    for name in ("jobs", "stagings", "subscriptions", "watches"):
         delete_path(node.data_directory / name)
     for path in (node.data_directory / STORE_DIRECTORY_NAME).glob("*.staging"):
         path.unlink()

@@ -69,6 +69,10 @@ impl DataDirectory {
         Ok((metadata.ctime(), metadata.ctime_nsec()))
     }
 
+    pub(crate) fn stagings_path(&self) -> PathBuf {
+        self.0.join("stagings")
+    }
+
     pub(crate) fn store_volume_path(&self) -> PathBuf {
         self.0.join("store-volume")
     }

@@ -18,6 +18,7 @@ const PRIVATE_NAMES: &[&str] = &[
     "jobs",
     "root.key",
     "setup-seed",
+    "stagings",
     "store",
     "subscriptions",
     "tokens",

@@ -164,7 +164,12 @@ mod tests {
         let paths = [directory.path().join("camera.path"), table_directory.join("episode.mov"), table_path];
         paths.iter().for_each(|path| fs::write(path, [1; 10_000]).unwrap());
         let store = PieceStore::open(directory.path()).unwrap();
-        crate::OutputStore::open(store.into(), reelswarm_crypto::DeviceId::from_bytes([7; 32])).unwrap();
+        crate::OutputStore::open(
+            store.into(),
+            reelswarm_crypto::DeviceId::from_bytes([7; 32]),
+            directory.path().join("stagings"),
+        )
+        .unwrap();
         delete_oldest_tables(&table_directory, 0).unwrap();
         assert_eq!(paths.map(|path| path.exists()), [true, true, false]);
     }

@@ -69,7 +69,11 @@ impl Control {
         let restoration = Restoration::detect_change(directory, &local_records)?;
         let change_times = ChangeTimes::load(&local_records, &copies);
         let machine = MachineIdentity::new(config.machine_name.as_deref(), identity.group_id);
-        let outputs = PublishedOutputs::load(OutputStore::open(store.clone(), signing_key.device_id())?)?;
+        let outputs = PublishedOutputs::load(OutputStore::open(
+            store.clone(),
+            signing_key.device_id(),
+            directory.stagings_path(),
+        )?)?;
         let volume = convert_usage(store.measure_volume()?);
         let stored_state = StoredState { log, local_records, copies, outputs: outputs.list_sizes(), volume };
         let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };

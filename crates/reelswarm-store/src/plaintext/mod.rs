@@ -15,6 +15,7 @@ use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -103,19 +104,26 @@ pub type StreamReader = Box<dyn Fn(u64, &mut [u8]) -> std::io::Result<()>>;
 
 pub struct OutputStore {
     pieces: Arc<PieceStore>,
+    /// Has a second copy of the header of each staging record, under the same name. It outlasts a lost store.
+    header_directory: PathBuf,
     /// Starts the name of each staging directory of this device.
     staging_prefix: String,
-    /// Any other directory with `staging_prefix` has lost its record, together with the store.
+    /// Any other directory with `staging_prefix` has lost its record and its header.
     staging_names: Mutex<HashSet<String>>,
     volume_access: Arc<VolumeAccess>,
 }
 
 impl OutputStore {
     /// Also returns the stagings that an earlier process has left.
-    pub fn open(pieces: Arc<PieceStore>, device_id: DeviceId) -> Result<(Self, Vec<Staging>)> {
+    pub fn open(
+        pieces: Arc<PieceStore>,
+        device_id: DeviceId,
+        header_directory: PathBuf,
+    ) -> Result<(Self, Vec<Staging>)> {
         let staging_prefix = format!("{STAGING_PREFIX}{}-", hex::encode(&device_id.as_bytes()[..8]));
         let (staging_names, volume_access) = Default::default();
-        let (store, mut stagings) = (Self { pieces, staging_prefix, staging_names, volume_access }, Vec::new());
+        let (store, mut stagings) =
+            (Self { pieces, header_directory, staging_prefix, staging_names, volume_access }, Vec::new());
         for (file_id, record_path) in store.list_records(STAGING_EXTENSION)? {
             match RecordReader::open(&record_path, file_id) {
                 Ok(Some(RecordReader { header, .. })) => stagings.push(Staging { file_id, header, record_path }),
@@ -124,6 +132,7 @@ impl OutputStore {
                 Err(_) => {}
             }
         }
+        stagings.extend(store.list_unrecorded_stagings());
         store.staging_names.lock().extend(stagings.iter().map(|staging| staging.header.staging_name.clone()));
         store.list_paths(PATH_EXTENSION)?.iter().for_each(|record_path| remove_earlier_staging(record_path));
         Ok((store, stagings))
@@ -146,6 +155,9 @@ impl OutputStore {
         let record_path = self.pieces.get_directory()?.join(format!("{file_id}.{suffix}.{STAGING_EXTENSION}"));
         let record = RecordEncoder::with_header(file_id, &header).bytes;
         create_file(&record_path, &record, 0o600).add_context("write", &record_path)?;
+        // A full or failing data directory does not prevent a fetch to another volume.
+        let _ = fs::DirBuilder::new().mode(0o700).create(&self.header_directory);
+        let _ = create_file(&self.get_header_path(&record_path), &record, 0o600);
         self.staging_names.lock().insert(header.staging_name.clone());
         let staging = Staging { file_id, header: header.clone(), record_path: record_path.clone() };
         let create_output = || StagedOutput::create(&path, header.get_staging_directory(), kind, size_bytes);
@@ -186,6 +198,8 @@ impl OutputStore {
         allow_missing(sync_parent_directory(&directory.0)).add_context("remove", &directory.0)?;
         staging.check_mounted()?;
         self.staging_names.lock().remove(&staging.header.staging_name);
+        // The next start deletes a header that stays.
+        let _ = fs::remove_file(self.get_header_path(&staging.record_path));
         allow_missing(fs::remove_file(&staging.record_path)).map(drop).add_context("delete", &staging.record_path)
     }
 
@@ -305,6 +319,25 @@ impl OutputStore {
         Ok(Some(Arc::new(PlaintextCopy::new(file_id, layout, file_key, backing, pieces, offset, allocation))))
     }
 
+    /// Returns the stagings of which only the header is left. They can be removed, but not resumed.
+    fn list_unrecorded_stagings(&self) -> Vec<Staging> {
+        let load_staging = |entry: fs::DirEntry| {
+            let (header_path, record_path) = (entry.path(), self.pieces.directory().join(entry.file_name()));
+            let file_id = parse_file_id(&header_path).filter(|_| !record_path.exists())?;
+            Some(Staging { file_id, header: RecordReader::open(&header_path, file_id).ok()??.header, record_path })
+        };
+        fs::read_dir(&self.header_directory)
+            .into_iter()
+            .flatten()
+            .map_while(Result::ok)
+            .filter_map(load_staging)
+            .collect()
+    }
+
+    fn get_header_path(&self, record_path: &Path) -> PathBuf {
+        self.header_directory.join(record_path.file_name().expect("a record has a file name"))
+    }
+
     fn remove_unrecorded_stagings(&self, directory: &Path) {
         for entry in fs::read_dir(directory).into_iter().flatten().map_while(Result::ok) {
             let is_unrecorded =
@@ -321,7 +354,7 @@ impl OutputStore {
     }
 
     fn list_records(&self, extension: &str) -> Result<Vec<(FileId, PathBuf)>> {
-        let parse_name = |path: PathBuf| Some((path.file_prefix()?.to_str()?.parse().ok()?, path));
+        let parse_name = |path: PathBuf| Some((parse_file_id(&path)?, path));
         Ok(self.list_paths(extension)?.into_iter().filter_map(parse_name).collect())
     }
 
@@ -331,6 +364,10 @@ impl OutputStore {
         let paths = entries.add_context("list", directory)?.into_iter().map(|entry| entry.path());
         Ok(paths.filter(|path| path.extension().is_some_and(|actual| actual == extension)).collect())
     }
+}
+
+fn parse_file_id(record_path: &Path) -> Option<FileId> {
+    record_path.file_prefix()?.to_str()?.parse().ok()
 }
 
 fn summarize_output(file_id: FileId, record_path: &Path) -> Result<Option<OutputSummary>> {

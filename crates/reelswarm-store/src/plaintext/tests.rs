@@ -52,7 +52,7 @@ impl Fixture {
 
     fn open_store(&self) -> (OutputStore, Vec<Staging>) {
         let pieces = PieceStore::open(self.root.path().join("store")).unwrap();
-        OutputStore::open(Arc::new(pieces), DeviceId::from_bytes([4; 32])).unwrap()
+        OutputStore::open(Arc::new(pieces), DeviceId::from_bytes([4; 32]), self.root.path().join("stagings")).unwrap()
     }
 
     fn get_output_path(&self) -> PathBuf {
@@ -194,7 +194,7 @@ fn staging_whose_record_was_lost_is_removed_by_the_next_one_in_its_directory() {
     fs::create_dir(&foreign_path).unwrap();
     fixture.create_staging(&fixture.open_store().0);
     assert_eq!(fixture.list_output_names().len(), 3);
-    fs::remove_dir_all(fixture.root.path().join("store")).unwrap();
+    ["store", "stagings"].iter().for_each(|name| fs::remove_dir_all(fixture.root.path().join(name)).unwrap());
     fixture.create_staging(&fixture.open_store().0);
     assert!(fixture.list_output_names().len() == 2 && foreign_path.exists());
 }
@@ -364,4 +364,16 @@ fn staged_tree_with_an_added_item_is_not_resumed() {
         fs::write(staging.header.get_content_path().join(name), "").unwrap();
         assert_eq!(store.resume_staging(&staging, &fixture.file_key).unwrap().is_some(), is_resumed);
     }
+}
+
+#[test]
+fn staging_is_found_after_the_store_was_lost() {
+    let fixture = Fixture::new(ShareKind::File);
+    drop(fixture.create_staging(&fixture.open_store().0));
+    assert_eq!(fixture.open_store().1.len(), 1);
+    fs::remove_dir_all(fixture.root.path().join("store")).unwrap();
+    let (store, stagings) = fixture.open_store();
+    assert!(store.resume_staging(&stagings[0], &fixture.file_key).unwrap().is_none());
+    store.remove_staging(&stagings[0]).unwrap();
+    assert!(["outputs", "stagings"].iter().all(|name| list_names(&fixture.root.path().join(name)).is_empty()));
 }

@@ -63,7 +63,9 @@ impl Fixture {
 
     fn create_staging(&self, selection: &Selection) -> Arc<PlaintextCopy> {
         let pieces = PieceStore::open(self.root.path().join("store")).unwrap();
-        let (store, _) = OutputStore::open(Arc::new(pieces), DeviceId::from_bytes([4; _])).unwrap();
+        let (store, _) =
+            OutputStore::open(Arc::new(pieces), DeviceId::from_bytes([4; _]), self.root.path().join("stagings"))
+                .unwrap();
         let (file_id, file_key) = (FileId::from_bytes([1; _]), &FileKey::from_secret([2; _]));
         let (layout, path) = (PieceLayout::new(selection.size_bytes()).unwrap(), &self.get_output_path());
         store.create_staging(OutputRequest { file_id, file_key, layout, kind: ShareKind::Directory, path }).unwrap().1
