@@ -9,13 +9,13 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
+use reelswarm_store::PieceStore;
 use tokio::net::TcpListener;
 
 use super::Services;
 use super::handlers::queries::get_status;
 use super::messages::GetStatus;
 use super::tcp_server::serve_router;
-use crate::blocking::run_blocking;
 use crate::control::NodeState;
 use crate::error::NodeError;
 use crate::jobs::JobState;
@@ -49,8 +49,8 @@ pub(super) async fn serve_metrics(address: Option<SocketAddr>, services: Arc<Ser
 }
 
 pub(super) async fn render_metrics(services: &Services) -> Result<String, NodeError> {
-    let store = services.control.store().clone();
-    let (jobs, free_bytes) = (services.jobs.list_jobs().await?, run_blocking(move || store.get_free_bytes()).await);
+    let free_bytes = services.control.inspect_store(PieceStore::get_free_bytes).await;
+    let jobs = services.jobs.list_jobs().await?;
     let (status, transfers) = (get_status(services, GetStatus {}).await?, services.transfers.list_progress());
     let traffic = services.transport.get_statistics();
     let (entry_count, pending_count) = {

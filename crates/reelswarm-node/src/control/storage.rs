@@ -9,7 +9,8 @@ use reelswarm_crypto::FileId;
 use reelswarm_proto::replica::{Command, CommandOutput, Event, ReplicaError, SpaceLease, SpacePurpose, VolumeSpace};
 use reelswarm_proto::transfer::TransferKind;
 use reelswarm_store::{PieceStore, StoreError, VolumeUsage};
-use tokio::time::sleep;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
 
 use super::{Control, DrainStatus};
 use crate::blocking::run_blocking;
@@ -19,6 +20,10 @@ use crate::error::NodeError;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const HUNG_STORE_MESSAGE: &str = "the volume of the piece store does not respond; reconnect it";
+const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A check of a hanging volume never returns its thread, so only one runs at a time.
+static STORE_CHECK_PERMIT: Semaphore = Semaphore::const_new(1);
 
 /// Releases its [`SpaceLease`] when it is dropped.
 pub struct CopyLease {
@@ -42,6 +47,25 @@ pub(super) fn convert_usage(usage: VolumeUsage) -> VolumeSpace {
 impl Control {
     pub(crate) fn store(&self) -> &Arc<PieceStore> {
         &self.0.store
+    }
+
+    /// Runs `inspect` for a request that must be answered while the store's volume hangs.
+    pub(crate) async fn inspect_store<T: Send + 'static>(
+        &self,
+        inspect: fn(&PieceStore) -> Result<T, StoreError>,
+    ) -> Result<T, NodeError> {
+        let store = self.store().clone();
+        let check = async {
+            let permit = STORE_CHECK_PERMIT.acquire().await.map_err(NodeError::other)?;
+            run_blocking(move || {
+                let _permit = permit;
+                inspect(&store)
+            })
+            .await
+        };
+        let describe_timeout =
+            |_| NodeError::other(format!("the piece store does not respond within {STORE_CHECK_TIMEOUT:?}"));
+        timeout(STORE_CHECK_TIMEOUT, check).await.map_err(describe_timeout)?
     }
 
     /// Returns after the evicted copies, and any earlier copy of `file_id`, are deleted.

@@ -53,7 +53,7 @@ impl Durability {
         let needed_copies = pinned_copies.clone().filter(|&(file_id, copy)| match log.get_file_state(file_id) {
             FileState::Retracted => {
                 let has_entries = copy.retention().is_some_and(|retention| !retention.entries.is_empty());
-                copy.is_complete() && (has_entries || log.get_file(file_id).is_some())
+                (copy.is_complete() || copy.is_inaccessible) && (has_entries || log.get_file(file_id).is_some())
             }
             state => state != FileState::Conflicted,
         });
@@ -61,7 +61,10 @@ impl Durability {
         StorageStatus {
             quota_bytes: self.settings.quota_bytes,
             used_bytes: self.copies.used_bytes(),
-            pinned_bytes: pinned_copies.map(|(_, copy)| copy.size_bytes()).sum(),
+            pinned_bytes: pinned_copies
+                .filter(|(_, copy)| !copy.is_unallocated)
+                .map(|(_, copy)| copy.size_bytes())
+                .sum(),
             available_bytes: self.copies.get_available_bytes(),
             pinned_copy_count: needed_copies.count() + last_copies.count(),
             voided_copy_count: pinned_states.filter(|&state| state == FileState::Voided).count(),

@@ -174,6 +174,11 @@ impl Replica {
         self.durability.copies.set_possibly_torn(file_id, may_be_torn);
     }
 
+    /// While `is_inaccessible` is set, a drain waits for the pin of a retracted file although its copy is incomplete.
+    pub fn set_inaccessible(&mut self, file_id: FileId, is_inaccessible: bool) {
+        self.durability.copies.set_inaccessible(file_id, is_inaccessible);
+    }
+
     /// Lists the pins first.
     pub fn list_possibly_torn_copies(&self) -> Vec<FileId> {
         self.durability.copies.list_possibly_torn_copies()

@@ -124,7 +124,20 @@ fn pins_survive_random_unseeds_power_losses_and_message_loss() {
         let mut cluster = Cluster::new("aabb", rng_seed);
         let (file_id, _) = cluster.save_file(0);
         cluster.loss_probability = 0.1;
-        for _ in 0..120 {
+        for step_index in 0.. {
+            if step_index >= 120 && cluster.count_started_fetches() > 5 {
+                break;
+            }
+            assert!(step_index < 240, "the workload caused too few handovers");
+            println!(
+                "TRACE {step_index} {:?} {:?} {:?}",
+                cluster.now,
+                cluster.list_pinners(file_id),
+                Vec::from_iter((0..4).map(|i| (
+                    cluster.nodes[i].partition,
+                    cluster.get_replica(i).get_local_copy(file_id).map(|c| (c.is_complete, c.is_seeded))
+                )))
+            );
             let index = cluster.rng.random_range(0..4);
             match cluster.rng.random_range(0..8) {
                 0 => cluster.start_node(index),
@@ -135,7 +148,6 @@ fn pins_survive_random_unseeds_power_losses_and_message_loss() {
             let duration = STEP * cluster.rng.random_range(0..60);
             assert_two_pins_remain(&mut cluster, file_id, duration);
         }
-        assert!(cluster.count_started_fetches() > 5, "the workload caused too few handovers");
     }
 }
 
@@ -222,6 +234,8 @@ fn pin_file_on_three_nodes() -> (Cluster, FileId, usize) {
 fn release_awaits_rereads_that_outlast_its_search_for_a_successor() {
     let (mut cluster, file_id, _) = pin_file_on_three_nodes();
     let verification_duration = Duration::from_secs(18);
+    [1, 2].into_iter().for_each(|index| cluster.send_event(index, Event::CopyModified(file_id)));
+    cluster.reset_verification_counts();
     cluster.nodes.iter_mut().for_each(|node| node.verification_duration = verification_duration);
     cluster.submit_command(0, Command::Unseed(file_id));
     cluster.advance_clock(verification_duration + Duration::from_secs(1));

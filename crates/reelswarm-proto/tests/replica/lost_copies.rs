@@ -210,3 +210,15 @@ fn pin_that_may_be_torn_is_announced_only_after_its_reread() {
         cluster.wait_until(|cluster| is_listed_pinner(cluster, 0, replica, file_id) != may_be_torn);
     }
 }
+
+#[test]
+fn drain_waits_for_a_retracted_pin_that_an_outage_has_withdrawn() {
+    let mut cluster = Cluster::new("aab", 13);
+    let (file_id, replica) = cluster.save_file(0);
+    cluster.run_command(0, Command::Retract(file_id)).unwrap();
+    cluster.wait_until_converged();
+    cluster.get_process(replica).replica.set_inaccessible(file_id, true);
+    cluster.send_event(replica, Event::CopyDamaged(file_id));
+    cluster.run_step();
+    assert_eq!(cluster.get_replica(replica).get_storage_status().pinned_copy_count, 1);
+}

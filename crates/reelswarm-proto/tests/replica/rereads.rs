@@ -45,6 +45,8 @@ fn release_surplus_pins(rng_seed: u64) -> (Cluster, FileId) {
     let mut cluster = Cluster::new("aaba", rng_seed);
     cluster.reconfigure_nodes([1, 2], |node| node.info.is_storage = true);
     let (file_id, _) = cluster.save_file(1);
+    // After a restart, the reads for the save support no release.
+    cluster.reconfigure_nodes([1, 2], |_| {});
     for _ in 0..4 {
         cluster.send_event(3, build_request(&cluster, file_id, Operation::Store));
         cluster.wait_until(|cluster| cluster.list_pinners(file_id).len() == 3);
@@ -119,7 +121,7 @@ fn release_awaits_its_turn_on_a_slow_disk_and_repeats_no_reread() {
     cluster.run_command(0, Command::SetDraining(true)).unwrap();
     cluster.advance_clock(12 * TIMEOUT);
     assert!(file_ids.iter().all(|&file_id| cluster.list_pinners(file_id) == [1, 2]));
-    assert_eq!(count_rereads(&cluster), 2 * file_ids.len());
+    assert_eq!(count_rereads(&cluster), file_ids.len());
 }
 
 #[test]

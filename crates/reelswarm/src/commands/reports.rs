@@ -1,5 +1,7 @@
 //! `delivery`, `audit`, `metrics` and `doctor`.
 
+use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
 
 use reelswarm_node::api::Client;
@@ -20,6 +22,7 @@ use crate::session::Session;
 
 /// Twice the duration of the daemon's network probes, if 2,000 devices sleep.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(60);
+const CONFIG_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn print_delivery(session: &Session, file: String) -> CommandResult {
     let delivery = session.client.send_request(GetDelivery { file, is_local: false }).await?;
@@ -72,7 +75,14 @@ fn list_cells(record: &AuditRecord, has_full_ids: bool) -> [String; 7] {
 
 /// Fails if any check has the severity `Error`.
 pub async fn run_doctor(directory: DataDirectory, format: Format) -> CommandResult {
-    let (severity, message) = check_config(&directory).unwrap_or_else(|error| (Severity::Error, error.message));
+    let ((sender, receiver), checked_directory) = (mpsc::channel(), directory.clone());
+    // The thread is never joined, because it blocks for as long as the store's volume hangs.
+    thread::Builder::new().spawn(move || sender.send(check_config(&checked_directory))).map_err(NodeError::other)?;
+    let result = receiver.recv_timeout(CONFIG_CHECK_TIMEOUT).unwrap_or_else(|_| {
+        let subject = "the store's volume or the lookup of `advertise`";
+        Err(NodeError::other(format!("{subject} does not respond within {CONFIG_CHECK_TIMEOUT:?}")))
+    });
+    let (severity, message) = result.unwrap_or_else(|error| (Severity::Error, error.message));
     let mut checks = vec![Check::new("configuration", severity, message)];
     let client = Client::new(directory);
     match tokio::time::timeout(DIAGNOSIS_TIMEOUT, client.send_request(GetDiagnosis {})).await {

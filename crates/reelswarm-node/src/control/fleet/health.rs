@@ -5,12 +5,11 @@ use std::time::Duration;
 use reelswarm_crypto::DeviceId;
 use reelswarm_log::Role;
 use reelswarm_proto::version::{STABLE_WIRE_VERSION, WIRE_VERSION};
+use reelswarm_store::PieceStore;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::FIRST_WIRE_VERSION;
-use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;
 use crate::guest::{GuestMessage, GuestReply};
@@ -18,12 +17,8 @@ use crate::record::Record;
 
 /// Covers the three round trips of a guest request on a congested link, and `STORE_CHECK_TIMEOUT`.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(6);
-const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(4);
 /// A longer `problem` of another device is truncated.
 const MAX_PROBLEM_LENGTH: usize = 300;
-
-/// A check of a hanging volume never returns its thread, so only one runs at a time.
-static STORE_CHECK_PERMIT: Semaphore = Semaphore::const_new(1);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct HealthReport {
@@ -97,18 +92,7 @@ async fn report_storage(control: &Control) -> StorageReport {
 
 /// Fails unless this device's piece store accepts a new file.
 pub(crate) async fn check_store(control: &Control) -> Result<(), NodeError> {
-    let store = control.store().clone();
-    let check = async {
-        let permit = STORE_CHECK_PERMIT.acquire().await.map_err(NodeError::other)?;
-        run_blocking(move || {
-            let _permit = permit;
-            store.check_writable()
-        })
-        .await
-    };
-    let describe_timeout =
-        |_| NodeError::other(format!("the piece store does not respond within {STORE_CHECK_TIMEOUT:?}"));
-    timeout(STORE_CHECK_TIMEOUT, check).await.map_err(describe_timeout)?
+    control.inspect_store(PieceStore::check_writable).await
 }
 
 /// Returns `None` if `device_id` does not answer.

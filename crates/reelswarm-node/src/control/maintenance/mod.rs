@@ -74,6 +74,8 @@ async fn run_presence_checks(control: Control, interval: Duration, max_outage_du
             let start_time = previous_start_times.get(&file_id).copied().unwrap_or_else(Instant::now);
             if is_inaccessible && start_time.elapsed() < max_outage_duration {
                 outage_start_times.insert(file_id, start_time);
+            } else if is_inaccessible {
+                report_outage(&control, file_id);
             } else {
                 report_unexpected_damage(&control, file_id);
             }
@@ -86,12 +88,19 @@ async fn run_presence_checks(control: Control, interval: Duration, max_outage_du
 /// or unseeded files. A copy must be among `previous_ids`, the last result, so that a transfer or deletion can end first.
 async fn report_returned_copies(control: &Control, previous_ids: &HashSet<FileId>) -> HashSet<FileId> {
     let (copies, store) = (control.lock_replica().list_local_copies(), control.store().clone());
-    let is_committed =
-        move |file_id: &FileId| matches!(store.get_copy_summary(*file_id), Ok(Some(summary)) if summary.is_committed);
+    let inspect_copy = move |file_id| {
+        Some((file_id, store.get_copy_summary(file_id).ok()?.is_some_and(|summary| summary.is_committed)))
+    };
     let incomplete_ids = copies.into_iter().filter(|copy| !copy.is_complete).map(|copy| copy.file_id);
-    let file_ids: HashSet<_> = run_blocking(move || Ok::<_, NodeError>(incomplete_ids.filter(is_committed).collect()))
-        .await
-        .unwrap_or_default();
+    let results = run_blocking(move || Ok::<_, NodeError>(Vec::from_iter(incomplete_ids.filter_map(inspect_copy))));
+    let mut file_ids = HashSet::new();
+    for (file_id, is_committed) in results.await.unwrap_or_default() {
+        if is_committed {
+            file_ids.insert(file_id);
+        } else {
+            control.update_replica(|replica, _| replica.set_inaccessible(file_id, false));
+        }
+    }
     for &file_id in file_ids.intersection(previous_ids) {
         let has_pending_deletion = !control.0.pending_deletions.borrow().is_empty();
         control.update_replica(|replica, now| {
@@ -119,6 +128,11 @@ async fn list_absent_copies(control: &Control) -> Vec<(FileId, bool)> {
 fn list_complete_copies(control: &Control) -> Vec<FileId> {
     let copies = control.lock_replica().list_local_copies();
     copies.into_iter().filter(|copy| copy.is_complete).map(|copy| copy.file_id).collect()
+}
+
+fn report_outage(control: &Control, file_id: FileId) {
+    control.update_replica(|replica, _| replica.set_inaccessible(file_id, true));
+    report_unexpected_damage(control, file_id);
 }
 
 /// Returns false, and reports nothing, if the replica deleted the copy or learned of its damage during the check.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
-use super::{list_complete_copies, report_unexpected_damage};
+use super::{list_complete_copies, report_outage};
 use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::error::NodeError;
@@ -73,7 +73,7 @@ impl StoreMonitor {
         self.outage_duration = Some(self.outage_duration.map_or(Duration::ZERO, |total| total + duration));
         if self.outage_duration >= Some(self.max_outage_duration) {
             for file_id in list_complete_copies(&self.control) {
-                report_unexpected_damage(&self.control, file_id);
+                report_outage(&self.control, file_id);
             }
         }
     }

@@ -137,6 +137,12 @@ impl CopyTable {
         }
     }
 
+    pub fn set_inaccessible(&mut self, file_id: FileId, is_inaccessible: bool) {
+        if let Some(copy) = self.copies.get_mut(&file_id) {
+            self.has_visible_change |= std::mem::replace(&mut copy.is_inaccessible, is_inaccessible) != is_inaccessible;
+        }
+    }
+
     /// Lists the pins first.
     pub fn list_possibly_torn_copies(&self) -> Vec<FileId> {
         let mut copies = Vec::from_iter(self.iter_copies().filter(|(_, copy)| copy.may_be_torn));
@@ -427,6 +433,7 @@ impl CopyTable {
             copy.verification = verification;
             copy.has_recurring_damage &= verification.is_none();
             copy.may_be_torn &= verification.is_none();
+            copy.is_inaccessible &= !is_complete;
             (copy.is_being_reread, copy.is_checking_presence) = (false, false);
             copy.presence_time = None;
             copy.is_provisional &= !is_complete;

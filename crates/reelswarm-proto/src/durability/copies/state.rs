@@ -110,7 +110,9 @@ pub struct CopyState {
     /// The piece store has the committed ciphertext.
     pub(super) is_complete: bool,
     /// The store lacked the recorded ciphertext at the start, and the ledger has not admitted it again.
-    pub(super) is_unallocated: bool,
+    pub is_unallocated: bool,
+    /// The copy was withdrawn in an outage of the store, and may return intact.
+    pub is_inaccessible: bool,
     pub(super) output: OutputState,
     /// The completed bytes of the outstanding `Output::FetchCopy`.
     pub(super) fetched_bytes: Option<u64>,
