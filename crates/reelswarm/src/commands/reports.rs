@@ -79,8 +79,7 @@ pub async fn run_doctor(directory: DataDirectory, format: Format) -> CommandResu
     // The thread is never joined, because it blocks for as long as the store's volume hangs.
     thread::Builder::new().spawn(move || sender.send(check_config(&checked_directory))).map_err(NodeError::other)?;
     let result = receiver.recv_timeout(CONFIG_CHECK_TIMEOUT).unwrap_or_else(|_| {
-        let subject = "the store's volume or the lookup of `advertise`";
-        Err(NodeError::other(format!("{subject} does not respond within {CONFIG_CHECK_TIMEOUT:?}")))
+        Err(NodeError::other(format!("the volume of the piece store does not respond within {CONFIG_CHECK_TIMEOUT:?}")))
     });
     let (severity, message) = result.unwrap_or_else(|error| (Severity::Error, error.message));
     let mut checks = vec![Check::new("configuration", severity, message)];

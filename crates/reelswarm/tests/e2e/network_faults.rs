@@ -56,6 +56,8 @@ fn suspended_fetcher_that_loses_its_address_finishes_without_rereading_its_piece
     let (mut fetcher, port_lock) = (workspace.create_node("fetcher"), reserve_port());
     let lost_address = port_lock.local_addr().unwrap().to_string();
     fetcher.run_enrollment(&["join", &sharer.create_token(&["fetcher"]), "--advertise", &lost_address]).expect_json();
+    // A replica would be read once more, for its pin.
+    fetcher.set_config("quota = '1 kB'");
     fetcher.start_daemon();
     workspace.write_source("cut.mov", FILE_BYTES);
     workspace.write_source("notes.txt", 100);
