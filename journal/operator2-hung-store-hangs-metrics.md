@@ -1,0 +1,13 @@
+# A hung store hangs the metrics, and then the daemon
+
+**Found by** the second tester of the operator's tools.
+
+**How it showed.** While the volume of the store hung, each scrape took a thread. After about 510, `status` no longer answered.
+
+**Cause.** The metrics measured the volume without a timeout or a bound on threads.
+
+**Fix.** They share the single thread and the timeout of the health check, and omit `store_free_bytes` without a result.
+
+**Test.** `tests/reproductions/fixed/operator2_hung_store_hangs_metrics.py`.
+
+**Cost.** A scrape takes 4 s while the store hangs.
