@@ -129,15 +129,6 @@ fn pins_survive_random_unseeds_power_losses_and_message_loss() {
                 break;
             }
             assert!(step_index < 240, "the workload caused too few handovers");
-            println!(
-                "TRACE {step_index} {:?} {:?} {:?}",
-                cluster.now,
-                cluster.list_pinners(file_id),
-                Vec::from_iter((0..4).map(|i| (
-                    cluster.nodes[i].partition,
-                    cluster.get_replica(i).get_local_copy(file_id).map(|c| (c.is_complete, c.is_seeded))
-                )))
-            );
             let index = cluster.rng.random_range(0..4);
             match cluster.rng.random_range(0..8) {
                 0 => cluster.start_node(index),
