@@ -46,7 +46,6 @@ impl Control {
         let device_info = config.build_device_info()?;
         let store = Arc::new(open_store(directory, config, identity.to_signing_key().device_id())?);
         let LoadedDatabase { database, mut log, local_records } = recover_database(directory, identity.group_id)?;
-        let is_database_empty = log.iter_entries().next().is_none();
         let mut known_entries = identity.admission_chain.verify(identity.group_id).map_err(NodeError::other)?;
         match load_contacts(directory, identity.group_id) {
             Ok(contacts) => known_entries.extend(contacts),
@@ -79,7 +78,7 @@ impl Control {
         let keys = Identity { signing_key: signing_key.clone(), agreement_key: Arc::new(identity.to_agreement_key()) };
         let mut replica =
             Replica::new(keys, build_settings(config, &machine), stored_state, rand::make_rng(), Duration::ZERO)?;
-        replica.detect_empty_start();
+        let is_database_empty = replica.detect_empty_start();
         if detect_restore(directory) {
             replica.record_restore();
         }

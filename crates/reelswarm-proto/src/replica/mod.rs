@@ -152,10 +152,12 @@ impl Replica {
 
     /// Call it right after [`Self::new`]. A database that was lost counts as empty, however often the process restarts, until
     /// it has more than the entries of its contacts. See [`Synchronizer::record_empty_start`].
-    pub fn detect_empty_start(&mut self) {
-        if !self.core.log.iter_entries().any(entries::is_history) {
+    pub fn detect_empty_start(&mut self) -> bool {
+        let is_empty = !self.core.log.iter_entries().any(entries::is_history);
+        if is_empty {
             self.core.synchronizer.record_empty_start();
         }
+        is_empty
     }
 
     /// Records that the data directory was restored or copied at some time.
