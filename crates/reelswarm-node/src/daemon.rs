@@ -13,7 +13,8 @@ use tokio::time::timeout;
 use crate::api::{self, ApiContext};
 use crate::config::Config;
 use crate::control::{
-    Control, run_audit_writer, run_driver, run_reinstatement_polls, start_maintenance, update_contacts,
+    Control, run_audit_writer, run_cache_reviews, run_driver, run_reinstatement_polls, start_maintenance,
+    update_contacts,
 };
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
@@ -92,10 +93,11 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     tokio::spawn(run_event_writer(control.clone()));
     tokio::spawn(run_share_monitor(control.clone()));
     tokio::spawn(run_reinstatement_polls(control.clone()));
+    tokio::spawn(run_cache_reviews(control.clone()));
     tokio::spawn(run_rescue_uploader(control.clone(), transport.clone()));
     tokio::spawn(run_retained_pin_replication(control.clone(), transport.clone()));
     let (rescue_sender, rescue_streams) = mpsc::channel(1);
-    tokio::spawn(run_recovery_server(control.clone(), events.uploads, rescue_sender));
+    tokio::spawn(run_recovery_server(control.clone(), transport.clone(), events.uploads, rescue_sender));
     tokio::spawn(run_rescue_receiver(control.clone(), transfers.clone(), rescue_streams));
     if cfg!(target_os = "macos") {
         tokio::spawn(run_sleep_inhibitor(control.clone(), transfers.clone()));

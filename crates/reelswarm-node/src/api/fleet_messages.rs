@@ -22,5 +22,6 @@ pub struct FleetReport {
 pub struct RecoverableList {
     pub files: Vec<RecoverableFile>,
     /// Names the devices that did not answer.
+    #[serde(default)]
     pub warnings: Vec<String>,
 }

@@ -624,6 +624,9 @@ pub enum Severity {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GarbageReport {
     pub freed_bytes: u64,
+    /// The cached copies that stay because no holder of a pin answers.
+    #[serde(default)]
+    pub unconfirmed_copy_count: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -42,6 +42,7 @@ mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
 mod unconfirmed;
+mod unconfirmed_cache;
 mod unsaved_shares;
 mod views;
 
@@ -86,6 +87,7 @@ pub(crate) use self::survey::{Survey, run_survey};
 pub use self::unconfirmed::{
     DecisionOutcome, DecisionRequest, EffectKind, EffectReview, EffectSummary, list_unconfirmed_effects, review_effects,
 };
+pub(crate) use self::unconfirmed_cache::run_cache_reviews;
 use self::unsaved_shares::FailedShareTable;
 pub use self::unsaved_shares::UnsavedShare;
 pub use self::views::*;

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, join_all};
+use futures_util::future::join_all;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileState, Log, RemovalTarget};
 use tokio::time::timeout;
@@ -13,10 +13,11 @@ use tokio::time::timeout;
 use super::Control;
 use super::fleet::{NamedDevice, list_admin_devices, name_devices};
 use super::key_survey::KeySurvey;
-use super::survey::{Survey, run_survey, visit_with_log};
+use super::survey::{ping_device, ping_devices, visit_with_log};
+use crate::audit::AuditAction;
 use crate::error::NodeError;
-use crate::guest::GuestMessage;
 use crate::text::abbreviate_id;
+use crate::wall_clock::get_unix_seconds;
 
 /// Files and members that an error names.
 const MAX_NAMED_COUNT: usize = 10;
@@ -31,7 +32,7 @@ impl Control {
     /// holder of its key answers. Takes about a minute at most, if 2,000 devices sleep.
     pub(super) async fn check_removal(&self, removed_ids: &BTreeSet<DeviceId>) -> Result<(), NodeError> {
         let mut informed_ids = BTreeSet::from_iter(removed_ids.iter().copied().chain(list_admin_devices(self)));
-        let (is_connected, pending_ids, file_ids) = tokio::join!(
+        let (is_connected, pending_ids, (file_ids, silent_ids)) = tokio::join!(
             probe_group(self),
             self.announce_removal(removed_ids, informed_ids.clone(), false),
             list_held_files(self, removed_ids)
@@ -42,11 +43,19 @@ impl Control {
              group and try again"
                 .to_owned()
         }));
+        let file_ids = match list_announced_retained_pins(self, &silent_ids).await {
+            Ok(retained_ids) => Vec::from_iter(&file_ids | &retained_ids),
+            Err(error) => {
+                problems.push(format!("cannot read the audit record, which lists the retracted files: {error}"));
+                Vec::new()
+            }
+        };
         while problems.is_empty() {
             let (copies, keys) = tokio::join!(
                 check_copies(self, &file_ids, &excluded_ids),
                 check_keys(self, removed_ids, &excluded_ids)
             );
+            let has_remote_witness = [&copies, &keys].into_iter().flatten().flatten().any(|&id| id != self.device_id());
             let mut witness_ids = BTreeSet::new();
             for result in [copies, keys, check_siblings(self, removed_ids, &excluded_ids)] {
                 match result {
@@ -54,9 +63,16 @@ impl Control {
                     Err(problem) => problems.push(problem),
                 }
             }
+            let mut receiver_ids = witness_ids.clone();
+            if problems.is_empty() && has_remote_witness && !silent_ids.is_empty() {
+                match check_admin_majority(self, removed_ids).await {
+                    Ok(admin_ids) => receiver_ids.extend(admin_ids),
+                    Err(problem) => problems.push(problem),
+                }
+            }
             if problems.is_empty() {
-                informed_ids.extend(&witness_ids);
-                excluded_ids.extend(self.announce_removal(removed_ids, witness_ids.clone(), false).await);
+                informed_ids.extend(&receiver_ids);
+                excluded_ids.extend(self.announce_removal(removed_ids, receiver_ids, false).await);
                 let replica = self.lock_replica();
                 excluded_ids.extend(witness_ids.iter().filter(|&&id| !replica.log().is_current(id)));
                 if witness_ids.is_disjoint(&excluded_ids) {
@@ -77,42 +93,41 @@ impl Control {
     }
 }
 
-fn is_kept(state: FileState) -> bool {
+pub(super) fn is_kept(state: FileState) -> bool {
     state == FileState::Live || state.is_restorable()
-}
-
-/// Allows the whole handshake timeout, so that a busy device does not make the check fail.
-fn ping_device(control: Control, device_id: DeviceId) -> BoxFuture<'static, bool> {
-    Box::pin(async move { control.send_guest_message(device_id, GuestMessage::Ping).await.is_ok() })
-}
-
-struct ConnectionSurvey<'a> {
-    control: &'a Control,
-    has_answer: bool,
-}
-
-impl Survey for ConnectionSurvey<'_> {
-    type Answer = bool;
-
-    fn is_complete(&self) -> bool {
-        self.has_answer
-    }
-
-    fn create_request(&self, device_id: DeviceId) -> Option<BoxFuture<'static, bool>> {
-        (device_id != self.control.device_id()).then(|| ping_device(self.control.clone(), device_id))
-    }
-
-    fn record_answer(&mut self, has_answer: bool) {
-        self.has_answer |= has_answer;
-    }
 }
 
 /// Returns whether any other current device answers.
 async fn probe_group(control: &Control) -> bool {
     let device_ids = control.lock_replica().log().iter_current_device_ids().collect();
-    let mut survey = ConnectionSurvey { control, has_answer: false };
-    run_survey(control, &mut survey, device_ids).await;
-    survey.has_answer
+    !ping_devices(control, device_ids, |_, answering_ids| answering_ids.is_empty()).await.is_empty()
+}
+
+/// Fails unless a majority of the admins' devices answers. A silent target may be running beyond a partition, where
+/// another admin relies on it to remove this removal's witnesses. Only one side has a majority.
+async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> CheckResult {
+    let (admin_ids, own_id) = (&BTreeSet::from_iter(list_admin_devices(control)) - removed_ids, control.device_id());
+    // It decides a tie, and is the founder's device while that is current.
+    let senior_id = {
+        let replica = control.lock_replica();
+        admin_ids.iter().copied().min_by_key(|&id| replica.log().list_admission_chain(id).len())
+    };
+    let is_majority = |answering_ids: &BTreeSet<DeviceId>| {
+        let has_senior = senior_id.is_some_and(|id| id == own_id || answering_ids.contains(&id));
+        2 * (answering_ids.len() + 1) + usize::from(has_senior) > admin_ids.len()
+    };
+    let answering_ids = ping_devices(control, admin_ids.clone(), |_, answering_ids| !is_majority(answering_ids)).await;
+    if is_majority(&answering_ids) {
+        return Ok(answering_ids);
+    }
+    let replica = control.lock_replica();
+    let silent_ids = admin_ids.difference(&answering_ids).filter(|&&id| id != own_id);
+    let devices = Vec::from_iter(silent_ids.map(|&id| NamedDevice::new(replica.log(), id)));
+    Err(format!(
+        "a device to be removed does not answer, and an admin beyond a network partition may be removing the other \
+         holders of its files; start that device, or more of these devices of admins: {}",
+        name_devices(devices.iter())
+    ))
 }
 
 fn describe_other_removals(control: &Control, device_ids: &BTreeSet<DeviceId>) -> Option<String> {
@@ -145,11 +160,15 @@ fn check_siblings(
     Ok(witness_ids)
 }
 
-/// Returns the files that the group has to keep and `removed_ids` may hold.
-async fn list_held_files(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> Vec<FileId> {
-    let (mut held_ids, mut recoverable_ids) = (BTreeSet::new(), BTreeSet::new());
+/// Returns the files that the group has to keep and `removed_ids` may hold, and the devices that sent no inventory.
+async fn list_held_files(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> (BTreeSet<FileId>, Vec<DeviceId>) {
+    let (mut held_ids, mut recoverable_ids, mut silent_ids) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
     let queries = Vec::from_iter(removed_ids.iter().map(|&device_id| control.query_inventory(device_id)));
-    for inventory in join_all(queries).await.into_iter().flatten() {
+    for (inventory, &device_id) in join_all(queries).await.into_iter().zip(removed_ids) {
+        let Some(inventory) = inventory else {
+            silent_ids.push(device_id);
+            continue;
+        };
         held_ids.extend(inventory.iter_items().map(|item| item.file_id));
         let pins = inventory.iter_items().filter(|item| item.is_pinned && item.remaining_grace_seconds.is_some());
         recoverable_ids.extend(pins.map(|item| item.file_id));
@@ -160,13 +179,35 @@ async fn list_held_files(control: &Control, removed_ids: &BTreeSet<DeviceId>) ->
         let shared_ids = control.lock_replica().log().list_device_files(device_id);
         held_ids.extend(holdings.into_iter().map(|(file_id, _)| file_id).chain(shared_ids));
     }
-    let mut file_ids = Vec::new();
+    let mut file_ids = BTreeSet::new();
     visit_with_log(control, &Vec::from_iter(held_ids), |log, file_id| {
         file_ids
             .extend((is_kept(log.get_file_state(file_id)) || recoverable_ids.contains(&file_id)).then_some(file_id));
     })
     .await;
-    file_ids
+    (file_ids, silent_ids)
+}
+
+/// Returns the files that were retracted within the grace period, and whose pins `device_ids` still announce. The log
+/// has dropped their full IDs and has no clock, so both come from the audit record.
+async fn list_announced_retained_pins(
+    control: &Control,
+    device_ids: &[DeviceId],
+) -> Result<BTreeSet<FileId>, NodeError> {
+    let min_time = get_unix_seconds().saturating_sub(control.lock_replica().grace_period().as_secs());
+    let (mut file_ids, mut next_cursor) = (BTreeSet::new(), Some(0).filter(|_| !device_ids.is_empty()));
+    while let Some(cursor) = next_cursor {
+        let mut records;
+        (records, next_cursor) = control.read_audit_page(cursor).await?;
+        records.retain(|record| record.action == AuditAction::Retract && record.recorded_at > min_time);
+        let retracted_ids = Vec::from_iter(records.iter().filter_map(|record| record.file_id));
+        visit_with_log(control, &retracted_ids, |log, file_id| {
+            let is_pinned = device_ids.iter().any(|&device_id| log.get_holding(device_id, file_id).is_pinned);
+            file_ids.extend((is_pinned && log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
+        })
+        .await;
+    }
+    Ok(file_ids)
 }
 
 /// Fails unless a device outside `excluded_ids` confirms a copy of each of `file_ids`.

@@ -182,6 +182,7 @@ impl Control {
             pinned_file_count: storage.pinned_copy_count,
             voided_file_count: storage.voided_copy_count,
             pinned_bytes: storage.pinned_bytes,
+            waiting_reason: None,
         }
     }
 

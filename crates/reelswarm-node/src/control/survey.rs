@@ -2,6 +2,7 @@
 //!
 //! The log lists what devices once announced. Only an answer shows that a device still runs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -14,6 +15,7 @@ use reelswarm_proto::replica::Replica;
 use tokio::time::sleep;
 
 use super::Control;
+use crate::guest::GuestMessage;
 
 /// A survey of 2,000 sleeping devices takes 20 s and one timeout. One that the first devices satisfy dials few others.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
@@ -55,6 +57,50 @@ pub(crate) async fn run_survey(control: &Control, survey: &mut impl Survey, mut 
             () = sleep(REQUEST_INTERVAL), if device_ids.len() > 0 => {}
         }
     }
+}
+
+/// Allows the whole handshake timeout, so that a busy device does not count as silent.
+pub(super) fn ping_device(control: Control, device_id: DeviceId) -> BoxFuture<'static, bool> {
+    Box::pin(async move { control.send_guest_message(device_id, GuestMessage::Ping).await.is_ok() })
+}
+
+struct PingSurvey<'a, F> {
+    control: &'a Control,
+    answering_ids: BTreeSet<DeviceId>,
+    is_needed: F,
+    pending_ids: BTreeSet<DeviceId>,
+}
+
+impl<F: Fn(DeviceId, &BTreeSet<DeviceId>) -> bool> Survey for PingSurvey<'_, F> {
+    type Answer = (DeviceId, bool);
+
+    fn is_complete(&self) -> bool {
+        !self.pending_ids.iter().any(|&device_id| (self.is_needed)(device_id, &self.answering_ids))
+    }
+
+    fn create_request(&self, device_id: DeviceId) -> Option<BoxFuture<'static, Self::Answer>> {
+        let ping =
+            (self.is_needed)(device_id, &self.answering_ids).then(|| ping_device(self.control.clone(), device_id))?;
+        Some(Box::pin(async move { (device_id, ping.await) }))
+    }
+
+    fn record_answer(&mut self, (device_id, has_answer): Self::Answer) {
+        self.pending_ids.remove(&device_id);
+        self.answering_ids.extend(has_answer.then_some(device_id));
+    }
+}
+
+/// Returns the other devices among `device_ids` that answer. `is_needed` says whether a device's answer still matters,
+/// given the devices that have answered.
+pub(super) async fn ping_devices(
+    control: &Control,
+    mut device_ids: BTreeSet<DeviceId>,
+    is_needed: impl Fn(DeviceId, &BTreeSet<DeviceId>) -> bool,
+) -> BTreeSet<DeviceId> {
+    device_ids.remove(&control.device_id());
+    let mut survey = PingSurvey { control, answering_ids: BTreeSet::new(), is_needed, pending_ids: device_ids.clone() };
+    run_survey(control, &mut survey, Vec::from_iter(device_ids)).await;
+    survey.answering_ids
 }
 
 /// Calls `visit` for each of `items`, and releases the replica's lock in between.

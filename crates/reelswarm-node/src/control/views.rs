@@ -202,13 +202,16 @@ pub struct RecoverableFile {
 }
 
 /// The device can be retired once `pinned_file_count` is 0.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DrainStatus {
     pub is_draining: bool,
     pub pinned_file_count: usize,
     /// Those of `pinned_file_count` whose shares are voided.
     pub voided_file_count: usize,
     pub pinned_bytes: u64,
+    /// Names the outdated devices, while the drain waits for receivers of retracted files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waiting_reason: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

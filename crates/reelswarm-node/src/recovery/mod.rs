@@ -1,6 +1,6 @@
 //! Recovery: a device that has the key of a retracted file reads it from the devices that keep it for its grace period.
 //!
-//! The log has dropped the entries of such a file and no longer lists its holders, so the `search` asks every device.
+//! The log has dropped the entries of such a file and lists only some of its holders, so the `search` asks every device.
 //! The `server` answers with the entries that it has kept, and later with the pieces. Each connection carries one
 //! [`Request`], outside any link. Release 3583b36 closes it without an answer.
 //!
@@ -44,6 +44,8 @@ enum Request {
     /// A [`HeldFile`] follows, which `holders` are to pin. The receiver replies with the index of its first missing piece,
     /// receives the rest, and confirms its pin with an empty message.
     Pin { holders: Vec<DeviceId>, should_reread: bool },
+    /// The sender has lost its pinned copy. An empty message confirms that two machines have pins without it.
+    ReportLoss(FileId),
 }
 
 struct HeldFile {

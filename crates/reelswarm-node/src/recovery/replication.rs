@@ -3,13 +3,16 @@
 //! Invariant: a pin ends only after two other machines have read their copies and recorded their pins. A draining device
 //! confirms none, so two that drain together cannot count each other.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout, SignedHash, hash_piece};
 use reelswarm_log::{MAX_COPY_COUNT, MIN_COPY_COUNT};
-use reelswarm_proto::replica::{Command, RecoverableFile, RetainedFile, RetainedPinTask, SpacePurpose};
-use tokio::sync::Semaphore;
+use reelswarm_proto::replica::{
+    Command, RecoverableFile, RetainedFile, RetainedPinAction, RetainedPinTask, SpacePurpose,
+};
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 
 use super::{HeldFile, Request, is_retracted_file, send_request};
@@ -27,58 +30,109 @@ const MAX_CANDIDATE_COUNT: usize = 16;
 
 /// The uploads that this device receives at once. A further sender tries another device.
 static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
+/// Held from the derivation of a task until its result is recorded.
+static REPLICATION_LOCK: Mutex<()> = Mutex::const_new(());
 
 /// Moves one file at a time on one connection, so that live files get most of the bandwidth.
 pub(crate) async fn run_retained_pin_replication(control: Control, transport: Transport) {
-    let (mut retry_delay, mut retry_time, mut failed_tasks) = (POLL_INTERVAL, Instant::now(), Vec::new());
+    let (mut retry_delay, mut retry_time) = (POLL_INTERVAL, Instant::now());
+    let (mut failed_tasks, mut reported_losses) = (BTreeSet::new(), BTreeSet::new());
     loop {
         sleep(POLL_INTERVAL).await;
         if control.get_state() != NodeState::Ready || control.is_removed() {
             continue;
         }
         let tasks = control.lock_replica().list_retained_pin_tasks();
-        if tasks.is_empty() {
+        let tasks = BTreeSet::from_iter(tasks.into_iter().map(|task| (task.action, task.file_id)));
+        reported_losses.retain(|key| tasks.contains(key));
+        failed_tasks.retain(|key| tasks.contains(key));
+        if failed_tasks.is_empty() {
             (retry_delay, retry_time) = (POLL_INTERVAL, Instant::now());
         } else if Instant::now() >= retry_time {
             failed_tasks.clear();
             (retry_delay, retry_time) = (MAX_RETRY_DELAY.min(2 * retry_delay), Instant::now() + retry_delay);
         }
-        for task in tasks {
-            let key = (task.file_id, task.is_handover);
-            if !failed_tasks.contains(&key)
-                && let Err(error) = replicate_pin(&control, &transport, task).await
-            {
-                tracing::debug!(file_id = %key.0, %error, "cannot place a copy of a retracted file");
-                failed_tasks.push(key);
+        for key @ (action, file_id) in &(&tasks - &failed_tasks) - &reported_losses {
+            let result = match action {
+                RetainedPinAction::ReportLoss => {
+                    report_loss(&control, &transport, file_id).await.map(|()| _ = reported_losses.insert(key))
+                }
+                _ => replicate_pin(&control, &transport, file_id, None).await,
+            };
+            if let Err(error) = result {
+                tracing::debug!(%file_id, %error, "cannot place a copy of a retracted file");
+                failed_tasks.insert(key);
             }
         }
     }
 }
 
-async fn replicate_pin(control: &Control, transport: &Transport, task: RetainedPinTask) -> Result<(), NodeError> {
-    let (file_id, own_id, required_count) = (task.file_id, control.device_id(), usize::from(MIN_COPY_COUNT));
-    let mut holders = Vec::from_iter((!task.is_handover).then_some(own_id));
-    let mut candidates = list_candidates(control, &task.holders).into_iter();
-    while holders.len() < required_count {
-        if task.is_handover && control.lock_replica().accepts_pins() {
+/// Returns once another holder has replaced this device's copy.
+async fn report_loss(control: &Control, transport: &Transport, file_id: FileId) -> Result<(), NodeError> {
+    let task = control.lock_replica().get_retained_pin_task(file_id, None);
+    let size_bytes = control.lock_replica().get_local_copy(file_id).map_or(0, |copy| copy.size_bytes);
+    for holder in task.into_iter().flat_map(|task| task.holders) {
+        if let Ok(mut stream) = send_request(transport, holder, Request::ReportLoss(file_id)).await
+            && run_commit(size_bytes, stream.read_message::<()>()).await.is_ok()
+        {
+            return Ok(());
+        }
+    }
+    Err(NodeError::other("no other holder has replaced the lost copy"))
+}
+
+/// Answers a [`Request::ReportLoss`] of `lost_holder`.
+pub(super) async fn replace_lost_copy(
+    control: &Control,
+    transport: &Transport,
+    file_id: FileId,
+    lost_holder: DeviceId,
+) -> Result<(), NodeError> {
+    let copy = control.lock_replica().get_local_copy(file_id);
+    let is_retained = control.lock_replica().get_remaining_grace_period(file_id).is_some();
+    if !(is_retained && copy.is_some_and(|copy| copy.is_pinned && copy.is_complete)) {
+        return Err(NodeError::other(format!("this device has no complete pin of {file_id} in its grace period")));
+    }
+    replicate_pin(control, transport, file_id, Some(lost_holder)).await
+}
+
+/// Runs the task that `file_id` has now, if any.
+async fn replicate_pin(
+    control: &Control,
+    transport: &Transport,
+    file_id: FileId,
+    lost_holder: Option<DeviceId>,
+) -> Result<(), NodeError> {
+    let _guard = REPLICATION_LOCK.lock().await;
+    let task = control.lock_replica().get_retained_pin_task(file_id, lost_holder);
+    let Some(RetainedPinTask { holders: known_holders, action, .. }) = task else { return Ok(()) };
+    let (own_id, is_handover) = (control.device_id(), action == RetainedPinAction::Handover);
+    let mut holders = Vec::from_iter((!is_handover).then_some(own_id));
+    let mut candidates = list_candidates(control, &known_holders).into_iter();
+    while holders.len() < usize::from(MIN_COPY_COUNT) {
+        if is_handover && control.lock_replica().accepts_pins() {
             return Err(NodeError::other("the drain was cancelled"));
         }
         let candidate = candidates.next().ok_or_else(|| NodeError::other("too few machines accept the copy"))?;
         let next_holders = [&holders[..], &[candidate]].concat();
         if control.lock_replica().count_machines(&next_holders) == next_holders.len() {
-            match upload_copy(control, transport, candidate, file_id, &next_holders, true).await {
+            // Until a second successor exists, the first one has to repair the file if this device dies.
+            let listed_holders = if holders.is_empty() { vec![own_id, candidate] } else { next_holders.clone() };
+            match upload_copy(control, transport, candidate, file_id, &listed_holders, true).await {
                 Ok(()) => holders = next_holders,
                 Err(error) => tracing::debug!(%file_id, %candidate, %error, "a device takes no retracted file"),
             }
         }
     }
-    if task.is_handover {
+    if is_handover {
         // The second upload may have taken hours, and the first holder does not know of it yet.
         upload_copy(control, transport, holders[0], file_id, &holders, false).await?;
     }
     holders.retain(|&holder| holder != own_id);
-    let command = Command::RecordRetainingHolders { file_id, holders, should_release: task.is_handover };
-    control.run_command(command).await.map(drop)
+    control
+        .run_command(Command::RecordRetainingHolders { file_id, holders, should_release: is_handover })
+        .await
+        .map(drop)
 }
 
 /// Returns `holders`, then storage devices, then the devices that are most likely to answer.
@@ -128,7 +182,7 @@ pub(super) async fn receive_copy(
     let _permit = UPLOAD_PERMITS.try_acquire().map_err(NodeError::other)?;
     let HeldFile { remaining_grace_period, entries } =
         HeldFile::read_from(&mut stream).await?.ok_or_else(refuse_request)?;
-    let group_id = control.lock_replica().log().group_id();
+    let (group_id, start_time) = (control.lock_replica().log().group_id(), Instant::now());
     let entries = run_blocking(move || entries.verify(group_id).map_err(NodeError::other)).await?;
     let RecoverableFile { file_id, size_bytes, manifest_root, .. } =
         RecoverableFile::from_entries(&entries, remaining_grace_period).ok_or_else(refuse_request)?;
@@ -174,6 +228,8 @@ pub(super) async fn receive_copy(
         return Err(NodeError::other(format!("the stored copy of {file_id} is damaged")));
     }
     check_request()?;
+    // Otherwise each upload would extend the grace period by its duration.
+    let remaining_grace_period = remaining_grace_period.saturating_sub(start_time.elapsed());
     let file = RetainedFile { file_id, entries, remaining_grace_period, holders };
     control.run_command(Command::PinRetainedFile(file)).await?;
     run_step(stream.write_message(())).await

@@ -5,13 +5,13 @@ use reelswarm_crypto::FileId;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::replication::receive_copy;
+use super::replication::{receive_copy, replace_lost_copy};
 use super::{HeldFile, Request};
 use crate::blocking::run_blocking;
 use crate::control::{Control, is_candidate};
 use crate::error::NodeError;
 use crate::piece_stream::{run_step, send_pieces};
-use crate::transport::{PeerDirectory, UploadStream};
+use crate::transport::{PeerDirectory, Transport, UploadStream};
 
 /// Each takes up to two descriptors. A further connection is closed.
 const MAX_REQUEST_COUNT: usize = 256;
@@ -19,20 +19,21 @@ const MAX_REQUEST_COUNT: usize = 256;
 /// Answers the `streams` of current devices, and passes the others to `rescue_streams`.
 pub(crate) async fn run_recovery_server(
     control: Control,
+    transport: Transport,
     mut streams: mpsc::Receiver<UploadStream>,
     rescue_streams: mpsc::Sender<UploadStream>,
 ) {
     let mut tasks = JoinSet::new();
     while let Some(stream) = streams.recv().await {
         while tasks.try_join_next().is_some() {}
-        let (control, peer) = (control.clone(), stream.peer());
+        let (control, transport, peer) = (control.clone(), transport.clone(), stream.peer());
         if !control.is_current(peer) {
             // The receiver is gone only when the daemon is stopping.
             let _ = rescue_streams.send(stream).await;
         } else if tasks.len() < MAX_REQUEST_COUNT && !control.is_removed() {
             tasks.spawn(async move {
                 tokio::select! {
-                    result = answer_request(&control, stream) => tracing::debug!(%peer, ?result, "ended a recovery"),
+                    result = answer_request(&control, &transport, stream) => tracing::debug!(%peer, ?result, "ended a recovery"),
                     () = control.wait_until(|| (!control.is_current(peer)).then_some(())) => {}
                 }
             });
@@ -40,7 +41,7 @@ pub(crate) async fn run_recovery_server(
     }
 }
 
-async fn answer_request(control: &Control, mut stream: UploadStream) -> Result<(), NodeError> {
+async fn answer_request(control: &Control, transport: &Transport, mut stream: UploadStream) -> Result<(), NodeError> {
     match run_step(stream.read_message()).await? {
         Request::Find(selector) => {
             for file_id in list_held_files(control, selector).await? {
@@ -57,6 +58,10 @@ async fn answer_request(control: &Control, mut stream: UploadStream) -> Result<(
             send_pieces(control, &mut stream, file_id, first_index).await
         }
         Request::Pin { holders, should_reread } => receive_copy(control, stream, holders, should_reread).await,
+        Request::ReportLoss(file_id) => {
+            replace_lost_copy(control, transport, file_id, stream.peer()).await?;
+            run_step(stream.write_message(())).await
+        }
     }
 }
 

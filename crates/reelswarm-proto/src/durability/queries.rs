@@ -22,6 +22,10 @@ impl Durability {
         self.is_draining
     }
 
+    pub fn grace_period(&self) -> Duration {
+        self.settings.grace_period
+    }
+
     pub fn is_absent(&self, device_id: DeviceId) -> bool {
         self.detector.is_absent(device_id)
     }

@@ -188,6 +188,9 @@ pub enum Event {
     VolumeMeasured(VolumeSpace),
     /// The copies that peers are downloading. Report them with each [`Event::VolumeMeasured`].
     CopiesServed(BTreeSet<FileId>),
+    /// The cached copies of files whose pinned holders are all silent. `CollectGarbage` keeps them, and eviction takes
+    /// them late.
+    CopiesUnconfirmed(BTreeSet<FileId>),
 }
 
 /// An obligation of the driver. Actions on one copy must take effect in order.

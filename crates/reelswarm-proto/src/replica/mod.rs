@@ -35,7 +35,7 @@ pub use self::entries::{VerificationJob, VerifiedBatch};
 use self::maintenance::Maintenance;
 pub use self::message::ControlMessage;
 use self::registers::RegisterPublisher;
-pub use self::retained_pins::RetainedPinTask;
+pub use self::retained_pins::{RetainedPinAction, RetainedPinTask};
 use self::writer::Writer;
 pub use crate::durability::{
     Backlog, CopyLocation, FileDurability, LocalCopy, OutputState, RecoverableFile, RetainedFile, Settings, ShareState,
@@ -222,6 +222,7 @@ impl Replica {
             Event::CopyPresent(file_id) => self.durability.copies.handle_copy_present(file_id, now),
             Event::CopyModified(file_id) => self.durability.copies.handle_copy_modified(file_id),
             Event::CopiesServed(file_ids) => self.durability.copies.set_served_copies(file_ids),
+            Event::CopiesUnconfirmed(file_ids) => self.durability.copies.set_unconfirmed_copies(file_ids),
             Event::VolumeMeasured(space) => self.durability.copies.handle_measurement(space, now),
         }
         self.advance_state();

@@ -6,31 +6,63 @@ use reelswarm_crypto::{DeviceId, FileId};
 
 use super::Replica;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RetainedPinAction {
+    /// Another holder is gone, or none is known.
+    Repair,
+    /// This device's pin is to end.
+    Handover,
+    /// This device's copy is damaged or lost, so another holder has to repair the file.
+    ReportLoss,
+}
+
 pub struct RetainedPinTask {
     pub file_id: FileId,
     /// The other devices that had a pin, and that are neither removed nor overdue.
     pub holders: Vec<DeviceId>,
-    /// Whether this device's pin is to end. Otherwise another holder is gone.
-    pub is_handover: bool,
+    pub action: RetainedPinAction,
 }
 
 impl Replica {
     /// Takes time proportional to the number of local copies.
     pub fn list_retained_pin_tasks(&self) -> Vec<RetainedPinTask> {
-        let context = self.core.get_context();
-        let copies = self.durability.copies.iter_copies();
-        let pins = copies.filter(|(_, copy)| copy.get_complete_pin_id().is_some() && copy.retention().is_some());
-        let tasks = pins.filter_map(|(file_id, copy)| {
-            let (mut holders, is_handover) = (copy.record().other_holders.clone(), self.durability.is_draining());
-            holders.retain(|&holder| context.log.is_current(holder) && !self.durability.is_absent(holder));
-            let is_due = is_handover || holders.len() < copy.record().other_holders.len();
-            (is_due && context.log.is_validly_retracted(file_id)).then_some(RetainedPinTask {
-                file_id,
-                holders,
-                is_handover,
-            })
-        });
-        tasks.collect()
+        let copies = self.durability.copies.iter_copies().filter(|(_, copy)| copy.retention().is_some());
+        copies.filter_map(|(file_id, _)| self.get_retained_pin_task(file_id, None)).collect()
+    }
+
+    /// `lost_holder` has reported the loss of its copy.
+    pub fn get_retained_pin_task(&self, file_id: FileId, lost_holder: Option<DeviceId>) -> Option<RetainedPinTask> {
+        let (log, own_id) = (&self.core.log, self.core.device_id);
+        let copy = self.durability.copies.get_copy(file_id).filter(|copy| copy.is_pinned())?;
+        copy.retention().filter(|_| log.is_validly_retracted(file_id))?;
+        let is_present = |&holder: &DeviceId| {
+            holder != own_id
+                && Some(holder) != lost_holder
+                && log.is_current(holder)
+                && !self.durability.is_absent(holder)
+        };
+        let recorded_ids = &copy.record().other_holders;
+        let mut holders = [&recorded_ids[..], &log.list_pinners(file_id)].concat();
+        holders.retain(is_present);
+        holders.sort();
+        holders.dedup();
+        // A sharer that has retracted its share and knows of no other pin has never saved it.
+        let is_cancelled_share = file_id.device() == own_id && holders.is_empty() && lost_holder.is_none();
+        let action = if !copy.is_complete() {
+            RetainedPinAction::ReportLoss
+        } else if self.durability.is_draining() {
+            RetainedPinAction::Handover
+        } else if !recorded_ids.iter().all(is_present) || (recorded_ids.is_empty() && !is_cancelled_share) {
+            RetainedPinAction::Repair
+        } else {
+            return None;
+        };
+        Some(RetainedPinTask { file_id, holders, action })
+    }
+
+    /// How long this device keeps a retracted file.
+    pub fn grace_period(&self) -> Duration {
+        self.durability.grace_period()
     }
 
     /// Returns `None` unless the local copy of `file_id` is in its grace period.

@@ -68,6 +68,16 @@ fn cache_gives_way_to_other_data_and_seeded_files_go_last_even_offline() {
 }
 
 #[test]
+fn cache_whose_holders_are_silent_is_evicted_after_other_cache() {
+    let mut cluster = Cluster::new("aab", 1);
+    let (file_ids, index) = add_empty_node::<4>(&mut cluster);
+    file_ids.into_iter().for_each(|file_id| fetch_file(&mut cluster, index, file_id).unwrap());
+    cluster.send_event(index, Event::CopiesUnconfirmed([file_ids[0]].into()));
+    set_capacity(&mut cluster, index, 6);
+    assert_eq!(list_presence(&cluster, index, file_ids), [true, false, true, true]);
+}
+
+#[test]
 fn garbage_collection_frees_fetched_files_and_keeps_seeded_ones_across_a_restart() {
     let mut cluster = Cluster::new("aab", 2);
     let (file_ids, index) = add_empty_node::<2>(&mut cluster);

@@ -1,5 +1,6 @@
 //! The quota, garbage collection and the grace period.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reelswarm_proto::durability::Operation;
@@ -73,7 +74,9 @@ fn retraction_frees_pins_and_cache_after_the_grace_period() {
     cluster.run_command(0, Command::Retract(file_id)).unwrap();
     cluster.wait_until_converged();
     assert!(!cluster.get_replica(1).may_serve(file_id) && !cluster.get_replica(2).may_serve(file_id));
-    assert_eq!(cluster.get_replica(1).log().list_holders(file_id), []);
+    let log = cluster.get_replica(1).log();
+    assert_eq!(log.list_seeders(file_id), []);
+    assert_eq!(BTreeSet::from_iter(log.list_pinners(file_id)), [0, 2].map(|index| cluster.get_device_id(index)).into());
 
     cluster.advance_clock(grace_period / 2);
     [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
@@ -89,6 +92,7 @@ fn retraction_frees_pins_and_cache_after_the_grace_period() {
 
     cluster.wait_until(|cluster| cluster.nodes[1..].iter().all(|node| node.disk.copies.is_empty()));
     assert!(cluster.get_replica(2).list_recoverable_files().is_empty());
+    cluster.wait_until(|cluster| cluster.get_replica(1).log().list_pinners(file_id) == [cluster.get_device_id(0)]);
 }
 
 #[test]

@@ -28,7 +28,16 @@ pub async fn unseed_file(session: &Session, file: String) -> CommandResult {
 }
 
 pub async fn collect_garbage(session: &Session) -> CommandResult {
-    session.print_reply(CollectGarbage {}, |report| format!("Freed {}.", format_size(report.freed_bytes))).await
+    session
+        .print_reply(CollectGarbage {}, |report| match report.unconfirmed_copy_count {
+            0 => format!("Freed {}.", format_size(report.freed_bytes)),
+            copy_count => format!(
+                "Freed {}. Kept {} of which no pinned holder answers; run `reelswarm gc` again later.",
+                format_size(report.freed_bytes),
+                format_count(copy_count, "cached file")
+            ),
+        })
+        .await
 }
 
 pub async fn scrub_store(session: &Session) -> CommandResult {
@@ -83,9 +92,10 @@ fn describe_drain(status: &DrainStatus) -> String {
         (false, _) => "This device accepts pinned copies.".to_owned(),
         (true, 0) => "Drained: this device holds no pinned copy and can be retired.".to_owned(),
         (true, file_count) => format!(
-            "Keep this device online until others have taken over {} ({}).",
+            "Keep this device online until others have taken over {} ({}).{}",
             format_count(file_count, "pinned file"),
-            format_size(status.pinned_bytes)
+            format_size(status.pinned_bytes),
+            status.waiting_reason.as_ref().map(|reason| format!(" {reason}")).unwrap_or_default()
         ),
     }
 }

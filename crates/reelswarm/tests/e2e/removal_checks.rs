@@ -147,3 +147,35 @@ fn overlapping_removals_of_two_admins_keep_a_device_of_the_member() {
     let [first, second] = device_ids.each_ref().map(|id| ["remove", "--device", id, "--keep-admitted"]);
     assert!(count_successes([(&admin, &first), (&second_admin, &second)]) <= 1);
 }
+
+#[test]
+fn admins_that_cannot_reach_each_other_do_not_both_remove_a_holder() {
+    let workspace = Workspace::new();
+    let [mut admin, mut bob, mut dave] = start_holders(&workspace);
+    let mut second_admin = workspace.add_node("second", &admin, &["second", "--admin"]);
+    second_admin.run_json(&["drain"]);
+    wait_for_equal_indexes(&[&admin, &second_admin, &bob, &dave]);
+    // To each side of a partition, the other side is off.
+    [&mut admin, &mut bob].into_iter().for_each(Node::stop_daemon);
+    second_admin.run_command(&["remove", "bob"]).expect_failure(1, "devices of admins: \"admin\"");
+    [&mut admin, &mut bob].into_iter().for_each(Node::start_daemon);
+    wait_for_equal_indexes(&[&admin, &second_admin, &bob, &dave]);
+    [&mut second_admin, &mut dave].into_iter().for_each(Node::stop_daemon);
+    admin.run_json(&["remove", "dave"]);
+}
+
+#[test]
+fn gc_keeps_a_cached_copy_while_no_pinned_holder_answers() {
+    let workspace = Workspace::new();
+    let [admin, mut bob, mut dave] = start_holders(&workspace);
+    let other = workspace.add_node("other", &admin, &["other"]);
+    other.run_json(&["drain"]);
+    let file_id = get_string(&admin.run_json(&["seed", "cut.mov"]), "file_id");
+    admin.run_json(&["unseed", &file_id]);
+    wait_for_equal_indexes(&[&admin, &other, &bob, &dave]);
+    [&mut bob, &mut dave].into_iter().for_each(Node::kill_daemon);
+    wait_for_equal_indexes(&[&admin, &other]);
+    assert_eq!(admin.run_json(&["gc"]), json!({"freed_bytes": 0, "unconfirmed_copy_count": 1}));
+    bob.start_daemon();
+    admin.wait_for_json(&["gc"], |reply| reply["freed_bytes"] == 50_000);
+}

@@ -1,8 +1,10 @@
 //! `recover` on a device that has the key of a retracted file but no copy, and the retirement of that file's holders.
 
 use std::fs;
+use std::time::Duration;
 
-use serde_json::json;
+use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use crate::fleet::wait_for_check;
 use crate::harness::{Node, Workspace, collect_field, corrupt_store, reserve_port, wait_for_equal_indexes};
@@ -65,12 +67,12 @@ fn directory_is_recovered_from_other_devices() {
 
 #[test]
 fn retired_holders_hand_over_a_retracted_file_with_its_remaining_time() {
-    for should_drain in [true, false] {
+    for (should_drain, grace_period) in [(true, "30d"), (true, "1h"), (false, "30d")] {
         let workspace = Workspace::new();
         workspace.write_source("cut.mov", 600_000);
         let ([admin, reader, first, second], file_id) = retract_moved_file(&workspace, "cut.mov");
         let mut successors = ["third", "fourth"].map(|name| workspace.add_node(name, &admin, &[name]));
-        successors.iter_mut().for_each(|node| node.set_config(r#"grace_period = "30d""#));
+        successors.iter_mut().for_each(|node| node.set_config(&format!("grace_period = '{grace_period}'")));
         wait_for_equal_indexes(&[&admin, &first, &second, &successors[0], &successors[1]]);
         for holder in [first, second] {
             if should_drain {
@@ -130,5 +132,73 @@ fn holders_that_accept_no_inbound_connection_call_back() {
         ["first", "second"].iter().all(|name| !reply["warnings"].to_string().contains(name))
     });
     admin.run_json(&["recover", &file_id, "--output", "output"]);
+    workspace.assert_equal_files("output", "cut.mov");
+}
+
+fn find_removed_device(status: &Value, name: &str) -> Value {
+    let devices = status["fleet"]["removed_devices"].as_array().unwrap();
+    devices.iter().find(|device| device["member"] == name).cloned().unwrap_or_default()
+}
+
+#[test]
+fn confirmation_of_a_holder_does_not_make_that_holder_safe_to_erase() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 50_000);
+    let ([admin, _reader, first, second], _) = retract_moved_file(&workspace, "cut.mov");
+    let third = workspace.add_node("third", &admin, &["third"]);
+    wait_for_equal_indexes(&[&admin, &first, &second, &third]);
+    admin.run_json(&["remove", "first"]);
+    admin.wait_for_json(&["status"], |status| find_removed_device(status, "first")["is_safe_to_erase"] == true);
+    // The result of a slow survey is reused for four times its duration.
+    third.signal_daemon(Signal::STOP);
+    let doctor = admin.spawn_command(&["doctor"]);
+    std::thread::sleep(Duration::from_secs(2));
+    third.signal_daemon(Signal::CONT);
+    doctor.wait_for_exit();
+    admin.run_json(&["remove", "second", "--force"]);
+    let status =
+        admin.wait_for_json(&["status"], |status| find_removed_device(status, "second")["has_reported"] == true);
+    assert_eq!(find_removed_device(&status, "second")["is_safe_to_erase"], false);
+}
+
+#[test]
+fn last_holder_of_a_retracted_file_is_not_removed_while_it_is_off() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 50_000);
+    let ([admin, _reader, mut first, mut second], _) = retract_moved_file(&workspace, "cut.mov");
+    [&mut first, &mut second].into_iter().for_each(Node::stop_daemon);
+    admin.run_command(&["remove", "first"]).expect_failure(1, "every copy of the recoverable file");
+    second.start_daemon();
+    wait_for_equal_indexes(&[&admin, &second]);
+    admin.run_json(&["remove", "first"]);
+}
+
+#[test]
+fn holder_that_slept_through_the_retraction_places_a_second_pin() {
+    let workspace = Workspace::new();
+    let [admin, sharer, mut holder] = workspace.start_group(["admin", "sharer", "holder"]);
+    admin.run_json(&["drain"]);
+    workspace.write_source("cut.mov", 50_000);
+    let file_id = sharer.save_file("cut.mov");
+    holder.stop_daemon();
+    sharer.run_json(&["retract", &file_id]);
+    wait_for_equal_indexes(&[&admin, &sharer]);
+    drop(sharer);
+    admin.run_json(&["remove", "sharer", "--force"]);
+    admin.run_json(&["drain", "--cancel"]);
+    holder.start_daemon();
+    admin.wait_for_json(&["status"], |status| status["pinned_bytes"] == 50_000);
+}
+
+#[test]
+fn retracted_file_is_repaired_when_a_running_holder_loses_its_copy() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 600_000);
+    let ([_admin, reader, first, second], file_id) = retract_moved_file(&workspace, "cut.mov");
+    corrupt_store(&first.data_directory);
+    assert_eq!(first.run_json(&["scrub"])["damaged_files"], json!([file_id]));
+    first.wait_for_json(&["drain", "--cancel"], |status| status["pinned_file_count"] == 1);
+    drop(second);
+    reader.run_json(&["recover", &file_id, "--output", "output"]);
     workspace.assert_equal_files("output", "cut.mov");
 }

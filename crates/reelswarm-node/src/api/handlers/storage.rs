@@ -1,5 +1,8 @@
 //! Operations on this device's stored copies.
 
+use reelswarm_proto::replica::RetainedPinAction;
+use reelswarm_proto::version::WIRE_VERSION;
+
 use super::fetching::resolve_output_path;
 use super::{Deadline, RequestContext};
 use crate::api::Services;
@@ -8,6 +11,7 @@ use crate::api::messages::{
     CollectGarbage, FetchedFile, FileList, FileReference, GarbageReport, GetDrainStatus, ListAtRiskFiles,
     ListRecoverable, RecoverFile, ScrubStore, SeedFile, SetDraining, UnseedFile,
 };
+use crate::control::fleet::name_devices;
 use crate::control::{AtRiskFile, DrainStatus, FileLookup, Freshness, ScrubReport};
 use crate::error::{ErrorKind, NodeError};
 use crate::recovery::RecoverySearch;
@@ -35,7 +39,8 @@ pub async fn unseed_file(services: &RequestContext, request: UnseedFile) -> Resu
 }
 
 pub async fn collect_garbage(services: &Services, _: CollectGarbage) -> Result<GarbageReport, NodeError> {
-    Ok(GarbageReport { freed_bytes: services.control.collect_garbage().await? })
+    let (freed_bytes, unconfirmed_copy_count) = services.control.collect_confirmed_garbage().await?;
+    Ok(GarbageReport { freed_bytes, unconfirmed_copy_count })
 }
 
 pub async fn scrub_store(services: &Services, _: ScrubStore) -> Result<ScrubReport, NodeError> {
@@ -63,7 +68,22 @@ pub async fn get_drain_status(services: &Services, request: GetDrainStatus) -> R
     if request.should_wait {
         deadline.run_future(services.control.wait_until_drained()).await;
     }
-    Ok(services.control.get_drain_status())
+    Ok(DrainStatus { waiting_reason: describe_missing_upgrades(services), ..services.control.get_drain_status() })
+}
+
+/// Earlier releases can neither take nor confirm the pin of a retracted file.
+fn describe_missing_upgrades(services: &Services) -> Option<String> {
+    let tasks = services.control.lock_replica().list_retained_pin_tasks();
+    let file_count = tasks.iter().filter(|task| task.action == RetainedPinAction::Handover).count();
+    let mut devices = services.fleet.list_outdated_devices();
+    devices.retain(|outdated| outdated.wire_version < WIRE_VERSION);
+    (file_count > 0 && !devices.is_empty()).then(|| {
+        format!(
+            "Each of its retracted files ({file_count}) needs two other machines that have room and run this release; if \
+             there are too few, upgrade {}, or wait for the end of the grace period.",
+            name_devices(devices.iter().map(|outdated| &outdated.device))
+        )
+    })
 }
 
 /// A database that was restored from a backup learns of its later pins from the group.

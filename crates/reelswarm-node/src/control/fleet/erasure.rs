@@ -33,12 +33,27 @@ pub struct RemovedDevice {
     pub dependent_file_count: usize,
 }
 
-/// The files with enough confirmations, and until when that result is reused.
-type SurveyResult = (Arc<BTreeSet<FileId>>, Instant);
+struct SurveyResult {
+    /// The files with enough confirmations.
+    confirmed_ids: BTreeSet<FileId>,
+    holders: BTreeSet<DeviceId>,
+    /// Until when the result is reused.
+    expiry_time: Instant,
+}
+
+impl SurveyResult {
+    /// A holder that was removed after its confirmation would otherwise count toward its own erasure.
+    fn has_current_holders(&self, control: &Control) -> bool {
+        let replica = control.lock_replica();
+        self.holders.iter().all(|&holder| replica.log().is_current(holder))
+    }
+}
+
+type SharedSurvey = Shared<BoxFuture<'static, Option<Arc<SurveyResult>>>>;
 
 /// Has the latest survey, which continues if its client stops waiting.
 #[derive(Default)]
-pub(super) struct ErasureChecker(Mutex<Option<Shared<BoxFuture<'static, Option<SurveyResult>>>>>);
+pub(super) struct ErasureChecker(Mutex<Option<SharedSurvey>>);
 
 impl ErasureChecker {
     /// The log must be up to date. A survey that takes longer than `max_wait` confirms nothing yet. Without `max_wait`, it
@@ -46,19 +61,27 @@ impl ErasureChecker {
     pub async fn list_devices(&self, control: &Control, max_wait: Option<Duration>) -> Vec<RemovedDevice> {
         let survey = {
             let mut latest = self.0.lock();
-            let is_expired = |result: &Option<SurveyResult>| result.as_ref().is_none_or(|it| it.1 <= Instant::now());
+            let is_expired = |result: &Option<Arc<SurveyResult>>| {
+                result
+                    .as_ref()
+                    .is_none_or(|result| result.expiry_time <= Instant::now() || !result.has_current_holders(control))
+            };
             latest.take_if(|survey| max_wait.is_none() || survey.peek().is_some_and(is_expired));
             let start_survey = || tokio::spawn(survey_copies(control.clone())).map(Result::ok).boxed().shared();
             latest.get_or_insert_with(start_survey).clone()
         };
         let result = timeout(max_wait.unwrap_or(Duration::MAX), tokio::spawn(survey)).await;
-        let confirmed_ids = result.ok().and_then(|result| Some(result.ok()??.0)).unwrap_or_default();
+        // In this order, no device is both among `removed_ids` and among the holders that count.
+        let removed_ids = list_removed_devices(control);
+        let result = result.ok().and_then(|result| result.ok()?).filter(|result| result.has_current_holders(control));
+        let is_confirmed =
+            |file_id: &FileId| result.as_ref().is_some_and(|result| result.confirmed_ids.contains(file_id));
         let mut devices = Vec::new();
-        for device_id in list_removed_devices(control) {
+        for device_id in removed_ids {
             let has_reported = control.has_final_inventory(device_id);
             let files = list_needed_files(control, device_id).await;
             let dependent_file_count =
-                files.iter().filter(|(id, is_confirmable)| !(*is_confirmable && confirmed_ids.contains(id))).count();
+                files.iter().filter(|(id, is_confirmable)| !(*is_confirmable && is_confirmed(id))).count();
             devices.push(RemovedDevice {
                 device: NamedDevice::new(control.lock_replica().log(), device_id),
                 is_safe_to_erase: has_reported && dependent_file_count == 0,
@@ -88,7 +111,7 @@ pub(super) async fn collect_inventories(control: &Control, max_wait: Duration) {
     drop(timeout(max_wait, join_all(tasks)).await);
 }
 
-async fn survey_copies(control: Control) -> SurveyResult {
+async fn survey_copies(control: Control) -> Arc<SurveyResult> {
     collect_inventories(&control, super::INTERIM_DELAY / 2).await;
     let (start_time, mut file_ids) = (Instant::now(), BTreeSet::new());
     for device_id in list_removed_devices(&control) {
@@ -97,7 +120,8 @@ async fn survey_copies(control: Control) -> SurveyResult {
     }
     let survey = control.survey_copies(Vec::from_iter(file_ids.clone()), &BTreeSet::new(), MIN_COPY_COUNT.into()).await;
     survey.unconfirmed_ids.iter().for_each(|file_id| _ = file_ids.remove(file_id));
-    (Arc::new(file_ids), Instant::now() + MAX_REUSE_TIME.min(REUSE_FACTOR * start_time.elapsed()))
+    let expiry_time = Instant::now() + MAX_REUSE_TIME.min(REUSE_FACTOR * start_time.elapsed());
+    Arc::new(SurveyResult { confirmed_ids: file_ids, holders: survey.holders, expiry_time })
 }
 
 /// Returns the files of `device_id` that the group has to keep, each with whether confirmations would suffice.

@@ -25,6 +25,10 @@ impl CopyTable {
         self.served_ids = file_ids;
     }
 
+    pub fn set_unconfirmed_copies(&mut self, file_ids: BTreeSet<FileId>) {
+        self.unconfirmed_ids = file_ids;
+    }
+
     pub fn reserve_space(
         &mut self,
         file_id: FileId,
@@ -82,11 +86,12 @@ impl CopyTable {
         self.ledger.get_admission_limit().saturating_sub(self.totals.pinned_bytes())
     }
 
-    /// Deletes the cached copies that are not kept with `seed`, forgets the outputs, and returns the freed bytes.
+    /// Deletes the cached copies that are neither kept with `seed` nor unconfirmed, forgets the outputs, and returns the freed bytes.
     pub fn collect_garbage(&mut self) -> u64 {
         let is_kept = |copy: &CopyState| copy.record.is_kept && !copy.is_in_grace_period;
         let copies = self.iter_copies().filter(|(_, copy)| copy.is_evictable() && !is_kept(copy));
-        let file_ids: Vec<FileId> = copies.map(|(file_id, _)| file_id).collect();
+        let file_ids =
+            Vec::from_iter(copies.map(|(file_id, _)| file_id).filter(|id| !self.unconfirmed_ids.contains(id)));
         file_ids.into_iter().map(|file_id| self.delete_copy(file_id)).sum()
     }
 
@@ -175,6 +180,8 @@ impl CopyTable {
     fn list_candidates(&self, excluded_id: Option<FileId>, now: Duration) -> Vec<Candidate> {
         let rank_copy = |(file_id, copy): (FileId, &CopyState)| {
             let class = copy.get_eviction_class(self.clock.get_uptime(now)).filter(|_| Some(file_id) != excluded_id)?;
+            let class =
+                if self.unconfirmed_ids.contains(&file_id) { class.max(EvictionClass::Unconfirmed) } else { class };
             let uptime = copy.retention().map_or(copy.record.last_use_uptime, |retention| retention.start_uptime);
             let is_retained = class == EvictionClass::Retained;
             let is_served = self.served_ids.contains(&file_id);

@@ -61,6 +61,8 @@ pub(crate) struct CopyTable {
     blocked_pins: BTreeSet<FileId>,
     /// The copies that peers are downloading.
     served_ids: BTreeSet<FileId>,
+    /// The cached copies of files whose pinned holders are all silent, although not absent yet.
+    unconfirmed_ids: BTreeSet<FileId>,
 
     outputs: Vec<Output>,
     dirty_files: BTreeSet<FileId>,
@@ -113,6 +115,7 @@ impl CopyTable {
             excess_pins: BTreeSet::new(),
             blocked_pins: BTreeSet::new(),
             served_ids: BTreeSet::new(),
+            unconfirmed_ids: BTreeSet::new(),
             outputs: Vec::new(),
             dirty_files: BTreeSet::new(),
             marked_files: copies.keys().copied().collect(),
@@ -194,7 +197,7 @@ impl CopyTable {
         }
     }
 
-    pub(super) fn get_copy(&self, file_id: FileId) -> Option<&CopyState> {
+    pub fn get_copy(&self, file_id: FileId) -> Option<&CopyState> {
         self.copies.get(&file_id)
     }
 
@@ -616,8 +619,12 @@ impl CopyTable {
     pub fn get_remaining_grace_period(&self, file_id: FileId, now: Duration) -> Option<Duration> {
         let copy = self.get_copy(file_id)?;
         let elapsed_time = self.clock.get_uptime(now).saturating_sub(copy.retention()?.start_uptime);
-        let inherited_time = Duration::from_secs(copy.record.inherited_grace_seconds);
-        Some(self.grace_period.saturating_sub(elapsed_time).saturating_sub(inherited_time))
+        let inherited_time = Duration::from_secs(copy.record.inherited_grace_seconds.unsigned_abs());
+        let grace_period = match copy.record.inherited_grace_seconds < 0 {
+            true => self.grace_period.saturating_add(inherited_time),
+            false => self.grace_period.saturating_sub(inherited_time),
+        };
+        Some(grace_period.saturating_sub(elapsed_time))
     }
 
     /// Admits a pinned or seeded copy that the store has lost like a new replica, so that it is fetched only if it fits.
@@ -715,10 +722,11 @@ impl CopyTable {
         holdings.filter(|(_, holding)| holding.is_held()).collect()
     }
 
+    /// The pin of a retracted file stays announced, so that the group knows of it while this device is off.
     pub(super) fn derive_holding(&self, file_id: FileId, state: FileState) -> Holding {
-        let copy = self.copies.get(&file_id).filter(|copy| copy.has_every_piece() && state != FileState::Retracted);
+        let copy = self.copies.get(&file_id).filter(|copy| copy.has_every_piece());
         copy.map_or_else(Holding::default, |copy| Holding {
-            is_seeded: copy.record.is_seeded,
+            is_seeded: copy.record.is_seeded && state != FileState::Retracted,
             is_pinned: copy.is_pinned() && copy.is_complete && !copy.has_recurring_damage && !copy.may_be_torn,
         })
     }

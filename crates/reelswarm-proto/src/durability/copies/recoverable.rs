@@ -1,4 +1,4 @@
-//! Pins of retracted files. The log no longer lists them, so each one records the other holders, and the driver moves them.
+//! Pins of retracted files. The log has dropped their files, so each one records the other holders, and the driver moves them.
 
 use std::time::Duration;
 
@@ -8,6 +8,9 @@ use reelswarm_log::VerifiedEntry;
 use super::state::Retention;
 use super::{Context, CopyState, CopyTable};
 use crate::error::ReplicaError;
+
+/// Bounds the time for which another device can occupy this store beyond its own grace period.
+const MAX_GRACE_EXTENSION: Duration = Duration::from_hours(365 * 24);
 
 /// What travels with the ciphertext of a retracted file.
 pub struct RetainedFile {
@@ -27,15 +30,20 @@ impl CopyTable {
         entries.retain(|entry| !context.log.contains_entry(entry.id()));
         holders.retain(|&holder| holder != self.device_id);
         let start_uptime = self.clock.get_uptime(context.now);
-        let elapsed_time = self.grace_period.saturating_sub(remaining_grace_period);
+        // The sender relies on this pin for its whole remaining time, even if this device's own period is shorter.
+        let remaining_time = remaining_grace_period.min(self.grace_period.saturating_add(MAX_GRACE_EXTENSION));
+        let own_time = self.get_remaining_grace_period(file_id, context.now);
+        let (is_extended, grace_period) = (own_time.is_none_or(|time| time < remaining_time), self.grace_period);
         self.update_record(file_id, |record| {
-            if record.retention.is_none() {
-                record.inherited_grace_seconds = elapsed_time.as_secs();
-            }
             let retention = record.retention.get_or_insert(Retention { start_uptime, entries: Vec::new() });
             // A fetch that ended during the retraction keeps none.
             if retention.entries.is_empty() {
                 retention.entries.extend(entries.iter().map(|entry| entry.as_bytes().to_vec().into()));
+            }
+            if is_extended {
+                let total_time = start_uptime.saturating_sub(retention.start_uptime).saturating_add(remaining_time);
+                let seconds = i64::try_from(grace_period.abs_diff(total_time).as_secs()).unwrap_or(i64::MAX);
+                record.inherited_grace_seconds = if total_time > grace_period { -seconds } else { seconds };
             }
             record.other_holders = holders;
         });

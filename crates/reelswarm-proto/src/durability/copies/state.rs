@@ -32,9 +32,9 @@ pub struct CopyRecord {
     pub verification: RecordedVerification,
     /// No ciphertext is stored or reserved: the copy stands for an output, or for a running fetch of one.
     pub is_output_only: bool,
-    /// The part of the grace period that had passed when another holder uploaded this copy.
-    pub inherited_grace_seconds: u64,
-    /// The other devices with a pin during the grace period, which the log no longer lists.
+    /// This device's grace period minus the time that remained when another holder uploaded this copy.
+    pub inherited_grace_seconds: i64,
+    /// The other devices with a pin during the grace period. Those of earlier releases do not announce it.
     pub other_holders: Vec<DeviceId>,
 }
 
@@ -83,6 +83,8 @@ pub(super) enum EvictionClass {
     Fetched,
     /// The pieces of a fetch that was recently cancelled or interrupted.
     Resumable,
+    /// No holder of a pin answers, so it may be the last copy.
+    Unconfirmed,
     Kept,
     /// A pin in its grace period.
     Retained,

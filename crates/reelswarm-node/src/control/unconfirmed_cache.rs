@@ -1,0 +1,73 @@
+//! Finds the cached copies that may be the last ones of their files, in the days before silent holders are overdue.
+//!
+//! A file with an output is left out: deleting its ciphertext, or forgetting the output, destroys no content.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_proto::replica::{Event, FileDurability};
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+use super::removal_check::is_kept;
+use super::survey::{ping_devices, visit_with_replica};
+use super::{Control, NodeState};
+use crate::error::NodeError;
+
+const REVIEW_INTERVAL: Duration = Duration::from_mins(1);
+
+/// Keeps a review from replacing the result of the pings before `gc` has used it.
+static REPORT_LOCK: Mutex<()> = Mutex::const_new(());
+
+/// Ranks the cache for eviction, which cannot wait for pings, by the outages that the failure detector knows.
+pub(crate) async fn run_cache_reviews(control: Control) {
+    loop {
+        sleep(REVIEW_INTERVAL).await;
+        let mut files = list_cached_files(&control).await;
+        files.retain(|file| file.copies.iter().all(|copy| copy.outage_duration.is_some()));
+        let _guard = REPORT_LOCK.lock().await;
+        control.report_event(Event::CopiesUnconfirmed(files.iter().map(|file| file.file_id).collect()));
+    }
+}
+
+/// The `copies` of each file are only its pins.
+async fn list_cached_files(control: &Control) -> Vec<FileDurability> {
+    let mut copies = control.lock_replica().list_local_copies();
+    copies.retain(|copy| copy.is_complete && !copy.is_pinned && !copy.has_output);
+    let (file_ids, mut files) = (Vec::from_iter(copies.iter().map(|copy| copy.file_id)), Vec::new());
+    visit_with_replica(control, &file_ids, |replica, file_id| {
+        if is_kept(replica.log().get_file_state(file_id))
+            && let Some(mut file) = replica.get_file_durability(file_id)
+        {
+            file.copies.retain(|copy| copy.is_pinned);
+            files.push(file);
+        }
+    })
+    .await;
+    files
+}
+
+impl Control {
+    /// Returns the number of bytes freed, and the number of cached copies that stay because no holder of a pin answers.
+    pub async fn collect_confirmed_garbage(&self) -> Result<(u64, usize), NodeError> {
+        // Silence says nothing about another device while this one is offline.
+        let is_offline = self.get_state() == NodeState::Isolated || self.is_removed();
+        let mut files = if is_offline { Vec::new() } else { list_cached_files(self).await };
+        let is_unconfirmed = |file: &FileDurability, answering_ids: &BTreeSet<DeviceId>| {
+            !file.copies.iter().any(|copy| answering_ids.contains(&copy.device_id))
+        };
+        let mut files_by_holder = BTreeMap::<DeviceId, Vec<&FileDurability>>::new();
+        for file in &files {
+            file.copies.iter().for_each(|copy| files_by_holder.entry(copy.device_id).or_default().push(file));
+        }
+        let answering_ids = ping_devices(self, files_by_holder.keys().copied().collect(), |holder, answering_ids| {
+            files_by_holder[&holder].iter().any(|file| is_unconfirmed(file, answering_ids))
+        })
+        .await;
+        files.retain(|file| is_unconfirmed(file, &answering_ids));
+        let _guard = REPORT_LOCK.lock().await;
+        self.report_event(Event::CopiesUnconfirmed(files.iter().map(|file| file.file_id).collect()));
+        Ok((self.collect_garbage().await?, files.len()))
+    }
+}
