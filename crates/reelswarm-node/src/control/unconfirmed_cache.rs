@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_crypto::DeviceId;
 use reelswarm_proto::replica::{Event, FileDurability};
 use tokio::sync::Mutex;
 use tokio::time::sleep;

@@ -179,3 +179,18 @@ fn gc_keeps_a_cached_copy_while_no_pinned_holder_answers() {
     bob.start_daemon();
     admin.wait_for_json(&["gc"], |reply| reply["freed_bytes"] == 50_000);
 }
+
+#[test]
+fn doctor_of_a_member_reports_a_file_without_a_pin() {
+    let workspace = Workspace::new();
+    let [admin, bob, dave] = start_holders(&workspace);
+    let member = workspace.add_node("member", &admin, &["member"]);
+    member.run_json(&["drain"]);
+    wait_for_equal_indexes(&[&admin, &member]);
+    let is_reported = || member.run_command(&["doctor"]).stdout.contains("files without a pinned copy: 1");
+    assert!(!is_reported());
+    drop((bob, dave));
+    ["bob", "dave"].into_iter().for_each(|name| drop(admin.run_json(&["remove", name, "--force"])));
+    wait_for_equal_indexes(&[&admin, &member]);
+    assert!(is_reported());
+}

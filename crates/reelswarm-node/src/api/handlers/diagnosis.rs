@@ -48,7 +48,7 @@ pub async fn get_diagnosis(services: &Services, _: GetDiagnosis) -> Result<Diagn
         services.fleet.survey_devices()
     );
     checks.push(address_check);
-    checks.extend(site_checks.into_iter().flatten().chain(key_check));
+    checks.extend(site_checks.into_iter().flatten().chain(key_check).chain(check_pins(control)));
     checks.extend(check_space(control, &status).await);
     checks.extend(list_fleet_checks(&fleet_status));
     checks
@@ -109,6 +109,13 @@ fn check_site_names<'a>(sites: impl Iterator<Item = &'a String>) -> Vec<Check> {
         Some(Check::new("sites", Severity::Warning, message))
     });
     checks.collect()
+}
+
+/// Returns `None` if every live file has a pin that counts. A pending share has only one, so fewer than requested are normal.
+fn check_pins(control: &Control) -> Option<Check> {
+    let file_count = control.list_at_risk_files().iter().filter(|file| file.copy_count == 0).count();
+    let message = format!("files without a pinned copy: {file_count}; `reelswarm at-risk` lists them");
+    (file_count > 0).then(|| Check::new("copies", Severity::Warning, message))
 }
 
 /// Returns `None` if every live file has enough key holders.
