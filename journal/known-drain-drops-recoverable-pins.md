@@ -22,8 +22,7 @@ pins.
 ## Other attempts and what remains
 
 Periodic surveys for the other holders were rejected, because each would dial up to 2,000 devices. A removed device does
-not upload retracted files, because a thief could fill stores with forged ones. A running holder that loses its copy of
-a retracted file is still not replaced, and the simulators do not run this repair.
+not upload retracted files, because a thief could fill stores with forged ones. The simulators do not run this repair.
 
 ## Test
 

@@ -19,9 +19,8 @@ reply lists the targets of other admins, and the check is repeated without those
 
 ## Other attempts and what remains
 
-A single announcement after the check was considered first. It lets a cycle of three removals pass. Two admins on
-opposite sides of a partition can still each remove the other side's holder, because a device that is off must remain
-removable. The verdict on erasure and the upload of removed devices cover that case.
+A single announcement after the check was considered first. It lets a cycle of three removals pass. For admins
+on opposite sides of a partition, see partitioned-admins-remove-both-holders.md.
 
 ## Test
 

@@ -19,10 +19,13 @@ takes it.
 
 Refusing always would lose a last copy for which only the draining device has room.
 
+At first the second offer waited for the next round, which made `damaged_copy_of_a_removed_device_is_never_seeded` time out.
+It now follows in the same round.
+
 ## Test
 
 `upload_skips_a_drained_device_while_another_has_room`.
 
 ## Cost
 
-One more round of offers if only a draining device has room.
+One more offer if only a draining device has room.
