@@ -12,7 +12,7 @@ The check learned of such pins only from the target's inventory, and took silenc
 
 ## Fix
 
-Holders keep announcing their pins during the grace period. For a target without an inventory, the check takes the
+Holders keep announcing their pins during the grace period. The check takes the
 retractions of the last `grace_period` from the audit record, and needs a confirmation for each one whose pin the target
 announces.
 
@@ -33,4 +33,4 @@ requires no seeder, exactly the two pins, and their withdrawal at the end of the
 
 ## Cost
 
-Such a removal reads the audit record once. It is refused while the other holders of such a file are off.
+The first removal after a start reads the audit record. One is refused while the other holders of such a file are off.

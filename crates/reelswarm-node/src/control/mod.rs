@@ -30,6 +30,7 @@ mod outputs;
 mod path_probe;
 mod pending_removals;
 mod readiness;
+mod recent_retractions;
 mod reinstatement;
 mod removal;
 mod removal_check;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::Control;
 use super::fleet::is_admin;
 use super::inventory::InventoryTable;
+use super::recent_retractions::RetractionCache;
 use crate::error::NodeError;
 use crate::guest::GuestMessage;
 use crate::record::Record;
@@ -42,6 +43,7 @@ pub(super) struct RemovalState {
     /// The modified copies that wait for `reread_lock`, or are being read under it.
     pub reread_ids: Mutex<BTreeSet<FileId>>,
     pub reread_lock: tokio::sync::Mutex<()>,
+    pub retractions: tokio::sync::Mutex<RetractionCache>,
 }
 
 impl Control {

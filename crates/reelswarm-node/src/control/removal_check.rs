@@ -14,10 +14,8 @@ use super::Control;
 use super::fleet::{NamedDevice, list_admin_devices, name_devices};
 use super::key_survey::KeySurvey;
 use super::survey::{ping_device, ping_devices, visit_with_log};
-use crate::audit::AuditAction;
 use crate::error::NodeError;
 use crate::text::abbreviate_id;
-use crate::wall_clock::get_unix_seconds;
 
 /// Files and members that an error names.
 const MAX_NAMED_COUNT: usize = 10;
@@ -43,7 +41,7 @@ impl Control {
              group and try again"
                 .to_owned()
         }));
-        let file_ids = match list_announced_retained_pins(self, &silent_ids).await {
+        let file_ids = match list_announced_retained_pins(self, removed_ids).await {
             Ok(retained_ids) => Vec::from_iter(&file_ids | &retained_ids),
             Err(error) => {
                 problems.push(format!("cannot read the audit record, which lists the retracted files: {error}"));
@@ -188,25 +186,18 @@ async fn list_held_files(control: &Control, removed_ids: &BTreeSet<DeviceId>) ->
     (file_ids, silent_ids)
 }
 
-/// Returns the files that were retracted within the grace period, and whose pins `device_ids` still announce. The log
-/// has dropped their full IDs and has no clock, so both come from the audit record.
+/// Returns the files that were retracted within the grace period, and whose pins `removed_ids` announce. An inventory
+/// does not show them if its device is off, or has yet to receive the retraction.
 async fn list_announced_retained_pins(
     control: &Control,
-    device_ids: &[DeviceId],
+    removed_ids: &BTreeSet<DeviceId>,
 ) -> Result<BTreeSet<FileId>, NodeError> {
-    let min_time = get_unix_seconds().saturating_sub(control.lock_replica().grace_period().as_secs());
-    let (mut file_ids, mut next_cursor) = (BTreeSet::new(), Some(0).filter(|_| !device_ids.is_empty()));
-    while let Some(cursor) = next_cursor {
-        let mut records;
-        (records, next_cursor) = control.read_audit_page(cursor).await?;
-        records.retain(|record| record.action == AuditAction::Retract && record.recorded_at > min_time);
-        let retracted_ids = Vec::from_iter(records.iter().filter_map(|record| record.file_id));
-        visit_with_log(control, &retracted_ids, |log, file_id| {
-            let is_pinned = device_ids.iter().any(|&device_id| log.get_holding(device_id, file_id).is_pinned);
-            file_ids.extend((is_pinned && log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
-        })
-        .await;
-    }
+    let mut file_ids = BTreeSet::new();
+    visit_with_log(control, &Vec::from_iter(control.list_recent_retractions().await?), |log, file_id| {
+        let is_pinned = removed_ids.iter().any(|&device_id| log.get_holding(device_id, file_id).is_pinned);
+        file_ids.extend((is_pinned && log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
+    })
+    .await;
     Ok(file_ids)
 }
 

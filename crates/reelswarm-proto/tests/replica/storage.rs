@@ -92,7 +92,7 @@ fn retraction_frees_pins_and_cache_after_the_grace_period() {
 
     cluster.wait_until(|cluster| cluster.nodes[1..].iter().all(|node| node.disk.copies.is_empty()));
     assert!(cluster.get_replica(2).list_recoverable_files().is_empty());
-    cluster.wait_until(|cluster| cluster.get_replica(1).log().list_pinners(file_id) == [cluster.get_device_id(0)]);
+    cluster.wait_until(|cluster| cluster.get_replica(1).log().list_pinners(file_id).is_empty());
 }
 
 #[test]

@@ -202,3 +202,21 @@ fn retracted_file_is_repaired_when_a_running_holder_loses_its_copy() {
     reader.run_json(&["recover", &file_id, "--output", "output"]);
     workspace.assert_equal_files("output", "cut.mov");
 }
+
+#[test]
+fn removed_holder_that_missed_the_retraction_is_not_safe_to_erase() {
+    let workspace = Workspace::new();
+    let [admin, sharer, mut holder] = workspace.start_group(["admin", "sharer", "holder"]);
+    admin.run_json(&["drain"]);
+    workspace.write_source("cut.mov", 50_000);
+    let file_id = sharer.save_file("cut.mov");
+    wait_for_equal_indexes(&[&admin, &sharer, &holder]);
+    holder.stop_daemon();
+    sharer.run_json(&["retract", &file_id]);
+    admin.wait_for_json(&["status"], |status| status["file_count"] == 0);
+    admin.run_json(&["remove", "holder"]);
+    holder.start_daemon();
+    let status =
+        admin.wait_for_json(&["status"], |status| find_removed_device(status, "holder")["has_reported"] == true);
+    assert_eq!(find_removed_device(&status, "holder")["dependent_file_count"], 1);
+}

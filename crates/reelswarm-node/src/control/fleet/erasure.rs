@@ -137,16 +137,29 @@ async fn list_needed_files(control: &Control, device_id: DeviceId) -> Vec<(FileI
     if let Some(inventory) = control.get_final_inventory(device_id) {
         items.extend(inventory.iter_items().map(|item| (item.file_id, item)));
     }
+    // A removed device receives no retraction. If the audit record cannot be read, any of them may be recent.
+    let has_live_pins = items.values().any(|item| item.is_pinned && item.remaining_grace_seconds.is_none());
+    let recent_ids = if has_live_pins { control.list_recent_retractions().await.ok() } else { None };
     let mut files = Vec::new();
     visit_with_replica(control, &Vec::from_iter(items.into_values()), |replica, item| {
-        files.extend(classify_item(replica, device_id, item).map(|is_confirmable| (item.file_id, is_confirmable)));
+        let is_in_grace_period =
+            item.remaining_grace_seconds.is_some() || recent_ids.as_ref().is_none_or(|ids| ids.contains(&item.file_id));
+        files.extend(
+            classify_item(replica, device_id, item, is_in_grace_period)
+                .map(|is_confirmable| (item.file_id, is_confirmable)),
+        );
     })
     .await;
     files
 }
 
 /// Returns `None` if the group does not need the file, and otherwise whether the log shows no lack of copies.
-fn classify_item(replica: &Replica, device_id: DeviceId, item: InventoryItem) -> Option<bool> {
+fn classify_item(
+    replica: &Replica,
+    device_id: DeviceId,
+    item: InventoryItem,
+    is_in_grace_period: bool,
+) -> Option<bool> {
     let (log, file_id) = (replica.log(), item.file_id);
     // The group would not take that copy, and has no other.
     if log.is_own_void_share(file_id, device_id) && log.list_pinners(file_id).is_empty() {
@@ -155,7 +168,7 @@ fn classify_item(replica: &Replica, device_id: DeviceId, item: InventoryItem) ->
     match log.get_file_state(file_id) {
         // Such a retraction has compacted the `Share`, and no holder has preserved it.
         FileState::Retracted if !log.is_validly_retracted(file_id) => Some(false),
-        FileState::Retracted => (item.is_pinned && item.remaining_grace_seconds.is_some()).then_some(true),
+        FileState::Retracted => (item.is_pinned && is_in_grace_period).then_some(true),
         // The `Share` has not reached this device.
         FileState::Unknown | FileState::Offered => item.is_pinned.then_some(false),
         FileState::Abandoned | FileState::Conflicted => None,
