@@ -22,15 +22,18 @@ def run_scenario(world):
     ana, cleo = world.add("ana", machine="ana"), world.add("cleo", machine="cleo", quota="1 kB")
     other_binary, world.binary = world.binary, new_binary
     ben = world.add("ben", machine="ben")
+    # A command needs the version of its daemon.
+    world.binary = other_binary
     assert world.converge()
     file_id = ana.share()
     assert file_id in world.saved and ana.cli("retract", file_id)[0] == 0
     cleo.stop()
     cleo.configure(quota="1 GB")
-    world.binary = other_binary
     assert cleo.start() and world.converge()
+    world.binary = new_binary
     result = ben.cli("drain", "--timeout", 20)
-    world.expect(result[0] == 0 or "upgrade" in str(result), "the drain ends, or names its obstacle", result)
+    names_obstacle = result[0] == 3 and "upgrade" in str(result)
+    world.expect(result[0] == 0 or names_obstacle, "the drain ends, or names its obstacle", result)
 
 
 lib.run(run_scenario, sys.argv[1], os.environ.get("RECORD_DIRECTORY"))
