@@ -12,10 +12,15 @@ After `join` of an archive device, and before its daemon ran, `remove` and `doct
 
 ## Fix
 
-That inference no longer applies to a device whose admission chain has a token ID. An inviter that records one refuses a
-joiner of version 1.
+`join` gives its `DeviceInfo` the version 2^32, and the inference no longer applies from that version on.
 
 ## Other attempts and what remains
+
+The first fix exempted a device whose admission has a token ID. That guess was wrong: release 0.1.0 records token IDs too,
+so a test with its data directory failed. Counting only admissions of entry version 2 then exempted nobody, because every
+`Admit` has version 1, and this bug's own test was not run again until CI failed on it.
+
+A device that has joined with an earlier release and never run still looks like 0.1.0: the log has no other evidence.
 
 Publishing `Machine` from `join` was rejected: it would not repair existing groups, and `machine` is often configured
 after `join`.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::{AgreementPublicKey, DeviceId, FileId};
 
+use crate::author::registers::JOINER_INFO_VERSION;
 use crate::decisions::Validity;
 use crate::files::get_file_id;
 use crate::holdings::decode_slot_files;
@@ -92,6 +93,11 @@ impl Log {
     /// Returns `None` until the device publishes its machine, which release 0.1.0 does not.
     pub fn get_machine_id(&self, device_id: DeviceId) -> Option<MachineId> {
         self.machine_ids.get(&device_id).map(|register| register.value)
+    }
+
+    /// Whether `device_id` has joined with a release that marks its first `DeviceInfo`, which 0.1.0 does not.
+    pub fn has_joiner_info(&self, device_id: DeviceId) -> bool {
+        self.device_infos.get(&device_id).is_some_and(|register| register.version >= JOINER_INFO_VERSION)
     }
 
     /// Also answers for a device that is not current, as long as its entry is retained.

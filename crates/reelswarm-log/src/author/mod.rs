@@ -7,7 +7,7 @@ mod decisions;
 mod files;
 mod invitations;
 mod membership;
-mod registers;
+pub(crate) mod registers;
 mod removal;
 mod withholding;
 mod wraps;

@@ -13,6 +13,9 @@ use crate::limits::MAX_SLOT_FILES;
 use crate::payload::{DeviceInfo, Holding, Holdings, Payload};
 use crate::{AuthorError, FileRef, MachineId};
 
+/// The `version` of a `DeviceInfo` that `join` publishes. Release 0.1.0 counts from 0, and never reaches it.
+pub(crate) const JOINER_INFO_VERSION: u64 = 1 << 32;
+
 impl Author<'_> {
     pub fn set_device_info(&self, info: DeviceInfo) -> AuthorResult {
         if self.require_current()?.info == Some(&info) {
@@ -21,6 +24,12 @@ impl Author<'_> {
         let version =
             self.log.device_infos.get(&self.device_id()).map_or(0, |register| register.version.saturating_add(1));
         Ok(vec![self.sign_payload(&Payload::DeviceInfo { version, info })?])
+    }
+
+    /// Returns the first `DeviceInfo` of a device whose daemon has not run yet, and so has published no `Machine`.
+    pub fn set_joiner_info(&self, info: DeviceInfo) -> AuthorResult {
+        self.require_current()?;
+        Ok(vec![self.sign_payload(&Payload::DeviceInfo { version: JOINER_INFO_VERSION, info })?])
     }
 
     pub fn set_machine_id(&self, machine_id: MachineId) -> AuthorResult {

@@ -65,6 +65,6 @@ pub fn join_group(directory: &DataDirectory, token: &str, network: &NetworkOptio
 fn build_address_message(setup: &PendingSetup, log: &Log) -> Result<GuestMessage, NodeError> {
     let device_id = setup.signing_key.device_id();
     let keyring = Keyring::new(device_id, setup.agreement_key.clone());
-    let device_info = Author::new(log, &setup.signing_key, &keyring).set_device_info(setup.device_info.clone())?;
+    let device_info = Author::new(log, &setup.signing_key, &keyring).set_joiner_info(setup.device_info.clone())?;
     Ok(GuestMessage::Present(log.list_admission_chain(device_id).into_iter().chain(device_info).collect()))
 }

@@ -1,7 +1,7 @@
 //! Finds the devices that need an upgrade (invariant I15).
 
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::{Log, Payload};
+use reelswarm_log::Log;
 use reelswarm_proto::version::{STABLE_WIRE_VERSION, WIRE_VERSION};
 use serde::{Deserialize, Serialize};
 
@@ -29,15 +29,7 @@ pub(super) fn get_wire_version(log: &Log, transport: &Transport, own_id: DeviceI
     }
     // A log that was never reconciled lacks this device's own `DeviceInfo`, and has that of its contacts alone.
     let has_first_format = [own_id, device_id].into_iter().all(|id| log.get_device_info(id).is_some());
-    observed_version.or((has_first_format && !has_token_admission(log, device_id)).then_some(FIRST_WIRE_VERSION))
-}
-
-/// `join` can publish a `DeviceInfo` alone. But an inviter that records the token refuses a joiner of the first version.
-fn has_token_admission(log: &Log, device_id: DeviceId) -> bool {
-    log.list_admission_chain(device_id)
-        .iter()
-        .filter(|entry| entry.version() > 1)
-        .any(|entry| matches!(entry.decode_payload(), Some(Payload::Admit(admit)) if admit.token_id.is_some()))
+    observed_version.or((has_first_format && !log.has_joiner_info(device_id)).then_some(FIRST_WIRE_VERSION))
 }
 
 /// Sorted by member.
