@@ -17,7 +17,7 @@ Uploads read staged outputs with that timeout too, which keeps the piece.
 
 ## Other attempts and what remains
 
-Local readers keep waiting, because a slow drive would otherwise fail a playback. Writes to a staging have no timeout.
+Local readers keep waiting, because a slow drive would otherwise fail a playback.
 
 ## Test
 

@@ -332,6 +332,14 @@ impl Engine {
             }
             SessionEvent::Received { result: Err(error), .. } => self.close_file(swarm_id, error),
             SessionEvent::Checkpointed => file.checkpoint_time = Some(now),
+            SessionEvent::Reopened(mut copies) => {
+                file.reopen_time = Some(now);
+                copies.retain(|copy| (0..copy.layout().piece_count()).all(|index| copy.has_piece(index)));
+                if !copies.is_empty() && file.get_phase() == Phase::Fetching {
+                    session.storage.add_copies(copies, None);
+                    self.refresh_exchange(swarm_id, None);
+                }
+            }
             SessionEvent::Filled => file.unsynced_bytes += 1,
             SessionEvent::Sent { peer, index, payload_bytes } => {
                 if session.recipes.get().is_some() {
@@ -557,6 +565,17 @@ impl Engine {
         }
     }
 
+    /// A system call cannot be cancelled, so the blocked workers stay with the old session.
+    fn replace_blocked_sessions(&mut self) {
+        let is_blocked =
+            |file: &&OpenFile| file.get_phase() == Phase::Fetching && file.session.storage.has_blocking_target();
+        for session in Vec::from_iter(self.files.values().filter(is_blocked).map(|file| file.session.clone())) {
+            session.is_replaced.store(true, Ordering::Release);
+            let error = NodeError::other("the volume of another fetch of this file does not respond").into_transient();
+            self.close_file(session.swarm_id, error.into());
+        }
+    }
+
     fn close_served_file(&mut self, swarm_id: SwarmId) {
         self.close_file(swarm_id, NodeError::other("the copy was closed").into_transient().into());
     }
@@ -600,6 +619,7 @@ impl Engine {
         }
         self.is_batching = std::mem::take(&mut self.event_count) > BATCHING_EVENT_COUNT;
         self.close_idle_files();
+        self.replace_blocked_sessions();
         self.report_served_copies();
         self.start_availability_query();
         self.relay.start_due_check(self.now);
@@ -607,6 +627,7 @@ impl Engine {
         self.resize_caches();
         for file in self.files.values_mut() {
             file.start_due_checkpoint(self.swarm.count_stored_pieces(file.session.swarm_id), self.now);
+            file.start_due_reopening(&self.swarm, &self.transfers.context.control, self.now);
             self.transfers.progress.lock().insert(file.session.file_id, file.describe_progress(&self.swarm, self.now));
         }
     }

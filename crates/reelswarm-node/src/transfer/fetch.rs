@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_util::future::BoxFuture;
 use reelswarm_crypto::{Digest, FileId, PieceLayout, SealedDigest};
@@ -107,7 +108,7 @@ impl<'a> Fetch<'a> {
                 let result = match (step, info.manifest) {
                     (Step::Reserve, _) => self.reserve_space(&info).await.map_err(StepError::from),
                     (Step::Open, _) => self.open_session(&info).await,
-                    (Step::Transfer, _) => self.download_pieces().await,
+                    (Step::Transfer, _) => self.run_download(&info).await,
                     (Step::Commit, Some((manifest_root, _))) => self.commit_copy(manifest_root).await,
                     (Step::Finish, Some((_, sealed_digest))) => return Ok(sealed_digest),
                     (Step::Commit | Step::Finish, None) => unreachable!("`poll_step` has waited for the manifest"),
@@ -169,6 +170,19 @@ impl<'a> Fetch<'a> {
         }
     }
 
+    /// After the replacement of its session, a fetch whose own volume is stalled joins the new one only once that answers.
+    async fn run_download(&mut self, info: &FileInfo) -> Result<(), StepError> {
+        loop {
+            let result = self.download_pieces().await;
+            let SessionGuard { session, target, .. } = self.get_guard();
+            if result.is_ok() || !session.is_replaced.load(Ordering::Acquire) {
+                return result;
+            }
+            target.wait_for_accesses().await;
+            self.open_session(info).await?;
+        }
+    }
+
     /// Waits until the swarm has every piece, and meanwhile copies those that only other local copies have.
     async fn download_pieces(&self) -> Result<(), StepError> {
         let SessionGuard { session, target, .. } = self.get_guard();
@@ -193,7 +207,11 @@ impl<'a> Fetch<'a> {
                 Err(error) = initial_fill => return Err(error),
             };
             result.unwrap_or(Ok(()))?;
-            fill_target((0..session.storage.layout().piece_count()).collect()).await
+            let is_replaced = |_: &_| session.is_replaced.load(Ordering::Acquire);
+            tokio::select! {
+                result = fill_target((0..session.storage.layout().piece_count()).collect()) => result,
+                Ok(Some(result)) = async { results.wait_for(is_replaced).await.map(|result| result.clone()) } => result,
+            }
         };
         tokio::select! {
             biased;

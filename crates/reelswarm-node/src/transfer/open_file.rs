@@ -11,6 +11,7 @@ use super::delta::Negotiation;
 use super::directory::LogDirectory;
 use super::session::{Session, SessionEvent};
 use super::{JobClasses, Phase, TransferProgress};
+use crate::control::Control;
 
 /// A crash loses at most about this much of a download, and the final sync has about this much to write.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -19,6 +20,8 @@ const CHECKPOINT_BYTES: u64 = 64 << 20;
 const COSTLY_CHECKPOINT_DELAY: Duration = Duration::from_secs(30);
 /// A fetch without a piece for this long reports why it waits.
 const STALL_REPORT_DELAY: Duration = Duration::from_secs(3);
+/// A fetch without a piece for this long opens this device's copies again, since their volume may have returned.
+const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
 const RECENT_UPLOAD_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct OpenFile {
@@ -36,6 +39,8 @@ pub struct OpenFile {
     pub unsynced_bytes: u64,
     /// `None` while a checkpoint runs.
     pub checkpoint_time: Option<Duration>,
+    /// `None` while the copies are being opened again.
+    pub reopen_time: Option<Duration>,
     /// `unsynced_bytes` at the previous tick, and the time since which it has had that value.
     observed_writes: (u64, Duration),
 }
@@ -55,6 +60,7 @@ impl OpenFile {
             last_upload_time: now,
             unsynced_bytes: 0,
             checkpoint_time: Some(now),
+            reopen_time: Some(now),
             observed_writes: (0, now),
         }
     }
@@ -119,12 +125,24 @@ impl OpenFile {
         });
     }
 
+    fn is_waiting(&self, swarm: &Swarm<LogDirectory>) -> bool {
+        self.get_phase() == Phase::Fetching && swarm.count_missing_pieces(self.session.swarm_id) > 0
+    }
+
+    pub fn start_due_reopening(&mut self, swarm: &Swarm<LogDirectory>, control: &Control, now: Duration) {
+        let is_due = |time| now > self.last_download_time.max(time) + REOPEN_INTERVAL;
+        if self.reopen_time.is_some_and(is_due) && self.is_waiting(swarm) {
+            self.reopen_time = None;
+            let (session, control) = (self.session.clone(), control.clone());
+            spawn_blocking(move || session.report_event(SessionEvent::Reopened(control.open_copies(session.file_id))));
+        }
+    }
+
     pub fn describe_progress(&self, swarm: &Swarm<LogDirectory>, now: Duration) -> TransferProgress {
         let (layout, phase) = (self.session.storage.layout(), self.get_phase());
         let (stored_count, peer_count) =
             (swarm.count_stored_pieces(self.session.swarm_id), swarm.count_peers(self.session.swarm_id));
         let is_partial = !self.session.storage.has_target();
-        let is_waiting = phase == Phase::Fetching && swarm.count_missing_pieces(self.session.swarm_id) > 0;
         let waiting_reason = match peer_count {
             0 => Some("no seeder is reachable; the fetch continues when one comes online"),
             _ if now > self.last_download_time + STALL_REPORT_DELAY => {
@@ -153,7 +171,7 @@ impl OpenFile {
             reused_bytes: self.session.recipes.get().map_or(0, |recipes| recipes.get_reused_bytes()),
             uploaded_bytes: self.uploaded_bytes,
             peer_count,
-            waiting_reason: waiting_reason.filter(|_| is_waiting).map(String::from),
+            waiting_reason: waiting_reason.filter(|_| self.is_waiting(swarm)).map(String::from),
         }
     }
 }

@@ -40,6 +40,8 @@ pub struct Session {
     pub change: Notify,
     /// Whether [`SessionEvent::Damaged`] is queued. Each one costs the engine a pass over all pieces.
     pub is_damage_reported: AtomicBool,
+    /// The engine has closed the session because of a stalled target. Its fetches continue in a new one.
+    pub is_replaced: AtomicBool,
     engine: EngineSender,
 }
 
@@ -62,6 +64,8 @@ pub enum SessionEvent {
     /// A target has got the pieces of the other copies.
     Filled,
     Checkpointed,
+    /// The copies that this device has now, for a fetch that gets no pieces.
+    Reopened(Vec<PieceCopy>),
     Released(FileUse, Arc<Target>),
     /// The reader will read these pieces, in ascending order.
     RangesRequested(ReaderId, Vec<Range<u32>>),
@@ -94,6 +98,7 @@ impl Session {
             seal_order,
             change,
             is_damage_reported: AtomicBool::new(false),
+            is_replaced: AtomicBool::new(false),
             engine,
         })
     }

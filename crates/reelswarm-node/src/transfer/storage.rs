@@ -6,13 +6,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use reelswarm_crypto::{FileId, PieceLayout, SignedHash};
 use reelswarm_store::{PieceCopy, PooledBuffer, StoreError};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 
 use super::error::StepError;
+
+/// A target whose volume has completed no pending access for this long is stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub type CopyReader = fn(&PieceCopy, u32) -> Result<(PooledBuffer, SignedHash), StoreError>;
 
@@ -21,11 +25,32 @@ pub struct Target {
     pub copy: PieceCopy,
     /// The first failure. It ends this fetch, and not the download, which other fetches may share.
     pub error: SetOnce<StepError>,
+    /// The number of pending reads and writes of `copy`, and the time since which none has ended.
+    accesses: watch::Sender<(usize, Instant)>,
 }
 
 impl Target {
     pub fn new(copy: PieceCopy) -> Arc<Self> {
-        Arc::new(Self { copy, error: SetOnce::new() })
+        Arc::new(Self { copy, error: SetOnce::new(), accesses: watch::Sender::new((0, Instant::now())) })
+    }
+
+    fn run_access<T>(&self, access: impl FnOnce() -> T) -> T {
+        self.accesses.send_modify(|(count, time)| {
+            *time = if *count == 0 { Instant::now() } else { *time };
+            *count += 1;
+        });
+        let result = access();
+        self.accesses.send_modify(|(count, time)| (*count, *time) = (*count - 1, Instant::now()));
+        result
+    }
+
+    fn is_stalled(&self) -> bool {
+        let (count, time) = *self.accesses.borrow();
+        count > 0 && time.elapsed() > STALL_TIMEOUT
+    }
+
+    pub async fn wait_for_accesses(&self) {
+        drop(self.accesses.subscribe().wait_for(|(count, _)| *count == 0).await);
     }
 
     fn record_result(&self, result: Result<(), StoreError>) -> Result<(), StepError> {
@@ -100,6 +125,12 @@ impl PieceStorage {
         }
     }
 
+    /// Whether the volume of one target blocks the workers that another target needs too.
+    pub fn has_blocking_target(&self) -> bool {
+        let copies = self.copies.lock();
+        copies.targets.len() > 1 && copies.targets.iter().any(|target| target.is_stalled())
+    }
+
     pub fn list_present_pieces(&self) -> Vec<u32> {
         (0..self.layout.piece_count()).filter(|&index| self.has_piece(index)).collect()
     }
@@ -147,9 +178,10 @@ impl PieceStorage {
         if let Some((ciphertext, signed_hash)) = self.buffered_pieces.lock().get(&index) {
             return (Ok((ciphertext[..].into(), *signed_hash)), false);
         }
-        let (sources, mut last_error) = (self.copies.lock().sources.clone(), None);
+        let (Copies { sources, targets }, mut last_error) = (self.copies.lock().clone(), None);
         for copy in sources.iter().filter(|copy| copy.has_piece(index)) {
-            match read_copy(copy, index) {
+            let (target, read_piece) = (targets.iter().find(|target| target.copy == *copy), || read_copy(copy, index));
+            match target.map_or_else(read_piece, |target| target.run_access(read_piece)) {
                 Ok(piece) => return (Ok(piece), last_error.is_some()),
                 Err(error) => last_error = Some(error),
             }
@@ -170,8 +202,9 @@ impl PieceStorage {
         ciphertext: &Arc<PooledBuffer>,
         signed_hash: SignedHash,
     ) -> Result<(), StepError> {
-        let write_piece =
-            |target: Arc<Target>| target.record_result(target.copy.write_piece(index, ciphertext, signed_hash));
+        let write_piece = |target: Arc<Target>| {
+            target.record_result(target.run_access(|| target.copy.write_piece(index, ciphertext, signed_hash)))
+        };
         self.list_targets().into_iter().map(write_piece).reduce(Result::or).unwrap_or_else(|| {
             self.buffered_pieces.lock().insert(index, (ciphertext.clone(), signed_hash));
             Ok(())
