@@ -1,9 +1,11 @@
 """The page offers only what its device can do, and gives the reason."""
 
+from pathlib import Path
+
 from playwright.sync_api import Page, expect
 
 from .group import Group, wait_until
-from .test_web_page import open_page, press_keys
+from .test_web_page import get_file_rows, open_page, press_keys
 
 
 def test_removed_member_and_a_new_member_with_the_same_name(group: Group, page: Page) -> None:
@@ -23,6 +25,7 @@ def test_removed_member_and_a_new_member_with_the_same_name(group: Group, page: 
     open_page(page, group.start_node("new-ben", token=alice.run_json("invite", "ben")["token"]))
     expect(details).to_contain_text("no key for this file. Ask a member who can fetch it")
     expect(details).to_contain_text("former member")
+    expect(get_file_rows(page)).to_contain_text(["ben (former)"])
     expect(enabled_buttons).to_have_text(["Copy"])
     press_keys(page, "/", "ArrowDown", "Enter")
     expect(page.get_by_role("dialog")).to_have_count(0)
@@ -36,3 +39,15 @@ def test_second_device_of_an_admin_is_not_labelled_as_an_admin(group: Group, pag
     devices = page.get_by_role("group", name="alice").locator("[data-key]")
     expect(devices.filter(has_text="admin device")).to_have_count(1)
     expect(devices.filter(has_text="this device")).not_to_contain_text("admin")
+
+
+def test_copy_without_an_output_is_marked_as_sealed(group: Group, page: Page, tmp_path: Path) -> None:
+    alice = group.start_node("alice")
+    for name in ["fetched.mov", "pinned.mov"]:
+        group.share_file(alice, name)
+    alice.run_json("fetch", "fetched.mov", "--output", str(tmp_path / "output.mov"))
+    open_page(page, alice)
+    page.get_by_label("Scope").select_option("held")
+    expect(get_file_rows(page)).to_have_count(2)
+    expect(get_file_rows(page).filter(has_text="Sealed copy")).to_contain_text(["pinned.mov"])
+    expect(get_file_rows(page).filter(has_text="Sealed copy")).to_have_count(1)

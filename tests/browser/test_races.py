@@ -125,3 +125,18 @@ def test_closing_the_player_aborts_its_request(group: Group, page: Page) -> None
     with page.expect_event("requestfailed") as failure:
         click_button(page, "Close")
     assert failure.value.url.endswith("/v1/play")
+
+
+def test_closing_the_contents_aborts_its_request(group: Group, page: Page, tmp_path: Path) -> None:
+    alice = group.start_node("alice")
+    (tmp_path / "card").mkdir()
+    (tmp_path / "card/clip.mov").write_text("clip")
+    alice.run_json("share", str(tmp_path / "card"), "--no-wait")
+    wait_until(alice.list_file_names)
+    open_page(page, alice)
+    page.route("**/v1/contents?*", lambda _: None)
+    with page.expect_request("**/v1/contents?*"):
+        click_button(page, "Contents…")
+    with page.expect_event("requestfailed") as failure:
+        click_button(page, "Cancel")
+    assert "/v1/contents" in failure.value.url

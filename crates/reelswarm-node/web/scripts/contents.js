@@ -1,7 +1,7 @@
 // The items of a shared directory: play one, or fetch some.
 
 import { getJson } from "./api.js";
-import { openDialog } from "./dialog.js";
+import { createCloseSignal, openDialog } from "./dialog.js";
 import { createElement } from "./dom.js";
 import { openFetchDialog } from "./file-actions.js";
 import { capitalizeText, foldText, formatSize } from "./format.js";
@@ -52,13 +52,14 @@ export function openContentsDialog(file) {
   }
 
   const content = [createField("Filter", filterInput), list];
-  openDialog({
+  const dialog = openDialog({
     title: `Contents of “${file.name}”`,
     content,
     submitLabel: "Fetch selected…",
     onSubmit: fetchSelection,
   });
-  getJson("contents", { file: file.file_id, timeout_seconds: LISTING_TIMEOUT_SECONDS }).then(
+  const parameters = { file: file.file_id, timeout_seconds: LISTING_TIMEOUT_SECONDS };
+  getJson("contents", parameters, createCloseSignal(dialog)).then(
     (reply) => {
       ({ entries } = reply);
       filterInput.addEventListener("input", renderEntries);

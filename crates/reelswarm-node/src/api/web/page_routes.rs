@@ -30,6 +30,8 @@ struct FileAccess {
     is_unconfirmed: bool,
     is_sharer_removed: bool,
     is_retracted: bool,
+    /// This device has the file as an unchanged output. Any other copy of it is sealed.
+    has_output: bool,
 }
 
 pub(super) fn build_page_router(control: Control) -> Router {
@@ -55,6 +57,7 @@ async fn get_file_access(
         is_unconfirmed: replica.is_delivery_unconfirmed(file_id),
         is_sharer_removed,
         is_retracted: log.get_file_state(file_id).is_retracted(),
+        has_output: replica.get_local_copy(file_id).is_some_and(|copy| copy.has_output),
     }))
 }
 

@@ -18,6 +18,7 @@ import {
   createTags,
   createViewHeader,
 } from "../widgets.js";
+import { createAccessCache } from "./file-access.js";
 import { detailsElement, fetchSelectedFile, refreshDetails, showDetails } from "./file-details.js";
 
 const WINDOW_ROW_COUNT = 400;
@@ -42,7 +43,9 @@ const loadResults = coalesceCalls(async () => {
   results = { files, match_count: page.match_count || files.length, offset, queryKey };
   updateSelection(isNewQuery);
   renderResults();
+  loadAccess();
 });
+const { loadAccess, getAccess } = createAccessCache(listRenderedFiles, () => list.renderRows());
 
 const searchInput = createInput({
   type: "search",
@@ -81,6 +84,7 @@ const list = new VirtualList({
   onScroll: () => {
     const { start, end } = list.getRenderedRange();
     if (start < end && !(getFile(start) && getFile(end - 1))) loadResults();
+    else loadAccess();
   },
 });
 
@@ -109,6 +113,11 @@ async function findFilesById(query) {
 
 function getFile(index) {
   return results.files[index - results.offset];
+}
+
+function listRenderedFiles() {
+  const { start, end } = list.getRenderedRange();
+  return results.files.slice(Math.max(start - results.offset, 0), Math.max(end - results.offset, 0));
 }
 
 function selectFile(file) {
@@ -169,6 +178,7 @@ function renderResults() {
 
 function renderFile(file) {
   const unsavedShare = state.shares.find((share) => share.file_id === file.file_id && share.state !== "saved");
+  const access = getAccess(file);
   return [
     createElement(
       "span.inline.file-name",
@@ -177,12 +187,13 @@ function renderFile(file) {
       createName(file.name),
       unsavedShare && createBadge(unsavedShare.state),
       file.version_number && createBadge(`version ${file.version_number}`),
+      scopeSelect.value === "held" && access?.has_output === false && createBadge("sealed copy"),
       file.is_conflicted && createBadge("conflicted"),
       file.is_unconfirmed && createBadge("unconfirmed"),
       createElement("span.file-tags", {}, createTags(file.tags)),
     ),
     createElement("span", {}, formatSize(file.size_bytes)),
-    createElement("span.muted.truncated", {}, file.sharer),
+    createElement("span.muted.truncated", {}, access?.is_sharer_removed ? `${file.sharer} (former)` : file.sharer),
     createElement("span.muted.truncated", {}, formatTime(file.shared_at)),
   ];
 }
