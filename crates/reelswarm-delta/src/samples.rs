@@ -66,9 +66,11 @@ impl SampleIndex {
         };
         let mut offsets = HashMap::new();
         std::thread::scope(|scope| {
-            let threads = [(); THREAD_COUNT].map(|()| scope.spawn(read_chunks));
-            for (hash, offset) in threads.into_iter().flat_map(|thread| thread.join().expect("sampling does not panic"))
-            {
+            // At the system's limit of threads, fewer of them read the same samples.
+            let spawn_thread = |_| std::thread::Builder::new().spawn_scoped(scope, read_chunks).ok();
+            let threads = Vec::from_iter((1..THREAD_COUNT).map_while(spawn_thread));
+            let other_chunks = threads.into_iter().flat_map(|thread| thread.join().expect("sampling does not panic"));
+            for (hash, offset) in read_chunks().into_iter().chain(other_chunks) {
                 offsets.entry(hash).and_modify(|offset| *offset = AMBIGUOUS_OFFSET).or_insert(offset);
             }
         });

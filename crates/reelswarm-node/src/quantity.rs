@@ -65,10 +65,9 @@ pub(crate) fn normalize_whitespace(text: &str) -> String {
     text.split_whitespace().collect::<Vec<_>>().join(" ")
 }
 
-/// Abbreviates the unit, and refuses a number such as `1.500`, which is 1500 in many countries.
-fn normalize_quantity(text: &str) -> Result<String, String> {
-    let mut quantity = normalize_whitespace(text).replace(" /", "/").replace("/ ", "/");
-    if let Some((integer, remainder)) = quantity.split_once('.')
+/// Refuses a number such as `1.500`, which is 1500 in many countries.
+fn check_decimal_point(text: &str) -> Result<(), String> {
+    if let Some((integer, remainder)) = normalize_whitespace(text).split_once('.')
         && matches!(integer.parse::<u16>(), Ok(1..=999))
         && remainder.find(|character: char| !character.is_ascii_digit()) == Some(3)
     {
@@ -77,6 +76,13 @@ fn normalize_quantity(text: &str) -> Result<String, String> {
             "{text:?} is ambiguous: write \"{integer}{remainder}\" or \"{integer}.{fraction}0{unit}\""
         ));
     }
+    Ok(())
+}
+
+/// Abbreviates the unit.
+fn normalize_quantity(text: &str) -> Result<String, String> {
+    check_decimal_point(text)?;
+    let mut quantity = normalize_whitespace(text).replace(" /", "/").replace("/ ", "/");
     for (word, symbol) in UNIT_WORDS {
         if let Some(index) = quantity.to_ascii_lowercase().find(word) {
             quantity.replace_range(index..index + word.len(), symbol);
@@ -132,6 +138,7 @@ pub(crate) fn deserialize_rate_limit<'de, D: Deserializer<'de>>(deserializer: D)
 const MAX_DURATION: Duration = Duration::from_hours(100 * 366 * 24);
 
 fn parse_bounded_duration(text: &str, min_duration: Duration) -> Result<Duration, String> {
+    check_decimal_point(text)?;
     let duration = parse_duration(text)?;
     if !(min_duration..=MAX_DURATION).contains(&duration) {
         return Err(format!("duration {text:?} must be between {} s and 100 years", min_duration.as_secs()));

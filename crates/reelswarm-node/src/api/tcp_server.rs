@@ -7,6 +7,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::{HeaderMap, HeaderValue, Request};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -19,14 +20,32 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::accept_retry::retry_accept;
 
-/// A browser opens 6 connections per host. At the limit, a new connection replaces the one that has been idle longest,
+/// A browser opens 6 connections per host. At the limit, a new connection replaces the one with the lowest `Activity`,
 /// or is closed if every connection waits for a reply.
 const MAX_CONNECTION_COUNT: usize = 64;
 
+/// Each state with the time at which it began.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Activity {
+    Idle(Instant),
+    /// A client that does not read can keep this state without a token, so it does not exclude a replacement.
+    SendingBody(Instant),
+    /// From the end of a request's headers until its reply.
+    AwaitingReply,
+}
+
+/// Owned by the body of a reply.
+struct BodyGuard(Arc<Mutex<Activity>>);
+
+impl Drop for BodyGuard {
+    fn drop(&mut self) {
+        *self.0.lock() = Activity::Idle(Instant::now());
+    }
+}
+
 struct Connection {
     task: AbortOnDropHandle<()>,
-    /// `None` from the end of a request's headers until its reply.
-    idle_since: Arc<Mutex<Option<Instant>>>,
+    activity: Arc<Mutex<Activity>>,
 }
 
 pub(super) async fn serve_router(listener: TcpListener, router: Router) -> Infallible {
@@ -35,8 +54,8 @@ pub(super) async fn serve_router(listener: TcpListener, router: Router) -> Infal
         let (stream, client_address) = retry_accept(|| listener.accept()).await;
         connections.retain(|connection| !connection.task.is_finished());
         if connections.len() == MAX_CONNECTION_COUNT {
-            let idle_times = connections.iter().map(|connection| *connection.idle_since.lock());
-            let Some((_, index)) = idle_times.zip(0..).filter_map(|(time, index)| Some((time?, index))).min() else {
+            let lowest = connections.iter().map(|connection| *connection.activity.lock()).zip(0..).min();
+            let Some((Activity::Idle(_) | Activity::SendingBody(_), index)) = lowest else {
                 continue;
             };
             let task = connections.swap_remove(index).task;
@@ -50,20 +69,26 @@ pub(super) async fn serve_router(listener: TcpListener, router: Router) -> Infal
 
 /// Each request has `client_address` as an extension.
 fn spawn_connection(stream: TcpStream, client_address: SocketAddr, router: Router) -> Connection {
-    let idle_since = Arc::new(Mutex::new(Some(Instant::now())));
-    let (router, shared_idle_since) = (TowerToHyperService::new(router), idle_since.clone());
+    let activity = Arc::new(Mutex::new(Activity::Idle(Instant::now())));
+    let (router, shared_activity) = (TowerToHyperService::new(router), activity.clone());
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(client_address);
-        let (response, idle_since) = (router.call(request), shared_idle_since.clone());
+        let (response, activity) = (router.call(request), shared_activity.clone());
         async move {
-            *idle_since.lock() = None;
-            let response = response.await;
-            *idle_since.lock() = Some(Instant::now());
-            response
+            *activity.lock() = Activity::AwaitingReply;
+            let Ok(response) = response.await;
+            *activity.lock() = Activity::SendingBody(Instant::now());
+            let guard = BodyGuard(activity);
+            // Unlike `map_frame`, this keeps the length of the body.
+            let attach_guard = move |error| {
+                let _guard = &guard;
+                error
+            };
+            Ok::<_, Infallible>(response.map(|body| body.map_err(attach_guard)))
         }
     });
     let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
-    Connection { task: AbortOnDropHandle::new(tokio::spawn(async { drop(connection.await) })), idle_since }
+    Connection { task: AbortOnDropHandle::new(tokio::spawn(async { drop(connection.await) })), activity }
 }
 
 /// `Host` detects DNS rebinding. `Origin` detects another site's requests; a same-origin `GET` omits it.

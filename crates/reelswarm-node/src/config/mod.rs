@@ -66,7 +66,7 @@ pub struct Config {
     #[serde(default, rename = "wan_rate_limit", deserialize_with = "quantity::deserialize_rate_limit")]
     pub wan_bytes_per_second: Option<u64>,
     #[serde(default = "get_default_relay", rename = "relay")]
-    allows_relaying: bool,
+    pub allows_relaying: bool,
     #[serde(default = "get_default_repair_delay", deserialize_with = "quantity::deserialize_interval")]
     pub repair_delay: Duration,
     #[serde(default = "get_default_storage_repair_delay", deserialize_with = "quantity::deserialize_interval")]

@@ -68,6 +68,7 @@ fn errors_name_the_line() {
     let lines = [
         "qouta = \"1 TB\"",
         "quota = 500",
+        "grace_period = \"604.800 s\"",
         "quota = 500 GB",
         "quota = true",
         "storage_role = \"server\"",

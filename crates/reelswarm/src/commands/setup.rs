@@ -12,6 +12,7 @@ use reelswarm_node::text::abbreviate_id;
 use reelswarm_node::{DataDirectory, ErrorKind, NodeError};
 use serde_json::{Map, Value, json};
 use tokio::time::timeout;
+use tracing_appender::non_blocking::NonBlockingBuilder;
 
 use super::CommandResult;
 use super::automation::{describe_subscription, describe_watch};
@@ -21,6 +22,8 @@ use crate::output::text::{format_size, format_variant};
 use crate::output::{Format, print_warnings};
 
 const CONFIG_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// While stderr is blocked, further lines are dropped.
+const MAX_BUFFERED_LOG_LINE_COUNT: usize = 10_000;
 
 impl From<NetworkArguments> for NetworkOptions {
     fn from(NetworkArguments { site, listen, advertise }: NetworkArguments) -> Self {
@@ -72,11 +75,11 @@ fn render_enrollment(directory: &DataDirectory, enrollment: &Enrollment, summary
 }
 
 pub fn run_daemon(directory: &DataDirectory, arguments: &DaemonArguments, format: Format) -> CommandResult {
+    let (writer, _flush_guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LOG_LINE_COUNT).finish(io::stderr());
     // Reporting a failed log write on stderr would panic when the log's disk is full.
-    let subscriber = tracing_subscriber::fmt()
-        .log_internal_errors(false)
-        .with_writer(io::stderr)
-        .with_max_level(arguments.log_level);
+    let subscriber =
+        tracing_subscriber::fmt().log_internal_errors(false).with_writer(writer).with_max_level(arguments.log_level);
     match arguments.log_format {
         LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).with_target(false).init(),
         LogFormat::Json => subscriber.json().init(),
@@ -119,6 +122,7 @@ pub async fn print_config(directory: &DataDirectory, format: Format) -> CommandR
         ("quota", describe_limit(config.quota_bytes, "")),
         ("storage_role", describe_text(format_variant(config.storage_role))),
         ("machine", (json!(config.machine_name), config.machine_name.clone().unwrap_or("detected".to_owned()))),
+        ("relay", (json!(config.allows_relaying), config.allows_relaying.to_string())),
         ("lan_rate_limit", describe_limit(config.lan_bytes_per_second, "/s")),
         ("wan_rate_limit", describe_limit(config.wan_bytes_per_second, "/s")),
         ("repair_delay", describe_duration(config.repair_delay)),
