@@ -13,7 +13,8 @@ The device had shared nothing since the backup, so the log did not show the rest
 
 The state has the ctime of an empty file, which `unwatch` deletes and no restore can reproduce. If it differs, every
 unrecognized item is held. The rule itself still returns, and shares what arrives after the restore: nothing outside the
-data directory records its removal. A snapshot of a whole volume keeps ctimes, and a state of an earlier release has no
+data directory records its removal. `operator_revived_watch_shares_later_arrivals.py` shows that, and is expected to fail.
+Pausing every watch after a restore would stop the ones that are wanted. A snapshot of a whole volume keeps ctimes, and a state of an earlier release has no
 marker.
 
 ## Test

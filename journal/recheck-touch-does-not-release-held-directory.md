@@ -1,26 +1,28 @@
-# The advice for a held directory was wrong
+# The advice for a held directory did not work
 
-## Found
+Found by a tester who tried to break an earlier fix.
 
-By the tester of the fixes of watches, with `recheck_touch_does_not_release_held_directory.py`. `touch DIRECTORY` did
-not release it.
+## How it showed
+
+`waiting_reason` advised `touch` on a held directory, which stayed held.
 
 ## Cause
 
-A fingerprint has no times of directories.
+A fingerprint omits the times of directories.
 
 ## Fix
 
-The message and the documents say to touch a file in it.
+The advice names a file in the directory. The script now follows the advice that it is given.
+
+## Other attempts and what remains
+
+Letting the directory's own mtime release it was rejected: Finder changes that by writing `.DS_Store`, which would share
+a private directory.
 
 ## Test
 
-None; only text changed.
-
-## Attempts and wrong guesses
-
-I rejected the mtime of the directory as a release: Finder changes it by writing `.DS_Store`.
+The script, and its control.
 
 ## Cost
 
-None known.
+None.

@@ -10,7 +10,7 @@ use reelswarm_sys::{find_mount_point, is_mounted, read_mount_table};
 use serde::{Deserialize, Serialize};
 
 use crate::blocking::run_blocking;
-use crate::data_directory::describe_io_error;
+use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
 use crate::local_path::{LocalPath, check_directory};
 
@@ -50,6 +50,11 @@ impl VolumeIdentity {
 
 fn get_creation_time(metadata: &Metadata) -> Option<SystemTime> {
     metadata.created().ok().filter(|time| *time >= SystemTime::UNIX_EPOCH + MIN_CREATION_TIME)
+}
+
+/// The volume of the data directory is no foreign drive, although a restore can have replaced it.
+pub(crate) async fn is_data_volume(directory: &DataDirectory, mount_point: Option<&LocalPath>) -> bool {
+    check_volume(directory.path(), None).await.ok().as_ref() == mount_point
 }
 
 /// As [`check_volume`], and also fails if the volume at `mount_point` is not the `expected` one.

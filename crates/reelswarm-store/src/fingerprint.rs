@@ -28,17 +28,29 @@ pub struct Fingerprint {
     pub activity: Digest,
     /// Covers the path and size of each file.
     pub layout: Digest,
+    /// Covers the mtime of each file, rounded down to the resolution of FAT.
+    pub coarse_times: Digest,
     /// The latest mtime of a file.
     pub modified_at: SystemTime,
     /// The latest ctime of a file.
     pub changed_at: SystemTime,
     pub size_bytes: u64,
     pub file_count: usize,
-    /// The relative path of the first directory on each volume other than that of the root.
-    pub mount_points: BTreeSet<Vec<u8>>,
+    /// For each volume other than that of the root's parent, the relative path of its first directory and its creation time.
+    pub mount_points: BTreeSet<(Vec<u8>, Option<SystemTime>)>,
 }
 
 impl Fingerprint {
+    /// Whether a volume has appeared since `earlier`, at a new path or in place of another.
+    pub fn has_new_volume(&self, earlier: &Self) -> bool {
+        !self.mount_points.is_subset(&earlier.mount_points)
+    }
+
+    pub fn has_replaced_volume(&self, earlier: &Self) -> bool {
+        let mut new_volumes = self.mount_points.difference(&earlier.mount_points);
+        new_volumes.any(|(path, _)| earlier.mount_points.iter().any(|(earlier_path, _)| earlier_path == path))
+    }
+
     /// Whether the two differ only as after a copy that keeps the mtimes, possibly rounded.
     pub fn may_be_copy_of(&self, original: &Self) -> bool {
         let [actual, expected] =
@@ -121,15 +133,20 @@ pub fn compute_fingerprint(path: &Path, link_policy: LinkPolicy) -> Result<Finge
     let (mut device_numbers, mut mount_points) = (BTreeSet::new(), BTreeSet::new());
     let scan_directory = || {
         let entries = scan_source(path, link_policy, |_, metadata, _| (summarize_file(metadata), metadata.dev()))?;
+        device_numbers.insert(fs::metadata(path.join("..")).add_context("inspect the parent of", path)?.dev());
         for (entry, (summary, device_number)) in &entries {
-            if summary.is_none() && device_numbers.insert(*device_number) && !entry.path.is_empty() {
-                mount_points.insert(entry.path.clone());
+            if summary.is_none() && device_numbers.insert(*device_number) {
+                mount_points.insert((entry.path.clone(), read_volume_creation_time(&path.join(entry.relative_path()))));
             }
         }
         Ok(entries.into_iter().map(|(entry, (summary, _))| (entry, summary)).collect())
     };
     let fingerprint = hash_files(path, path, scan_directory, |relative_path| !is_system_path(relative_path))?;
     Ok(Fingerprint { mount_points, ..fingerprint })
+}
+
+fn read_volume_creation_time(directory: &Path) -> Option<SystemTime> {
+    reelswarm_sys::find_mount_point(&directory.canonicalize().ok()?).ok()?.metadata().ok()?.created().ok()
 }
 
 /// Omits only `.DS_Store`, like the fingerprints that the watches of release 0.1.0 stored.
@@ -172,21 +189,23 @@ fn hash_files(
         SystemTime::UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32)
     });
     let (mut content, mut activity, mut total_bytes) = (blake3::Hasher::new(), blake3::Hasher::new(), 0u64);
-    let mut layout = blake3::Hasher::new();
+    let (mut layout, mut coarse_times) = (blake3::Hasher::new(), blake3::Hasher::new());
     content.update(final_path.file_name().unwrap_or_default().as_encoded_bytes()).update(&[0]);
     for (relative_path, (size_bytes, [modified_time, changed_time])) in &files {
         content.update(relative_path).update(&[0]).update(&size_bytes.to_le_bytes());
         layout.update(relative_path).update(&[0]).update(&size_bytes.to_le_bytes());
         content.update(modified_time.map(i64::to_le_bytes).as_flattened());
+        coarse_times.update(&modified_time[0].div_euclid(MAX_MTIME_ROUNDING.as_secs() as i64).to_le_bytes());
         activity.update(changed_time.map(i64::to_le_bytes).as_flattened());
         total_bytes = total_bytes.saturating_add(*size_bytes);
     }
-    let [content, activity, layout] =
-        [content, activity, layout].map(|hasher| Digest::from_bytes(hasher.finalize().into()));
+    let [content, activity, layout, coarse_times] =
+        [content, activity, layout, coarse_times].map(|hasher| Digest::from_bytes(hasher.finalize().into()));
     Ok(Fingerprint {
         content,
         activity,
         layout,
+        coarse_times,
         modified_at,
         changed_at,
         size_bytes: total_bytes,

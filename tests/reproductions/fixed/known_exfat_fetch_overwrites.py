@@ -4,6 +4,7 @@ Steps: cleo fetches to an exFAT volume (exfat-fuse). strace delays her daemon's 
 that time, another program saves and syncs its own file at the output path.
 Promise (B19, F2): a fetch never overwrites a file, even one that appears during the fetch.
 Expected: the other program's content survives. With --control, the output is on the default temporary volume.
+With --rename, the program renames its file onto the path instead.
 Needs exfatprogs, exfat-fuse, strace and a loop device.
 """
 
@@ -83,10 +84,12 @@ def run_scenario(world):
         )
         require(lib.wait(lambda: os.path.exists(output_path), 60, 0.01), "the output path did not appear")
         time.sleep(0.3)
-        with open(output_path, "wb") as output:
+        saved_path = output_path + ".saved" * ("--rename" in sys.argv)
+        with open(saved_path, "wb") as output:
             output.write(USER_CONTENT)
             output.flush()
             os.fsync(output.fileno())
+        os.rename(saved_path, output_path)
         user_digest = lib.sha(output_path)
         require(user_digest != fetched_digest, "the rename finished before the read-back")
         exit_code = fetch.wait(90)

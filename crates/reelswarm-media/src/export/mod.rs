@@ -93,7 +93,6 @@ fn list_regular_files(directory: &Path) -> Result<Vec<(PathBuf, SystemTime)>> {
 /// The signature selects the format. A file of an unknown format counts as complete.
 fn is_complete_file(file: &File, path: &Path, has_playlist: bool) -> io::Result<bool> {
     let reader = MediaReader::new(file)?;
-    // An allocated block that was never written counts as a hole only until it is read.
     let is_preallocated = reader.has_unwritten_end()?;
     let signature = reader.read_signature()?;
     let [first_word, second_word, third_word, _] = signature.as_chunks::<4>().0 else {

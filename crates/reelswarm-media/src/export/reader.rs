@@ -15,6 +15,8 @@ const MAX_TRAILER_BYTES: u64 = 16 << 20;
 const SEARCH_BLOCK_BYTES: u64 = 16 << 10;
 /// How long a final hole holds a file on a volume that may have made it from silence or black pixels.
 const AMBIGUOUS_HOLE_DELAY: Duration = Duration::from_secs(600);
+/// Linux evicts a group of pages only as a whole.
+const MAX_CACHED_FOLIO_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct MediaReader<'a> {
@@ -83,6 +85,9 @@ impl<'a> MediaReader<'a> {
 
     /// Whether the last byte was never written, as in a copy whose size was set first.
     pub fn ends_with_hole(self) -> bool {
+        // A preallocated block counts as data while any reader has left it in the page cache.
+        let range = self.size_bytes.saturating_sub(MAX_CACHED_FOLIO_BYTES)..self.size_bytes + MAX_CACHED_FOLIO_BYTES;
+        reelswarm_sys::advise_cache(self.file, range, reelswarm_sys::CacheAdvice::Evict);
         rustix::fs::seek(self.file, SeekFrom::Data(self.size_bytes.saturating_sub(1))) == Err(Errno::NXIO)
     }
 

@@ -13,6 +13,8 @@ const MAX_FRAME_STEP: u64 = 3;
 const INNER_NUMBER_LENGTHS: RangeInclusive<usize> = 4..=7;
 /// Cameras number the photographs below this directory, and deleted ones leave gaps.
 const PHOTOGRAPH_DIRECTORY_NAME: &str = "DCIM";
+/// Cameras start the names of photographs with these, and editors append a word such as `-Edit` to the selected ones.
+const PHOTOGRAPH_PREFIXES: [&str; 4] = ["DJI_", "DSC_", "IMG_", "_MG_"];
 
 pub struct FrameSequence {
     /// The mtime of the frame that was written last.
@@ -70,6 +72,8 @@ fn locate_frame_number(stem: &str) -> Option<Range<usize>> {
     let last_range = Some(prefix.len()..stem.len()).filter(|range| !range.is_empty());
     if last_range.is_some() && !prefix.ends_with(['v', 'V']) {
         return last_range;
+    } else if PHOTOGRAPH_PREFIXES.iter().any(|photograph_prefix| stem.starts_with(photograph_prefix)) {
+        return None;
     }
     let mut end = stem.len();
     for field in stem.rsplit(['_', '.', '-']) {

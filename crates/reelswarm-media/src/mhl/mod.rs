@@ -203,7 +203,9 @@ fn check_files<'a>(
     if scope == Scope::WholeTree {
         let present_paths: BTreeSet<_> = file_paths.iter().copied().collect();
         previous_paths = history.rename_equivalent_paths(&present_paths);
-        let media_paths = history.original_hashes.keys().filter(|path| !ignore_rules.is_ignored(path));
+        // A share leaves out the items of operating systems.
+        let is_required = |path: &&String| !ignore_rules.is_ignored(path) && !is_system_path(Path::new(path));
+        let media_paths = history.original_hashes.keys().filter(is_required);
         let manifest_paths = history.nested_manifest_paths.iter().filter(|path| {
             // A history directory is always ignored, so the test uses a path beside it.
             !ignore_rules.is_ignored(&path.replace(&format!("/{HISTORY_DIRECTORY_NAME}/"), "/"))

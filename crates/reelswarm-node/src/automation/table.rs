@@ -1,7 +1,8 @@
 //! Stores, starts and stops the rules of one kind.
 //!
 //! `ID.json` holds a rule that a command added. `ID.state` holds what any rule has already done, and `ID.volume` the
-//! mount point of its directory. `ID.removed` is the last state of a removed watch.
+//! mount point of its directory. `ID.identity` identifies the volume there, and `ID.removed` is the last state of a
+//! removed watch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -15,8 +16,8 @@ use futures_util::FutureExt;
 use futures_util::future::join;
 use parking_lot::Mutex;
 use reelswarm_store::{allow_missing, delete_file, sync_parent_directory};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,13 +27,14 @@ use crate::data_directory::{create_private_directory, describe_io_error, replace
 use crate::error::{ErrorKind, NodeError};
 use crate::json_record::{decode_json_records, decode_line, encode_json_record, list_record_paths, load_json_record};
 use crate::local_path::LocalPath;
-use crate::volume::{VOLUME_POLL_INTERVAL, VolumeIdentity, check_same_volume, check_volume};
+use crate::volume::{VOLUME_POLL_INTERVAL, VolumeIdentity, check_same_volume, is_data_volume};
 
 /// Rules of one kind beyond which a command adds none. Each subscription scans the index once per start.
 const MAX_RULE_COUNT: usize = 64;
 /// The delay before a failed rule runs again doubles between these bounds.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const IDENTITY_EXTENSION: &str = "identity";
 pub(super) const MARKER_EXTENSION: &str = "marker";
 pub(super) const REMOVED_EXTENSION: &str = "removed";
 
@@ -60,14 +62,6 @@ pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send +
 
     /// The state file exists. The rule must not act before the device has reconciled.
     fn run_until_failure(&self, context: &RuleContext) -> impl Future<Output = Result<Infallible, NodeError>> + Send;
-}
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum VolumeRecord {
-    Current(LocalPath, VolumeIdentity),
-    /// Of an earlier release.
-    MountPoint(LocalPath),
 }
 
 pub(crate) struct RuleContext {
@@ -135,23 +129,28 @@ impl RuleContext {
     /// Reads the record each time, so that deleting it accepts a directory that has left its volume for good.
     async fn update_volume_record(&self) -> Result<(LocalPath, VolumeIdentity), NodeError> {
         let (environment, path) = (self.environment.clone(), self.state_path.with_extension("volume"));
-        let (mount_point, identity) =
-            match run_blocking(move || load_json_record(&environment.data_directory, &path)).await? {
-                Some(VolumeRecord::Current(mount_point, identity)) => (Some(mount_point), Some(identity)),
-                Some(VolumeRecord::MountPoint(mount_point)) => (Some(mount_point), None),
-                None => (None, None),
-            };
-        // The volume of the data directory is no foreign drive, although a restore can have replaced it.
-        let is_bound = self.is_bound_to_volume
-            && check_volume(self.environment.data_directory.path(), None).await.ok() != mount_point;
+        let (mount_point, identity): (Option<LocalPath>, Option<VolumeIdentity>) = run_blocking(move || {
+            let mount_point = load_json_record(&environment.data_directory, &path)?;
+            let identity = load_json_record(&environment.data_directory, &path.with_extension(IDENTITY_EXTENSION))?;
+            Ok::<_, NodeError>((mount_point, identity))
+        })
+        .await?;
+        let is_bound =
+            self.is_bound_to_volume && !is_data_volume(&self.environment.data_directory, mount_point.as_ref()).await;
         let actual = check_same_volume(&self.directory, mount_point.clone(), identity.filter(|_| is_bound)).await?;
         if mount_point.zip(identity).as_ref() != Some(&actual) {
-            if self.is_bound_to_volume {
-                self.environment.jobs.rebind_jobs(self.directory.clone(), actual.clone()).await?;
-            }
-            self.write_record("volume", &actual).await?;
+            self.record_volume(&actual).await?;
         }
         Ok(actual)
+    }
+
+    /// The waiting jobs of the directory follow, also those of a removed rule.
+    async fn record_volume(&self, volume: &(LocalPath, VolumeIdentity)) -> Result<(), NodeError> {
+        if self.is_bound_to_volume {
+            self.environment.jobs.rebind_jobs(self.directory.clone(), volume.clone()).await?;
+        }
+        self.write_record(IDENTITY_EXTENSION, &volume.1).await?;
+        self.write_record("volume", &volume.0).await
     }
 
     pub fn set_error(&self, error: Option<String>) {
@@ -268,7 +267,7 @@ impl<R: Rule> RuleTable<R> {
         let context = self.build_context(&rule_id, &rule);
         let volume = check_same_volume(rule.directory(), None, None).await?;
         context.write_state(&rule.build_initial_state(&context).await?).await?;
-        context.write_record("volume", &volume).await?;
+        context.record_volume(&volume).await?;
         context.write_record("json", &rule).await?;
         self.start_rule(rule, false);
         self.get_status(&rule_id)
@@ -334,7 +333,7 @@ fn retire_state<R: Rule>(state_path: &Path) -> io::Result<()> {
     } else {
         allow_missing(fs::remove_file(state_path))?;
     }
-    for extension in ["volume", MARKER_EXTENSION] {
+    for extension in ["volume", IDENTITY_EXTENSION, MARKER_EXTENSION] {
         allow_missing(fs::remove_file(state_path.with_extension(extension)))?;
     }
     let mut paths = list_record_paths(&state_path.with_file_name("")).unwrap_or_default();

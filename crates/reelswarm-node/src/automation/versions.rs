@@ -37,7 +37,11 @@ impl ShareVersions {
     }
 
     /// Compares each share with its successor once that is saved. Returns whether `self` has changed.
-    pub async fn retract_premature_shares(&mut self, control: &Control) -> Result<bool, NodeError> {
+    pub async fn retract_premature_shares(
+        &mut self,
+        control: &Control,
+        mut on_retraction: impl FnMut(FileId),
+    ) -> Result<bool, NodeError> {
         let mut has_changed = false;
         for file_ids in self.0.values_mut() {
             while let [earlier_id, later_id, ..] = file_ids[..] {
@@ -50,6 +54,7 @@ impl ShareVersions {
                     });
                     if result == Ok(true) {
                         control.retract_file(earlier_id).await?;
+                        on_retraction(earlier_id);
                         tracing::info!(%earlier_id, %later_id, "a watch retracted a share whose export had continued");
                     }
                     file_ids.remove(0);

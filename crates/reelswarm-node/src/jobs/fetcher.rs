@@ -23,6 +23,8 @@ use crate::transfer::{FetchOutcome, JobClasses, PreparedOutput, Transfers};
 use crate::volume::{VOLUME_POLL_INTERVAL, check_same_volume};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
+/// Added to the mtime of a subscription's output, a multiple of 10 ms, so that a watch of another machine recognizes it.
+const OUTPUT_TIME_MARK: Duration = Duration::from_micros(317);
 
 pub(crate) trait Fetcher: Send + Sync + 'static {
     type Output: Send;
@@ -114,7 +116,7 @@ impl Fetcher for SwarmFetcher {
     }
 
     async fn compare_selection(&self, job: &Job) -> FetchResult {
-        let comparison = self.transfers.compare_selection(job.file_id, &job.path, &job.include);
+        let comparison = self.transfers.compare_selection(job.file_id, &job.path, &job.include, job.should_write_mhl);
         self.transfers.run_until_withdrawn(job.file_id, Box::pin(comparison)).await
     }
 
@@ -222,7 +224,12 @@ async fn write_metadata(job: &Job) -> AttemptResult {
 }
 
 fn get_modified_time(job: &Job) -> Option<SystemTime> {
-    job.modified_at_milliseconds.map(|milliseconds| SystemTime::UNIX_EPOCH + Duration::from_millis(milliseconds))
+    Some(SystemTime::UNIX_EPOCH + Duration::from_millis(job.modified_at_milliseconds?) + OUTPUT_TIME_MARK)
+}
+
+pub(crate) fn has_subscription_time(modified_at: SystemTime) -> bool {
+    let time = modified_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    time.subsec_nanos() % 10_000_000 == OUTPUT_TIME_MARK.subsec_nanos()
 }
 
 /// Gives the output of `job` its `modified_at_milliseconds`.

@@ -17,14 +17,16 @@ use reelswarm_crypto::{Digest, FileId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-pub(crate) use self::fetcher::{Fetcher, SwarmFetcher, get_expected_content, has_output_time, write_manifest};
+pub(crate) use self::fetcher::{
+    Fetcher, SwarmFetcher, get_expected_content, has_output_time, has_subscription_time, write_manifest,
+};
 use self::scheduler::{Command, Scheduler};
 use self::storage::JobStorage;
 use crate::data_directory::DataDirectory;
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::{LocalPath, check_output_path};
 use crate::name_pattern::NamePattern;
-use crate::volume::{VolumeIdentity, check_same_volume};
+use crate::volume::{VolumeIdentity, check_same_volume, is_data_volume};
 
 /// Callers wait while this many commands are outstanding.
 const COMMAND_QUEUE_CAPACITY: usize = 64;
@@ -227,13 +229,17 @@ impl JobRequest {
 #[derive(Clone)]
 pub(crate) struct JobQueue {
     commands: mpsc::Sender<Command>,
+    directory: DataDirectory,
 }
 
 impl JobQueue {
     /// Loads the stored jobs. They run while the caller polls [`Scheduler::run`].
     pub(crate) fn open<F: Fetcher>(directory: &DataDirectory, fetcher: F) -> Result<(Self, Scheduler<F>), NodeError> {
         let (commands, receiver) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
-        Ok((Self { commands }, Scheduler::new(JobStorage::new(directory), fetcher, receiver)?))
+        Ok((
+            Self { commands, directory: directory.clone() },
+            Scheduler::new(JobStorage::new(directory), fetcher, receiver)?,
+        ))
     }
 
     pub(crate) async fn create_job(&self, mut request: JobRequest) -> Result<Job, NodeError> {
@@ -242,7 +248,8 @@ impl JobQueue {
         }
         let (mount_point, volume) =
             check_same_volume(get_output_directory(&request.path), request.mount_point.take(), request.volume).await?;
-        (request.mount_point, request.volume) = (Some(mount_point), Some(volume));
+        request.volume = (!is_data_volume(&self.directory, Some(&mount_point)).await).then_some(volume);
+        request.mount_point = Some(mount_point);
         self.send_command(|reply| Command::Create { request: Box::new(request), reply }).await?
     }
 

@@ -23,8 +23,8 @@ use crate::local_path::LocalPath;
 use crate::transfer::JobClasses;
 use crate::volume::VolumeIdentity;
 
-/// Creating a job beyond this count is an error.
-const MAX_JOBS: usize = 10_000;
+/// Creating a job beyond this count is an error. Those that can be pruned do not count.
+pub(super) const MAX_JOBS: usize = 10_000;
 /// The oldest finished jobs beyond this count are deleted, except failed ones that wait for `jobs resume`.
 pub(super) const MAX_FINISHED_JOBS: usize = 200;
 /// Progress is sampled only while some job is waiting to start, or may have to stop.
@@ -139,7 +139,7 @@ impl<F: Fetcher> Scheduler<F> {
 
     async fn create_job(&mut self, request: JobRequest) -> Result<Job, NodeError> {
         self.check_path_unclaimed(&request.path)?;
-        if self.jobs.len() >= MAX_JOBS {
+        if self.jobs.values().filter(|job| !job.is_prunable()).count() >= MAX_JOBS {
             return Err(NodeError::refusal(format!("the queue is full at {MAX_JOBS} jobs; wait or cancel some")));
         }
         // Pruning never deletes the newest job, so an ID is not reused.

@@ -9,7 +9,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::JobState::{Cancelled, Completed, Failed, Paused, Queued, Running};
 use super::fetcher::FetchResult;
-use super::scheduler::MAX_FINISHED_JOBS;
+use super::scheduler::{MAX_FINISHED_JOBS, MAX_JOBS};
 use super::selection::MAX_ACTIVE_JOBS;
 use super::*;
 use crate::json_record::encode_json_record;
@@ -201,7 +201,10 @@ async fn mtime_of_a_directory_is_set_after_a_crash_that_follows_the_record_of_it
     fs::write(fixture.directory.path().join("jobs/1.json"), record).unwrap();
     let fixture = fixture.restart_queue(FetchMode::Stalled).await;
     fixture.wait_for_states(&[Completed]).await;
-    assert_eq!(job.path.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH + Duration::from_secs(5));
+    assert_eq!(
+        job.path.metadata().unwrap().modified().unwrap(),
+        std::time::UNIX_EPOCH + Duration::from_micros(5_000_317)
+    );
 }
 
 #[tokio::test]
@@ -241,6 +244,20 @@ async fn oldest_finished_jobs_are_pruned() {
     assert!(!jobs_directory.join("2.json").exists());
     fixture.mode.send_replace(FetchMode::Completing);
     fixture.wait_for_states(&[&[Completed][..], &[Cancelled; MAX_FINISHED_JOBS - 1]].concat()).await;
+}
+
+#[tokio::test]
+async fn cancellation_frees_a_slot_of_the_full_queue() {
+    let fixture = Fixture::new(FetchMode::Progressing);
+    let template = fixture.create_job("output", 0).await.unwrap();
+    for job_id in (2..=MAX_JOBS as u64).map(JobId) {
+        let record = encode_json_record(&Job { job_id, state: Paused, ..template.clone() });
+        fs::write(fixture.directory.path().join(format!("jobs/{job_id}.json")), record).unwrap();
+    }
+    let fixture = fixture.restart_queue(FetchMode::Progressing).await;
+    assert!(fixture.create_job("other", 0).await.unwrap_err().message.contains("the queue is full"));
+    fixture.queue.update_job(JobId(2), JobAction::Cancel).await.unwrap();
+    fixture.create_job("other", 0).await.unwrap();
 }
 
 #[tokio::test]

@@ -1,11 +1,13 @@
 //! Reads the listing of a shared directory, and fetches some of its items.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use reelswarm_crypto::{Digest, FileId, ShareKind};
+use reelswarm_media::split_history_path;
 use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_proto::transfer::StepFailure;
 use reelswarm_store::{
@@ -13,7 +15,7 @@ use reelswarm_store::{
 };
 
 use super::error::{StepError, run_cancellable_step};
-use super::selection_history::verify_histories;
+use super::selection_history::{list_partial_histories, verify_histories};
 use super::{FetchOutcome, PreparedOutput, RangeReader, Transfers, run_blocking};
 use crate::control::{FileInfo, FileLookup};
 use crate::data_directory::describe_io_error;
@@ -52,7 +54,7 @@ impl Transfers {
         patterns: &[NamePattern],
         should_write_mhl: bool,
     ) -> Result<PreparedOutput, NodeError> {
-        let (selection, mut reader) = self.select_items(file_id, patterns).await?;
+        let (selection, mut reader) = self.select_items(file_id, patterns, should_write_mhl).await?;
         let (digest, record) = self.wait_for_share(file_id).await?;
         let expected = match selection.locate_digests().zip(record) {
             Some((offsets, record)) => selection.verify_digests(reader.read_range(offsets).await?, &record)?,
@@ -89,8 +91,9 @@ impl Transfers {
         file_id: FileId,
         path: &Path,
         patterns: &[NamePattern],
+        should_write_mhl: bool,
     ) -> Result<FetchOutcome, NodeError> {
-        let (selection, mut reader) = self.select_items(file_id, patterns).await?;
+        let (selection, mut reader) = self.select_items(file_id, patterns, should_write_mhl).await?;
         let (digest, _) = self.wait_for_share(file_id).await?;
         let require =
             |is_equal: bool, path: &Path| is_equal.then_some(()).ok_or(StoreError::OutputExists { path: path.into() });
@@ -111,16 +114,25 @@ impl Transfers {
         &self,
         file_id: FileId,
         patterns: &[NamePattern],
+        should_write_mhl: bool,
     ) -> Result<(Arc<Selection>, RangeReader), NodeError> {
         let (listing, reader) = self.read_listing(file_id, TrafficClass::default()).await?;
         let mut patterns = Vec::from_iter(patterns.iter().map(|pattern| (pattern.clone(), false)));
         run_blocking(move || {
+            let partial_histories = match should_write_mhl {
+                true => list_partial_histories(&listing, |path| {
+                    patterns.iter().any(|(pattern, _)| pattern.is_item_match(path, false))
+                }),
+                false => BTreeSet::new(),
+            };
             let selection = listing.select_items(|entry| {
                 let path = String::from_utf8_lossy(&entry.path);
                 let is_match = |pattern: &NamePattern| pattern.is_item_match(&path, entry.kind == EntryKind::Directory);
+                let is_omitted =
+                    split_history_path(&path).is_some_and(|(prefix, _)| partial_histories.contains(prefix));
                 patterns.iter_mut().filter(|(pattern, _)| is_match(pattern)).fold(false, |_, (_, has_match)| {
                     *has_match = true;
-                    true
+                    !is_omitted
                 })
             })?;
             let Some((pattern, _)) = patterns.iter().find(|(_, has_match)| !has_match) else {

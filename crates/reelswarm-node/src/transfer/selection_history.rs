@@ -1,12 +1,12 @@
 //! Verifies a staged selection against the share's ASC MHL histories that it does not include.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use reelswarm_media::{MAX_HISTORY_BYTES, split_history_path, verify_selected_files};
-use reelswarm_store::{EntryKind, Selection, StoreError};
+use reelswarm_store::{EntryKind, Selection, ShareListing, StoreError};
 
 use super::error::run_cancellable_step;
 use super::{RangeReader, run_blocking};
@@ -19,6 +19,13 @@ struct SharedHistory {
     has_unselected_document: bool,
     /// The selected files, relative to the root of the history.
     file_paths: Vec<String>,
+}
+
+/// Returns the prefix of each history that has a document which fails `is_match`. No generation can follow a part of it.
+pub(super) fn list_partial_histories(listing: &ShareListing, is_match: impl Fn(&str) -> bool) -> BTreeSet<String> {
+    let paths = listing.iter_items().filter_map(|(entry, _)| str::from_utf8(&entry.path).ok());
+    let documents = paths.filter_map(|path| Some((path, split_history_path(path)?.0)));
+    documents.filter(|(path, _)| !is_match(path)).map(|(_, prefix)| prefix.to_owned()).collect()
 }
 
 /// The selection is staged at `content_path`. Errors name its items below `output_path`.

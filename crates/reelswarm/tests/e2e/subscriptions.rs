@@ -481,9 +481,9 @@ fn subscription_continues_after_a_move_to_another_volume_with_its_data_directory
     let [ana, mut ben] = start_pair(&workspace);
     let rule_id = get_string(&ben.run_json(&["subscribe", "incoming"]), "rule_id");
     ben.stop_daemon();
-    let path = ben.data_directory.join(format!("subscriptions/{rule_id}.volume"));
+    let path = ben.data_directory.join(format!("subscriptions/{rule_id}.identity"));
     let mut record: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    record["value"][1] = serde_json::json!({ "volume_id": u64::MAX });
+    record["value"] = serde_json::json!({ "volume_id": u64::MAX });
     fs::write(path, record.to_string()).unwrap();
     ben.start_daemon();
     ana.publish_file(&["first"]);

@@ -397,6 +397,22 @@ fn upgrade_recognizes_a_directory_with_an_unpacked_table_and_holds_an_unknown_ol
 }
 
 #[test]
+fn restored_state_of_an_earlier_release_holds_the_exports_since_its_backup() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    let state_path = node.data_directory.join(format!("watches/{}.state", add_watch(&node)));
+    node.stop_daemon();
+    write_export(&workspace, "retracted", "content", 9000);
+    let state = serde_json::json!({ "handled_versions": [], "migration": { "pending_names": [] } });
+    fs::write(&state_path, format!("\n{}", serde_json::json!({ "format_version": 1, "value": state }))).unwrap();
+    File::open(state_path).unwrap().set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(1)).unwrap();
+    node.start_daemon();
+    wait_for_rule_text(&node, "waiting_reason", "retracted");
+    assert_shared_names(&workspace, &node, &[]);
+}
+
+#[test]
 fn new_rule_on_a_directory_inherits_its_versions_and_nothing_else() {
     let workspace = Workspace::new();
     let [mut node] = workspace.start_group(["ana"]);
@@ -567,6 +583,22 @@ fn configured_watch_replaces_an_added_one() {
     node.set_config(&format!("[[watch]]\ndirectory = {:?}", workspace.get_path("exports")));
     node.set_config("");
     assert_eq!(node.run_text(&["watches"]), "No watches.\n");
+}
+
+#[test]
+fn watch_that_returns_to_the_configuration_shares_no_export_again() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    ["cut", "mistake"].into_iter().for_each(|name| write_export(&workspace, name, name, 1000));
+    let directory = workspace.get_path("exports");
+    let config = format!("[[watch]]\ndirectory = {directory:?}\nquiet_period = \"1s\"\ninclude_existing = true");
+    node.set_config(&config);
+    assert_shared_names(&workspace, &node, &["cut", "mistake"]);
+    node.run_json(&["retract", "mistake"]);
+    node.set_config("");
+    write_export(&workspace, "mix", "mix", 1000);
+    node.set_config(&config);
+    assert_shared_names(&workspace, &node, &["cut", "mix"]);
 }
 
 #[test]

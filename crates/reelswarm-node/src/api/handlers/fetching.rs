@@ -27,31 +27,27 @@ pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result
         services.transfers.run_until_withdrawn(file_id, name),
     );
     let path = resolve_output_path(request.path, name).await?;
-    let mut event = PendingEvent { control: &services.control, file_id, path: &path, outcome: None };
-    let result = write_output(services, &mut event, FetchFile { path: path.clone(), ..request }, ticket).await;
-    if let Err(error) = &result {
-        event.outcome = Some(Err(explain_error(&services.control, error.clone()).message));
+    let mut event = Some(FetchEvent { control: services.control.clone(), file_id, path: path.clone() });
+    let result = write_output(services, file_id, &mut event, FetchFile { path: path.clone(), ..request }, ticket).await;
+    if let Some(event) = event {
+        event.record_outcome(result.as_ref().err());
     }
-    drop(event);
     if result.is_err() {
         services.transfers.stagings().wait_for_cleanup(file_id, &path).await;
     }
     result
 }
 
-/// Records the outcome of a fetch when it is dropped, also if the client disconnects after the publication.
-struct PendingEvent<'a> {
-    control: &'a Control,
+struct FetchEvent {
+    control: Control,
     file_id: FileId,
-    path: &'a LocalPath,
-    outcome: Option<Result<(), String>>,
+    path: LocalPath,
 }
 
-impl Drop for PendingEvent<'_> {
-    fn drop(&mut self) {
-        if let Some(outcome) = self.outcome.take() {
-            record_fetch(self.control, self.file_id, self.path, outcome.err());
-        }
+impl FetchEvent {
+    fn record_outcome(self, error: Option<&NodeError>) {
+        let failure = error.map(|error| explain_error(&self.control, error.clone()).message);
+        record_fetch(&self.control, self.file_id, &self.path, failure);
     }
 }
 
@@ -66,13 +62,14 @@ pub(super) async fn resolve_output_path(
     LocalPath::resolve(path.join(derive_output_name(&share_name.await?))).map_err(NodeError::other)
 }
 
+/// Takes `event` if a task that outlives the request records it.
 async fn write_output(
     services: &RequestContext,
-    event: &mut PendingEvent<'_>,
+    file_id: FileId,
+    event: &mut Option<FetchEvent>,
     request: FetchFile,
     ticket: Option<PublicationTicket>,
 ) -> Result<FetchedFile, NodeError> {
-    let file_id = event.file_id;
     if !request.include.is_empty() || matches!(services.control.get_file(file_id), FileLookup::Unknown) {
         // The transfer checks the path only after the entry or the listing arrives, which may take indefinitely long.
         check_output_path(&request.path).await?;
@@ -107,11 +104,18 @@ async fn write_output(
     // A stopping daemon closes the connection at the next await point, and the client then reports a failure.
     let mut outcome =
         block_in_place(|| Handle::current().block_on(fetcher.publish_output(file_id, &request.path, output)))?;
-    event.outcome = Some(Ok(()));
-    let mhl_path = if request.should_write_mhl {
-        Some(write_manifest(&request.path, outcome.media_fingerprint).await?)
-    } else {
-        None
+    let mhl_path = match event.take_if(|_| request.should_write_mhl) {
+        Some(event) => {
+            let fingerprint = outcome.media_fingerprint;
+            // The hashing continues if the client disconnects.
+            let task = tokio::spawn(async move {
+                let result = write_manifest(&event.path, fingerprint).await;
+                event.record_outcome(result.as_ref().err());
+                result
+            });
+            Some(task.await.map_err(NodeError::other)??)
+        }
+        None => None,
     };
     outcome.warnings.extend(FileVersions(&services.control).check_latest(file_id));
     Ok(FetchedFile {

@@ -1,8 +1,9 @@
 //! Converts the state of an earlier release, which is a set of content fingerprints without the names of their items.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{Digest, FileId, ShareKind};
 use reelswarm_store::{
@@ -13,7 +14,7 @@ use serde::Deserialize;
 use super::directory::DirectoryIdentity;
 use super::marker::read_marker_time;
 use super::poll_sealing;
-use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, WatchState};
+use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, WatchState, list_own_share_numbers};
 use crate::automation::Watch;
 use crate::automation::table::RuleContext;
 use crate::automation::version_stacks::{VersionStacks, build_key};
@@ -58,11 +59,15 @@ async fn migrate_state(
     rule: &Watch,
     context: &RuleContext,
 ) -> Result<WatchState, NodeError> {
-    context.environment.control.wait_until_fresh(Freshness::Reconciled).await;
-    context.wait_for_volume().await;
     let (control, state_path) = (&context.environment.control, &context.state_path);
-    let saved_at = tokio::fs::metadata(state_path).await.and_then(|metadata| metadata.modified());
-    let saved_at = saved_at.map_err(describe_io_error("inspect", state_path))?;
+    // Own shares that only the catch-up brings show a restore.
+    let known_numbers = list_own_share_numbers(control);
+    control.wait_until_fresh(Freshness::Reconciled).await;
+    context.wait_for_volume().await;
+    let metadata = tokio::fs::metadata(state_path).await.map_err(describe_io_error("inspect", state_path))?;
+    let saved_at = metadata.modified().map_err(describe_io_error("inspect", state_path))?;
+    // A restore can keep the mtime, but not the ctime.
+    let installed_at = SystemTime::UNIX_EPOCH + Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32);
     if let Some((version, file_id)) = earlier.sealing
         && control.wait_until(|| poll_sealing(control, file_id)).await.is_ok()
     {
@@ -86,13 +91,13 @@ async fn migrate_state(
                 }
             }
             _ if is_other_volume => ItemStatus::Held(HoldReason::OtherVolume),
-            Some(fingerprint) if fingerprint.modified_at > saved_at => continue,
+            Some(fingerprint) if fingerprint.modified_at > saved_at.max(installed_at) => continue,
             _ => ItemStatus::Held(HoldReason::StaleState),
         };
         state.items.insert(build_key(&path), ItemRecord::new(fingerprint, status));
     }
     let EarlierState { handled_versions, shares, stacks, .. } = earlier;
-    Ok(WatchState { migrated_versions: handled_versions, shares, stacks, ..state })
+    Ok(WatchState { known_numbers, migrated_versions: handled_versions, shares, stacks, ..state })
 }
 
 /// The last share of an item can have an earlier state of it, if a later one was retracted or a rollback was ignored.

@@ -29,7 +29,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::directory::DirectoryIdentity;
-use self::marker::read_marker_time;
+use self::marker::{read_listing_time, read_marker_time, record_listing_time};
 use self::observation::{Observation, compute_sequence_delay};
 use self::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, ShareIntent, WatchState};
 use super::table::{Rule, RuleContext};
@@ -87,6 +87,8 @@ impl Rule for Watch {
                 };
                 state.items.insert(build_key(&path), record);
             }
+        } else if context.is_running {
+            state.inherit_items(&context.state_path).await;
         }
         Ok(state)
     }
@@ -96,6 +98,8 @@ impl Rule for Watch {
         let mut state = migration::load_state(self, context).await?;
         let marker_time = read_marker_time(&context.state_path).await?;
         state.unknown_shares.has_unnamed_share |= std::mem::replace(&mut state.marker_time, marker_time) != marker_time;
+        state.listed_at =
+            read_listing_time(&context.state_path).await.map_or(state.listed_at, |time| time.max(state.listed_at));
         let mut watcher =
             Watcher { rule: self, context, state, is_dirty: false, outage_count: None, observations: BTreeMap::new() };
         watcher.reconcile_with_log().await?;
@@ -106,7 +110,7 @@ impl Rule for Watch {
             watcher.follow_log_until(context.wait_for_volume()).await?;
             let should_rescan = Instant::now() >= rescan_time;
             let file_count = watcher.poll_items(should_rescan).await?;
-            if watcher.state.shares.retract_premature_shares(&context.environment.control).await? {
+            if watcher.state.retract_premature_shares(&context.environment.control).await? {
                 watcher.save_state().await?;
             }
             if should_rescan {
@@ -199,6 +203,7 @@ impl Watcher<'_> {
             return Ok(0);
         }
         self.state.listed_at = listed_at;
+        record_listing_time(&self.context.state_path, listed_at).await;
         self.record_absences(&paths);
         self.check_pending_shares(&paths);
         let mut previous_observations = std::mem::take(&mut self.observations);
@@ -339,7 +344,7 @@ impl Watcher<'_> {
         }
         let recorded = self.get_record(path).and_then(|record| record.fingerprint.as_ref());
         let mount_points = recorded.map_or(Vec::new(), |recorded| {
-            recorded.mount_points.iter().map(|bytes| PathBuf::from(OsStr::from_bytes(bytes))).collect()
+            recorded.mount_points.iter().map(|(bytes, _)| PathBuf::from(OsStr::from_bytes(bytes))).collect()
         });
         check_inner_volumes(path, mount_points).await?;
         if !observation.is_new_export {

@@ -96,6 +96,7 @@ mod tests {
                 content: digest,
                 activity: digest,
                 layout: digest,
+                coarse_times: digest,
                 modified_at: SystemTime::UNIX_EPOCH,
                 mount_points: Default::default(),
                 size_bytes: seconds,

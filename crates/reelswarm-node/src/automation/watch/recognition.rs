@@ -17,6 +17,7 @@ use crate::automation::output_name::{derive_output_name, has_share_timestamp};
 use crate::automation::subscription::scan_index;
 use crate::automation::version_stacks::build_key;
 use crate::error::NodeError;
+use crate::jobs::has_subscription_time;
 
 /// A subscription adds a fraction to the time of a share, and FAT rounds an mtime to an even second.
 const MAX_OUTPUT_TIME_ERROR_SECONDS: u64 = 2;
@@ -156,6 +157,10 @@ impl Watcher<'_> {
                             hold(HoldReason::RepeatedContent)
                         }
                     }
+                    // A file other than the latest one has another mtime.
+                    ItemStatus::Existing if has_same_time && fingerprint.coarse_times != recorded.coarse_times => {
+                        hold(HoldReason::PossibleCopy)
+                    }
                     ItemStatus::Existing | ItemStatus::Held(_) if has_same_time => Ok(Some(status)),
                     // At worst, this repeats the latest version.
                     ItemStatus::Shared(share)
@@ -172,25 +177,35 @@ impl Watcher<'_> {
                 fingerprint: Some(recorded),
                 status: ItemStatus::Existing | ItemStatus::Held(_),
                 ..
-            }) if !fingerprint.mount_points.is_subset(&recorded.mount_points) => hold(HoldReason::OtherVolume),
+            }) if fingerprint.has_new_volume(&recorded) => hold(HoldReason::OtherVolume),
+            Some(ItemRecord { fingerprint: Some(recorded), .. }) if fingerprint.has_replaced_volume(&recorded) => {
+                hold(HoldReason::OtherVolume)
+            }
             _ if self.is_subscription_output(path, fingerprint).await? => hold(HoldReason::SubscriptionOutput),
             _ => Ok(None),
         }
     }
 
     /// Another machine can subscribe into the directory, and would fetch each share of its own output again. An output
-    /// has the time of its share as its mtime, and either the name of the share or that time in its name.
+    /// has the time of its share as its mtime, and either the name of the share or that time in its name. A
+    /// retraction erases both from the log, and then only the fraction of the mtime shows the output.
     async fn is_subscription_output(&self, path: &Path, fingerprint: &Fingerprint) -> Result<bool, NodeError> {
         let get_seconds = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
         let Ok(modified_at) = tokio::fs::metadata(path).await.and_then(|metadata| metadata.modified()) else {
             return Ok(false);
         };
-        let (seconds, size_bytes) = (get_seconds(modified_at.max(fingerprint.modified_at)), fingerprint.size_bytes);
+        let (seconds, size_bytes) = (get_seconds(modified_at), fingerprint.size_bytes);
         let control = &self.context.environment.control;
         let (name, own_id) = (path.file_name().unwrap_or_default().to_string_lossy().into_owned(), control.device_id());
-        let is_source = move |File { file_id, description, .. }: &File| {
+        let has_time_and_size = move |File { description, .. }: &File| {
             description.shared_at_unix_seconds.abs_diff(seconds) <= MAX_OUTPUT_TIME_ERROR_SECONDS
                 && (description.kind == ShareKind::Directory || description.size_bytes == size_bytes)
+        };
+        if has_subscription_time(modified_at) && scan_index(control, has_time_and_size).await?.is_empty() {
+            return Ok(true);
+        }
+        let is_source = move |file @ File { file_id, description, .. }: &File| {
+            has_time_and_size(file)
                 && (has_share_timestamp(&name, description.shared_at_unix_seconds)
                     || (file_id.device() != own_id && derive_output_name(&description.name) == name))
         };

@@ -1,6 +1,7 @@
 //! What a watch knows about the items of its directory. `docs/formats/data-directory.md` specifies the encoding.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::SystemTime;
 
 use reelswarm_crypto::{Digest, FileId, ShareKind};
@@ -9,10 +10,13 @@ use reelswarm_store::{FileIdentities, Fingerprint};
 use serde::{Deserialize, Serialize};
 
 use super::directory::DirectoryIdentity;
+use crate::automation::table::REMOVED_EXTENSION;
 use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
 use crate::control::{Control, FileLookup};
+use crate::error::NodeError;
 use crate::jobs::get_expected_content;
+use crate::json_record::decode_line;
 use crate::local_path::LocalPath;
 use crate::token_marker::ChangeTime;
 
@@ -147,6 +151,10 @@ impl HoldReason {
     }
 }
 
+pub(super) fn list_own_share_numbers(control: &Control) -> ShareRanges {
+    control.lock_replica().log().list_share_numbers(control.device_id(), &ShareRanges::default())
+}
+
 impl WatchState {
     pub(super) fn new(directory: DirectoryIdentity, marker_time: ChangeTime, control: &Control) -> Self {
         Self {
@@ -156,15 +164,32 @@ impl WatchState {
             earlier_versions: BTreeMap::new(),
             intent: None,
             marker_time,
-            known_numbers: control
-                .lock_replica()
-                .log()
-                .list_share_numbers(control.device_id(), &ShareRanges::default()),
+            known_numbers: list_own_share_numbers(control),
             unknown_shares: UnknownShares::default(),
             shares: ShareVersions::default(),
             stacks: VersionStacks::default(),
             migrated_versions: BTreeSet::new(),
         }
+    }
+
+    /// A rule that returns to `config.toml` must not share again what it has shared, or held, before it left.
+    pub(super) async fn inherit_items(&mut self, state_path: &Path) {
+        let path = state_path.with_extension(REMOVED_EXTENSION);
+        if let Ok(Ok(removed)) = decode_line::<Self>(&tokio::fs::read(&path).await.unwrap_or_default(), &path) {
+            (self.items, self.earlier_versions) = (removed.items, removed.earlier_versions);
+            self.items.retain(|_, record| !matches!(record.status, ItemStatus::Existing));
+            self.migrated_versions = removed.migrated_versions;
+        }
+    }
+
+    /// No user has withdrawn such a version, so a rollback to it is shared. Returns whether `self` has changed.
+    pub(super) async fn retract_premature_shares(&mut self, control: &Control) -> Result<bool, NodeError> {
+        let forget_version = |file_id| {
+            for versions in self.earlier_versions.values_mut() {
+                versions.retain(|version| version.file_id != Some(file_id));
+            }
+        };
+        self.shares.retract_premature_shares(control, forget_version).await
     }
 
     pub(super) fn replace_record(&mut self, key: String, record: ItemRecord) {

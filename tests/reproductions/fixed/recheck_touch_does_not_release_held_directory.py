@@ -1,6 +1,6 @@
 """`touch` on a held directory, which waiting_reason recommends, does not release it.
 
---control touches a file in the directory.
+Expected: what waiting_reason recommends releases the directory. --control always touches a file in it.
 """
 
 import os
@@ -34,7 +34,9 @@ def run_scenario(world):
     assert ana.start()
     assert lib.wait(lambda: describe_rule(ana)["waiting_reason"] or ana.ids(), 20)
     time.sleep(2.5)
-    lib.sh(f"touch {directory}/stems" + "/music.pcm" * IS_CONTROL)
+    advice = describe_rule(ana)["waiting_reason"]
+    names_only_files = advice.endswith("run `touch` on that file, or on any file in that directory")
+    lib.sh(f"touch {directory}/stems" + "/music.pcm" * (IS_CONTROL or names_only_files))
     world.expect(lib.wait(ana.ids, 10), "touch releases the held directory", describe_rule(ana))
 
 
