@@ -13,7 +13,7 @@ state.
 
 ## Fix
 
-Each poll stores that time as the mtime of `ID.volume`.
+Each poll stores that time as the mtime of `ID.listed`.
 
 ## Other attempts and what remains
 

@@ -37,7 +37,7 @@ def run_scenario(world):
         assert ana.cli("watch", directory, "--quiet-period", "1", "--tag", "final")[0] == 0
     lib.sh(f"cp -p {world.dir}/fixed.bin {directory}/reel/frame1.bin")
     lib.wait(lambda: len(ana.ids()) == 2 or get_rule(ana)["waiting_reason"], 30)
-    if get_rule(ana)["waiting_reason"]:
+    if not IS_CONTROL and "reel" in (get_rule(ana)["waiting_reason"] or ""):
         lib.sh(f"touch {directory}/reel/frame1.bin")
         lib.wait(lambda: len(ana.ids()) == 2, 30)
     assert ana.cli("fetch", "reel", "--latest", "--output", f"{ana.out}/reel")[0] == 0

@@ -35,6 +35,7 @@ const MAX_RULE_COUNT: usize = 64;
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 const IDENTITY_EXTENSION: &str = "identity";
+pub(super) const LISTED_EXTENSION: &str = "listed";
 pub(super) const MARKER_EXTENSION: &str = "marker";
 pub(super) const REMOVED_EXTENSION: &str = "removed";
 
@@ -333,7 +334,7 @@ fn retire_state<R: Rule>(state_path: &Path) -> io::Result<()> {
     } else {
         allow_missing(fs::remove_file(state_path))?;
     }
-    for extension in ["volume", IDENTITY_EXTENSION, MARKER_EXTENSION] {
+    for extension in ["volume", IDENTITY_EXTENSION, LISTED_EXTENSION, MARKER_EXTENSION] {
         allow_missing(fs::remove_file(state_path.with_extension(extension)))?;
     }
     let mut paths = list_record_paths(&state_path.with_file_name("")).unwrap_or_default();

@@ -227,9 +227,10 @@ fn get_modified_time(job: &Job) -> Option<SystemTime> {
     Some(SystemTime::UNIX_EPOCH + Duration::from_millis(job.modified_at_milliseconds?) + OUTPUT_TIME_MARK)
 }
 
-pub(crate) fn has_subscription_time(modified_at: SystemTime) -> bool {
-    let time = modified_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    time.subsec_nanos() % 10_000_000 == OUTPUT_TIME_MARK.subsec_nanos()
+/// A file that was merely written at such a time has it as its ctime too.
+pub(crate) fn has_subscription_time(metadata: &Metadata) -> bool {
+    metadata.mtime_nsec() % 10_000_000 == i64::from(OUTPUT_TIME_MARK.subsec_nanos())
+        && (metadata.mtime(), metadata.mtime_nsec()) != (metadata.ctime(), metadata.ctime_nsec())
 }
 
 /// Gives the output of `job` its `modified_at_milliseconds`.

@@ -5,7 +5,6 @@
 use std::fs::File;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::SystemTime;
 
 use crate::automation::table::MARKER_EXTENSION;
 use crate::blocking::run_blocking;
@@ -24,15 +23,4 @@ pub(super) async fn read_marker_time(state_path: &Path) -> Result<ChangeTime, No
             .map_err(describe_io_error("open", &path))
     })
     .await
-}
-
-/// Stores `time` as the mtime of the volume record, because a poll that finds no change does not write the state.
-/// After a failure, the time in the state counts.
-pub(super) async fn record_listing_time(state_path: &Path, time: SystemTime) {
-    let path = state_path.with_extension("volume");
-    let _ = tokio::task::spawn_blocking(move || std::fs::File::open(path)?.set_modified(time)).await;
-}
-
-pub(super) async fn read_listing_time(state_path: &Path) -> Option<SystemTime> {
-    tokio::fs::metadata(state_path.with_extension("volume")).await.ok()?.modified().ok()
 }

@@ -3,6 +3,7 @@
 //! It polls, because network volumes deliver no reliable change events. The interval grows with the number of files.
 
 mod directory;
+mod listing_time;
 mod marker;
 mod migration;
 mod observation;
@@ -29,7 +30,8 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::directory::DirectoryIdentity;
-use self::marker::{read_listing_time, read_marker_time, record_listing_time};
+use self::listing_time::{read_listing_time, record_listing_time};
+use self::marker::read_marker_time;
 use self::observation::{Observation, compute_sequence_delay};
 use self::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, ShareIntent, WatchState};
 use super::table::{Rule, RuleContext};

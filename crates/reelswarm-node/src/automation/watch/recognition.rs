@@ -191,9 +191,8 @@ impl Watcher<'_> {
     /// retraction erases both from the log, and then only the fraction of the mtime shows the output.
     async fn is_subscription_output(&self, path: &Path, fingerprint: &Fingerprint) -> Result<bool, NodeError> {
         let get_seconds = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-        let Ok(modified_at) = tokio::fs::metadata(path).await.and_then(|metadata| metadata.modified()) else {
-            return Ok(false);
-        };
+        let Ok(metadata) = tokio::fs::metadata(path).await else { return Ok(false) };
+        let modified_at = metadata.modified().map_err(NodeError::other)?;
         let (seconds, size_bytes) = (get_seconds(modified_at), fingerprint.size_bytes);
         let control = &self.context.environment.control;
         let (name, own_id) = (path.file_name().unwrap_or_default().to_string_lossy().into_owned(), control.device_id());
@@ -201,7 +200,9 @@ impl Watcher<'_> {
             description.shared_at_unix_seconds.abs_diff(seconds) <= MAX_OUTPUT_TIME_ERROR_SECONDS
                 && (description.kind == ShareKind::Directory || description.size_bytes == size_bytes)
         };
-        if has_subscription_time(modified_at) && scan_index(control, has_time_and_size).await?.is_empty() {
+        // A renamed copy of a listed file's output is an export. A directory has no size that would show its source.
+        let is_listed_file = move |file: &File| file.description.kind == ShareKind::File && has_time_and_size(file);
+        if has_subscription_time(&metadata) && scan_index(control, is_listed_file).await?.is_empty() {
             return Ok(true);
         }
         let is_source = move |file @ File { file_id, description, .. }: &File| {
