@@ -39,6 +39,12 @@ impl World {
         for state in self.oracle.files.keys().map(|&file_id| log.get_file_state(file_id)).collect::<Vec<_>>() {
             self.count_event(format!("final_state.{state:?}"));
         }
+        let is_lost = |&(&file_id, file): &(&FileId, &FileRecord)| {
+            file.is_saved && log.get_file_state(file_id) == FileState::Live && log.list_holders(file_id).is_empty()
+        };
+        for _ in 0..self.oracle.files.iter().filter(is_lost).count() {
+            self.count_event("final_state.SavedWithoutHolder");
+        }
         let complete_log = Log::load(self.group_id, self.oracle.history.values().cloned());
         self.check_order_independence(&complete_log)?;
         self.check_key_access(&complete_log)
@@ -144,12 +150,23 @@ impl World {
                 "I4: machine {machine_index} announces {announced:?} for {file_id}, but has {actual:?}"
             );
         }
-        // The pin count check has established that only faults and removals leave a saved file without a holder.
         if log.list_holders(file_id).is_empty() {
+            // The pin count check has established that only faults and removals have taken the pins of a saved file.
+            let holder_index =
+                machines.iter().find(|(_, machine)| machine.disk.has_every_piece(file_id)).map(|(index, _)| index);
+            require!(
+                !file.is_saved || holder_index.is_none(),
+                "I12: saved file {file_id} has no listed holder, although machine {holder_index:?} has every piece"
+            );
             return Ok(());
         }
         let (pin_count, copy_count) = (log.list_pinners(file_id).len(), usize::from(file.description.copy_count));
-        require!(pin_count >= copy_count.min(machines.len()), "I12: {file_id} has {pin_count} of {copy_count} pins");
+        require!(
+            pin_count >= copy_count.min(machines.len()),
+            "I12: {file_id} has {pin_count} of {copy_count} pins, is_saved={}, has_dependencies={}",
+            file.is_saved,
+            log.has_dependencies(file_id)
+        );
 
         let members: BTreeSet<_> = machines.iter().map(|(_, machine)| machine.device.member_id).collect();
         let is_key_holder = |machine: &Machine| {

@@ -103,7 +103,7 @@ impl World {
                 };
                 self.restart_machine(machine_index);
                 self.machines[machine_index].disk = disk;
-                self.oracle.record_disk_loss(machine_index);
+                self.oracle.record_disk_loss(machine_index, self.now);
             }
             Fault::ClonedDisk => {
                 let (device, disk) = (machine.device.clone(), machine.disk.clone());
@@ -156,7 +156,7 @@ impl World {
         copy.pieces.remove(&self.rng.random_range(0..copy.layout.piece_count()));
         copy.is_committed = false;
         self.trace_event(machine_index, format_args!("loses a piece of {file_id:?}"));
-        self.oracle.get_file(file_id).record_copy_loss(machine_index);
+        self.oracle.get_file(file_id).record_copy_loss(machine_index, self.now);
         self.report_damaged_copy(machine_index, file_id);
         self.drain_actions(machine_index)
     }
@@ -186,7 +186,7 @@ impl World {
         for machine_index in 0..self.machines.len() {
             if self.machines[machine_index].is_clone {
                 self.crash_process(machine_index);
-                self.oracle.record_disk_loss(machine_index);
+                self.oracle.record_disk_loss(machine_index, self.now);
                 continue;
             }
             if self.machines[machine_index].settings.quota_bytes.take().is_some() {

@@ -1,13 +1,15 @@
 //! What really happened, and the safety checks that compare each replica with it after every change.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, Digest, FileId};
 use reelswarm_log::{
     EntryId, EntryKind, FileDescription, FileState, Holding, Log, Manifest, MemberId, Payload, RemovalTarget,
     VerifiedEntry,
 };
-use reelswarm_proto::durability::DurabilityMessage;
+use reelswarm_proto::durability::{DurabilityMessage, Operation};
 use reelswarm_proto::replica::{ControlMessage, Replica, ShareState, WriteBatch};
 use reelswarm_proto::sync::SyncState;
 
@@ -16,6 +18,9 @@ use super::workload::Continuation;
 use super::world::{FOUNDER_INDEX, World};
 use super::{CheckResult, require};
 
+/// How long a receipt for a destroyed pin can still justify a release: 10 s on the slowest clock, and a write.
+const RECEIPT_LIFETIME: Duration = Duration::from_secs(15);
+
 pub(super) struct FileRecord {
     pub sharer: MemberId,
     pub description: FileDescription,
@@ -23,10 +28,16 @@ pub(super) struct FileRecord {
     pub is_saved: bool,
     /// A device of the sharer has issued a retraction, successfully or not.
     pub is_retraction_requested: bool,
+    /// A disk has had that retraction. One that failed must end no pin.
+    pub is_retraction_stored: bool,
     /// The machines that have a complete, synced and pinned copy.
     pub pinning_machines: BTreeSet<usize>,
-    /// Pinned copies that faults have destroyed.
-    lost_pin_count: usize,
+    /// Those of them that have asked for a successor, whose pin therefore replaces no lost one.
+    releasing_machines: BTreeSet<usize>,
+    /// When faults destroyed the pinned copies that have not been replaced.
+    pin_loss_times: Vec<Duration>,
+    /// The other pins that faults have destroyed.
+    replaced_pin_count: usize,
     /// The devices that have ever had a complete, synced copy.
     pub past_holders: BTreeSet<DeviceId>,
     /// The members that have ever had the `Share` on disk.
@@ -58,8 +69,11 @@ impl FileRecord {
             manifest,
             is_saved: false,
             is_retraction_requested: false,
+            is_retraction_stored: false,
             pinning_machines: BTreeSet::new(),
-            lost_pin_count: 0,
+            releasing_machines: BTreeSet::new(),
+            pin_loss_times: Vec::new(),
+            replaced_pin_count: 0,
             past_holders: BTreeSet::new(),
             entry_members: BTreeSet::new(),
             entry_machines: BTreeSet::new(),
@@ -71,14 +85,28 @@ impl FileRecord {
         }
     }
 
-    pub fn record_copy_loss(&mut self, machine_index: usize) {
-        self.lost_pin_count += usize::from(self.pinning_machines.remove(&machine_index));
+    pub fn record_copy_loss(&mut self, machine_index: usize, now: Duration) {
+        self.pin_loss_times.extend(self.pinning_machines.remove(&machine_index).then_some(now));
+    }
+
+    /// A loss excuses no later shortage once its pin has been replaced and its receipts have expired.
+    fn forget_repaired_losses(&mut self, now: Duration) {
+        self.releasing_machines.retain(|index| self.pinning_machines.contains(index));
+        let pin_count = self.pinning_machines.len() - self.releasing_machines.len();
+        let mut missing_count = usize::from(self.description.copy_count).saturating_sub(pin_count);
+        self.pin_loss_times.retain(|&time| {
+            let is_missing = missing_count > 0;
+            missing_count -= usize::from(is_missing);
+            let is_replaced = !is_missing && now >= time + RECEIPT_LIFETIME;
+            self.replaced_pin_count += usize::from(is_replaced);
+            !is_replaced
+        });
     }
 
     /// Only a fault may take a saved file below its copy count.
     fn check_pin_count(&self, file_id: FileId, invariant: &str) -> CheckResult {
-        let Self { pinning_machines, lost_pin_count, description: FileDescription { copy_count, .. }, .. } = self;
-        let is_protected = self.is_saved && !self.is_retraction_requested;
+        let Self { pinning_machines, description: FileDescription { copy_count, .. }, .. } = self;
+        let (is_protected, lost_pin_count) = (self.is_saved && !self.is_retraction_stored, self.pin_loss_times.len());
         require!(
             !is_protected || pinning_machines.len() + lost_pin_count >= usize::from(*copy_count),
             "{invariant}: saved file {file_id} is pinned on machines {pinning_machines:?} and faults destroyed \
@@ -159,9 +187,9 @@ impl Oracle {
         self.files.keys().map(|&file_id| (file_id, replica.log().get_holding(replica.device_id(), file_id))).collect()
     }
 
-    pub fn record_disk_loss(&mut self, machine_index: usize) {
+    pub fn record_disk_loss(&mut self, machine_index: usize, now: Duration) {
         for file in self.files.values_mut() {
-            file.record_copy_loss(machine_index);
+            file.record_copy_loss(machine_index, now);
             file.entry_machines.remove(&machine_index);
         }
     }
@@ -198,6 +226,7 @@ impl Oracle {
 impl World {
     pub fn store_batch(&mut self, machine_index: usize, batch: WriteBatch) {
         let machine = &mut self.machines[machine_index];
+        let has_entries = !batch.inserted_entries.is_empty();
         for entry in machine.disk.apply_batch(batch) {
             if entry.kind() == EntryKind::Share {
                 let file = self.oracle.get_file(entry.file_id().expect("a share names its file"));
@@ -208,6 +237,12 @@ impl World {
                 self.oracle.published_entries.insert(entry.id());
             }
             self.oracle.history.insert(entry.id(), entry);
+        }
+        let stored_log = LazyCell::new(|| machine.disk.load_log(self.group_id));
+        for (&file_id, file) in &mut self.oracle.files {
+            if has_entries && file.is_retraction_requested && !file.is_retraction_stored {
+                file.is_retraction_stored = stored_log.get_file_state(file_id).is_retracted();
+            }
         }
     }
 
@@ -278,12 +313,25 @@ impl World {
         self.check_saved_shares(machine_index)
     }
 
+    /// A power loss drops a new pin whose record is unsynced. If that pin had replaced a lost one, the loss counts again.
+    pub fn record_unsynced_pins(&mut self, machine_index: usize) {
+        let replica = self.machines[machine_index].get_replica();
+        for (&file_id, file) in &mut self.oracle.files {
+            let is_pinned = replica.get_local_copy(file_id).is_some_and(|copy| copy.is_pinned);
+            if !is_pinned && file.replaced_pin_count > 0 && file.pinning_machines.contains(&machine_index) {
+                file.replaced_pin_count -= 1;
+                file.record_copy_loss(machine_index, self.now);
+            }
+        }
+    }
+
     pub fn check_pins(&mut self, machine_index: usize) -> CheckResult {
         let machine = &self.machines[machine_index];
         let mut changes = Vec::new();
         for (&file_id, file) in &mut self.oracle.files {
             let is_pinned = machine.disk.has_committed_copy(file_id)
                 && machine.get_replica().get_local_copy(file_id).is_some_and(|copy| copy.is_pinned);
+            file.forget_repaired_losses(self.now);
             let machines = &mut file.pinning_machines;
             let has_changed = if is_pinned { machines.insert(machine_index) } else { machines.remove(&machine_index) };
             if has_changed {
@@ -310,11 +358,11 @@ impl World {
             file.is_saved = true;
             let member_count = file.entry_members.iter().filter(|&&member_id| member_id != file.sharer).count();
             require!(
-                member_count >= 2 || file.is_retraction_requested,
+                member_count >= 2 || file.is_retraction_stored,
                 "I10: {file_id} is saved with its entry on disk at {member_count} other members"
             );
             require!(
-                file.has_key_holder || file.is_retraction_requested,
+                file.has_key_holder || file.is_retraction_stored,
                 "I10: {file_id} is saved, but no other device has its key"
             );
             file.check_pin_count(file_id, "I10")?;
@@ -327,6 +375,9 @@ impl World {
         let message = ControlMessage::from_bytes(bytes).ok_or("a replica sends a malformed message")?;
         let ControlMessage::Durability(message) = message else { return Ok(()) };
         self.trace_event(machine_index, format_args!("sends to {peer:?} {message:?}"));
+        if let DurabilityMessage::Request { file_id, operation: Operation::Takeover, .. } = message {
+            self.oracle.get_file(file_id).releasing_machines.insert(machine_index);
+        }
         let DurabilityMessage::Reply { file_id, receipt: Some(receipt), .. } = message else { return Ok(()) };
         self.count_event("check.Receipt");
         let (machine, file) = (&mut self.machines[machine_index], self.oracle.get_file(file_id));

@@ -57,8 +57,10 @@ impl VersionPaths {
             _ => None,
         };
         let latest_id = log.select_latest_version(query_id, []).ok();
+        // Nothing replaces an unreported offer, so it is the latest version or one branch of a fork.
+        let is_unreported = |file_id| unreported.iter().any(|&(_, unreported_id)| unreported_id == file_id);
         require!(
-            latest_id == expected_id || !unreported.is_empty(),
+            if unreported.is_empty() { latest_id == expected_id } else { latest_id.is_none_or(is_unreported) },
             "P1: the latest version of {first_id} is {latest_id:?}, expected {expected_id:?}"
         );
         Ok(())

@@ -180,6 +180,7 @@ impl Scenario for Faults {
     fn record_start(world: &mut World, machine_index: usize) {
         let process = world.machines[machine_index].get_process();
         process.initial_holdings = world.oracle.list_own_holdings(&process.replica);
+        world.record_unsynced_pins(machine_index);
     }
 
     fn record_command(world: &mut World, machine_index: usize) {

@@ -245,6 +245,7 @@ impl World {
             false => !peers.is_empty() && !sources.iter().any(is_reporting),
         };
         conditions.extend(peers.into_iter().any(has_room).then_some((file_id, ViolationKind::RepairLate)));
+        let is_unreported = is_unreported && self.oracle.files[&file_id].is_listed();
         conditions.extend(is_unreported.then_some((file_id, ViolationKind::CopyShortageUnreported)));
     }
 

@@ -67,7 +67,7 @@ impl World {
         }
         let is_hidden = |&(&file_id, file): &(&FileId, &FileRecord)| {
             file.is_retraction_rejected
-                && file.is_protected()
+                && file.is_listed()
                 && self.get_founder_log().get_file_state(file_id) != FileState::Live
         };
         for file_id in Vec::from_iter(self.oracle.files.iter().filter(is_hidden).map(|(&file_id, _)| file_id)) {
@@ -95,7 +95,7 @@ impl World {
         let is_awaiting_share = lacks_share && previous_state != FileState::Live;
         let kind = if previous_state.is_retracted() && state.is_listed() {
             ViolationKind::RetractionUndone
-        } else if file.is_protected() && state != FileState::Live && !is_awaiting_share {
+        } else if file.is_listed() && state != FileState::Live && !is_awaiting_share {
             ViolationKind::SavedShareHidden
         } else {
             return;

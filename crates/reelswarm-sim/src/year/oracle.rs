@@ -85,9 +85,14 @@ impl FileRecord {
         }
     }
 
-    /// Whether the group has to keep the file.
+    /// Whether the group has to keep the file. An admin can restore a rejected share, so that includes it.
     pub fn is_protected(&self) -> bool {
-        self.is_saved && !self.is_retraction_requested && !self.is_share_rejected && !self.is_lost
+        self.is_saved && !self.is_retraction_requested && !self.is_lost
+    }
+
+    /// Whether the group also has to list the file.
+    pub fn is_listed(&self) -> bool {
+        self.is_protected() && !self.is_share_rejected
     }
 }
 

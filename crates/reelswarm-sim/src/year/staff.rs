@@ -100,7 +100,7 @@ impl World {
     }
 
     pub fn kill_latest_holder(&mut self) {
-        let files = self.oracle.files.iter().filter(|(_, file)| file.is_protected());
+        let files = self.oracle.files.iter().filter(|(_, file)| file.is_listed());
         let Some((&file_id, _)) = files.max_by_key(|(_, file)| file.share_time) else { return };
         let holders = self.list_staying_machines(|index| index != FOUNDER_INDEX && self.has_pin(index, file_id));
         holders.choose(&mut self.rng).into_iter().for_each(|&index| self.kill_machine(index));
@@ -166,7 +166,7 @@ impl World {
         for &machine_index in target_indexes {
             self.schedule_operation(machine_index, delays.clone(), Operation::Share);
             let files = self.oracle.files.iter();
-            let files = files.filter(|(_, file)| file.is_protected() && target_indexes.contains(&file.sharer_index));
+            let files = files.filter(|(_, file)| file.is_listed() && target_indexes.contains(&file.sharer_index));
             if let Some((&file_id, _)) = files.choose(&mut self.rng) {
                 self.schedule_operation(machine_index, delays.clone(), Operation::Retract(file_id));
             }

@@ -308,7 +308,9 @@ fn unplugged_volume_is_not_recreated() {
     // Linux leaves an empty mount point.
     fs::create_dir(&mount_point).unwrap();
     assert_error!(store.create_copy(FILE_ID, fixture.layout), StoreUnavailable);
-    assert!(PieceStore::open_owned(&mount_point.join("pieces"), OWNER_ID, true).is_err());
+    let error = PieceStore::open_owned(&mount_point.join("pieces"), OWNER_ID, true).err();
+    let is_missing = matches!(&error, Some(StoreError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound);
+    assert!(is_missing, "unexpected error: {error:?}");
     assert!(list_names(&mount_point).is_empty());
 }
 
