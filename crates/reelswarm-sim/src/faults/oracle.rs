@@ -32,7 +32,7 @@ pub(super) struct FileRecord {
     pub is_retraction_stored: bool,
     /// The machines that have a complete, synced and pinned copy.
     pub pinning_machines: BTreeSet<usize>,
-    /// Those of them that have asked for a successor, whose pin therefore replaces no lost one.
+    /// The machines that have asked for a successor since their last release. Their pins replace no lost one.
     releasing_machines: BTreeSet<usize>,
     /// When faults destroyed the pinned copies that have not been replaced.
     pin_loss_times: Vec<Duration>,
@@ -91,8 +91,7 @@ impl FileRecord {
 
     /// A loss excuses no later shortage once its pin has been replaced and its receipts have expired.
     fn forget_repaired_losses(&mut self, now: Duration) {
-        self.releasing_machines.retain(|index| self.pinning_machines.contains(index));
-        let pin_count = self.pinning_machines.len() - self.releasing_machines.len();
+        let pin_count = self.pinning_machines.difference(&self.releasing_machines).count();
         let mut missing_count = usize::from(self.description.copy_count).saturating_sub(pin_count);
         self.pin_loss_times.retain(|&time| {
             let is_missing = missing_count > 0;
@@ -334,6 +333,9 @@ impl World {
             file.forget_repaired_losses(self.now);
             let machines = &mut file.pinning_machines;
             let has_changed = if is_pinned { machines.insert(machine_index) } else { machines.remove(&machine_index) };
+            if has_changed && !is_pinned {
+                file.releasing_machines.remove(&machine_index);
+            }
             if has_changed {
                 changes.push((file_id, if is_pinned { "check.PinCreated" } else { "check.PinReleased" }));
             }

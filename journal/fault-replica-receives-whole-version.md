@@ -1,0 +1,20 @@
+# A storage device that has the base can receive a whole version
+
+Open. Found by the fault test's `deltas` check, once that covered every device instead of the median.
+
+## How it showed
+
+In 2 of 16 measured versions (`versions`, seeds 1 and 2), storage devices received 0.95 to 1.28 of a 16 MB share, seconds after they had fetched its base.
+Every workstation stayed under half, and every output was right. It costs only time.
+
+## Cause
+
+Not established. Those devices take the first pins, which start while the sharer is sealing, so they may request whole pieces before they know the base.
+
+## Fix
+
+None was attempted, because this round has no speed work.
+
+## Test
+
+`python3 -m faulttest BINARY --scenario versions --duration-s 600` fails `deltas` in some runs. There is no deterministic test.
