@@ -9,14 +9,9 @@ import subprocess
 import sys
 
 import lib
+from steps import write_file
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def write_file(path, size_bytes=1000):
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "wb") as file:
-        file.write(os.urandom(size_bytes))
 
 
 def run_scenario(world):

@@ -3,23 +3,13 @@
 Needs ascmhl. --control has no such item.
 """
 
-import os
 import subprocess
 import sys
 
 import lib
+from steps import fetch_with_manifest, write_file
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def write_file(path, size_bytes=1000):
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "wb") as file:
-        file.write(os.urandom(size_bytes))
-
-
-def fetch_with_manifest(node, source, output_path, *options):
-    return node.cli("fetch", node.post("share", path=source)["file_id"], "--output", output_path, "--mhl", *options)
 
 
 def run_scenario(world):

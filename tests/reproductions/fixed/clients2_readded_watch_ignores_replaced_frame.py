@@ -8,18 +8,9 @@ import sys
 import time
 
 import lib
+from steps import get_rule, write_file
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def write_file(path, size_bytes=1000):
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "wb") as file:
-        file.write(os.urandom(size_bytes))
-
-
-def get_rule(node):
-    return node.get("watches")["rules"][0]
 
 
 def run_scenario(world):

@@ -8,22 +8,9 @@ import sys
 import time
 
 import lib
+from steps import get_waiting_reason, list_names, write_file
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def write_file(path, size_bytes=1000):
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "wb") as file:
-        file.write(os.urandom(size_bytes))
-
-
-def list_names(node):
-    return sorted(file["name"] for file in node.get("files")["files"])
-
-
-def get_waiting_reason(node):
-    return node.get("watches")["rules"][0]["waiting_reason"]
 
 
 def run_scenario(world):

@@ -8,47 +8,14 @@ Expected: the second fetch completes within 100 s.
 --control: the server keeps answering.
 """
 
-import contextlib
-import json
 import os
 import signal
-import subprocess
 import sys
 
 import lib
+from steps import create_pair, mount_fuse, share_path
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def share_path(world, node, path, *options):
-    """Returns the file ID once sealing has ended and every running daemon has the entry."""
-    exit_code, stdout, stderr = node.cli("--json", "share", path, "--no-wait", *options)
-    assert exit_code == 0, (stdout, stderr)
-    file_id = json.loads(stdout)["file_id"]
-    assert lib.wait(lambda: node.has_copy(file_id), 60), "sealing did not end"
-    assert world.converge(), "the daemons did not converge"
-    return file_id
-
-
-def create_pair(world, **fetcher_settings):
-    """Returns a sharer and a fetcher. The quota keeps replicas off the fetcher, so that each fetch downloads."""
-    sharer, fetcher = world.add("ana"), world.add("ben", quota="1 kB", **fetcher_settings)
-    assert world.converge(), "the daemons did not converge"
-    return sharer, fetcher
-
-
-@contextlib.contextmanager
-def mount_fuse(command, mount_point):
-    """Runs the FUSE server `command` in the foreground, and yields its process."""
-    os.makedirs(mount_point, exist_ok=True)
-    process = subprocess.Popen([*command, mount_point], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    try:
-        assert lib.wait(lambda: os.path.ismount(mount_point), 20, 0.05), f"{command} did not mount"
-        yield process
-    finally:
-        process.kill()
-        process.wait()
-        subprocess.run(["umount", "-l", mount_point], stderr=subprocess.DEVNULL)
 
 
 def run_scenario(world):

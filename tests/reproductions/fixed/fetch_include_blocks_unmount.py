@@ -7,45 +7,14 @@ Expected: `umount` succeeds within 30 s.
 """
 
 import glob
-import json
 import os
 import subprocess
 import sys
 
 import lib
+from steps import create_pair, get_completed_bytes, share_path, write_random_file
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def write_random_file(path, size_bytes):
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "wb") as file:
-        file.write(os.urandom(size_bytes))
-
-
-def share_path(world, node, path, *options):
-    """Returns the file ID once sealing has ended and every running daemon has the entry."""
-    exit_code, stdout, stderr = node.cli("--json", "share", path, "--no-wait", *options)
-    assert exit_code == 0, (stdout, stderr)
-    file_id = json.loads(stdout)["file_id"]
-    assert lib.wait(lambda: node.has_copy(file_id), 60), "sealing did not end"
-    assert world.converge(), "the daemons did not converge"
-    return file_id
-
-
-def create_pair(world, **fetcher_settings):
-    """Returns a sharer and a fetcher. The quota keeps replicas off the fetcher, so that each fetch downloads."""
-    sharer, fetcher = world.add("ana"), world.add("ben", quota="1 kB", **fetcher_settings)
-    assert world.converge(), "the daemons did not converge"
-    return sharer, fetcher
-
-
-def get_completed_bytes(node):
-    return sum(
-        transfer["completed_bytes"]
-        for transfer in node.get("transfers").get("transfers", [])
-        if transfer["phase"] == "fetching"
-    )
 
 
 def run_scenario(world):

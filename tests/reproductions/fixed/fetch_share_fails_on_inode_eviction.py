@@ -16,28 +16,9 @@ import subprocess
 import sys
 
 import lib
+from steps import mount_fuse, write_random_file
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def write_random_file(path, size_bytes):
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "wb") as file:
-        file.write(os.urandom(size_bytes))
-
-
-@contextlib.contextmanager
-def mount_fuse(command, mount_point):
-    """Runs the FUSE server `command` in the foreground, and yields its process."""
-    os.makedirs(mount_point, exist_ok=True)
-    process = subprocess.Popen([*command, mount_point], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    try:
-        assert lib.wait(lambda: os.path.ismount(mount_point), 20, 0.05), f"{command} did not mount"
-        yield process
-    finally:
-        process.kill()
-        process.wait()
-        subprocess.run(["umount", "-l", mount_point], stderr=subprocess.DEVNULL)
 
 
 @contextlib.contextmanager

@@ -9,42 +9,21 @@ Expected: the share fails, or the output equals one version.
 Needs the packages sshfs, openssh-sftp-server and bindfs.
 """
 
-import contextlib
 import os
 import shutil
-import subprocess
 import sys
 import time
 
 import lib
+from steps import mount_fuse, write_random_file
 
 IS_CONTROL = "--control" in sys.argv
 SIZE_BYTES = 12 * lib.MB
 
 
-def write_random_file(path, size_bytes):
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "wb") as file:
-        file.write(os.urandom(size_bytes))
-
-
 def read_file(path):
     with open(path, "rb") as file:
         return file.read()
-
-
-@contextlib.contextmanager
-def mount_fuse(command, mount_point):
-    """Runs the FUSE server `command` in the foreground, and yields its process."""
-    os.makedirs(mount_point, exist_ok=True)
-    process = subprocess.Popen([*command, mount_point], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    try:
-        assert lib.wait(lambda: os.path.ismount(mount_point), 20, 0.05), f"{command} did not mount"
-        yield process
-    finally:
-        process.kill()
-        process.wait()
-        subprocess.run(["umount", "-l", mount_point], stderr=subprocess.DEVNULL)
 
 
 def build_sshfs_command(world, export_directory):

@@ -19,26 +19,10 @@ import sys
 import time
 
 import lib
+from steps import create_pair, share_path
 
 IS_CONTROL = "--control" in sys.argv
 SHUTDOWN_IOCTL = 0x8004587D
-
-
-def share_path(world, node, path, *options):
-    """Returns the file ID once sealing has ended and every running daemon has the entry."""
-    exit_code, stdout, stderr = node.cli("--json", "share", path, "--no-wait", *options)
-    assert exit_code == 0, (stdout, stderr)
-    file_id = json.loads(stdout)["file_id"]
-    assert lib.wait(lambda: node.has_copy(file_id), 60), "sealing did not end"
-    assert world.converge(), "the daemons did not converge"
-    return file_id
-
-
-def create_pair(world, **fetcher_settings):
-    """Returns a sharer and a fetcher. The quota keeps replicas off the fetcher, so that each fetch downloads."""
-    sharer, fetcher = world.add("ana"), world.add("ben", quota="1 kB", **fetcher_settings)
-    assert world.converge(), "the daemons did not converge"
-    return sharer, fetcher
 
 
 def get_last_job(node):

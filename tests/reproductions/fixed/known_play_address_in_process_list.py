@@ -6,40 +6,15 @@ Promise (B2, M15): outsiders cannot read file content.
 Expected: the other user does not get the plaintext. With --control, cleo runs `play --no-open`.
 """
 
-import json
 import os
 import subprocess
 import sys
 
 import lib
+from steps import add_device, require, run_command, share_file
 
 IS_CONTROL = "--control" in sys.argv
 NOBODY_ID = 65534
-
-
-def require(condition, message):
-    """Raises a set-up error (exit code 2) unless `condition` is true."""
-    if not condition:
-        raise RuntimeError(f"set-up failed: {message}")
-
-
-def add_device(world, name, **options):
-    """Adds a daemon that counts as a separate machine."""
-    return world.add(name, machine=name, **options)
-
-
-def run_command(node, *arguments, timeout=90):
-    """Runs a set-up command that must exit 0, and returns its JSON document."""
-    exit_code, stdout, stderr = node.cli("--json", *arguments, limit=timeout)
-    require(exit_code == 0, f"{node.name}: {arguments} exited {exit_code}: {stdout} {stderr}")
-    return json.loads(stdout)
-
-
-def share_file(world, node, name, *options, size_bytes=100_000):
-    """Shares random content as `name`, waits until it is saved, and returns the file ID and the SHA-256 digest."""
-    source_path = world.source(size_bytes)
-    reply = run_command(node, "share", source_path, "--name", name, "--timeout", 60, *options)
-    return reply["file_id"], lib.sha(source_path)
 
 
 def read_as_other_user(node, process_id):

@@ -7,47 +7,12 @@ Promise (M10, F17, B13): a name that matches a file hidden by an unconfirmed ret
 Expected: neither command writes version 1. With --control, dan's daemon does not restart.
 """
 
-import json
-import os
 import sys
 
 import lib
+from steps import add_device, fetch_file, require, run_command, share_file
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def require(condition, message):
-    """Raises a set-up error (exit code 2) unless `condition` is true."""
-    if not condition:
-        raise RuntimeError(f"set-up failed: {message}")
-
-
-def add_device(world, name, **options):
-    """Adds a daemon that counts as a separate machine."""
-    return world.add(name, machine=name, **options)
-
-
-def run_command(node, *arguments, timeout=90):
-    """Runs a set-up command that must exit 0, and returns its JSON document."""
-    exit_code, stdout, stderr = node.cli("--json", *arguments, limit=timeout)
-    require(exit_code == 0, f"{node.name}: {arguments} exited {exit_code}: {stdout} {stderr}")
-    return json.loads(stdout)
-
-
-def share_file(world, node, name, *options, size_bytes=100_000):
-    """Shares random content as `name`, waits until it is saved, and returns the file ID and the SHA-256 digest."""
-    source_path = world.source(size_bytes)
-    reply = run_command(node, "share", source_path, "--name", name, "--timeout", 60, *options)
-    return reply["file_id"], lib.sha(source_path)
-
-
-def fetch_file(world, node, file, *options, timeout=20):
-    """Returns the exit code, the SHA-256 digest of the output or None, and stderr."""
-    output_path = f"{node.out}/output-{next(world.counter)}"
-    exit_code, _, stderr = node.cli(
-        "fetch", file, "--output", output_path, "--timeout", timeout, *options, limit=timeout + 30
-    )
-    return exit_code, lib.sha(output_path) if os.path.exists(output_path) else None, stderr
 
 
 def is_current(observer, device):

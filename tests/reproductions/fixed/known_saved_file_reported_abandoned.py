@@ -8,41 +8,14 @@ Expected: the fetch does not exit 6, and the subscription writes the file. With 
 the heal.
 """
 
-import json
 import os
 import shutil
 import sys
 
 import lib
+from steps import add_device, fetch_file, require, run_command
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def require(condition, message):
-    """Raises a set-up error (exit code 2) unless `condition` is true."""
-    if not condition:
-        raise RuntimeError(f"set-up failed: {message}")
-
-
-def add_device(world, name, **options):
-    """Adds a daemon that counts as a separate machine."""
-    return world.add(name, machine=name, **options)
-
-
-def run_command(node, *arguments, timeout=90):
-    """Runs a set-up command that must exit 0, and returns its JSON document."""
-    exit_code, stdout, stderr = node.cli("--json", *arguments, limit=timeout)
-    require(exit_code == 0, f"{node.name}: {arguments} exited {exit_code}: {stdout} {stderr}")
-    return json.loads(stdout)
-
-
-def fetch_file(world, node, file, *options, timeout=20):
-    """Returns the exit code, the SHA-256 digest of the output or None, and stderr."""
-    output_path = f"{node.out}/output-{next(world.counter)}"
-    exit_code, _, stderr = node.cli(
-        "fetch", file, "--output", output_path, "--timeout", timeout, *options, limit=timeout + 30
-    )
-    return exit_code, lib.sha(output_path) if os.path.exists(output_path) else None, stderr
 
 
 def run_scenario(world):

@@ -14,10 +14,7 @@ import shutil
 import sys
 
 import lib
-
-
-def list_names(node):
-    return sorted(file["name"] for file in node.get("files")["files"])
+from steps import list_names
 
 
 def write_export(path):

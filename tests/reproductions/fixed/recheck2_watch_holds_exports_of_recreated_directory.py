@@ -9,6 +9,7 @@ import sys
 import time
 
 import lib
+from steps import get_waiting_reason
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -16,10 +17,6 @@ IS_CONTROL = "--control" in sys.argv
 def write_file(path):
     with open(path, "wb") as file:
         file.write(os.urandom(1000))
-
-
-def get_waiting_reason(node):
-    return node.get("watches")["rules"][0]["waiting_reason"]
 
 
 def run_scenario(world):

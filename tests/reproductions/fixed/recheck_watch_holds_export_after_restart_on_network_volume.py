@@ -4,28 +4,17 @@ Needs bindfs, which stands for a network volume. --control omits the restart.
 """
 
 import json
-import os
 import sys
 import time
 
 import lib
+from steps import describe_rule, write_file
 
 IS_CONTROL = "--control" in sys.argv
 
 
-def write_file(path, size_bytes=1000):
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "wb") as file:
-        file.write(os.urandom(size_bytes))
-
-
 def count_shares(node):
     return sum(record["action"] == "share" for record in json.loads(node.cli("--json", "audit")[1])["records"])
-
-
-def describe_rule(node, route="watches"):
-    rule = node.get(route)["rules"][0]
-    return {key: rule.get(key) for key in ("error", "waiting_reason")}
 
 
 def run_scenario(world):

@@ -7,32 +7,14 @@ Expected: at most one `join` succeeds. With --control, the other machines run du
 loop device.
 """
 
-import json
 import subprocess
 import sys
 import time
 
 import lib
+from steps import add_device, require, run_command
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def require(condition, message):
-    """Raises a set-up error (exit code 2) unless `condition` is true."""
-    if not condition:
-        raise RuntimeError(f"set-up failed: {message}")
-
-
-def add_device(world, name, **options):
-    """Adds a daemon that counts as a separate machine."""
-    return world.add(name, machine=name, **options)
-
-
-def run_command(node, *arguments, timeout=90):
-    """Runs a set-up command that must exit 0, and returns its JSON document."""
-    exit_code, stdout, stderr = node.cli("--json", *arguments, limit=timeout)
-    require(exit_code == 0, f"{node.name}: {arguments} exited {exit_code}: {stdout} {stderr}")
-    return json.loads(stdout)
 
 
 def join_group(world, host, token, directory_name, port):

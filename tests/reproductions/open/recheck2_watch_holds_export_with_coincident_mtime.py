@@ -7,12 +7,9 @@ import os
 import sys
 
 import lib
+from steps import get_waiting_reason
 
 IS_CONTROL = "--control" in sys.argv
-
-
-def get_waiting_reason(node):
-    return node.get("watches")["rules"][0]["waiting_reason"]
 
 
 def run_scenario(world):

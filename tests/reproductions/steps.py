@@ -1,0 +1,114 @@
+"""Steps that several reproductions have in common."""
+
+import contextlib
+import json
+import os
+import subprocess
+
+import lib
+
+
+def add_device(world, name, **options):
+    """Adds a daemon that counts as a separate machine."""
+    return world.add(name, machine=name, **options)
+
+
+def create_pair(world, **fetcher_settings):
+    """Returns a sharer and a fetcher. The quota keeps replicas off the fetcher, so that each fetch downloads."""
+    sharer, fetcher = world.add("ana"), world.add("ben", quota="1 kB", **fetcher_settings)
+    assert world.converge(), "the daemons did not converge"
+    return sharer, fetcher
+
+
+def describe_rule(node, route="watches"):
+    rule = node.get(route)["rules"][0]
+    return {key: rule.get(key) for key in ("error", "waiting_reason")}
+
+
+def fetch_file(world, node, file, *options, timeout=20):
+    """Returns the exit code, the SHA-256 digest of the output or None, and stderr."""
+    output_path = f"{node.out}/output-{next(world.counter)}"
+    exit_code, _, stderr = node.cli(
+        "fetch", file, "--output", output_path, "--timeout", timeout, *options, limit=timeout + 30
+    )
+    return exit_code, lib.sha(output_path) if os.path.exists(output_path) else None, stderr
+
+
+def fetch_with_manifest(node, source, output_path, *options):
+    return node.cli("fetch", node.post("share", path=source)["file_id"], "--output", output_path, "--mhl", *options)
+
+
+def get_completed_bytes(node):
+    return sum(
+        transfer["completed_bytes"]
+        for transfer in node.get("transfers").get("transfers", [])
+        if transfer["phase"] == "fetching"
+    )
+
+
+def get_rule(node):
+    return node.get("watches")["rules"][0]
+
+
+def get_waiting_reason(node):
+    return node.get("watches")["rules"][0]["waiting_reason"]
+
+
+def list_names(node):
+    return sorted(file["name"] for file in node.get("files")["files"])
+
+
+@contextlib.contextmanager
+def mount_fuse(command, mount_point):
+    """Runs the FUSE server `command` in the foreground, and yields its process."""
+    os.makedirs(mount_point, exist_ok=True)
+    process = subprocess.Popen([*command, mount_point], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    try:
+        assert lib.wait(lambda: os.path.ismount(mount_point), 20, 0.05), f"{command} did not mount"
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+        subprocess.run(["umount", "-l", mount_point], stderr=subprocess.DEVNULL)
+
+
+def require(condition, message):
+    """Raises a set-up error (exit code 2) unless `condition` is true."""
+    if not condition:
+        raise RuntimeError(f"set-up failed: {message}")
+
+
+def run_command(node, *arguments, timeout=90):
+    """Runs a set-up command that must exit 0, and returns its JSON document."""
+    exit_code, stdout, stderr = node.cli("--json", *arguments, limit=timeout)
+    require(exit_code == 0, f"{node.name}: {arguments} exited {exit_code}: {stdout} {stderr}")
+    return json.loads(stdout)
+
+
+def share_file(world, node, name, *options, size_bytes=100_000):
+    """Shares random content as `name`, waits until it is saved, and returns the file ID and the SHA-256 digest."""
+    source_path = world.source(size_bytes)
+    reply = run_command(node, "share", source_path, "--name", name, "--timeout", 60, *options)
+    return reply["file_id"], lib.sha(source_path)
+
+
+def share_path(world, node, path, *options):
+    """Returns the file ID once sealing has ended and every running daemon has the entry."""
+    exit_code, stdout, stderr = node.cli("--json", "share", path, "--no-wait", *options)
+    assert exit_code == 0, (stdout, stderr)
+    file_id = json.loads(stdout)["file_id"]
+    assert lib.wait(lambda: node.has_copy(file_id), 60), "sealing did not end"
+    assert world.converge(), "the daemons did not converge"
+    return file_id
+
+
+def write_file(path, size_bytes=1000):
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    with open(path, "wb") as file:
+        file.write(os.urandom(size_bytes))
+
+
+def write_random_file(path, size_bytes):
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    with open(path, "wb") as file:
+        file.write(os.urandom(size_bytes))
