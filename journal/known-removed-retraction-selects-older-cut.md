@@ -40,3 +40,6 @@ A share that no other device had pinned is still covered only by the timeout.
 
 Those commands can start up to 60 s late after such a retraction, whatever name they select. If nobody has the erased share, the stale
 pin of an unrelated file blocks that member's names until its device starts. Full IDs always work.
+
+`seed`, `contents` and `retract` do not wait for an erased share. That was taken for a remainder of this bug, but a
+script's control showed that `seed` names the listed file also once the hidden one is known. None of them delivers a cut.

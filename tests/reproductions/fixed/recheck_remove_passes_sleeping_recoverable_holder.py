@@ -7,7 +7,7 @@ Steps:
 
 Promises: M7, S19.
 Expected: `remove` exits 1, or the file is still recoverable.
---control leaves ben running.
+--control leaves ben running. With --unlisted, the admin's device is off during step 1.
 """
 
 import os
@@ -21,8 +21,12 @@ def run_scenario(world):
     admin = world.add("admin", machine="admin", quota="1 kB")
     ana, ben = (world.add(name, machine=name) for name in ("ana", "ben"))
     assert world.converge()
+    if "--unlisted" in sys.argv:
+        world.add("eve", machine="eve", quota="1 kB")
+        admin.stop()
     file_id = ana.share()
     assert file_id in world.saved and world.converge() and ana.cli("retract", file_id)[0] == 0
+    assert admin.proc or admin.start()
     world.add("dan", machine="dan")
     assert world.converge()
     ana.destroy()
