@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from bench.cluster import PORT, Cluster
+from bench.concurrency import wait_until
 from bench.network import Host
 from faulttest.history import Call, HistoryWriter, Phase, get_member_name, hash_bytes
 from faulttest.settings import MachineProfile
@@ -146,9 +147,14 @@ class Node:
         self.signal_daemon(signal.SIGCONT)
 
     def delete_data_directory(self) -> None:
+        """Running clients create and delete their tickets meanwhile."""
+
+        def try_deletion() -> bool:
+            shutil.rmtree(self.data_directory, ignore_errors=True)
+            return not self.data_directory.exists()
+
         with self.volume.lock:
-            if self.data_directory.exists():
-                shutil.rmtree(self.data_directory)
+            wait_until(try_deletion, 30, f"deletion of {self.data_directory}")
 
     def retire_device(self) -> None:
         """Leaves the machine without a daemon, an identity or data."""

@@ -156,7 +156,7 @@ def delete_state(node: Node) -> None:
             if path.is_dir():
                 shutil.rmtree(path)
             elif path.name not in IDENTITY_FILE_NAMES:
-                path.unlink()
+                path.unlink(missing_ok=True)
 
 
 def delete_rules_and_jobs(node: Node) -> None:

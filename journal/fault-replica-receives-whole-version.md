@@ -5,7 +5,7 @@ Open. Found by the fault test's `deltas` check, once that covered every device i
 ## How it showed
 
 In 2 of 16 measured versions (`versions`, seeds 1 and 2), storage devices received 0.95 to 1.28 of a 16 MB share, seconds after they had fetched its base.
-Every workstation stayed under half, and every output was right. It costs only time.
+Two later runs, with 15 versions, did not repeat it. Every workstation stayed under half, and every output was right. It costs only time.
 
 ## Cause
 

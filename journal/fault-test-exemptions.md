@@ -22,7 +22,13 @@ Found by the reviewer who compared the checks with their history. Another review
 - No command lists a device's pins, and the audit after a power loss runs while the daemons are down. So `database.py` reads the redb file. redb can write its header before the pages, so the reader checks every page's checksum, and falls back to the previous commit.
 - Requiring a fetch in flight at the loss of the store would not have tightened `may_leave_staging`, because under load there always is one.
 - The first `volumes` run failed `retirements` four times, because the tool looked for `removed_devices` outside `fleet`. Its history shows the right verdicts. It was corrected, and run again with the same seed.
+- One `turnover` run (seed 7) ended early, because a client deleted its ticket while the tool deleted that data directory. The deletion is now repeated. No other check failed in its 941 s; it was not run again.
 
 ## What the restored checks found
 
 Only [storage devices that receive a whole version](fault-replica-receives-whole-version.md). No run left a staging, so the probe for that has not run on real daemons.
+
+## Runs
+
+[faulttest/README.md](../faulttest/README.md#result) has the runs at `46d8ac8` and `34fb5e2`. Between them, a build with the fixes of stores, the log and retracted files passed
+`random` with 36 daemons (1,140 s, 404 faults), `turnover` seed 9 (1,155 s, one reinstatement), `versions` seed 1, `outputs` seed 1, `volumes` seed 0, `theft` seed 2 and `relays` seed 1.

@@ -26,7 +26,7 @@ Found by the reviewer who compared the checks with their history. Another review
 
 ## Wrong guesses
 
-The first rule forgot a loss as soon as the file had its number of pins. That gave false violations of three kinds, each of which was traced:
+The first rule forgot a loss as soon as the file had its number of pins. That gave false violations of three kinds, with at least one seed of each traced:
 a releaser counted beside its successor; a new pin whose record a power loss then dropped; and a releaser that asked for its successors before its own pin existed.
 
 ## What the runs found
