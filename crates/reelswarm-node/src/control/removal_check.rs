@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileState, Log, RemovalTarget};
+use reelswarm_log::{FileState, Log, Payload, RemovalTarget};
 use tokio::time::timeout;
 
 use super::Control;
@@ -65,6 +65,8 @@ impl Control {
             if problems.is_empty() && has_remote_witness && !silent_ids.is_empty() {
                 match check_admin_majority(self, removed_ids).await {
                     Ok(admin_ids) => receiver_ids.extend(admin_ids),
+                    // An earlier release sends no inventory.
+                    Err(_) if do_all_answer(self, &silent_ids).await => {}
                     Err(problem) => problems.push(problem),
                 }
             }
@@ -101,6 +103,10 @@ async fn probe_group(control: &Control) -> bool {
     !ping_devices(control, device_ids, |_, answering_ids| answering_ids.is_empty()).await.is_empty()
 }
 
+async fn do_all_answer(control: &Control, device_ids: &[DeviceId]) -> bool {
+    ping_devices(control, device_ids.iter().copied().collect(), |_, _| true).await.len() == device_ids.len()
+}
+
 /// Fails unless a majority of the admins' devices answers. A silent target may be running beyond a partition, where
 /// another admin relies on it to remove this removal's witnesses. Only one side has a majority.
 async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> CheckResult {
@@ -108,7 +114,7 @@ async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId
     // It decides a tie, and is the founder's device while that is current.
     let senior_id = {
         let replica = control.lock_replica();
-        admin_ids.iter().copied().min_by_key(|&id| replica.log().list_admission_chain(id).len())
+        admin_ids.iter().copied().min_by_key(|&id| !is_founding_device(replica.log(), id))
     };
     let is_majority = |answering_ids: &BTreeSet<DeviceId>| {
         let has_senior = senior_id.is_some_and(|id| id == own_id || answering_ids.contains(&id));
@@ -126,6 +132,14 @@ async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId
          holders of its files; start that device, or more of these devices of admins: {}",
         name_devices(devices.iter())
     ))
+}
+
+/// Only that device has invited itself.
+fn is_founding_device(log: &Log, device_id: DeviceId) -> bool {
+    let mut payloads = log.list_admission_chain(device_id).into_iter().filter_map(|entry| entry.decode_payload());
+    payloads.any(|payload| {
+        matches!(payload, Payload::Admit(admit) if [admit.request.device_id, admit.request.inviter] == [device_id; 2])
+    })
 }
 
 fn describe_other_removals(control: &Control, device_ids: &BTreeSet<DeviceId>) -> Option<String> {

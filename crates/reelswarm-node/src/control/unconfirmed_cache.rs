@@ -65,7 +65,11 @@ impl Control {
             files_by_holder[&holder].iter().any(|file| is_unconfirmed(file, answering_ids))
         })
         .await;
-        files.retain(|file| is_unconfirmed(file, &answering_ids));
+        // A holder whose drive has failed answers too.
+        let answered_ids = files.iter().filter(|file| !is_unconfirmed(file, &answering_ids)).map(|file| file.file_id);
+        let survey = self.survey_copies(answered_ids.collect(), &BTreeSet::from([self.device_id()]), 1).await;
+        let missing_ids = BTreeSet::from_iter(survey.unconfirmed_ids);
+        files.retain(|file| is_unconfirmed(file, &answering_ids) || missing_ids.contains(&file.file_id));
         let _guard = REPORT_LOCK.lock().await;
         self.report_event(Event::CopiesUnconfirmed(files.iter().map(|file| file.file_id).collect()));
         Ok((self.collect_garbage().await?, files.len()))

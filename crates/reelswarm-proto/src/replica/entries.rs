@@ -2,7 +2,7 @@
 
 use rand::CryptoRng;
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::{EntryKind, GroupId, InsertOutcome, VerifiedEntry, verify_entries};
+use reelswarm_log::{EntryKind, GroupId, InsertOutcome, Payload, VerifiedEntry, verify_entries};
 
 use super::{Action, Core, Replica};
 use crate::sync::{BatchId, EntryOrigin};
@@ -107,7 +107,7 @@ impl Replica {
             if is_history(added) {
                 self.core.synchronizer.record_history();
             }
-            if is_authored_here && added.kind() == EntryKind::Machine {
+            if is_authored_here && is_first_machine(added) {
                 self.core.synchronizer.record_first_publication();
             }
             if !is_authored_here {
@@ -152,4 +152,9 @@ impl Replica {
             self.actions.push_back(Action::Disconnect(device_id));
         }
     }
+}
+
+/// A later version shows that the device has run before, on another machine.
+fn is_first_machine(entry: &VerifiedEntry) -> bool {
+    entry.kind() == EntryKind::Machine && matches!(entry.decode_payload(), Some(Payload::Machine { version: 0, .. }))
 }

@@ -96,6 +96,7 @@ fn offline_gc_frees_cache_unless_the_data_directory_was_restored() {
     // The backup cannot know whether its device has pinned the copy since.
     for (mut node, expected_bytes) in [(restored, 0), (dave, 1000)] {
         node.start_daemon();
+        node.wait_for_json(&["status"], |status| status["state"] == "isolated");
         assert_eq!(node.run_json(&["gc"])["freed_bytes"], expected_bytes);
     }
 }

@@ -91,7 +91,9 @@ async fn migrate_state(
                 }
             }
             _ if is_other_volume => ItemStatus::Held(HoldReason::OtherVolume),
-            Some(fingerprint) if fingerprint.modified_at > saved_at.max(installed_at) => continue,
+            Some(fingerprint) if fingerprint.modified_at > saved_at && fingerprint.modified_at >= installed_at => {
+                continue;
+            }
             _ => ItemStatus::Held(HoldReason::StaleState),
         };
         state.items.insert(build_key(&path), ItemRecord::new(fingerprint, status));
