@@ -1,23 +1,24 @@
-# `drain` waited for a retracted pin that had been replaced
+# `drain` waits for a retracted pin that has been replaced
 
 Found by a tester who tried to break an earlier fix.
 
 ## How it showed
 
-With a dead store drive, `drain` waited although two other machines pinned the file.
+With a dead store drive, `drain` waits although two other machines pin the file.
 
 ## Cause
 
-Every inaccessible pin of a retracted file counted as needed.
+Every inaccessible pin of a retracted file counts as needed.
 
 ## Fix
 
-It no longer counts once two other devices announce pins.
+Not fixed. The other pins have to be confirmed.
+
+## Other attempts and what remains
+
+Trusting two announced pins ended the wait, but caused `recheck3-drain-trusts-lost-holders-of-retracted-file.md`, and
+was undone.
 
 ## Test
 
-The script, and its control.
-
-## Cost
-
-None.
+The script in `tests/reproductions/open`, which is expected to fail.

@@ -14,3 +14,15 @@ A reviewer who wrote none of the fixes compared each change with `62e5c46`.
 | The unit tests of `automation/watch` | Seemed to have 6 fewer assertions | None is lost. Both tests moved to `watch/observation.rs`, with the same cases and values |
 | `unplugged_volume_is_not_recreated` | Accepted any error from the opening of the store | Tightened to the error of a missing directory. Any other one, such as a wrong owner, would have passed |
 | `large_clean_stop_leaves_plaintext.py` | 16 MiB on a volume that reads 1 MiB/s, instead of 2 GiB | As strict. The condition and the 10 s are unchanged. It fails on `62e5c46`, with 14.7 MB left, and passes with the fix |
+
+## Checkers and oracles
+
+A reader who wrote none of these changes compared the fault test's checker and the simulators with `62e5c46`.
+
+| Check | Verdict |
+|---|---|
+| Pins instead of cache, pending shares, refusals, `must_have_key`, `rejections` | Stricter: each removes or narrows an exemption |
+| The fault simulator's lost pins, failed retractions and saved files without a holder | Stricter. A loss that counts again after a power loss had never stopped counting before |
+| The year's `is_listed` | It equals the earlier `is_protected`, which now also covers rejected shares |
+| `deltas` | Stricter for each device, but it subtracts the other copies that a device stores meanwhile |
+| `faults/versions.rs` | Stricter for unreported offers. **Weaker** for lost versions: it trusts `is_share_lost`, the code under test |

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{EntryKind, File, FileState, Log, MIN_COPY_COUNT, VerifiedEntry};
+use reelswarm_log::{EntryKind, File, FileState, Log, VerifiedEntry};
 
 use super::policy::get_required_copy_count;
 use super::{
@@ -57,9 +57,7 @@ impl Durability {
         let needed_copies = pinned_copies.clone().filter(|&(file_id, copy)| match log.get_file_state(file_id) {
             FileState::Retracted => {
                 let has_entries = copy.retention().is_some_and(|retention| !retention.entries.is_empty());
-                let other_pin_count = || log.list_pinners(file_id).iter().filter(|&&id| id != self.device_id).count();
-                let may_return = copy.is_inaccessible && other_pin_count() < usize::from(MIN_COPY_COUNT);
-                (copy.is_complete() || may_return) && (has_entries || log.get_file(file_id).is_some())
+                (copy.is_complete() || copy.is_inaccessible) && (has_entries || log.get_file(file_id).is_some())
             }
             state => state != FileState::Conflicted,
         });

@@ -1,0 +1,23 @@
+# `drain` retired the last copy of a retracted file
+
+Found by a tester who tried to break an earlier fix.
+
+## How it showed
+
+With its drive unplugged and the two other holders lost, a device could be retired.
+
+## Cause
+
+The fix of `recheck2-drain-waits-for-replaced-retracted-pin.md` counted announced pins as evidence.
+
+## Fix
+
+That fix is undone.
+
+## Test
+
+The script, and its control.
+
+## Cost
+
+`drain` again waits for such a pin until its grace period ends.
