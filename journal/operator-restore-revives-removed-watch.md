@@ -12,14 +12,14 @@ The device had shared nothing since the backup, so the log did not show the rest
 ## Fix
 
 The state has the ctime of an empty file, which `unwatch` deletes and no restore can reproduce. If it differs, every
-unrecognized item is held. The rule itself still returns, and shares what arrives after the restore: nothing outside the
-data directory records its removal. `operator_revived_watch_shares_later_arrivals.py` shows that, and is expected to fail.
+unrecognized item is held. The rule itself still returned, and shared what arrived after the restore, until
+[a later fix](operator-revived-watch-shares-later-arrivals.md).
 Pausing every watch after a restore would stop the ones that are wanted. A snapshot of a whole volume keeps ctimes, and a state of an earlier release has no
 marker.
 
 ## Test
 
-`watch_that_a_restore_revives_holds_what_its_directory_has_received`.
+`watch_that_a_restore_revives_waits_and_then_holds_what_its_directory_has_received`.
 
 ## Attempts and wrong guesses
 

@@ -20,4 +20,4 @@ The script, and its control.
 
 ## Cost
 
-While a file is played, a stalled fetch still delays its other fetches.
+While a file is played, a stalled fetch still delayed its other fetches, until [readers could move too](recheck3-paused-player-blocks-fetch-during-volume-stall.md).

@@ -1,4 +1,4 @@
-# A paused player lets a stalled fetch block another one
+# A paused player let a stalled fetch block another one
 
 Found by a tester who tried to break an earlier fix.
 
@@ -8,12 +8,21 @@ While one fetch of a file wrote to a stalled volume, a second one to the local d
 
 ## Cause
 
-A session with a reader is not replaced, even if the reader is idle.
+A session with a reader was not replaced, because a reader could not change its session.
 
 ## Fix
 
-Not fixed. A reader would have to move to the new session.
+A reader registers with the new session, and repeats the rest of its request. It also leaves a read that hangs on the
+stalled volume. A session is therefore also replaced if one stalled fetch blocks only a reader.
+
+## Other attempts and what remains
+
+The first fix of the stall ended the playback, and the second kept the session.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script, which fails without the fix. It now also requires that the player gets the rest of the file.
+
+## Cost
+
+The pieces that were in memory only for readers are downloaded again.

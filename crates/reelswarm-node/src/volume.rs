@@ -6,7 +6,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use reelswarm_sys::{find_mount_point, is_mounted, read_mount_table};
+use reelswarm_sys::{find_mount_point, is_mounted, read_mount_table, read_serial_number};
 use serde::{Deserialize, Serialize};
 
 use crate::blocking::run_blocking;
@@ -26,13 +26,17 @@ pub struct VolumeIdentity {
     pub(crate) volume_id: Option<u64>,
     pub(crate) created_at: Option<SystemTime>,
     pub(crate) directory_created_at: Option<SystemTime>,
+    /// Read only if there is no `volume_id`.
+    serial_number: Option<u64>,
 }
 
 impl VolumeIdentity {
     pub(crate) fn read(directory: &Path, mount_point: &Path) -> io::Result<Self> {
         let volume_id = rustix::fs::statvfs(directory).ok().map(|volume| volume.f_fsid);
+        let volume_id = volume_id.filter(|id| *id > u64::from(u32::MAX));
         Ok(Self {
-            volume_id: volume_id.filter(|id| *id > u64::from(u32::MAX)),
+            volume_id,
+            serial_number: volume_id.is_none().then(|| read_serial_number(directory)).flatten(),
             created_at: get_creation_time(&fs::metadata(mount_point)?),
             directory_created_at: get_creation_time(&fs::metadata(directory)?),
         })
@@ -42,7 +46,8 @@ impl VolumeIdentity {
     fn is_other_volume(self, expected: Self) -> bool {
         let is_exact =
             |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).is_ok_and(|age| age.subsec_nanos() != 0);
-        (self.volume_id, self.created_at) != (expected.volume_id, expected.created_at)
+        let has_other_serial_number = expected.serial_number.is_some() && self.serial_number != expected.serial_number;
+        (has_other_serial_number || (self.volume_id, self.created_at) != (expected.volume_id, expected.created_at))
             && !(self.directory_created_at == expected.directory_created_at
                 && self.directory_created_at.is_some_and(is_exact))
     }

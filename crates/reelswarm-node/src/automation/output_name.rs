@@ -69,6 +69,13 @@ impl NameSequence {
     }
 }
 
+/// Whether an output with `name` can have `modified_at_milliseconds`. The times of the first two names of a share count
+/// after a rename too. Accepting every later one would match 50 times as many unrelated files.
+pub(super) fn is_output_time(name: &str, modified_at_milliseconds: u64) -> bool {
+    modified_at_milliseconds % 1000 <= MTIME_STEP_MILLISECONDS
+        || has_share_timestamp(name, modified_at_milliseconds / 1000)
+}
+
 /// The names that are taken in one directory. They are folded, because its volume may ignore case.
 pub(super) struct NameAllocator(BTreeSet<String>);
 

@@ -61,6 +61,11 @@ pub(crate) trait Rule: Clone + PartialEq + Serialize + DeserializeOwned + Send +
     fn build_initial_state(&self, context: &RuleContext)
     -> impl Future<Output = Result<Self::State, NodeError>> + Send;
 
+    /// Follows the removal of the rule whose state was at `state_path`.
+    fn record_removal(_environment: &Environment, _state_path: &Path) -> impl Future<Output = ()> + Send {
+        std::future::ready(())
+    }
+
     /// The state file exists. The rule must not act before the device has reconciled.
     fn run_until_failure(&self, context: &RuleContext) -> impl Future<Output = Result<Infallible, NodeError>> + Send;
 }
@@ -221,7 +226,12 @@ impl<R: Rule> RuleTable<R> {
                     .any(|running| running.context.state_path == path.with_extension("state"))
             {
                 // The rule has left the configuration. The next start repeats a failed deletion.
-                let _ = retire_state::<R>(&path.with_extension("state"));
+                let (table, state_path) = (table.clone(), path.with_extension("state"));
+                let _ = retire_state::<R>(&state_path);
+                tokio::spawn(async move {
+                    let _guard = table.update_lock.lock().await;
+                    R::record_removal(&table.environment, &state_path).await;
+                });
             }
         }
         Ok(table)
@@ -283,11 +293,13 @@ impl<R: Rule> RuleTable<R> {
         let path = self.get_path(rule_id, "json");
         run_blocking(move || delete_file(&path).map_err(describe_io_error("delete", &path))).await?;
         let Some(context) = self.rules.lock().remove(rule_id).map(|running| running.context) else { return Ok(()) };
-        run_blocking(move || {
+        let result = run_blocking(move || {
             *context.is_removed.lock() = true;
             retire_state::<R>(&context.state_path).map_err(describe_io_error("delete", &context.state_path))
         })
-        .await
+        .await;
+        R::record_removal(&self.environment, &self.get_path(rule_id, "state")).await;
+        result
     }
 
     fn get_status(&self, rule_id: &str) -> Result<RuleStatus<R>, NodeError> {

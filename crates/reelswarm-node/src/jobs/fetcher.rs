@@ -24,7 +24,8 @@ use crate::volume::{VOLUME_POLL_INTERVAL, check_same_volume};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
 /// Added to the mtime of a subscription's output, a multiple of 10 ms, so that a watch of another machine recognizes it.
-const OUTPUT_TIME_MARK: Duration = Duration::from_micros(317);
+/// NTFS and SMB keep it, and no time that was set in microseconds has it.
+const OUTPUT_TIME_MARK: Duration = Duration::from_nanos(317_300);
 
 pub(crate) trait Fetcher: Send + Sync + 'static {
     type Output: Send;
@@ -227,10 +228,10 @@ fn get_modified_time(job: &Job) -> Option<SystemTime> {
     Some(SystemTime::UNIX_EPOCH + Duration::from_millis(job.modified_at_milliseconds?) + OUTPUT_TIME_MARK)
 }
 
-/// A file that was merely written at such a time has it as its ctime too.
-pub(crate) fn has_subscription_time(metadata: &Metadata) -> bool {
-    metadata.mtime_nsec() % 10_000_000 == i64::from(OUTPUT_TIME_MARK.subsec_nanos())
-        && (metadata.mtime(), metadata.mtime_nsec()) != (metadata.ctime(), metadata.ctime_nsec())
+/// Returns the `modified_at_milliseconds` with which a job would have given its output the mtime `time`.
+pub(crate) fn decode_output_time(time: SystemTime) -> Option<u64> {
+    let age = time.duration_since(SystemTime::UNIX_EPOCH + OUTPUT_TIME_MARK).ok()?;
+    age.subsec_nanos().is_multiple_of(10_000_000).then_some(age.as_millis() as u64)
 }
 
 /// Gives the output of `job` its `modified_at_milliseconds`.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 pub(crate) use self::fetcher::{
-    Fetcher, SwarmFetcher, get_expected_content, has_output_time, has_subscription_time, write_manifest,
+    Fetcher, SwarmFetcher, decode_output_time, get_expected_content, has_output_time, write_manifest,
 };
 use self::scheduler::{Command, Scheduler};
 use self::storage::JobStorage;

@@ -203,7 +203,7 @@ async fn mtime_of_a_directory_is_set_after_a_crash_that_follows_the_record_of_it
     fixture.wait_for_states(&[Completed]).await;
     assert_eq!(
         job.path.metadata().unwrap().modified().unwrap(),
-        std::time::UNIX_EPOCH + Duration::from_micros(5_000_317)
+        std::time::UNIX_EPOCH + Duration::from_nanos(5_000_317_300)
     );
 }
 

@@ -565,13 +565,10 @@ impl Engine {
         }
     }
 
-    /// A system call cannot be cancelled, so the blocked workers stay with the old session. A reader cannot change its
-    /// session, so it waits for the volume.
+    /// A system call cannot be cancelled, so the blocked workers stay with the old session.
     fn replace_blocked_sessions(&mut self) {
         let is_blocked = |file: &&OpenFile| {
-            file.get_phase() == Phase::Fetching
-                && !file.windows.has_reader()
-                && file.session.storage.has_blocking_target()
+            file.get_phase() == Phase::Fetching && file.session.storage.has_blocking_target(file.windows.has_reader())
         };
         for session in Vec::from_iter(self.files.values().filter(is_blocked).map(|file| file.session.clone())) {
             session.is_replaced.store(true, Ordering::Release);

@@ -4,8 +4,10 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use reelswarm_crypto::{FileId, FileKey, PieceCipher, PieceLayout};
 use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_proto::transfer::{FileUse, ReaderId, StepFailure};
@@ -37,7 +39,10 @@ impl Drop for ReaderGuard {
 
 /// Its user ends it when the file is withdrawn.
 pub struct RangeReader {
+    transfers: Transfers,
     guard: ReaderGuard,
+    /// The pieces of the latest request, which is repeated if the session is replaced.
+    requested_runs: Mutex<Vec<Range<u32>>>,
     cipher: Arc<PieceCipher>,
     /// The index and the plaintext of the piece that was read last.
     current_piece: Option<(u32, Bytes)>,
@@ -57,13 +62,27 @@ impl Transfers {
     pub async fn open_reader(&self, file_id: FileId, class: TrafficClass) -> Result<RangeReader, NodeError> {
         let (info, file_key) = self.wait_until_readable(file_id).await?;
         let layout = PieceLayout::new(info.size_bytes).map_err(NodeError::other)?;
+        Ok(RangeReader {
+            transfers: self.clone(),
+            guard: self.register_reader(file_id, layout, FileUse::Fetch(class)).await?,
+            requested_runs: Mutex::default(),
+            cipher: Arc::new(PieceCipher::new(&file_key)),
+            current_piece: None,
+        })
+    }
+
+    async fn register_reader(
+        &self,
+        file_id: FileId,
+        layout: PieceLayout,
+        file_use: FileUse,
+    ) -> Result<ReaderGuard, NodeError> {
         let control = self.context.control.clone();
         let sources = run_blocking(move || Ok::<_, NodeError>(control.open_copies(file_id))).await?;
         let availability = FileAvailability::new(&self.context.control.lock_replica(), file_id);
-        let ((reply, guard), file_use) = (oneshot::channel(), FileUse::Fetch(class));
+        let (reply, guard) = oneshot::channel();
         let _ = self.engine.send(EngineEvent::OpenReader { availability, sources, layout, file_use, reply });
-        let guard = guard.await.map_err(NodeError::other)?;
-        Ok(RangeReader { guard, cipher: Arc::new(PieceCipher::new(&file_key)), current_piece: None })
+        guard.await.map_err(NodeError::other)
     }
 }
 
@@ -81,6 +100,11 @@ impl RangeReader {
                 _ => runs.push(indexes),
             }
         }
+        self.request_runs(runs);
+    }
+
+    fn request_runs(&self, runs: Vec<Range<u32>>) {
+        self.requested_runs.lock().clone_from(&runs);
         self.guard.session.report_event(SessionEvent::RangesRequested(self.guard.reader_id, runs));
     }
 
@@ -107,7 +131,29 @@ impl RangeReader {
         Ok(bytes)
     }
 
-    async fn read_piece(&self, index: u32) -> Result<Bytes, NodeError> {
+    /// Leaves a session that the engine has replaced, even during a read from the stalled volume.
+    async fn read_piece(&mut self, index: u32) -> Result<Bytes, NodeError> {
+        loop {
+            let session = self.guard.session.clone();
+            let (mut results, is_replaced) =
+                (session.result.subscribe(), || session.is_replaced.load(Ordering::Acquire));
+            let result = tokio::select! {
+                biased;
+                () = async { drop(results.wait_for(|_| is_replaced()).await) } => None,
+                result = self.read_session_piece(index) => Some(result),
+            };
+            if let Some(result) = result.filter(|result| result.is_ok() || !is_replaced()) {
+                return result;
+            }
+            self.guard = self.transfers.register_reader(session.file_id, self.layout(), self.guard.file_use).await?;
+            let mut runs = std::mem::take(self.requested_runs.get_mut());
+            runs.retain(|run| run.end > index);
+            runs.iter_mut().for_each(|run| run.start = run.start.max(index));
+            self.request_runs(runs);
+        }
+    }
+
+    async fn read_session_piece(&self, index: u32) -> Result<Bytes, NodeError> {
         self.guard.session.report_event(SessionEvent::ReaderAdvanced(self.guard.reader_id, index));
         let mut attempt_count = 1;
         loop {

@@ -40,7 +40,7 @@ pub struct Session {
     pub change: Notify,
     /// Whether [`SessionEvent::Damaged`] is queued. Each one costs the engine a pass over all pieces.
     pub is_damage_reported: AtomicBool,
-    /// The engine has closed the session because of a stalled target. Its fetches continue in a new one.
+    /// The engine has closed the session because of a stalled target. Its fetches and readers continue in a new one.
     pub is_replaced: AtomicBool,
     engine: EngineSender,
 }

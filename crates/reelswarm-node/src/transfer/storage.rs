@@ -125,10 +125,10 @@ impl PieceStorage {
         }
     }
 
-    /// Whether the volume of one target blocks the workers that another target needs too.
-    pub fn has_blocking_target(&self) -> bool {
+    /// Whether the volume of one target blocks the workers that another target or a reader needs too.
+    pub fn has_blocking_target(&self, has_reader: bool) -> bool {
         let copies = self.copies.lock();
-        copies.targets.len() > 1 && copies.targets.iter().any(|target| target.is_stalled())
+        (has_reader || copies.targets.len() > 1) && copies.targets.iter().any(|target| target.is_stalled())
     }
 
     pub fn list_present_pieces(&self) -> Vec<u32> {

@@ -25,12 +25,14 @@ use reelswarm_crypto::ShareKind;
 use reelswarm_sys::CacheAdvice;
 use rustix::fs::OFlags;
 
+pub(crate) use self::block_usage::{BlockUsage, VolumeOutputs};
 use self::cache_window::CacheWindow;
 use self::lazy_file::LazyFile;
 use self::ranges::RangeSet;
-pub(crate) use self::staging::{STAGING_PREFIX, StagingDirectory};
+pub(crate) use self::staging::{DEFERRED_NAME, STAGING_PREFIX, StagingDirectory};
 use self::tree::StagedTree;
 pub(crate) use self::tree::measure_item;
+pub(crate) use self::verification::check_tree_names;
 use crate::attributes::FileMetadata;
 use crate::bulk_writer::BulkWriter;
 use crate::error::{IoContext, Result, StoreError, allow_missing, check_range};
@@ -158,6 +160,16 @@ impl StagedOutput {
         let Content::File(_) = &self.content else { return written_bytes };
         reelswarm_sys::get_allocated_bytes(fs::metadata(self.staging.content_path()))
             .clamp(written_bytes, self.size_bytes)
+    }
+
+    fn count_unallocated_bytes(&self) -> u64 {
+        self.size_bytes - self.count_allocated_bytes()
+    }
+
+    /// Returns `None` for a file.
+    pub(crate) fn get_block_usage(&self) -> Option<&BlockUsage> {
+        let Content::Tree(tree) = &self.content else { return None };
+        Some(&tree.block_usage)
     }
 
     /// Writes `bytes` at `offset` of the file or of the directory's packed stream.

@@ -1,24 +1,31 @@
 //! The hidden directory beside an output path in which the output is staged, and the move of its content to that path.
 
+use std::collections::{HashSet, VecDeque};
 use std::fs::{self, DirBuilder, File, Metadata};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
 
 use reelswarm_crypto::ShareKind;
 
 use super::reservation::{Reservation, is_empty, remove_empty};
 use crate::error::allow_missing;
 use crate::file_io::{move_without_replacing, sync_parent_directory};
+use crate::system_names::is_excluded_name;
 
 pub(crate) const STAGING_PREFIX: &str = ".reelswarm-staging-";
 const CONTENT_NAME: &str = "content";
+/// Holds the pieces of a directory that arrive before its listing.
+pub(crate) const DEFERRED_NAME: &str = "deferred";
 /// Exists while the output path may be a reservation of this staging.
 const RESERVATION_MARKER_NAME: &str = "reserving";
 /// Exists once the output may be a hard link of the content.
 const LINK_MARKER_NAME: &str = "linking";
 /// A reservation is created right after its marker. FAT rounds times to 2 s.
 const MAX_RESERVATION_DELAY_SECONDS: u64 = 4;
+/// The search also runs, in vain, if the user has deleted the directory of the output.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub(crate) struct StagingDirectory(pub PathBuf);
@@ -49,6 +56,44 @@ impl StagingDirectory {
         };
         let mut ancestors = self.0.ancestors().skip(1).take_while(|ancestor| *ancestor != mount_point);
         ancestors.find_map(search_siblings).map_or(self, Self)
+    }
+
+    /// If the directory of the output has moved to another parent, searches the volume for this one, nearest directories
+    /// first. `staged_at` is the time of its creation.
+    pub fn follow_move(self, mount_point: &Path, staged_at: Option<SystemTime>) -> Self {
+        let (Some(name), Some(parent)) = (self.0.file_name(), self.0.parent()) else { return self };
+        let is_new =
+            |metadata: fs::Metadata| metadata.created().ok().zip(staged_at).is_some_and(|(time, start)| time > start);
+        if self.0.exists() || !parent.metadata().map_or(true, is_new) {
+            return self;
+        }
+        let start = parent.ancestors().find_map(|ancestor| ancestor.canonicalize().ok());
+        let Some(start) = start.filter(|path| path.starts_with(mount_point)) else { return self };
+        let mut skipped_paths = HashSet::<_>::from_iter(reelswarm_sys::read_mount_table("/proc/self/mounts"));
+        let device_number = start.metadata().ok().map(|metadata| metadata.dev());
+        let (deadline, mut queue) = (Instant::now() + SEARCH_TIMEOUT, VecDeque::from([start.clone()]));
+        skipped_paths.insert(start.clone());
+        let mut top = start;
+        while let Some(directory) = queue.pop_front().filter(|_| Instant::now() < deadline) {
+            // Another device number is another volume or a snapshot.
+            if directory.metadata().ok().map(|metadata| metadata.dev()) != device_number {
+                continue;
+            } else if directory.join(name).is_dir() {
+                return Self(directory.join(name));
+            }
+            let entries = fs::read_dir(&directory).into_iter().flatten().map_while(Result::ok);
+            let children = entries.take_while(|_| Instant::now() < deadline).filter(|entry| {
+                let name = entry.file_name();
+                entry.file_type().is_ok_and(|kind| kind.is_dir())
+                    && (!is_excluded_name(&name) || name.as_encoded_bytes().starts_with(b".Trash"))
+            });
+            queue.extend(children.map(|entry| entry.path()).filter(|path| skipped_paths.insert(path.clone())));
+            if directory == top && top != mount_point && top.pop() {
+                skipped_paths.insert(top.clone());
+                queue.push_back(top.clone());
+            }
+        }
+        self
     }
 
     /// Whether the staged file may have a second name. Some volumes report a link count of 1 for every file.

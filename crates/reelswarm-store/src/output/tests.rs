@@ -390,7 +390,7 @@ fn tree_whose_blocks_do_not_fit_creates_no_entry() {
         encode_with_root(&Vec::from_iter((100..200).map(|name| build_entry(&name.to_string(), kind.clone()))));
     let (root, size_bytes) = (directory.path().join("tree"), listing.len() as u64 + 100);
     let mut tree = StagedTree::create(&root, size_bytes).unwrap();
-    tree.available_bytes = 10 * size_bytes;
+    tree.block_usage.available_bytes = Some(10 * size_bytes);
     assert_error!(tree.write_at(0, &listing), TooFewBlocks);
     assert!(list_names(&root).is_empty());
 }

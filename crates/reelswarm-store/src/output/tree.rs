@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags};
 
 use super::WriteOutcome;
-use super::block_usage::{check_block_usage, measure_available_bytes};
+use super::block_usage::BlockUsage;
 use super::lazy_file::LazyFile;
 use super::verification::check_tree_names;
 use crate::attributes::{apply_table, build_timestamps, report_losses};
@@ -35,8 +35,7 @@ pub(super) struct StagedTree {
     /// The files of the latest writes by entry index, on a volume that would fill their holes when they are closed.
     open_files: Option<Mutex<VecDeque<(usize, File)>>>,
     size_bytes: u64,
-    /// Measured before any piece is deferred. A resumed tree has been checked already.
-    pub(super) available_bytes: u64,
+    pub(super) block_usage: BlockUsage,
     /// The start of the stream, until it contains the whole listing.
     stream_prefix: Mutex<Vec<u8>>,
     created: OnceLock<CreatedEntries>,
@@ -53,7 +52,7 @@ struct CreatedEntries {
 impl StagedTree {
     pub fn create(path: &Path, size_bytes: u64) -> io::Result<Self> {
         fs::create_dir(path)?;
-        Ok(Self { available_bytes: measure_available_bytes(path)?, ..Self::new(path, size_bytes) })
+        Ok(Self { block_usage: BlockUsage::measure_volume(path)?, ..Self::new(path, size_bytes) })
     }
 
     /// Returns `None` unless the tree at `path` has exactly the entries of `listing`, and no file is too long.
@@ -75,7 +74,7 @@ impl StagedTree {
             root,
             open_files,
             size_bytes,
-            available_bytes: u64::MAX,
+            block_usage: BlockUsage::default(),
             stream_prefix: Mutex::default(),
             created: OnceLock::new(),
         }
@@ -120,6 +119,9 @@ impl StagedTree {
                 .and_then(|()| self.release_descriptor(segment.entry_index, file))
                 .add_context("write", entry.relative_path())?;
             created.dirty_flags[segment.entry_index].store(true, Ordering::Release);
+            if segment.file_offset == 0 {
+                self.block_usage.record_allocation(entry);
+            }
         }
         Ok(WriteOutcome::Written)
     }
@@ -235,7 +237,7 @@ impl StagedTree {
     fn create_directories(&self, listing: Arc<PackedListing>) -> Result<CreatedEntries> {
         listing.check_stream_size(self.size_bytes)?;
         let staging_directory = self.root.path().parent().expect("a tree is inside its staging directory");
-        check_block_usage(staging_directory, listing.entries(), self.available_bytes)?;
+        self.block_usage.reserve_blocks(staging_directory, listing.entries())?;
         let (entries, is_directory) = (listing.entries(), |entry: &Entry| entry.kind == EntryKind::Directory);
         for entry in entries[1..].iter().filter(|entry| is_directory(entry)) {
             self.create_entry(entry, entries)?;

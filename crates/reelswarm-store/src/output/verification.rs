@@ -131,7 +131,7 @@ impl StagedOutput {
 }
 
 /// Fails unless each directory below `root` lists exactly its entries of `listing`, apart from system items.
-pub(super) fn check_tree_names(root: &Path, listing: &PackedListing) -> Result<()> {
+pub(crate) fn check_tree_names(root: &Path, listing: &PackedListing) -> Result<()> {
     let (entries, mut children) = (listing.entries(), BTreeMap::<_, Vec<_>>::new());
     for entry in entries[1..].iter().filter(|entry| !entry.is_table()) {
         children.entry(listing.find_parent(&entry.path)).or_default().push(entry.relative_path());

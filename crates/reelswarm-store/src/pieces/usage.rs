@@ -10,11 +10,12 @@ use reelswarm_crypto::FileId;
 
 use crate::error::Result;
 use crate::file_io::read_volume_size;
-use crate::output::StagedOutput;
+use crate::output::{BlockUsage, StagedOutput, VolumeOutputs};
 
 #[derive(Clone, Copy, Debug)]
 pub struct VolumeUsage {
     pub total_bytes: u64,
+    /// Without what staged directories will need to fill their last blocks, which no reservation covers.
     pub free_bytes: u64,
     /// The blocks of the copies and staged outputs, each up to its plaintext size. Their metadata counts as other data.
     pub allocated_bytes: u64,
@@ -34,7 +35,7 @@ pub struct OutputAllocation(pub(crate) Arc<StagedOutput>);
 pub(super) struct Allocations {
     /// The plaintext size and the allocated bytes of each copy.
     copies: HashMap<FileId, (u64, u64)>,
-    outputs: Vec<Weak<OutputAllocation>>,
+    outputs: VolumeOutputs,
     unfreed_bytes: u64,
 }
 
@@ -65,8 +66,12 @@ impl Allocations {
     }
 
     pub fn register_output(&mut self, output: &Arc<OutputAllocation>) {
-        self.outputs.retain(|output| output.strong_count() > 0);
-        self.outputs.push(Arc::downgrade(output));
+        if let Some(usage) = output.0.get_block_usage() {
+            usage.volume_outputs.get_or_init(|| self.outputs.clone());
+        }
+        let mut outputs = self.outputs.lock();
+        outputs.retain(|output| output.strong_count() > 0);
+        outputs.push(Arc::downgrade(output));
     }
 
     /// Inspects only the copies that were not fully allocated at the last measurement.
@@ -82,12 +87,14 @@ impl Allocations {
             }
             allocated_bytes += *copy_bytes;
         }
-        let outputs: Vec<_> = self.outputs.iter().filter_map(Weak::upgrade).collect();
+        let outputs: Vec<_> = self.outputs.lock().iter().filter_map(Weak::upgrade).collect();
         allocated_bytes += outputs.iter().map(|output| output.0.count_allocated_bytes()).sum::<u64>();
+        let usages = outputs.iter().filter_map(|output| output.0.get_block_usage());
+        let padding_bytes = usages.map(BlockUsage::get_pending_padding_bytes).sum();
         let (total_bytes, free_bytes) = read_volume_size(directory)?;
         Ok(VolumeUsage {
             total_bytes,
-            free_bytes,
+            free_bytes: free_bytes.saturating_sub(padding_bytes),
             allocated_bytes,
             unfreed_bytes: self.unfreed_bytes,
             may_delay_frees: reelswarm_sys::may_delay_frees(directory),

@@ -22,7 +22,7 @@ use crate::buffer::PooledBuffer;
 use crate::error::{IoContext, Result, StoreError};
 use crate::file_io::{open_for_reading, open_private_file, replace_file};
 use crate::listing::PackedListing;
-use crate::output::StagedOutput;
+use crate::output::{DEFERRED_NAME, StagedOutput};
 use crate::pieces::OutputAllocation;
 
 pub struct PlaintextCopy {
@@ -103,7 +103,7 @@ impl PlaintextCopy {
         allocation: Option<Arc<OutputAllocation>>,
     ) -> Self {
         let subtree_count = if matches!(backing.content, Content::Staged(_)) { signed_hashes.len() } else { 0 };
-        let deferred_path = backing.header.get_staging_directory().0.join("deferred");
+        let deferred_path = backing.header.get_staging_directory().0.join(DEFERRED_NAME);
         let lacks_listing = backing.header.kind == ShareKind::Directory && backing.content.get_listing().is_none();
         Self {
             file_id,

@@ -191,7 +191,9 @@ impl OutputStore {
     /// Deletes whatever a closed or published staging has left. Fails while its volume is not mounted.
     pub fn remove_staging(&self, staging: &Staging) -> Result<()> {
         staging.check_mounted()?;
-        let directory = staging.header.get_staging_directory().follow_rename(staging.header.mount_point());
+        let (mount_point, directory) = (staging.header.mount_point(), staging.header.get_staging_directory());
+        let staged_at = fs::metadata(&staging.record_path).and_then(|metadata| metadata.created()).ok();
+        let directory = directory.follow_rename(mount_point).follow_move(mount_point, staged_at);
         let result = directory.release_reservation(staging.output_path()).and_then(|()| directory.remove());
         result.add_context("remove", &directory.0)?;
         // Power loss must not bring the directory back without its record.

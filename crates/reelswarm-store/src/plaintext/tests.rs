@@ -377,3 +377,22 @@ fn staging_is_found_after_the_store_was_lost() {
     store.remove_staging(&stagings[0]).unwrap();
     assert!(["outputs", "stagings"].iter().all(|name| list_names(&fixture.root.path().join(name)).is_empty()));
 }
+
+#[test]
+fn staging_is_removed_after_its_directory_has_moved_to_another_parent() {
+    for is_recreated in [false, true] {
+        let fixture = Fixture::new(ShareKind::File);
+        let (store, root) = (fixture.open_store().0, fixture.root.path());
+        let (staging, copy) = fixture.create_staging(&store);
+        copy.close();
+        fs::create_dir_all(root.join("archive/week")).unwrap();
+        fs::rename(root.join("outputs"), root.join("archive/week/old")).unwrap();
+        if is_recreated {
+            // Exceeds the resolution of the kernel's timestamps.
+            std::thread::sleep(Duration::from_millis(20));
+            fs::create_dir(root.join("outputs")).unwrap();
+        }
+        store.remove_staging(&staging).unwrap();
+        assert!(list_names(&root.join("archive/week/old")).is_empty(), "is_recreated={is_recreated}");
+    }
+}

@@ -17,7 +17,7 @@ use crate::digests::hash_directory;
 use crate::error::Result;
 use crate::file_io::open_for_reading;
 use crate::listing::{Entry, HEADER_BYTES, PackedListing, Segment, build_error, decode_header, encode_listing};
-use crate::output::measure_item;
+use crate::output::{check_tree_names, measure_item};
 
 /// The validated listing of a share.
 pub struct ShareListing {
@@ -100,10 +100,11 @@ impl Selection {
         }
     }
 
-    /// Returns whether the directory at `path` has every selected item, with its kind and size.
+    /// Returns whether the directory at `path` has every selected item, with its kind and size, and no other.
     pub fn has_items_at(&self, path: &Path) -> bool {
         let mut entries = self.iter_entries().filter(|(entry, _)| !entry.is_table());
         entries.all(|(entry, offsets)| measure_item(path, entry) == Some(offsets.end - offsets.start))
+            && check_tree_names(path, &self.listing).is_ok()
     }
 
     /// Returns whether the selected files in the directory at `path` have the `bytes` at `offset`.

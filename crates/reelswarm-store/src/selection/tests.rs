@@ -163,3 +163,13 @@ fn selection_that_was_changed_in_its_staging_is_not_published() {
         assert!(!fixture.get_output_path().exists());
     }
 }
+
+#[test]
+fn directory_with_a_further_item_is_not_the_selection() {
+    let fixture = Fixture::new();
+    let (path, (selection, _)) = (fixture.root.path().join("source"), fixture.select_item("a").unwrap());
+    assert!(!selection.has_items_at(&path));
+    fs::remove_dir_all(path.join("b")).unwrap();
+    fs::write(path.join("a/.DS_Store"), b"view").unwrap();
+    assert!(selection.has_items_at(&path));
+}

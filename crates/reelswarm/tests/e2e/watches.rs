@@ -559,19 +559,67 @@ fn item_waits_for_a_volume_inside_it_and_a_second_mount_is_no_separate_directory
     assert_shared_names(&workspace, &node, &["day"]);
 }
 
+/// Returns the number of deleted files.
+fn delete_tombstones(directory: &std::path::Path) -> usize {
+    let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+    let entries = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(".reelswarm-unwatched-"));
+    entries.map(|entry| fs::remove_file(entry.path()).unwrap()).count()
+}
+
 #[test]
-fn watch_that_a_restore_revives_holds_what_its_directory_has_received() {
+fn watch_that_a_restore_revives_waits_and_then_holds_what_its_directory_has_received() {
+    for is_configured in [false, true] {
+        let workspace = Workspace::new();
+        let [mut node] = workspace.start_group(["ana"]);
+        workspace.create_directory("exports");
+        let mut directories = [workspace.get_path("exports"), node.data_directory.parent().unwrap().to_owned()];
+        if is_configured {
+            node.set_config(&format!(
+                "[[watch]]\ndirectory = {:?}\nquiet_period = \"1s\"\ninclude_existing = true",
+                directories[0]
+            ));
+            assert_shared_names(&workspace, &node, &[]);
+            node.back_up_device();
+            node.set_config("");
+            let has_tombstone = || workspace.list_directory("exports").iter().any(|name| name.contains("unwatched"));
+            wait_until(|| has_tombstone().then_some(()).ok_or("the removal is not recorded".to_owned()));
+            directories.reverse();
+        } else {
+            let rule_id = add_watch(&node);
+            node.back_up_device();
+            node.run_json(&["unwatch", &rule_id]);
+        }
+        write_export(&workspace, "private", "secret", 1000);
+        node.stop_daemon();
+        assert_eq!(delete_tombstones(&directories[0]), 1);
+        node.restore_device();
+        wait_for_rule_text(&node, "error", "was removed");
+        write_export(&workspace, "later", "secret", 1000);
+        assert_eq!(delete_tombstones(&directories[1]), 1);
+        ["private", "later"].into_iter().for_each(|name| wait_for_rule_text(&node, "waiting_reason", name));
+        assert_shared_names(&workspace, &node, &[]);
+    }
+}
+
+#[test]
+fn watch_that_is_added_again_holds_the_versions_that_were_retracted() {
     let workspace = Workspace::new();
-    let [mut node] = workspace.start_group(["ana"]);
+    let [node] = workspace.start_group(["ana"]);
     workspace.create_directory("exports");
     let rule_id = add_watch(&node);
-    node.back_up_device();
+    ["cut", "mix"].into_iter().for_each(|name| write_export(&workspace, name, "wrong", 1000));
+    assert_shared_names(&workspace, &node, &["cut", "mix"]);
+    node.run_json(&["retract", "cut"]);
+    node.run_json(&["retract", "mix"]);
+    write_export(&workspace, "cut", "second", 9000);
+    assert_shared_names(&workspace, &node, &["cut"]);
     node.run_json(&["unwatch", &rule_id]);
-    write_export(&workspace, "private", "secret", 1000);
-    node.stop_daemon();
-    node.restore_device();
-    wait_for_rule_text(&node, "waiting_reason", "private");
-    assert_shared_names(&workspace, &node, &[]);
+    let rule_id = add_watch(&node);
+    write_export(&workspace, "cut", "wrong", 1000);
+    assert_shared_names(&workspace, &node, &["cut"]);
+    node.run_json(&["unwatch", &rule_id]);
+    node.run_json(&["watch", "exports", "--quiet-period", "1", "--pattern", "*", "--include-existing"]);
+    assert_shared_names(&workspace, &node, &["cut"]);
 }
 
 #[test]

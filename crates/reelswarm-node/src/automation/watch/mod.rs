@@ -9,6 +9,7 @@ mod migration;
 mod observation;
 mod recognition;
 mod state;
+mod tombstone;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,9 +35,10 @@ use self::listing_time::{read_listing_time, record_listing_time};
 use self::marker::read_marker_time;
 use self::observation::{Observation, compute_sequence_delay};
 use self::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, ShareIntent, WatchState};
+use self::tombstone::{create_tombstones, delete_tombstones, list_tombstones};
 use super::table::{Rule, RuleContext};
 use super::version_stacks::{VersionStacks, build_key};
-use super::{Label, RuleDetails, Watch, check_directories};
+use super::{Environment, Label, RuleDetails, Watch, check_directories};
 use crate::blocking::run_blocking;
 use crate::control::{Control, Freshness, ShareState};
 use crate::data_directory::describe_io_error;
@@ -92,7 +94,12 @@ impl Rule for Watch {
         } else if context.is_running {
             state.inherit_items(&context.state_path).await;
         }
-        Ok(state)
+        state.inherit_versions(&context.state_path, self.include_existing).await?;
+        delete_tombstones(context, &self.directory).await.map(|()| state)
+    }
+
+    async fn record_removal(environment: &Environment, state_path: &Path) {
+        create_tombstones(environment, state_path).await;
     }
 
     async fn run_until_failure(&self, context: &RuleContext) -> Result<Infallible, NodeError> {
@@ -110,6 +117,7 @@ impl Rule for Watch {
         let mut rescan_time = Instant::now();
         loop {
             watcher.follow_log_until(context.wait_for_volume()).await?;
+            watcher.check_not_removed().await?;
             let should_rescan = Instant::now() >= rescan_time;
             let file_count = watcher.poll_items(should_rescan).await?;
             if watcher.state.retract_premature_shares(&context.environment.control).await? {
@@ -194,6 +202,20 @@ impl Watcher<'_> {
 
     async fn reconcile_with_log(&mut self) -> Result<(), NodeError> {
         if self.state.reconcile_with_log(&self.context.environment.control) { self.save_state().await } else { Ok(()) }
+    }
+
+    /// If the user continues a removed watch, it holds what the directory has received until then.
+    async fn check_not_removed(&mut self) -> Result<(), NodeError> {
+        let paths = list_tombstones(self.context, &self.rule.directory).await?;
+        if paths.is_empty() {
+            return Ok(());
+        }
+        self.state.unknown_shares.has_unnamed_share = true;
+        self.save_state().await?;
+        let paths = Vec::from_iter(paths.iter().map(|path| format!("{path:?}"))).join(" and ");
+        Err(NodeError::other(format!(
+            "this watch was removed, and a restore has brought it back; remove it again, or delete {paths} to continue it"
+        )))
     }
 
     /// Inspects the handled items only if `should_rescan` is set. Returns the number of files in all items.

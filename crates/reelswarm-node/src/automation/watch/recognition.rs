@@ -13,11 +13,11 @@ use reelswarm_store::{Fingerprint, compute_content_digest};
 use super::Watcher;
 use super::directory::{DirectoryIdentity, DirectoryMatch};
 use super::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, UnknownShares};
-use crate::automation::output_name::{derive_output_name, has_share_timestamp};
+use crate::automation::output_name::{derive_output_name, has_share_timestamp, is_output_time};
 use crate::automation::subscription::scan_index;
 use crate::automation::version_stacks::build_key;
 use crate::error::NodeError;
-use crate::jobs::has_subscription_time;
+use crate::jobs::decode_output_time;
 
 /// A subscription adds a fraction to the time of a share, and FAT rounds an mtime to an even second.
 const MAX_OUTPUT_TIME_ERROR_SECONDS: u64 = 2;
@@ -202,7 +202,8 @@ impl Watcher<'_> {
         };
         // A renamed copy of a listed file's output is an export. A directory has no size that would show its source.
         let is_listed_file = move |file: &File| file.description.kind == ShareKind::File && has_time_and_size(file);
-        if has_subscription_time(&metadata) && scan_index(control, is_listed_file).await?.is_empty() {
+        let is_marked = decode_output_time(modified_at).is_some_and(|milliseconds| is_output_time(&name, milliseconds));
+        if is_marked && scan_index(control, is_listed_file).await?.is_empty() {
             return Ok(true);
         }
         let is_source = move |file @ File { file_id, description, .. }: &File| {

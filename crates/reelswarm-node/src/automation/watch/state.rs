@@ -1,7 +1,7 @@
 //! What a watch knows about the items of its directory. `docs/formats/data-directory.md` specifies the encoding.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use reelswarm_crypto::{Digest, FileId, ShareKind};
@@ -13,10 +13,11 @@ use super::directory::DirectoryIdentity;
 use crate::automation::table::REMOVED_EXTENSION;
 use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
+use crate::blocking::run_blocking;
 use crate::control::{Control, FileLookup};
 use crate::error::NodeError;
 use crate::jobs::get_expected_content;
-use crate::json_record::decode_line;
+use crate::json_record::{decode_line, list_record_paths};
 use crate::local_path::LocalPath;
 use crate::token_marker::ChangeTime;
 
@@ -71,7 +72,7 @@ pub(super) struct ItemShare {
     pub files: Option<FileIdentities>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct EarlierVersion {
     /// `None` if the item existed before the watch.
     pub file_id: Option<FileId>,
@@ -120,6 +121,13 @@ impl ItemRecord {
 
     pub fn get_share(&self) -> Option<&ItemShare> {
         if let ItemStatus::Shared(share) = &self.status { Some(share) } else { None }
+    }
+
+    fn get_version(&self) -> Option<EarlierVersion> {
+        let Fingerprint { layout, content, .. } = *self.fingerprint.as_ref()?;
+        let (file_id, digest) = self.get_share().map(|share| (share.file_id, share.digest)).unzip();
+        let version = EarlierVersion { file_id, layout, content, digest: digest.flatten() };
+        (!matches!(self.status, ItemStatus::Held(_))).then_some(version)
     }
 }
 
@@ -172,10 +180,50 @@ impl WatchState {
         }
     }
 
+    /// Returns `None` for a damaged state, and for one of an earlier release.
+    pub(super) async fn read_removed(path: PathBuf) -> Option<Self> {
+        decode_line(&tokio::fs::read(&path).await.ok()?, &path).ok()?.ok()
+    }
+
+    /// Takes over the versions that the removed watches of this directory knew, so that a retracted one stays held.
+    /// With `include_existing`, the user has asked for the items that those had left private.
+    pub(super) async fn inherit_versions(
+        &mut self,
+        state_path: &Path,
+        include_existing: bool,
+    ) -> Result<(), NodeError> {
+        let directory = state_path.with_file_name("");
+        let mut paths = run_blocking(move || list_record_paths(&directory)).await?;
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == REMOVED_EXTENSION));
+        for path in paths {
+            let is_same_rule = path.file_stem() == state_path.file_stem();
+            let removed = Self::read_removed(path).await;
+            let Some(removed) = removed.filter(|other| is_same_rule || other.directory.path == self.directory.path)
+            else {
+                continue;
+            };
+            let earlier = removed
+                .earlier_versions
+                .iter()
+                .flat_map(|(key, versions)| versions.iter().map(move |version| (key, version.clone())));
+            let latest = removed.items.iter().filter_map(|(key, record)| {
+                Some((key, record.get_version().filter(|version| version.file_id.is_some())?))
+            });
+            for (key, version) in earlier.chain(latest) {
+                if version.file_id.is_some() || !include_existing {
+                    self.add_earlier_version(key.clone(), version);
+                }
+            }
+            if !include_existing {
+                self.migrated_versions.extend(removed.migrated_versions);
+            }
+        }
+        Ok(())
+    }
+
     /// A rule that returns to `config.toml` must not share again what it has shared, or held, before it left.
     pub(super) async fn inherit_items(&mut self, state_path: &Path) {
-        let path = state_path.with_extension(REMOVED_EXTENSION);
-        if let Ok(Ok(removed)) = decode_line::<Self>(&tokio::fs::read(&path).await.unwrap_or_default(), &path) {
+        if let Some(removed) = Self::read_removed(state_path.with_extension(REMOVED_EXTENSION)).await {
             (self.items, self.earlier_versions) = (removed.items, removed.earlier_versions);
             self.items.retain(|_, record| !matches!(record.status, ItemStatus::Existing));
             self.migrated_versions = removed.migrated_versions;
@@ -193,20 +241,19 @@ impl WatchState {
     }
 
     pub(super) fn replace_record(&mut self, key: String, record: ItemRecord) {
-        let get_version = |record: &ItemRecord| {
-            let Fingerprint { layout, content, .. } = *record.fingerprint.as_ref()?;
-            let (file_id, digest) = record.get_share().map(|share| (share.file_id, share.digest)).unzip();
-            let version = EarlierVersion { file_id, layout, content, digest: digest.flatten() };
-            (!matches!(record.status, ItemStatus::Held(_))).then_some(version)
-        };
-        if let Some(earlier) = self.items.get(&key).and_then(get_version)
-            && get_version(&record).is_none_or(|later| later.file_id != earlier.file_id)
+        if let Some(earlier) = self.items.get(&key).and_then(ItemRecord::get_version)
+            && record.get_version().is_none_or(|later| later.file_id != earlier.file_id)
         {
-            let versions = self.earlier_versions.entry(key.clone()).or_default();
-            versions.push(earlier);
-            versions.drain(..versions.len().saturating_sub(MAX_EARLIER_VERSION_COUNT));
+            self.add_earlier_version(key.clone(), earlier);
         }
         self.items.insert(key, record);
+    }
+
+    fn add_earlier_version(&mut self, key: String, version: EarlierVersion) {
+        let versions = self.earlier_versions.entry(key).or_default();
+        versions.retain(|other| *other != version);
+        versions.push(version);
+        versions.drain(..versions.len().saturating_sub(MAX_EARLIER_VERSION_COUNT));
     }
 
     /// Accounts for this device's share numbers that are not in `known_numbers`. One of them may be that of an `intent`

@@ -1,6 +1,6 @@
 """A fetch to a local drive hangs if another fetch of the file writes to a stalled volume and a player is paused.
 
-Needs bindfs. --control leaves out the player.
+Expected: that fetch completes, and the player gets the rest of the file. Needs bindfs. --control leaves out the player.
 """
 
 import ctypes
@@ -34,12 +34,15 @@ def run_scenario(world):
             connection = http.client.HTTPConnection(url.netloc, timeout=90)
             connection.request("GET", url.path)
             response = connection.getresponse()
-            response.read(lib.MB)
+            content = response.read(lib.MB)
         time.sleep(1)
         server.send_signal(signal.SIGSTOP)
         start_time = time.monotonic()
         is_complete = lib.wait(lambda: os.path.exists(ben.out + "/cut.mov"), 50)
         world.expect(is_complete, "the fetch to the local drive completes", time.monotonic() - start_time)
+        if is_complete and "--control" not in sys.argv:
+            with open(ben.out + "/cut.mov", "rb") as output:
+                world.expect(content + response.read() == output.read(), "the playback continues")
     finally:
         server.kill()
 
