@@ -1,4 +1,4 @@
-# `remove` takes a retracted file's last copy from a device of an earlier release
+# `remove` took a retracted file's last copy from a device of an earlier release
 
 Found by the tester of the operator's tools.
 
@@ -12,9 +12,18 @@ Such a device sends no inventory, and stops announcing a pin at its retraction.
 
 ## Fix
 
-Not fixed. Refusing every removal of such a device would refuse what works. Asking it for its recoverable files, as
-`recover` does, has not been tried.
+The check also asks each target for its recoverable pins, as `recover` does, and uses that answer if no inventory
+arrives. An answer that breaks off refuses the removal.
+
+## Other attempts and what remains
+
+Refusing every removal of such a device would refuse what works. Nothing shows those pins if the device is off, or runs
+`3583b36` or earlier.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail. It needs the binary of `62e5c46`.
+The script, which fails without the fix, and its control. It needs the binary of `62e5c46`.
+
+## Cost
+
+One more connection to each target.

@@ -1,18 +1,18 @@
-# `drain` waits for a retracted pin that has been replaced
+# `drain` waited for a retracted pin that had been replaced
 
 Found by a tester who tried to break an earlier fix.
 
 ## How it showed
 
-With a dead store drive, `drain` waits although two other machines pin the file.
+With a dead store drive, `drain` waited although two other machines pinned the file.
 
 ## Cause
 
-Every inaccessible pin of a retracted file counts as needed.
+Every inaccessible pin of a retracted file counted as needed.
 
 ## Fix
 
-Not fixed. The other pins have to be confirmed.
+A draining device reports the loss again, and ends the pin once two other machines confirm their copies.
 
 ## Other attempts and what remains
 
@@ -21,4 +21,9 @@ was undone.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script, which fails without the fix, and its control. `recheck3_drain_trusts_lost_holders_of_retracted_file` still
+passes.
+
+## Cost
+
+None.

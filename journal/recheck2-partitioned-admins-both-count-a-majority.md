@@ -1,4 +1,4 @@
-# Two partitioned admins can both have a majority if one removes a third admin
+# Two partitioned admins both had a majority if one removed a third admin
 
 Found by a tester who tried to break an earlier fix.
 
@@ -8,12 +8,24 @@ Both removals passed, and the saved file had no holder.
 
 ## Cause
 
-The targets are subtracted from the voters, so the two sides count in different sets.
+The targets were subtracted from the voters, so the two sides counted in different sets.
 
 ## Fix
 
-Not fixed. Counting the targets would refuse the removal of a dead founder in a group of two admins.
+The targets count among the admins' devices. A removal also passes if every admin's device that stays answers, since
+none of them is then on the other side.
+
+## Other attempts and what remains
+
+Counting the targets without the second rule was rejected earlier: it refuses the removal of a dead founder in a group
+of two admins. An admin that is itself a target can still remove a witness: see
+`known-removed-admin-removes-witness.md`.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script, which fails without the fix, and its control.
+`removed_admin_counts_among_the_admins_unless_all_others_answer`.
+
+## Cost
+
+While half of the other admins' devices are off, an admin's device that is off too may need `--force`.

@@ -20,4 +20,4 @@ The script, and its control.
 
 ## Cost
 
-`drain` again waits for such a pin until its grace period ends.
+`drain` again waited for such a pin until its grace period ended, until that bug was fixed with confirmations.

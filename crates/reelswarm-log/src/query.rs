@@ -313,6 +313,26 @@ impl Log {
         self.list_holders(file_id).into_iter().filter_map(|(id, holding)| holding.is_pinned.then_some(id)).collect()
     }
 
+    /// Returns the pins that `device_id` announces of files that are retracted or have no entry.
+    pub fn list_retracted_pins(&self, device_id: DeviceId) -> BTreeSet<FileRef> {
+        let holdings = self.holdings.iter_slots(device_id).flat_map(|(_, slot)| decode_slot_files(&slot.entry));
+        let file_refs = holdings.filter_map(|(file_ref, holding)| holding.is_pinned.then_some(file_ref));
+        file_refs.filter(|&file_ref| self.is_retracted_or_unknown(file_ref)).collect()
+    }
+
+    /// Returns the devices for which [`Self::list_retracted_pins`] contains `file_ref`.
+    pub fn list_retracted_pinners(&self, file_ref: FileRef) -> Vec<DeviceId> {
+        let holders = self.holdings.list_holders(file_ref).into_iter();
+        holders
+            .filter(|(_, holding)| holding.is_pinned && self.is_retracted_or_unknown(file_ref))
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    fn is_retracted_or_unknown(&self, file_ref: FileRef) -> bool {
+        self.files.resolve_reference(file_ref).all(|file_id| self.get_file_state(file_id) == FileState::Retracted)
+    }
+
     pub fn get_holding(&self, device_id: DeviceId, file_id: FileId) -> Holding {
         self.holdings.get_holding(device_id, FileRef::new(file_id))
     }

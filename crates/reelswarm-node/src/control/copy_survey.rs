@@ -136,7 +136,13 @@ impl Control {
     }
 
     async fn check_held_copy(&self, file_id: FileId, reread_deadline: Instant) -> bool {
-        let copy = self.lock_replica().get_local_copy(file_id);
+        let copy = {
+            let replica = self.lock_replica();
+            // After a restore, the ciphertext of a retracted file can lack the entries without which nobody can read it.
+            let has_entries =
+                replica.log().get_file(file_id).is_some() || replica.list_recovery_entries(file_id).is_some();
+            replica.get_local_copy(file_id).filter(|_| has_entries)
+        };
         if !copy.is_some_and(|copy| copy.is_complete && (copy.is_pinned || copy.is_seeded)) {
             return false;
         }

@@ -5,17 +5,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use reelswarm_crypto::DeviceId;
+use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_proto::replica::{Event, FileDurability};
 use tokio::sync::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::Control;
 use super::removal_check::is_kept;
 use super::survey::{ping_devices, visit_with_replica};
-use super::{Control, NodeState};
 use crate::error::NodeError;
 
 const REVIEW_INTERVAL: Duration = Duration::from_mins(1);
+/// How long `gc` waits for the first reconciliation after a start.
+const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(30);
 
 /// Keeps a review from replacing the result of the pings before `gc` has used it.
 static REPORT_LOCK: Mutex<()> = Mutex::const_new(());
@@ -51,9 +53,26 @@ async fn list_cached_files(control: &Control) -> Vec<FileDurability> {
 impl Control {
     /// Returns the number of bytes freed, and the number of cached copies that stay because no holder of a pin answers.
     pub async fn collect_confirmed_garbage(&self) -> Result<(u64, usize), NodeError> {
-        // Silence says nothing about another device while this one is offline.
-        let is_offline = self.get_state() == NodeState::Isolated || self.is_removed();
-        let mut files = if is_offline { Vec::new() } else { list_cached_files(self).await };
+        if !self.has_reconciled() {
+            drop(timeout(MAX_CATCH_UP_WAIT, self.wait_until_synced()).await);
+        }
+        let kept_ids = if self.is_removed() {
+            BTreeSet::new()
+        } else if self.has_reconciled() {
+            self.find_unconfirmed_cache().await
+        } else {
+            // Nothing on the disk shows that it was rolled back to a time before a copy became a pin.
+            let copies = self.lock_replica().list_local_copies().into_iter();
+            copies.filter(|copy| copy.is_complete && !copy.is_pinned).map(|copy| copy.file_id).collect()
+        };
+        let (_guard, kept_count) = (REPORT_LOCK.lock().await, kept_ids.len());
+        self.report_event(Event::CopiesUnconfirmed(kept_ids));
+        Ok((self.collect_garbage().await?, kept_count))
+    }
+
+    /// A device that is offline cannot tell dead holders from others, so it confirms nothing.
+    async fn find_unconfirmed_cache(&self) -> BTreeSet<FileId> {
+        let mut files = list_cached_files(self).await;
         let is_unconfirmed = |file: &FileDurability, answering_ids: &BTreeSet<DeviceId>| {
             !file.copies.iter().any(|copy| answering_ids.contains(&copy.device_id))
         };
@@ -70,8 +89,6 @@ impl Control {
         let survey = self.survey_copies(answered_ids.collect(), &BTreeSet::from([self.device_id()]), 1).await;
         let missing_ids = BTreeSet::from_iter(survey.unconfirmed_ids);
         files.retain(|file| is_unconfirmed(file, &answering_ids) || missing_ids.contains(&file.file_id));
-        let _guard = REPORT_LOCK.lock().await;
-        self.report_event(Event::CopiesUnconfirmed(files.iter().map(|file| file.file_id).collect()));
-        Ok((self.collect_garbage().await?, files.len()))
+        files.iter().map(|file| file.file_id).collect()
     }
 }

@@ -7,6 +7,8 @@
 //! Invariant: the swarm never serves a retracted file, and a recovering device stores none of its pieces.
 //! `replication` keeps its pins on two machines.
 
+mod loss_reports;
+mod pin_search;
 mod replication;
 mod search;
 mod server;
@@ -14,10 +16,11 @@ mod server;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileState, Log, VerifiedEntry};
+use reelswarm_log::{FileRef, FileState, Log, VerifiedEntry};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
+pub(crate) use self::pin_search::{list_recoverable_pins, resolve_references};
 pub(crate) use self::replication::run_retained_pin_replication;
 pub(crate) use self::search::{Recovery, RecoverySearch};
 pub(crate) use self::server::run_recovery_server;
@@ -45,7 +48,7 @@ enum Request {
     /// receives the rest, and confirms its pin with an empty message.
     Pin { holders: Vec<DeviceId>, should_reread: bool },
     /// The sender has lost its pinned copy. An empty message confirms that two machines have pins without it.
-    ReportLoss(FileId),
+    ReportLoss(FileRef),
 }
 
 struct HeldFile {

@@ -1,20 +1,21 @@
 //! Repairs and hands over the pins of retracted files: a holder uploads its copy, with the entries and the remaining time.
 //!
-//! Invariant: a pin ends only after two other machines have read their copies and recorded their pins. A draining device
-//! confirms none, so two that drain together cannot count each other.
+//! Invariant: a pin ends only after two other machines have read their copies and recorded their pins. A device that is
+//! releasing its pin does not confirm it, so two that do so together cannot count each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use reelswarm_crypto::{DeviceId, FileId, PieceLayout, SignedHash, hash_piece};
-use reelswarm_log::{MAX_COPY_COUNT, MIN_COPY_COUNT};
+use reelswarm_log::{FileRef, MAX_COPY_COUNT, MIN_COPY_COUNT};
 use reelswarm_proto::replica::{
     Command, RecoverableFile, RetainedFile, RetainedPinAction, RetainedPinTask, SpacePurpose,
 };
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 
+use super::loss_reports::LossReporter;
 use super::{HeldFile, Request, is_retracted_file, send_request};
 use crate::blocking::run_blocking;
 use crate::control::{Control, NodeState};
@@ -33,6 +34,12 @@ static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
 /// Held from the derivation of a task until its result is recorded.
 static REPLICATION_LOCK: Mutex<()> = Mutex::const_new(());
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Task {
+    Pin(RetainedPinAction, FileId),
+    ForgottenPin(FileRef),
+}
+
 /// Moves one file at a time on one connection, so that live files get most of the bandwidth.
 pub(crate) async fn run_retained_pin_replication(control: Control, transport: Transport) {
     let (mut retry_delay, mut retry_time) = (POLL_INTERVAL, Instant::now());
@@ -42,55 +49,54 @@ pub(crate) async fn run_retained_pin_replication(control: Control, transport: Tr
         if control.get_state() != NodeState::Ready || control.is_removed() {
             continue;
         }
-        let tasks = control.lock_replica().list_retained_pin_tasks();
-        let tasks = BTreeSet::from_iter(tasks.into_iter().map(|task| (task.action, task.file_id)));
-        reported_losses.retain(|key| tasks.contains(key));
-        failed_tasks.retain(|key| tasks.contains(key));
+        let pin_tasks = control.lock_replica().list_retained_pin_tasks();
+        let forgotten_pins = BTreeMap::from_iter(control.lock_replica().list_forgotten_pins());
+        let mut tasks = BTreeSet::from_iter(pin_tasks.into_iter().map(|task| Task::Pin(task.action, task.file_id)));
+        tasks.extend(forgotten_pins.keys().copied().map(Task::ForgottenPin));
+        reported_losses.retain(|task| tasks.contains(task));
+        failed_tasks.retain(|task| tasks.contains(task));
         if failed_tasks.is_empty() {
             (retry_delay, retry_time) = (POLL_INTERVAL, Instant::now());
         } else if Instant::now() >= retry_time {
             failed_tasks.clear();
             (retry_delay, retry_time) = (MAX_RETRY_DELAY.min(2 * retry_delay), Instant::now() + retry_delay);
         }
-        for key @ (action, file_id) in &(&tasks - &failed_tasks) - &reported_losses {
-            let result = match action {
-                RetainedPinAction::ReportLoss => {
-                    report_loss(&control, &transport, file_id).await.map(|()| _ = reported_losses.insert(key))
+        let mut reporter = LossReporter::new(&control, &transport);
+        for task in &(&tasks - &failed_tasks) - &reported_losses {
+            let result = match task {
+                Task::Pin(RetainedPinAction::Repair | RetainedPinAction::Handover, file_id) => {
+                    replicate_pin(&control, &transport, file_id, None).await
                 }
-                _ => replicate_pin(&control, &transport, file_id, None).await,
+                Task::Pin(RetainedPinAction::ReportLoss, file_id) => {
+                    reporter.report_lost_copy(file_id).await.map(|()| _ = reported_losses.insert(task))
+                }
+                Task::Pin(RetainedPinAction::ReleaseInaccessible, file_id) => {
+                    reporter.release_inaccessible_pin(file_id).await
+                }
+                Task::ForgottenPin(file_ref) => {
+                    reporter.report_forgotten_pin(file_ref, &forgotten_pins[&file_ref]).await
+                }
             };
             if let Err(error) = result {
-                tracing::debug!(%file_id, %error, "cannot place a copy of a retracted file");
-                failed_tasks.insert(key);
+                tracing::debug!(?task, %error, "cannot place a copy of a retracted file");
+                failed_tasks.insert(task);
             }
         }
     }
-}
-
-/// Returns once another holder has replaced this device's copy.
-async fn report_loss(control: &Control, transport: &Transport, file_id: FileId) -> Result<(), NodeError> {
-    let task = control.lock_replica().get_retained_pin_task(file_id, None);
-    let size_bytes = control.lock_replica().get_local_copy(file_id).map_or(0, |copy| copy.size_bytes);
-    for holder in task.into_iter().flat_map(|task| task.holders) {
-        if let Ok(mut stream) = send_request(transport, holder, Request::ReportLoss(file_id)).await
-            && run_commit(size_bytes, stream.read_message::<()>()).await.is_ok()
-        {
-            return Ok(());
-        }
-    }
-    Err(NodeError::other("no other holder has replaced the lost copy"))
 }
 
 /// Answers a [`Request::ReportLoss`] of `lost_holder`.
 pub(super) async fn replace_lost_copy(
     control: &Control,
     transport: &Transport,
-    file_id: FileId,
+    file_ref: FileRef,
     lost_holder: DeviceId,
 ) -> Result<(), NodeError> {
+    let file_id = control.lock_replica().find_retained_copy(file_ref);
+    let file_id =
+        file_id.ok_or_else(|| NodeError::other("this device has no copy of that file in its grace period"))?;
     let copy = control.lock_replica().get_local_copy(file_id);
-    let is_retained = control.lock_replica().get_remaining_grace_period(file_id).is_some();
-    if !(is_retained && copy.is_some_and(|copy| copy.is_pinned && copy.is_complete)) {
+    if !copy.is_some_and(|copy| copy.is_pinned && copy.is_complete) {
         return Err(NodeError::other(format!("this device has no complete pin of {file_id} in its grace period")));
     }
     replicate_pin(control, transport, file_id, Some(lost_holder)).await
@@ -110,12 +116,14 @@ async fn replicate_pin(
     let mut holders = Vec::from_iter((!is_handover).then_some(own_id));
     let mut candidates = list_candidates(control, &known_holders).into_iter();
     while holders.len() < usize::from(MIN_COPY_COUNT) {
-        if is_handover && control.lock_replica().accepts_pins() {
-            return Err(NodeError::other("the drain was cancelled"));
+        if is_handover && !control.lock_replica().is_releasing_retained_pin(file_id) {
+            return Err(NodeError::other("the pin no longer has to end"));
         }
         let candidate = candidates.next().ok_or_else(|| NodeError::other("too few machines accept the copy"))?;
         let next_holders = [&holders[..], &[candidate]].concat();
-        if control.lock_replica().count_machines(&next_holders) == next_holders.len() {
+        // A drained machine may be retired, so a daemon on it is no successor.
+        let device_ids = if is_handover { [&next_holders[..], &[own_id]].concat() } else { next_holders.clone() };
+        if control.lock_replica().count_machines(&device_ids) == device_ids.len() {
             // Until a second successor exists, the first one has to repair the file if this device dies.
             let listed_holders = if holders.is_empty() { vec![own_id, candidate] } else { next_holders.clone() };
             match upload_copy(control, transport, candidate, file_id, &listed_holders, true).await {
@@ -189,6 +197,7 @@ pub(super) async fn receive_copy(
     let check_request = || {
         let replica = control.lock_replica();
         let is_accepted = replica.accepts_pins()
+            && !replica.is_releasing_retained_pin(file_id)
             && holders.len() <= MAX_COPY_COUNT.into()
             && is_retracted_file(replica.log(), file_id, &entries)
             && replica.log().is_validly_retracted(file_id)

@@ -17,7 +17,7 @@ use crate::error::{ErrorKind, NodeError};
 use crate::transport::Transport;
 
 /// For one device's whole answer, which has tens of thousands of files on a storage device. The part that has arrived counts.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 const RECOVERABLE_FILES: CandidateKind =
     CandidateKind { noun: "recoverable file", list_command: "recover", error_kind: ErrorKind::UnknownFile };
 
@@ -32,7 +32,7 @@ pub(crate) struct Recovery {
 
 /// The answers of one or more holders about one file.
 pub(crate) struct Finding {
-    file: replica::RecoverableFile,
+    pub(super) file: replica::RecoverableFile,
     file_key: Option<FileKey>,
     share: Option<VerifiedEntry>,
     holders: Vec<DeviceId>,
@@ -210,7 +210,7 @@ fn list_local_findings(control: &Control, selector: Option<&str>) -> Vec<Finding
     findings.collect()
 }
 
-async fn ask_holder(
+pub(super) async fn ask_holder(
     control: &Control,
     transport: &Transport,
     holder: DeviceId,

@@ -58,8 +58,8 @@ async fn answer_request(control: &Control, transport: &Transport, mut stream: Up
             send_pieces(control, &mut stream, file_id, first_index).await
         }
         Request::Pin { holders, should_reread } => receive_copy(control, stream, holders, should_reread).await,
-        Request::ReportLoss(file_id) => {
-            replace_lost_copy(control, transport, file_id, stream.peer()).await?;
+        Request::ReportLoss(file_ref) => {
+            replace_lost_copy(control, transport, file_ref, stream.peer()).await?;
             run_step(stream.write_message(())).await
         }
     }

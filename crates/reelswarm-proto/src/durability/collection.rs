@@ -204,9 +204,9 @@ impl Collection {
         true
     }
 
-    /// Applies reply timeouts and forgets removed devices.
+    /// Applies reply timeouts and forgets the devices that are removed or on an excluded machine.
     pub fn expire_contacts(&mut self, context: Context) {
-        self.contacts.retain(|&device_id, _| context.log.is_current(device_id));
+        self.contacts.retain(|&id, _| context.log.is_current(id) && self.search.accepts_machine(id, context));
         self.round.retain_devices(|device_id| device_id == context.device_id || self.contacts.contains_key(&device_id));
         for (&device_id, contact) in &mut self.contacts {
             contact.apply_timeout(context.now);

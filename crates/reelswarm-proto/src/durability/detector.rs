@@ -312,7 +312,7 @@ impl FailureDetector {
         (self.is_informed, self.next_request_time) = (false, Duration::ZERO);
     }
 
-    fn get_silence(&self, device_id: DeviceId, context: Context) -> Duration {
+    pub fn get_silence(&self, device_id: DeviceId, context: Context) -> Duration {
         if device_id == context.device_id {
             return Duration::ZERO;
         }

@@ -19,6 +19,7 @@ mod contact;
 mod copies;
 mod declined;
 mod detector;
+mod forgotten_pins;
 mod holder;
 mod inputs;
 mod message;
@@ -48,7 +49,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
-use reelswarm_log::{EntryKind, FileState, Keyring, Log, LogChange, Payload, VerifiedEntry};
+use reelswarm_log::{EntryKind, FileRef, FileState, Keyring, Log, LogChange, Payload, VerifiedEntry};
 
 use self::announcements::{AnnouncementSchedule, Clocks};
 pub(crate) use self::copies::SeedIntent;
@@ -167,6 +168,7 @@ pub(crate) struct Durability {
 
     is_draining: bool,
     pub copies: CopyTable,
+    forgotten_pins: BTreeSet<FileRef>,
     shares: BTreeMap<FileId, ShareRecord>,
     unannounced_pins: BTreeMap<FileId, shares::UnannouncedPins>,
     announcements: AnnouncementSchedule,
@@ -235,6 +237,7 @@ impl Durability {
             is_draining: device.is_draining,
             marked_files: BTreeSet::new(),
             copies,
+            forgotten_pins: device.forgotten_pins.0.unwrap_or_default(),
             shares,
             unannounced_pins: BTreeMap::new(),
             announcements: AnnouncementSchedule::default(),
@@ -412,6 +415,7 @@ impl Durability {
             self.mark_file(file_id);
         }
         self.evaluate_marked_files(context);
+        self.record_forgotten_pins(context);
         self.copies.start_rereads(context.now);
         self.copies.enforce_limits(context);
         self.evaluate_marked_files(context);

@@ -91,6 +91,7 @@ impl Durability {
                 uptime: self.get_uptime(now),
                 is_draining: self.is_draining,
                 unreachable_since: Vec::new(),
+                forgotten_pins: Appended(Some(self.forgotten_pins.clone()).filter(|pins| !pins.is_empty())),
             })),
             RecordKey::Copy(file_id) => self.copies.get_copy(file_id).map(|copy| encode_value(copy.record())),
             RecordKey::Share(file_id) => self.shares.get(&file_id).map(encode_value),

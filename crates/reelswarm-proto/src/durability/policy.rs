@@ -318,8 +318,10 @@ impl Durability {
             let mut collection =
                 Collection::new(file_id, size_bytes, step.copy_count, step.purpose, &mut self.rng, context.now);
             collection.search.accepts_spare = shortage_age >= Some(self.get_spare_delay());
-            collection.search.is_optional =
-                step.purpose == Purpose::Rebalance || step.copy_count > get_required_copy_count(&file.description);
+            // The listed holders of a rescued file have not confirmed their copies, so its repair is no precaution.
+            let is_rescued = self.copies.get_copy(file_id).is_some_and(|copy| copy.rescue_time.is_some());
+            collection.search.is_optional = step.purpose == Purpose::Rebalance
+                || (step.copy_count > get_required_copy_count(&file.description) && !is_rescued);
             collection.search.is_background = match step.purpose {
                 Purpose::Save => false,
                 Purpose::Release => !self.is_draining && !self.declined_files.is_declined(file_id),
@@ -339,6 +341,7 @@ impl Durability {
 
     fn advance_collection(&mut self, file_id: FileId, state: FileState, plan: &mut Plan, context: Context) {
         let Some(collection) = plan.collection.as_deref_mut() else { return };
+        collection.search.excludes_own_machine = collection.purpose == Purpose::Release && self.is_draining;
         collection.expire_contacts(context);
         // The search of a repair can outlast any exclusion.
         if !collection.has_replicas() {

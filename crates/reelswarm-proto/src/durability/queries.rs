@@ -30,6 +30,10 @@ impl Durability {
         self.detector.is_absent(device_id)
     }
 
+    pub fn get_silence(&self, device_id: DeviceId, context: Context) -> Duration {
+        self.detector.get_silence(device_id, context)
+    }
+
     pub fn get_local_copy(&self, file_id: FileId) -> Option<LocalCopy> {
         self.copies.get_copy(file_id).map(|copy| LocalCopy {
             file_id,
@@ -55,10 +59,7 @@ impl Durability {
         let pinned_states = pinned_copies.clone().map(|(file_id, _)| log.get_file_state(file_id));
         // A voided share is not withdrawn: an admin can restore it, and this pin may be its last copy.
         let needed_copies = pinned_copies.clone().filter(|&(file_id, copy)| match log.get_file_state(file_id) {
-            FileState::Retracted => {
-                let has_entries = copy.retention().is_some_and(|retention| !retention.entries.is_empty());
-                (copy.is_complete() || copy.is_inaccessible) && (has_entries || log.get_file(file_id).is_some())
-            }
+            FileState::Retracted => (copy.is_complete() || copy.is_inaccessible) && copy.has_share_entry(file_id, log),
             state => state != FileState::Conflicted,
         });
         let last_copies = self.copies.iter_copies().filter(|(_, copy)| copy.is_last_unpinned_copy());

@@ -1,8 +1,10 @@
 //! The local records of durability. `docs/formats/durability.md` specifies their encoding.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::FileRef;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +42,7 @@ pub(super) struct DeviceRecord {
     pub is_draining: bool,
     /// Written by version 0.1.0, and ignored.
     pub unreachable_since: Vec<(DeviceId, Duration)>,
+    pub forgotten_pins: Appended<BTreeSet<FileRef>>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -82,6 +82,7 @@ impl Durability {
     ) -> bool {
         let (file_id, required_count) = (collection.file_id, collection.required_copy_count);
         let mut holders = self.list_present_pinners(file_id, context);
+        holders.retain(|&device_id| collection.search.accepts_machine(device_id, context));
         collection.search.is_spare_release =
             collection.search.is_background && context.planner.count_machines(&holders) >= required_count;
         // A query can make a holder reread its copy, so none is asked while the release lacks a successor.

@@ -62,6 +62,8 @@ pub(super) struct Search {
     pub is_spare_release: bool,
     /// No user waits for the result.
     pub is_background: bool,
+    /// This device is draining. Its machine may be retired, so no other daemon on it is asked or counted.
+    pub excludes_own_machine: bool,
     /// The devices that are not probed.
     pub excluded_ids: BTreeSet<DeviceId>,
     /// Since when the demand has been unmet.
@@ -74,6 +76,10 @@ pub(super) struct Search {
 impl Search {
     pub fn postpone_probes(&mut self, now: Duration) {
         self.next_probe_time = now + MIN_PROBE_INTERVAL;
+    }
+
+    pub fn accepts_machine(&self, device_id: DeviceId, context: Context) -> bool {
+        !self.excludes_own_machine || context.planner.rank_location(device_id, &[context.device_id]).adds_machine
     }
 
     pub fn is_running(&self) -> bool {
@@ -235,6 +241,7 @@ impl Collection {
                 !all_holders.contains(&device_id)
                     && !self.search.excluded_ids.contains(&device_id)
                     && is_useful(device_id)
+                    && self.search.accepts_machine(device_id, context)
             }
         };
         let own_member_id = context.log.get_member_id(context.device_id);

@@ -165,7 +165,7 @@ impl Replica {
                 Vec::new()
             }
             Command::RecordRetainingHolders { file_id, holders, should_release } => {
-                let should_release = should_release && self.durability.is_draining();
+                let should_release = should_release && self.is_releasing_retained_pin(file_id);
                 self.durability.copies.record_retaining_holders(file_id, holders, should_release);
                 Vec::new()
             }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::FileRef;
 
 use super::Replica;
 
@@ -14,6 +15,8 @@ pub enum RetainedPinAction {
     Handover,
     /// This device's copy is damaged or lost, so another holder has to repair the file.
     ReportLoss,
+    /// As `ReportLoss`, but a drain waits for the copy, whose drive may return. The pin ends once it has been replaced.
+    ReleaseInaccessible,
 }
 
 pub struct RetainedPinTask {
@@ -48,9 +51,11 @@ impl Replica {
         holders.dedup();
         // A sharer that has retracted its share and knows of no other pin has never saved it.
         let is_cancelled_share = file_id.device() == own_id && holders.is_empty() && lost_holder.is_none();
-        let action = if !copy.is_complete() {
+        let action = if !copy.is_complete() && copy.is_inaccessible && self.durability.is_draining() {
+            RetainedPinAction::ReleaseInaccessible
+        } else if !copy.is_complete() {
             RetainedPinAction::ReportLoss
-        } else if self.durability.is_draining() {
+        } else if self.durability.is_draining() || (self.is_releasing_retained_pin(file_id) && !is_cancelled_share) {
             RetainedPinAction::Handover
         } else if !recorded_ids.iter().all(is_present) || (recorded_ids.is_empty() && !is_cancelled_share) {
             RetainedPinAction::Repair
@@ -58,6 +63,37 @@ impl Replica {
             return None;
         };
         Some(RetainedPinTask { file_id, holders, action })
+    }
+
+    /// Whether a drain or a lack of space ends the pin of the retracted `file_id`. No other holder may count on it then.
+    pub fn is_releasing_retained_pin(&self, file_id: FileId) -> bool {
+        self.durability.is_draining() || self.durability.copies.is_excess_pin(file_id)
+    }
+
+    /// Returns the pins that this device has lost together with their records, each with the other holders.
+    pub fn list_forgotten_pins(&self) -> Vec<(FileRef, Vec<DeviceId>)> {
+        let list_holders = |file_ref| {
+            let mut holders = self.core.log.list_retracted_pinners(file_ref);
+            holders.retain(|&holder| holder != self.core.device_id);
+            (file_ref, holders)
+        };
+        self.durability.iter_forgotten_pins().map(list_holders).collect()
+    }
+
+    /// Call it once the loss is reported, or no holder is left to receive the report.
+    pub fn remove_forgotten_pin(&mut self, file_ref: FileRef) {
+        self.durability.remove_forgotten_pin(file_ref);
+    }
+
+    /// Returns the local copy in its grace period that has `file_ref`. Takes time proportional to the number of copies.
+    pub fn find_retained_copy(&self, file_ref: FileRef) -> Option<FileId> {
+        let copies = self.durability.copies.iter_copies().filter(|(_, copy)| copy.retention().is_some());
+        copies.map(|(file_id, _)| file_id).find(|&file_id| FileRef::new(file_id) == file_ref)
+    }
+
+    /// Returns for how long no device has heard from `device_id`.
+    pub fn get_silence(&self, device_id: DeviceId) -> Duration {
+        self.durability.get_silence(device_id, self.core.get_context())
     }
 
     /// How long this device keeps a retracted file.

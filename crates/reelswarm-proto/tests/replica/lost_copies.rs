@@ -222,3 +222,16 @@ fn drain_waits_for_a_retracted_pin_that_an_outage_has_withdrawn() {
     cluster.run_step();
     assert_eq!(cluster.get_replica(replica).get_storage_status().pinned_copy_count, 1);
 }
+
+#[test]
+fn drain_hands_no_pin_to_a_daemon_on_its_own_machine() {
+    let mut cluster = Cluster::new("aab", 1);
+    crate::rebalancing::assign_machines(&mut cluster, &[1, 1, 2]);
+    let (file_id, replica) = cluster.save_file(0);
+    assert_eq!(replica, 2);
+    cluster.run_command(0, Command::SetDraining(true)).unwrap();
+    cluster.advance_clock(TIMEOUT);
+    assert_eq!(cluster.list_pinners(file_id), [0, 2]);
+    let successor = cluster.add_member("a");
+    cluster.wait_until(|cluster| cluster.list_pinners(file_id) == [2, successor]);
+}

@@ -181,6 +181,32 @@ fn gc_keeps_a_cached_copy_while_no_pinned_holder_answers() {
 }
 
 #[test]
+fn gc_of_an_isolated_device_keeps_a_cached_copy() {
+    let workspace = Workspace::new();
+    let [admin, bob, dave] = start_holders(&workspace);
+    let file_id = get_string(&admin.run_json(&["seed", "cut.mov"]), "file_id");
+    admin.run_json(&["unseed", &file_id]);
+    drop((bob, dave));
+    admin.wait_for_json(&["status"], |status| status["state"] == "isolated");
+    assert_eq!(admin.run_json(&["gc"]), json!({"freed_bytes": 0, "unconfirmed_copy_count": 1}));
+}
+
+#[test]
+fn removed_admin_counts_among_the_admins_unless_all_others_answer() {
+    let workspace = Workspace::new();
+    let [admin, bob, dave] = start_holders(&workspace);
+    let [mut second, mut third] = ["second", "third"].map(|name| workspace.add_node(name, &admin, &[name, "--admin"]));
+    second.run_json(&["drain"]);
+    third.run_json(&["seed", "cut.mov"]);
+    wait_for_equal_indexes(&[&admin, &second, &third, &bob, &dave]);
+    // Beyond a partition, these two would be a majority.
+    [&mut second, &mut third].into_iter().for_each(Node::stop_daemon);
+    admin.run_command(&["remove", "third"]).expect_failure(1, "devices of admins: \"second\"");
+    admin.run_json(&["remove", "second", "--force"]);
+    admin.run_json(&["remove", "third"]);
+}
+
+#[test]
 fn doctor_of_a_member_reports_a_file_without_a_pin() {
     let workspace = Workspace::new();
     let [admin, bob, dave] = start_holders(&workspace);

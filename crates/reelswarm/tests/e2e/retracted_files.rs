@@ -220,3 +220,66 @@ fn removed_holder_that_missed_the_retraction_is_not_safe_to_erase() {
         admin.wait_for_json(&["status"], |status| find_removed_device(status, "holder")["has_reported"] == true);
     assert_eq!(find_removed_device(&status, "holder")["dependent_file_count"], 1);
 }
+
+#[test]
+fn last_holder_of_a_retracted_file_that_the_admin_never_listed_is_not_removed_while_it_is_off() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 50_000);
+    let ([founder, _reader, mut first, mut second], _) = retract_moved_file(&workspace, "cut.mov");
+    let admin = workspace.add_node("admin", &founder, &["admin", "--admin"]);
+    wait_for_equal_indexes(&[&founder, &admin, &first, &second]);
+    [&mut first, &mut second].into_iter().for_each(Node::stop_daemon);
+    admin.run_command(&["remove", "first"]).expect_failure(1, "last copy of retracted files (1)");
+    second.start_daemon();
+    wait_for_equal_indexes(&[&admin, &second]);
+    admin.run_json(&["remove", "first"]);
+}
+
+#[test]
+fn retracted_file_is_repaired_when_a_holder_loses_its_database_and_restarts_before_its_report() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 50_000);
+    let ([admin, reader, mut first, mut second], file_id) = retract_moved_file(&workspace, "cut.mov");
+    [&mut first, &mut second].into_iter().for_each(Node::stop_daemon);
+    for name in ["entries.redb".to_owned(), format!("store/{file_id}.copy")] {
+        fs::remove_file(first.data_directory.join(name)).unwrap();
+    }
+    first.start_daemon();
+    wait_for_equal_indexes(&[&admin, &reader, &first]);
+    // The command returns once the withdrawal of the pin, which is due by then, is on disk too.
+    std::thread::sleep(Duration::from_secs(1));
+    first.run_json(&["drain", "--cancel"]);
+    first.stop_daemon();
+    [&mut second, &mut first].into_iter().for_each(Node::start_daemon);
+    first.wait_for_json(&["status"], |status| status["pinned_bytes"] == 50_000);
+}
+
+#[test]
+fn pin_of_a_retracted_file_moves_for_lack_of_space() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 50_000);
+    let ([admin, _reader, mut first, second], _) = retract_moved_file(&workspace, "cut.mov");
+    let third = workspace.add_node("third", &admin, &["third"]);
+    first.set_config("quota = '1 kB'");
+    first.wait_for_json(&["status"], |status| status["stored_bytes"] == 0);
+    assert_eq!([&second, &third].map(|node| node.run_json(&["status"])["pinned_bytes"].clone()), [50_000; 2]);
+}
+
+#[test]
+fn holder_that_has_lost_the_entries_confirms_nothing_until_it_has_received_them_again() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 50_000);
+    let ([admin, reader, mut first, mut second], file_id) = retract_moved_file(&workspace, "cut.mov");
+    [&mut first, &mut second].into_iter().for_each(Node::stop_daemon);
+    fs::remove_file(first.data_directory.join("entries.redb")).unwrap();
+    first.start_daemon();
+    wait_for_equal_indexes(&[&admin, &reader, &first]);
+    first.wait_for_json(&["status"], |status| status["pinned_bytes"] == 50_000);
+    admin.run_command(&["remove", "second"]).expect_failure(1, "every copy of the recoverable file");
+    first.stop_daemon();
+    [&mut second, &mut first].into_iter().for_each(Node::start_daemon);
+    first.wait_for_json(&["--offline", "recover"], |reply| collect_field(&reply["files"], "name") == ["cut.mov"]);
+    drop(second);
+    reader.run_json(&["recover", &file_id, "--output", "output"]);
+    workspace.assert_equal_files("output", "cut.mov");
+}

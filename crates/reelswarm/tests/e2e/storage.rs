@@ -80,7 +80,7 @@ fn scrub_repairs_a_copy_that_stays_recoverable_after_retraction() {
 }
 
 #[test]
-fn offline_gc_frees_cache_unless_the_data_directory_was_restored() {
+fn offline_gc_keeps_cache_and_eviction_frees_it_unless_the_data_directory_was_restored() {
     let workspace = Workspace::new();
     let mut nodes = workspace.start_group(["alice", "bob", "carol"]);
     workspace.write_source("cut.mov", 1000);
@@ -94,9 +94,12 @@ fn offline_gc_frees_cache_unless_the_data_directory_was_restored() {
     let restored = workspace.create_node("restored");
     restored.copy_device(&dave);
     // The backup cannot know whether its device has pinned the copy since.
-    for (mut node, expected_bytes) in [(restored, 0), (dave, 1000)] {
+    for (mut node, expected_bytes) in [(restored, 1000), (dave, 0)] {
         node.start_daemon();
         node.wait_for_json(&["status"], |status| status["state"] == "isolated");
-        assert_eq!(node.run_json(&["gc"])["freed_bytes"], expected_bytes);
+        assert_eq!(node.run_json(&["gc"]), json!({"freed_bytes": 0, "unconfirmed_copy_count": 1}));
+        node.set_config("quota = '500 B'");
+        node.wait_for_json(&["status"], |status| status["state"] == "isolated");
+        node.wait_for_json(&["status"], |status| status["stored_bytes"] == expected_bytes);
     }
 }

@@ -116,8 +116,9 @@ impl CopyTable {
         self.needs_limit_check |= self.excess_pins.contains(&file_id) && self.blocked_pins.insert(file_id);
     }
 
-    /// Takes the pins that are leaving anyway first, and this device's own shares last. A blocked pin stays selected,
-    /// but does not count, because a later one may be smaller or have other holders that answer.
+    /// Takes the pins that are leaving anyway first, then other devices' shares, this device's own, and retracted files,
+    /// which end by themselves. A blocked pin stays selected, but does not count,
+    /// because a later one may be smaller or have other holders that answer.
     fn select_excess_pins(&self) -> BTreeSet<FileId> {
         let (mut excess_pins, limit) = (BTreeSet::new(), self.ledger.get_copy_limit());
         let mut excess_bytes =
@@ -125,12 +126,10 @@ impl CopyTable {
         if excess_bytes == 0 {
             return excess_pins;
         }
-        let mut pins: Vec<_> = self
-            .iter_copies()
-            .filter(|(_, copy)| copy.is_pinned() && copy.is_allocated() && copy.retention().is_none())
-            .collect();
+        let mut pins: Vec<_> = self.iter_copies().filter(|(_, copy)| copy.is_pinned() && copy.is_allocated()).collect();
         pins.sort_by_key(|(file_id, copy)| {
-            (!copy.is_given_up(), file_id.device() == self.device_id, copy.is_seeded(), copy.record.last_use_uptime)
+            let (is_retracted, is_own_share) = (copy.retention().is_some(), file_id.device() == self.device_id);
+            (is_retracted, !copy.is_given_up(), is_own_share, copy.is_seeded(), copy.record.last_use_uptime)
         });
         for (file_id, copy) in pins {
             if excess_bytes > 0 {

@@ -63,6 +63,8 @@ pub(crate) struct CopyTable {
     served_ids: BTreeSet<FileId>,
     /// The cached copies of files whose pinned holders are all silent, although not absent yet.
     unconfirmed_ids: BTreeSet<FileId>,
+    /// The log may have `Holdings` entries of this device that are newer than the records.
+    pub(super) has_unchecked_announcements: bool,
 
     outputs: Vec<Output>,
     dirty_files: BTreeSet<FileId>,
@@ -116,6 +118,7 @@ impl CopyTable {
             blocked_pins: BTreeSet::new(),
             served_ids: BTreeSet::new(),
             unconfirmed_ids: BTreeSet::new(),
+            has_unchecked_announcements: true,
             outputs: Vec::new(),
             dirty_files: BTreeSet::new(),
             marked_files: copies.keys().copied().collect(),
@@ -233,7 +236,12 @@ impl CopyTable {
     /// Whether this device should hand over its pin of `file_id`. The result can return to `false`.
     pub(super) fn should_release_pin(&self, file_id: FileId) -> bool {
         self.get_copy(file_id)
-            .is_some_and(|copy| copy.is_pinned() && (copy.is_given_up() || self.excess_pins.contains(&file_id)))
+            .is_some_and(|copy| copy.is_pinned() && (copy.is_given_up() || self.is_excess_pin(file_id)))
+    }
+
+    /// Whether the pin of `file_id` has to leave for lack of space.
+    pub fn is_excess_pin(&self, file_id: FileId) -> bool {
+        self.excess_pins.contains(&file_id)
     }
 
     fn mark_file(&mut self, file_id: FileId) {
@@ -545,6 +553,7 @@ impl CopyTable {
     /// Adopts the pins of a `Holdings` entry that this device signed and has forgotten. The peer of the first
     /// reconciliation may have lacked it, and publishing over it would end those pins without a handover.
     pub fn restore_announced_pins(&mut self, log: &Log) {
+        self.has_unchecked_announcements = true;
         let copies = self.copies.iter().filter(|&(&file_id, copy)| {
             copy.is_complete && !copy.is_pinned() && log.get_holding(self.device_id, file_id).is_pinned
         });

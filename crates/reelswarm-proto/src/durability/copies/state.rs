@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use reelswarm_crypto::{DeviceId, MAX_FILE_BYTES};
+use reelswarm_crypto::{DeviceId, FileId, MAX_FILE_BYTES};
+use reelswarm_log::Log;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -227,6 +228,11 @@ impl CopyState {
     /// Returns `None` unless the grace period is running.
     pub fn retention(&self) -> Option<&Retention> {
         self.record.retention.as_ref().filter(|_| !self.record.is_retraction_undone)
+    }
+
+    /// Whether this record or `log` has the entries that the recovery of the retracted `file_id` needs.
+    pub fn has_share_entry(&self, file_id: FileId, log: &Log) -> bool {
+        self.retention().is_some_and(|retention| !retention.entries.is_empty()) || log.get_file(file_id).is_some()
     }
 
     /// Whether this copy is not pinned yet, although no device that is present has a pin.

@@ -2,14 +2,16 @@
 //!
 //! Only answers to this check count. The log also lists holders that have died, and a partition looks healthy at first.
 
+mod held_files;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileState, Log, Payload, RemovalTarget};
 use tokio::time::timeout;
 
+use self::held_files::{HeldFiles, list_held_files};
 use super::Control;
 use super::fleet::{NamedDevice, list_admin_devices, name_devices};
 use super::key_survey::KeySurvey;
@@ -30,7 +32,7 @@ impl Control {
     /// holder of its key answers. Takes about a minute at most, if 2,000 devices sleep.
     pub(super) async fn check_removal(&self, removed_ids: &BTreeSet<DeviceId>) -> Result<(), NodeError> {
         let mut informed_ids = BTreeSet::from_iter(removed_ids.iter().copied().chain(list_admin_devices(self)));
-        let (is_connected, pending_ids, (file_ids, silent_ids)) = tokio::join!(
+        let (is_connected, pending_ids, held_files) = tokio::join!(
             probe_group(self),
             self.announce_removal(removed_ids, informed_ids.clone(), false),
             list_held_files(self, removed_ids)
@@ -41,13 +43,10 @@ impl Control {
              group and try again"
                 .to_owned()
         }));
-        let file_ids = match list_announced_retained_pins(self, removed_ids).await {
-            Ok(retained_ids) => Vec::from_iter(&file_ids | &retained_ids),
-            Err(error) => {
-                problems.push(format!("cannot read the audit record, which lists the retracted files: {error}"));
-                Vec::new()
-            }
-        };
+        let HeldFiles { file_ids, silent_ids } = held_files.unwrap_or_else(|problem| {
+            problems.push(problem);
+            HeldFiles::default()
+        });
         while problems.is_empty() {
             let (copies, keys) = tokio::join!(
                 check_copies(self, &file_ids, &excluded_ids),
@@ -108,9 +107,11 @@ async fn do_all_answer(control: &Control, device_ids: &[DeviceId]) -> bool {
 }
 
 /// Fails unless a majority of the admins' devices answers. A silent target may be running beyond a partition, where
-/// another admin relies on it to remove this removal's witnesses. Only one side has a majority.
+/// another admin relies on it to remove this removal's witnesses. Only one side has a majority. The targets
+/// count among the admins, so that both sides count in the same set. If all the admins' devices that stay answer, none
+/// of them is on the other side, so a dead founder can be removed by the only other admin.
 async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> CheckResult {
-    let (admin_ids, own_id) = (&BTreeSet::from_iter(list_admin_devices(control)) - removed_ids, control.device_id());
+    let (admin_ids, own_id) = (BTreeSet::from_iter(list_admin_devices(control)), control.device_id());
     // It decides a tie, and is the founder's device while that is current.
     let senior_id = {
         let replica = control.lock_replica();
@@ -118,14 +119,15 @@ async fn check_admin_majority(control: &Control, removed_ids: &BTreeSet<DeviceId
     };
     let is_majority = |answering_ids: &BTreeSet<DeviceId>| {
         let has_senior = senior_id.is_some_and(|id| id == own_id || answering_ids.contains(&id));
-        2 * (answering_ids.len() + 1) + usize::from(has_senior) > admin_ids.len()
+        let has_all_remaining = admin_ids.difference(removed_ids).all(|id| *id == own_id || answering_ids.contains(id));
+        has_all_remaining || 2 * (answering_ids.len() + 1) + usize::from(has_senior) > admin_ids.len()
     };
     let answering_ids = ping_devices(control, admin_ids.clone(), |_, answering_ids| !is_majority(answering_ids)).await;
     if is_majority(&answering_ids) {
         return Ok(answering_ids);
     }
     let replica = control.lock_replica();
-    let silent_ids = admin_ids.difference(&answering_ids).filter(|&&id| id != own_id);
+    let silent_ids = admin_ids.difference(&answering_ids).filter(|&&id| id != own_id && !removed_ids.contains(&id));
     let devices = Vec::from_iter(silent_ids.map(|&id| NamedDevice::new(replica.log(), id)));
     Err(format!(
         "a device to be removed does not answer, and an admin beyond a network partition may be removing the other \
@@ -170,49 +172,6 @@ fn check_siblings(
         }
     }
     Ok(witness_ids)
-}
-
-/// Returns the files that the group has to keep and `removed_ids` may hold, and the devices that sent no inventory.
-async fn list_held_files(control: &Control, removed_ids: &BTreeSet<DeviceId>) -> (BTreeSet<FileId>, Vec<DeviceId>) {
-    let (mut held_ids, mut recoverable_ids, mut silent_ids) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-    let queries = Vec::from_iter(removed_ids.iter().map(|&device_id| control.query_inventory(device_id)));
-    for (inventory, &device_id) in join_all(queries).await.into_iter().zip(removed_ids) {
-        let Some(inventory) = inventory else {
-            silent_ids.push(device_id);
-            continue;
-        };
-        held_ids.extend(inventory.iter_items().map(|item| item.file_id));
-        let pins = inventory.iter_items().filter(|item| item.is_pinned && item.remaining_grace_seconds.is_some());
-        recoverable_ids.extend(pins.map(|item| item.file_id));
-    }
-    for &device_id in removed_ids {
-        let holdings = control.lock_replica().log().list_holdings(device_id);
-        // A `Share` can arrive before the holdings of its sharer.
-        let shared_ids = control.lock_replica().log().list_device_files(device_id);
-        held_ids.extend(holdings.into_iter().map(|(file_id, _)| file_id).chain(shared_ids));
-    }
-    let mut file_ids = BTreeSet::new();
-    visit_with_log(control, &Vec::from_iter(held_ids), |log, file_id| {
-        file_ids
-            .extend((is_kept(log.get_file_state(file_id)) || recoverable_ids.contains(&file_id)).then_some(file_id));
-    })
-    .await;
-    (file_ids, silent_ids)
-}
-
-/// Returns the files that were retracted within the grace period, and whose pins `removed_ids` announce. An inventory
-/// does not show them if its device is off, or has yet to receive the retraction.
-async fn list_announced_retained_pins(
-    control: &Control,
-    removed_ids: &BTreeSet<DeviceId>,
-) -> Result<BTreeSet<FileId>, NodeError> {
-    let mut file_ids = BTreeSet::new();
-    visit_with_log(control, &Vec::from_iter(control.list_recent_retractions().await?), |log, file_id| {
-        let is_pinned = removed_ids.iter().any(|&device_id| log.get_holding(device_id, file_id).is_pinned);
-        file_ids.extend((is_pinned && log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
-    })
-    .await;
-    Ok(file_ids)
 }
 
 /// Fails unless a device outside `excluded_ids` confirms a copy of each of `file_ids`.
