@@ -110,7 +110,11 @@ pub async fn plan_removal(
     let mut plan = select_devices(control, selector, kept)?;
     let (changes, warnings) = undone.select_changes(control, &plan.device_ids).await?;
     plan.warnings.extend(warnings);
-    plan.expired_retractions = list_expired_retractions(control, undone.grace_period).await?;
+    // The removal of a stolen device must not depend on the audit record. A later removal finalizes the retractions.
+    match list_expired_retractions(control, undone.grace_period).await {
+        Ok(retractions) => plan.expired_retractions = retractions,
+        Err(error) => plan.warnings.push(format!("cannot read the audit record: {error}")),
+    }
     let undone_effects = summarize_changes(control, &changes);
     Ok(RemovalPlan { undone_effects, undone_changes: (!undone.is_empty()).then_some(changes), ..plan })
 }

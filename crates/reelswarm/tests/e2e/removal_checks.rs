@@ -207,6 +207,24 @@ fn removed_admin_counts_among_the_admins_unless_all_others_answer() {
 }
 
 #[test]
+fn corrupt_audit_record_does_not_stop_a_forced_removal() {
+    let workspace = Workspace::new();
+    let [mut admin, bob, dave] = start_holders(&workspace);
+    let archive = workspace.add_node("archive", &bob, &["--device"]);
+    wait_for_equal_indexes(&[&admin, &bob, &archive]);
+    archive.run_json(&["retract", "cut.mov"]);
+    wait_for_equal_indexes(&[&admin, &archive, &dave]);
+    admin.run_json(&["remove", "bob", "--force"]);
+    admin.stop_daemon();
+    let path = admin.data_directory.join("audit/00000000.jsonl");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, text.replacen(r#""action":"#, r#""action";"#, 1)).unwrap();
+    admin.start_daemon();
+    wait_for_equal_indexes(&[&admin, &dave]);
+    assert!(admin.run_json(&["remove", "dave", "--force"])["warnings"].to_string().contains("is corrupt"));
+}
+
+#[test]
 fn doctor_of_a_member_reports_a_file_without_a_pin() {
     let workspace = Workspace::new();
     let [admin, bob, dave] = start_holders(&workspace);
