@@ -14,6 +14,7 @@ mod entries;
 mod erased_files;
 mod maintenance;
 mod message;
+mod origin_record;
 mod queries;
 mod registers;
 mod retained_pins;
@@ -34,6 +35,7 @@ pub use self::api::{Action, Command, CommandId, CommandOutput, Event, Identity, 
 pub use self::entries::{VerificationJob, VerifiedBatch};
 use self::maintenance::Maintenance;
 pub use self::message::ControlMessage;
+use self::origin_record::OriginRecord;
 use self::registers::RegisterPublisher;
 pub use self::retained_pins::{RetainedPinAction, RetainedPinTask};
 use self::writer::Writer;
@@ -44,7 +46,7 @@ pub use crate::durability::{
 use crate::durability::{Context, Durability, Output, PlacementPlanner, Refusal};
 pub use crate::error::{ErrorClass, ReplicaError};
 use crate::rate_limit::{Rate, RateLimiter};
-use crate::sync::{EntryOrigin, SyncAction, SyncMessage, SyncState, Synchronizer};
+use crate::sync::{EntryOrigin, IndexOrigin, SyncAction, SyncMessage, SyncState, Synchronizer};
 
 /// Durability messages from one peer. The excess is dropped, and its sender repeats it.
 const DURABILITY_MESSAGE_RATE: Rate = Rate { burst_tokens: 2048, tokens_per_second: 512 };
@@ -89,6 +91,7 @@ pub struct Replica {
     registers: RegisterPublisher,
     maintenance: Maintenance,
     writer: Writer,
+    origin_record: OriginRecord,
     commands: VecDeque<(CommandId, Command)>,
     actions: VecDeque<Action>,
     is_notification_pending: bool,
@@ -112,6 +115,8 @@ impl Replica {
         let withheld_keys = withheld_keys::WithheldKeys::load(&stored.local_records, now)?;
         let erased_files = erased_files::ErasedFiles::load(&stored.local_records, &stored.log, now)?;
         let mut synchronizer = Synchronizer::new(device_id, StdRng::from_rng(&mut rng), now);
+        let (origin_record, index_origin) = OriginRecord::load(&stored.local_records)?;
+        synchronizer.set_index_origin(index_origin);
         for entry in stored.log.iter_entries() {
             synchronizer.insert_entry(entry.into(), EntryOrigin::Disk);
         }
@@ -138,6 +143,7 @@ impl Replica {
             durability_limiter: RateLimiter::new(DURABILITY_MESSAGE_RATE),
             registers,
             writer: Writer::default(),
+            origin_record,
             commands: VecDeque::new(),
             actions: VecDeque::new(),
             is_notification_pending: false,
@@ -150,12 +156,13 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Call it right after [`Self::new`]. A database that was lost counts as empty, however often the process restarts, until
-    /// it has more than the entries of its contacts. See [`Synchronizer::record_empty_start`].
+    /// Call it right after [`Self::new`]. Returns whether the database has only the entries of its contacts.
     pub fn detect_empty_start(&mut self) -> bool {
         let is_empty = !self.core.log.iter_entries().any(entries::is_history);
         if is_empty {
-            self.core.synchronizer.record_empty_start();
+            self.core.synchronizer.set_index_origin(IndexOrigin::Empty);
+        } else {
+            self.core.synchronizer.record_history();
         }
         is_empty
     }

@@ -135,6 +135,7 @@ impl Replica {
                 (!writer.next.deferred_messages.is_empty() && !self.core.synchronizer.is_resuming())
                     || writer.write_time.is_some_and(|time| now >= time)
                     || self.durability.has_urgent_records()
+                    || self.origin_record.is_outdated(self.core.synchronizer.get_index_origin())
                     || self.registers.is_due(&self.core)
                     || self.maintenance.is_due(&self.core)
             }
@@ -164,6 +165,7 @@ impl Replica {
         let mut batch =
             WriteBatch { local_records: self.durability.start_write(self.core.now), ..WriteBatch::default() };
         batch.local_records.extend(self.maintenance.erased_files.take_changed_record());
+        batch.local_records.extend(self.origin_record.take_change(self.core.synchronizer.get_index_origin()));
         if transaction.command.is_some() {
             let withheld_keys = &mut self.maintenance.withheld_keys;
             batch.local_records.extend(withheld_keys.record_omissions(&transaction.authored_entries, &self.core));
@@ -222,6 +224,7 @@ impl Replica {
         transaction.entry_changes.append(&mut self.writer.next.entry_changes);
         self.writer.next = Transaction { entry_changes: transaction.entry_changes, ..Transaction::default() };
         self.durability.finish_write(false);
+        self.origin_record.handle_write_failure();
         if let Some(rollback) = transaction.rollback {
             self.apply_rollback(rollback);
         }

@@ -4,9 +4,9 @@ use reelswarm_crypto::Digest;
 use reelswarm_log::EntryId;
 use serde::{Deserialize, Serialize};
 
-use super::EntryReader;
 use super::index::{FANOUT, Partition, Prefix};
 use super::peers::SiteId;
+use super::{EntryReader, IndexOrigin};
 
 /// Entries in one message, and therefore signatures in one verification batch.
 pub(super) const MAX_ENTRIES_PER_MESSAGE: usize = 128;
@@ -18,6 +18,9 @@ pub(super) const MAX_ANNOUNCED_IDS: usize = 1024;
 pub(super) const MAX_RANGES_PER_QUERY: usize = 64;
 /// Sum of `max_listed_ids` over one query, which limits its reply to about 128 KiB.
 pub(super) const MAX_LISTED_IDS_PER_QUERY: usize = 4096;
+/// The reserved roots that report [`IndexOrigin::Empty`] and [`IndexOrigin::New`].
+const EMPTY_INDEX_ROOT: [u8; 32] = [0; 32];
+const NEW_INDEX_ROOT: [u8; 32] = [1; 32];
 
 /// The signed encoding of an entry, not yet verified.
 pub type EncodedEntry = serde_bytes::ByteBuf;
@@ -48,9 +51,22 @@ pub struct SetSummary {
 }
 
 impl SetSummary {
-    /// Sent by a device that started with an empty database. To an earlier release, it is merely a different root.
-    pub(super) fn new_empty_start() -> Self {
-        Self { root: Digest::from_bytes([0; 32]), is_syncing: true }
+    /// Returns the summary of a syncing device. To an earlier release, a reserved root is merely a different one.
+    pub(super) fn new_syncing(root: Digest, origin: IndexOrigin) -> Self {
+        let root = match origin {
+            IndexOrigin::Group => root,
+            IndexOrigin::Empty => Digest::from_bytes(EMPTY_INDEX_ROOT),
+            IndexOrigin::New => Digest::from_bytes(NEW_INDEX_ROOT),
+        };
+        Self { root, is_syncing: true }
+    }
+
+    pub(super) fn get_origin(self) -> IndexOrigin {
+        match *self.root.as_bytes() {
+            EMPTY_INDEX_ROOT if self.is_syncing => IndexOrigin::Empty,
+            NEW_INDEX_ROOT if self.is_syncing => IndexOrigin::New,
+            _ => IndexOrigin::Group,
+        }
     }
 }
 

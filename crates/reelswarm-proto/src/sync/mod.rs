@@ -21,6 +21,7 @@ mod peers;
 mod precedence;
 mod propagation;
 mod pulls;
+mod quorum;
 mod reconciler;
 mod relay;
 mod session;
@@ -36,6 +37,7 @@ use reelswarm_log::{EntryId, EntryKind, Log, VerifiedEntry};
 
 pub use message::{EncodedEntry, PushedEntry, ShortId, SyncMessage};
 pub use peers::{Presence, SiteId};
+pub use quorum::IndexOrigin;
 pub use synchronizer::Synchronizer;
 
 /// Read access to the entries that were passed to [`Synchronizer::insert_entry`].

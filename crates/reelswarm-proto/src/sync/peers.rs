@@ -18,8 +18,6 @@ const PRESENCE_LIFETIME: Duration = Duration::from_secs(45);
 const BAN_DURATION: Duration = Duration::from_secs(10);
 /// How long no entries are taken from a peer that sent many refused ones. Its requests are still answered.
 const MUTE_DURATION: Duration = Duration::from_secs(10);
-/// Probing a majority of 2,000 devices would take over 6 minutes. This many take about 10 s.
-const QUORUM_SAMPLE_SIZE: usize = 32;
 /// Limits how far one slow peer can extend the timeouts.
 const MAX_ROUND_TRIP_SAMPLE: Duration = Duration::from_secs(2);
 
@@ -125,16 +123,24 @@ impl Peers {
         self.storage_devices.iter().copied().filter(|&device| is_storage && self.is_allowed(device)).collect()
     }
 
-    /// Whether `others` and this device are most of the group, most of its storage devices, or a sample of most sites.
-    /// With `has_started_empty`, this device counts only if it is new.
-    pub fn is_quorum(&self, others: &BTreeSet<DeviceId>, has_started_empty: bool) -> bool {
-        let own_device = (!has_started_empty || !self.is_established(self.own_device)).then_some(&self.own_device);
-        let devices = || others.iter().filter(|device| self.sites_by_device.contains_key(device)).chain(own_device);
-        let storage_count = devices().filter(|device| self.storage_devices.contains(device)).count();
-        let sites = BTreeSet::from_iter(others.iter().filter_map(|&device| self.get_site(device)).chain(self.own_site));
-        2 * devices().count() > self.len() + 1
-            || 2 * storage_count > self.storage_devices.len()
-            || (others.len() >= QUORUM_SAMPLE_SIZE && 2 * sites.len() > self.list_remote_sites().count() + 1)
+    pub fn is_storage(&self, device: DeviceId) -> bool {
+        self.storage_devices.contains(&device)
+    }
+
+    pub fn get_own_device(&self) -> DeviceId {
+        self.own_device
+    }
+
+    /// Returns the current devices, including this one.
+    pub fn iter_group(&self) -> impl Iterator<Item = DeviceId> {
+        self.devices.iter().copied().chain([self.own_device])
+    }
+
+    /// Whether `devices` and this device are in more than half of the sites.
+    pub fn covers_most_sites(&self, devices: &[DeviceId]) -> bool {
+        let sites =
+            BTreeSet::from_iter(devices.iter().filter_map(|&device| self.get_site(device)).chain(self.own_site));
+        2 * sites.len() > self.list_remote_sites().count() + 1
     }
 
     pub fn remove_device(&mut self, device: DeviceId) {

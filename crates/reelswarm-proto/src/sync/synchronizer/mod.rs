@@ -24,7 +24,7 @@ use super::reconciler::Reconciler;
 use super::relay::Relay;
 use super::successors::SuccessorTable;
 use super::verification::VerificationQueue;
-use super::{BatchId, EntryClass, EntryOrigin, EntryReader, EntrySummary, Outbox, SyncAction, SyncState};
+use super::{BatchId, EntryClass, EntryOrigin, EntryReader, EntrySummary, IndexOrigin, Outbox, SyncAction, SyncState};
 use crate::rate_limit::{Rate, RateLimiter};
 
 /// Messages from one peer. The excess is dropped.
@@ -65,8 +65,7 @@ pub struct Synchronizer {
     refusal_limiter: RateLimiter,
     outbox: Outbox,
     state: SyncState,
-    /// Ends when the device reaches the group, or turns out to be new.
-    has_started_empty: bool,
+    index_origin: IndexOrigin,
     /// See [`Self::record_history`].
     has_history: bool,
     has_reconciled: bool,
@@ -103,7 +102,7 @@ impl Synchronizer {
             refusal_limiter: RateLimiter::new(PEER_REFUSAL_RATE),
             outbox: Outbox::default(),
             state: SyncState::Syncing,
-            has_started_empty: false,
+            index_origin: IndexOrigin::Group,
             has_history: false,
             has_reconciled: false,
             has_reached_group: false,
@@ -317,11 +316,12 @@ impl Synchronizer {
     }
 
     fn summarize_set(&self) -> SetSummary {
-        let is_syncing = !self.is_up_to_date();
-        if is_syncing && self.has_started_empty {
-            return SetSummary::new_empty_start();
+        let root = self.index.get_root();
+        if self.is_up_to_date() {
+            SetSummary { root, is_syncing: false }
+        } else {
+            SetSummary::new_syncing(root, self.index_origin)
         }
-        SetSummary { root: self.index.get_root(), is_syncing }
     }
 
     fn ban_peer(&mut self, peer: DeviceId) {

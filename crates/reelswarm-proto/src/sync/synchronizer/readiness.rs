@@ -3,15 +3,16 @@
 //! Devices that have all just started or woken become ready together, because they may be the survivors of a group and
 //! have to repair. But they may all be stale, so without a quorum they vouch neither for answers nor for other devices.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reelswarm_crypto::DeviceId;
 
 use super::{ISOLATION_TIMEOUT, Synchronizer};
 use crate::sync::message::SetSummary;
+use crate::sync::quorum::is_quorum;
 use crate::sync::reconciler::Reconciler;
-use crate::sync::{Presence, SyncMessage, SyncState};
+use crate::sync::{IndexOrigin, Presence, SyncMessage, SyncState};
 
 /// How long a device that has reconciled only with syncing peers searches the group for a ready one.
 const READY_PEER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,8 +30,8 @@ const LINK_RESET_THRESHOLD: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub(super) struct PartialReconciliations {
     peers: BTreeSet<DeviceId>,
-    /// Those of `peers` that have not lost their databases, and so count toward a quorum.
-    voters: BTreeSet<DeviceId>,
+    /// `peers` and this device. A short suspension does not clear it.
+    responders: BTreeMap<DeviceId, IndexOrigin>,
     /// When the device stops waiting for a ready peer.
     deadline: Option<Duration>,
     /// Whether `peers` include an up-to-date one, or form a quorum.
@@ -70,14 +71,20 @@ impl Synchronizer {
         self.reconciler.has_ready_source()
     }
 
-    /// Records that this process started without a history, so that it forms no quorum with one syncing peer.
-    pub fn record_empty_start(&mut self) {
-        self.has_started_empty = true;
+    /// The caller stores it with the entries, and restores it with [`Self::set_index_origin`].
+    pub fn get_index_origin(&self) -> IndexOrigin {
+        self.index_origin
+    }
+
+    pub fn set_index_origin(&mut self, origin: IndexOrigin) {
+        self.index_origin = origin;
     }
 
     /// Records that this device has published its first state, so that it was empty because it is new.
     pub fn record_first_publication(&mut self) {
-        self.has_started_empty = false;
+        if self.index_origin == IndexOrigin::Empty {
+            self.index_origin = IndexOrigin::New;
+        }
     }
 
     /// Records that an entry has arrived that only a reconciled device signs. A peer of an empty device may have lost its
@@ -168,13 +175,15 @@ impl Synchronizer {
         let is_new_peer = self.partial_reconciliations.peers.insert(peer);
         let peer_count = self.partial_reconciliations.peers.len();
         let is_peer_syncing = summary.is_some_and(|summary| summary.is_syncing);
-        if summary != Some(SetSummary::new_empty_start()) || !self.peers.is_established(peer) {
-            self.partial_reconciliations.voters.insert(peer);
-        }
-        let has_sources = !self.has_started_empty || peer_count >= RESTART_PEER_COUNT;
+        let origin = summary.map_or(IndexOrigin::Group, SetSummary::get_origin);
+        self.partial_reconciliations
+            .responders
+            .extend([(peer, origin), (self.peers.get_own_device(), self.index_origin)]);
+        let has_started_empty = self.index_origin == IndexOrigin::Empty;
+        let has_sources = !has_started_empty || peer_count >= RESTART_PEER_COUNT;
         self.partial_reconciliations.has_quorum |= !is_peer_syncing
             || peer_count >= self.peers.len()
-            || (has_sources && self.peers.is_quorum(&self.partial_reconciliations.voters, self.has_started_empty));
+            || (has_sources && is_quorum(&self.peers, &self.partial_reconciliations.responders));
         if !(is_peer_syncing || has_refusals) || peer_count >= self.peers.len() {
             return self.set_state(SyncState::Ready);
         }
@@ -186,10 +195,10 @@ impl Synchronizer {
         }
         let mut timeout = self.peers.adapt_timeout(READY_PEER_TIMEOUT);
         if is_peer_syncing && !self.has_reconciled && peer_count < RESTART_PEER_COUNT {
-            if self.has_started_empty && !self.has_history {
+            if has_started_empty && !self.has_history {
                 return;
             }
-            if self.has_started_empty || peer_count < self.peers.len().div_ceil(2) {
+            if has_started_empty || peer_count < self.peers.len().div_ceil(2) {
                 timeout = MINORITY_TIMEOUT;
             }
         }
@@ -243,7 +252,7 @@ impl Synchronizer {
     fn set_state(&mut self, state: SyncState) {
         let was_up_to_date = self.is_up_to_date();
         if state == SyncState::Ready && (self.partial_reconciliations.has_quorum || self.peers.is_empty()) {
-            (self.has_reached_group, self.quorum_deadline, self.has_started_empty) = (true, None, false);
+            (self.has_reached_group, self.quorum_deadline, self.index_origin) = (true, None, IndexOrigin::Group);
         }
         (self.state, self.partial_reconciliations) = (state, PartialReconciliations::default());
         if state == SyncState::Ready && !was_up_to_date {

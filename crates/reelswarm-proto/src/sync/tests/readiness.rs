@@ -10,7 +10,7 @@ use super::start_cluster;
 use crate::sync::EntryClass::Urgent;
 use crate::sync::index::Partition;
 use crate::sync::message::SetSummary;
-use crate::sync::{SyncAction, SyncMessage, SyncState};
+use crate::sync::{IndexOrigin, SyncAction, SyncMessage, SyncState};
 
 fn is_any_resuming(cluster: &Cluster) -> bool {
     cluster.nodes.iter().any(|node| node.synchronizer.is_resuming())
@@ -84,7 +84,7 @@ fn two_stale_devices_wait_for_the_rest_of_the_group() {
         cluster.preload_entries(&[0, 1, 2, 3, 4, 5], Urgent, own_entry_count);
         cluster.preload_entries(&[2, 3, 4, 5], Urgent, 10);
         if own_entry_count == 0 {
-            cluster.nodes[..2].iter_mut().for_each(|node| node.synchronizer.record_empty_start());
+            cluster.nodes[..2].iter_mut().for_each(|node| node.synchronizer.set_index_origin(IndexOrigin::Empty));
         }
         cluster.is_blocked = |first, second| (first < 2) != (second < 2);
         cluster.advance_seconds(25);
@@ -102,7 +102,7 @@ fn two_stale_devices_wait_for_the_rest_of_the_group() {
 fn empty_device_works_with_a_lone_stale_peer_as_an_isolated_pair() {
     let mut cluster = Cluster::new(6, 1, 1);
     cluster.preload_entries(&[1, 2, 3, 4, 5], Urgent, 10);
-    cluster.nodes[0].synchronizer.record_empty_start();
+    cluster.nodes[0].synchronizer.set_index_origin(IndexOrigin::Empty);
     cluster.nodes[0].synchronizer.record_history();
     cluster.is_blocked = |first, second| (first < 2) != (second < 2);
     cluster.advance_seconds(45);
@@ -124,13 +124,38 @@ fn storage_device_that_has_lost_its_database_is_no_quorum() {
         node.synchronizer.set_storage_role(get_device_id(0), true);
         node.synchronizer.record_established_device(get_device_id(0));
     }
-    cluster.nodes[0].synchronizer.record_empty_start();
+    cluster.nodes[0].synchronizer.set_index_origin(IndexOrigin::Empty);
     cluster.nodes[0].synchronizer.record_history();
     cluster.is_blocked = |first, second| (first < 2) != (second < 2);
     cluster.advance_seconds(60);
     assert_eq!(list_request_states::<2>(&cluster), [SyncState::Isolated; 2]);
     cluster.is_blocked = |_, _| false;
     cluster.run_until(15, |cluster| list_request_states::<2>(cluster) == [SyncState::Ready; 2]);
+}
+
+#[test]
+fn new_devices_complete_a_quorum_only_if_most_established_devices_answer() {
+    for new_origin in [IndexOrigin::Empty, IndexOrigin::New] {
+        // Device 0 is the inviter, 1 and 2 are new, and 1 is the only storage device. Nobody reaches 3 and 4.
+        for (established_indexes, expected) in [(&[0, 3, 4][..], SyncState::Isolated), (&[0], SyncState::Ready)] {
+            let mut cluster = Cluster::new(5, 1, 1);
+            cluster.preload_entries(&[0, 3, 4], Urgent, 10);
+            for node in &mut cluster.nodes {
+                node.synchronizer.set_storage_role(get_device_id(1), true);
+                node.synchronizer.record_history();
+                for &index in established_indexes {
+                    node.synchronizer.record_established_device(get_device_id(index));
+                }
+            }
+            cluster.nodes[1..3].iter_mut().for_each(|node| node.synchronizer.set_index_origin(new_origin));
+            cluster.is_blocked = |first, second| (first < 3) != (second < 3);
+            cluster.advance_seconds(60);
+            assert_eq!(list_request_states::<3>(&cluster), [expected; 3]);
+            cluster.is_blocked = |_, _| false;
+            cluster.run_until(15, |cluster| list_request_states::<3>(cluster) == [SyncState::Ready; 3]);
+            assert_eq!(cluster.nodes[1].synchronizer.get_index_origin(), IndexOrigin::Group);
+        }
+    }
 }
 
 #[test]
