@@ -1,4 +1,4 @@
-# New devices that never reached the group list no files
+# New devices that never reached the group listed no files
 
 Found by a tester who tried to break an earlier fix.
 
@@ -8,12 +8,16 @@ Three cut-off joiners, one of them the only storage device, became `ready` and p
 
 ## Cause
 
-They count as a quorum of storage devices.
+They counted as a quorum of storage devices.
 
 ## Fix
 
-Not fixed. It has the cause of `recheck2-new-storage-device-makes-stale-inviter-ready.md`.
+That of `recheck2-new-storage-device-makes-stale-inviter-ready.md`.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script, which was an expected failure, and its control.
+
+## Cost
+
+Such a site needs `--offline` until it has reached one other device.

@@ -85,7 +85,11 @@ impl Control {
         if restoration.is_some() {
             replica.record_restored_start();
         }
-        let is_restored = is_database_empty || restoration.as_ref().is_some_and(|restoration| restoration.is_certain);
+        let is_database_copied = restoration.as_ref().is_some_and(|restoration| restoration.is_certain);
+        if is_database_copied {
+            replica.record_copied_database();
+        }
+        let is_restored = is_database_empty || is_database_copied;
         for summary in summaries.iter().filter(|summary| change_times.may_be_torn(summary, is_restored)) {
             replica.set_possibly_torn(summary.file_id, true);
         }

@@ -95,6 +95,7 @@ impl Replica {
             // This device was ready only for lack of peers, and the admission that it had forgotten shows an old disk.
             self.core.has_reconciled = false;
             self.core.synchronizer.restart_reconciliation();
+            self.record_copied_database();
         }
         let has_successor = change.dropped.iter().any(|entry| entry.kind() == EntryKind::Retract);
         for added in &change.added {

@@ -167,6 +167,11 @@ impl Replica {
         is_empty
     }
 
+    /// Records that the database is certainly a copy, before it has reconciled. It may lack entries that it had confirmed.
+    pub fn record_copied_database(&mut self) {
+        self.core.synchronizer.set_index_origin(IndexOrigin::Empty);
+    }
+
     /// Records that the data directory was restored or copied at some time.
     pub fn record_restore(&mut self) {
         self.is_restored = true;

@@ -15,7 +15,7 @@ const QUORUM_SAMPLE_SIZE: usize = 32;
 pub enum IndexOrigin {
     /// The database has been up to date at some time.
     Group,
-    /// It has not been up to date since it was empty. It is a lost one if the log has a `Machine` of the device.
+    /// It has not been up to date since it was empty or restored. It has lost entries if the log has a `Machine` of the device.
     Empty,
     /// The same, and the device has since signed its first `Machine`, so it has lost nothing.
     New,
@@ -23,7 +23,7 @@ pub enum IndexOrigin {
 
 /// Whether `responders`, which include this device, are a quorum.
 ///
-/// A device that has lost its database is no evidence. A new one shows on which side of a partition the others are, but
+/// A device that has lost entries is no evidence. A new one shows on which side of a partition the others are, but
 /// knows only what they know. The rest therefore have to be a quorum of the devices that have a history, too.
 pub(super) fn is_quorum(peers: &Peers, responders: &BTreeMap<DeviceId, IndexOrigin>) -> bool {
     let is_new = |device| match responders.get(&device) {
@@ -33,7 +33,10 @@ pub(super) fn is_quorum(peers: &Peers, responders: &BTreeMap<DeviceId, IndexOrig
     };
     let is_voter =
         |device| responders.get(&device).is_some_and(|&origin| origin == IndexOrigin::Group || is_new(device));
-    is_majority(peers, |_| true, is_voter) && is_majority(peers, |device| !is_new(device), is_voter)
+    // A propagated entry is on two devices.
+    let has_propagated_entries = peers.iter_group().filter(|&device| !is_voter(device)).count() < 2;
+    is_majority(peers, |_| true, is_voter)
+        && (has_propagated_entries || is_majority(peers, |device| !is_new(device), is_voter))
 }
 
 /// Whether the voters are most of the counted devices, most of the counted storage devices, or a sample of most sites.

@@ -112,7 +112,10 @@ fn relayed_entries_of_a_removed_admin_admit_nobody_and_are_undone_by_a_rejection
     founder.run_json(&["remove", "removed", "--force"]);
     founder.stop_daemon();
 
-    [&mut removed_admin, &mut relay].into_iter().for_each(Node::start_daemon);
+    // Only with the victim are they a quorum.
+    [&mut removed_admin, &mut relay, &mut victim].into_iter().for_each(Node::start_daemon);
+    wait_for_equal_indexes(&[&removed_admin, &relay, &victim]);
+    victim.stop_daemon();
     let invitee = workspace.add_node("invitee", &removed_admin, &["invitee"]);
     removed_admin.run_json(&["remove", "victim"]);
     wait_for_equal_indexes(&[&removed_admin, &relay, &invitee]);
@@ -220,8 +223,15 @@ fn inviter_on_a_rolled_back_volume_refuses_a_used_token_and_accepts_an_unused_on
     wait_for_equal_indexes(&[&admin, &bob]);
     [&mut admin, &mut bob].into_iter().for_each(Node::stop_daemon);
 
-    fs::remove_dir_all(&admin.data_directory).unwrap();
-    fs::rename(snapshot_path, &admin.data_directory).unwrap();
+    // The identity file stays, and so keeps its ctime too.
+    let list_names = |path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().file_name());
+    let discarded_path = workspace.get_path("discarded");
+    workspace.create_directory("discarded");
+    for (source, target) in [(&admin.data_directory, &discarded_path), (&snapshot_path, &admin.data_directory)] {
+        for name in Vec::from_iter(list_names(source).filter(|name| name != "identity")) {
+            fs::rename(source.join(&name), target.join(&name)).unwrap();
+        }
+    }
     admin.start_daemon();
     other.join_group(&used_token).expect_failure(1, "cannot check that the token is unused");
     bob.start_daemon();

@@ -1,0 +1,33 @@
+# A restored storage device counted as a quorum
+
+Found by the tester of the operator's tools.
+
+## How it showed
+
+The only storage device was restored from a backup that lacked a retraction, and started with two stale laptops. All
+were `ready`, and one fetched the retracted cut.
+
+## Cause
+
+Only an empty database was kept from voting.
+
+## Fix
+
+A data directory whose identity file has another ctime than its database records is treated in the same way, as is a
+founder that learns of forgotten admissions.
+
+## Other attempts and what remains
+
+A block-level rollback, or a restore of only the database, leaves the ctime as it was, and is not noticed.
+
+`inviter_on_a_rolled_back_volume_refuses_a_used_token_and_accepts_an_unused_one` imitated a snapshot by copying the
+identity file, so its inviter no longer voted. It now leaves that file as a snapshot would.
+
+## Test
+
+The script, which failed before the fix, and its control.
+
+## Cost
+
+After a `chown` or a move of the data directory, a device needs a ready peer, a quorum of others or the whole group
+once.
