@@ -13,7 +13,8 @@ mod watch;
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use reelswarm_log::MemberId;
@@ -23,12 +24,16 @@ use tokio::sync::OwnedMutexGuard;
 pub(crate) use self::output_name::{derive_next_name, derive_output_name};
 pub use self::rules::{Label, Subscription, Watch};
 pub(crate) use self::table::{RuleTable, check_distinct_rules};
+use crate::blocking::run_blocking;
 use crate::control::Control;
 use crate::data_directory::DataDirectory;
 use crate::error::{ErrorKind, NodeError};
 use crate::jobs::JobQueue;
 use crate::local_path::LocalPath;
 use crate::transfer::Transfers;
+
+/// A rule on a volume that does not respond delays the start of another rule by at most this.
+const DIRECTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RuleStatus<R> {
@@ -118,10 +123,35 @@ impl Automation {
 }
 
 /// Refuses a watch that would share what a subscription fetches: two such devices would exchange one file forever.
-pub(crate) fn check_directories(subscriptions: &[Subscription], watches: &[Watch]) -> Result<(), NodeError> {
-    let resolve_links = |path: &LocalPath| path.canonicalize().unwrap_or_else(|_| path.to_path_buf());
+/// Blocks for at most `timeout`, and compares only the paths if a volume has not responded by then.
+pub(crate) fn check_directories(
+    subscriptions: &[Subscription],
+    watches: &[Watch],
+    timeout: Duration,
+) -> Result<(), NodeError> {
+    if subscriptions.is_empty() || watches.is_empty() {
+        return Ok(());
+    }
+    let (rules, (sender, receiver)) = ((subscriptions.to_vec(), watches.to_vec()), mpsc::channel());
+    // A failed spawn drops `sender`, which ends the wait.
+    drop(std::thread::Builder::new().spawn(move || drop(sender.send(compare_directories(&rules.0, &rules.1, true)))));
+    receiver.recv_timeout(timeout).unwrap_or_else(|_| compare_directories(subscriptions, watches, false))
+}
+
+/// As [`check_directories`], on a blocking thread.
+pub(crate) async fn check_rule_directories(
+    subscriptions: Vec<Subscription>,
+    watches: Vec<Watch>,
+) -> Result<(), NodeError> {
+    run_blocking(move || check_directories(&subscriptions, &watches, DIRECTORY_CHECK_TIMEOUT)).await
+}
+
+fn compare_directories(subscriptions: &[Subscription], watches: &[Watch], may_block: bool) -> Result<(), NodeError> {
+    let resolve_links =
+        |path: &LocalPath| may_block.then(|| path.canonicalize().ok()).flatten().unwrap_or_else(|| path.to_path_buf());
     // A second mount gives a directory another path.
-    let read_inode = |path: &Path| path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
+    let read_inode =
+        |path: &Path| may_block.then(|| path.metadata())?.ok().map(|metadata| (metadata.dev(), metadata.ino()));
     for subscription in subscriptions {
         for watch in watches {
             let (output_directory, watched_inode) =

@@ -45,7 +45,10 @@ impl ShareVersions {
         let mut has_changed = false;
         for file_ids in self.0.values_mut() {
             while let [earlier_id, later_id, ..] = file_ids[..] {
-                if matches!(control.get_file(later_id), FileLookup::Withdrawn | FileLookup::Conflicted) {
+                if matches!(
+                    control.get_file(later_id),
+                    FileLookup::Withdrawn | FileLookup::Conflicted | FileLookup::Unknown
+                ) {
                     file_ids.remove(1);
                 } else if control.get_share_status(later_id).is_ok_and(|status| status.state == ShareState::Saved) {
                     // A copy that stays unreadable must not stop the watch.

@@ -29,6 +29,8 @@ use crate::store_volume::check_store_volume;
 use crate::transport::RateLimits;
 
 const FORMAT_VERSION: i64 = 1;
+/// Each watch repeats the check of the directories when it starts.
+const DIRECTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Follows the keys that `init` and `join` set. Every line is a comment, so the defaults stay in the code.
 const TEMPLATE: &str = include_str!("template.toml");
 
@@ -114,7 +116,7 @@ impl Config {
             Self::parse_text(&text).map_err(|reason| NodeError::other(format!("{}: {reason}", path.display())))?;
         check_distinct_rules(&config.subscriptions)?;
         check_distinct_rules(&config.watches)?;
-        check_directories(&config.subscriptions, &config.watches).map(|()| config)
+        check_directories(&config.subscriptions, &config.watches, DIRECTORY_CHECK_TIMEOUT).map(|()| config)
     }
 
     fn parse_text(text: &str) -> Result<Self, String> {

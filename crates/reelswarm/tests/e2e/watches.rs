@@ -210,7 +210,7 @@ fn system_files_trigger_no_share_and_deleted_files_are_left_out() {
         ] {
             write_nested_source(&workspace, &format!("{directory}/{name}/deleted.txt"));
         }
-        for name in ["._.DS_Store", "Thumbs.db", "desktop.ini", ".smbdeleteAAA1f4.4"] {
+        for name in ["._.DS_Store", "Thumbs.db", "desktop.ini", ".smbdeleteAAA1f4.4", ".reelswarm-lock-1f/1f.0"] {
             write_nested_source(&workspace, &format!("{directory}/{name}"));
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::api::Services;
 use crate::api::messages::{EmptyReply, ListSubscriptions, ListWatches, RemoveSubscription, RemoveWatch, RuleList};
-use crate::automation::{RuleStatus, Subscription, Watch, check_directories};
+use crate::automation::{RuleStatus, Subscription, Watch, check_rule_directories};
 use crate::control::NodeState;
 use crate::error::NodeError;
 
@@ -14,7 +14,7 @@ pub async fn list_subscriptions(
 }
 
 pub async fn add_subscription(services: &Services, rule: Subscription) -> Result<RuleStatus<Subscription>, NodeError> {
-    check_directories(std::slice::from_ref(&rule), &services.automation.watches.list_rules())?;
+    check_rule_directories(vec![rule.clone()], services.automation.watches.list_rules()).await?;
     if !rule.include_existing && services.control.get_state() != NodeState::Ready {
         let message =
             "a syncing or isolated device cannot tell new shares from existing ones; subscribe once it is ready";
@@ -41,7 +41,6 @@ pub async fn list_watches(services: &Services, _: ListWatches) -> Result<RuleLis
 }
 
 pub async fn add_watch(services: &Services, rule: Watch) -> Result<RuleStatus<Watch>, NodeError> {
-    check_directories(&services.automation.subscriptions.list_rules(), std::slice::from_ref(&rule))?;
     services.automation.watches.add_rule(rule).await
 }
 

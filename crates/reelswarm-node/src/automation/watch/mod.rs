@@ -38,7 +38,7 @@ use self::state::{HoldReason, ItemRecord, ItemShare, ItemStatus, ShareIntent, Wa
 use self::tombstone::{create_tombstones, delete_tombstones, list_tombstones};
 use super::table::{Rule, RuleContext};
 use super::version_stacks::{VersionStacks, build_key};
-use super::{Environment, Label, RuleDetails, Watch, check_directories};
+use super::{Environment, Label, RuleDetails, Watch, check_rule_directories};
 use crate::blocking::run_blocking;
 use crate::control::{Control, Freshness, ShareState};
 use crate::data_directory::describe_io_error;
@@ -48,8 +48,6 @@ use crate::transfer::ShareOptions;
 use crate::volume::{check_inner_volumes, check_volume};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
-/// A subscription on a volume that does not respond delays the start of a watch by at most this.
-const SUBSCRIPTION_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Spaces the scans of all items, so that an idle watch inspects at most 200 files a second on average.
 const RESCAN_DELAY_PER_FILE: Duration = Duration::from_millis(5);
 /// The same for listings of the watched directory, which cost less per name.
@@ -106,7 +104,9 @@ impl Rule for Watch {
         self.check_subscriptions(context).await?;
         let mut state = migration::load_state(self, context).await?;
         let marker_time = read_marker_time(&context.state_path).await?;
-        state.unknown_shares.has_unnamed_share |= std::mem::replace(&mut state.marker_time, marker_time) != marker_time;
+        if std::mem::replace(&mut state.marker_time, marker_time) != marker_time {
+            state.record_restore();
+        }
         state.listed_at =
             read_listing_time(&context.state_path).await.map_or(state.listed_at, |time| time.max(state.listed_at));
         let mut watcher =
@@ -137,9 +137,7 @@ impl Watch {
     async fn check_subscriptions(&self, context: &RuleContext) -> Result<(), NodeError> {
         let subscriptions =
             Vec::from_iter(context.environment.subscriptions.iter().flat_map(|table| table.list_rules()));
-        let watches = [self.clone()];
-        let check = run_blocking(move || check_directories(&subscriptions, &watches));
-        timeout(SUBSCRIPTION_CHECK_TIMEOUT, check).await.unwrap_or(Ok(()))
+        check_rule_directories(subscriptions, vec![self.clone()]).await
     }
 
     async fn list_items(&self) -> Result<BTreeSet<PathBuf>, NodeError> {
@@ -276,13 +274,16 @@ impl Watcher<'_> {
             let share = self.get_record(path).and_then(ItemRecord::get_share);
             let Some(file_id) = share.filter(|share| share.is_pending).map(|share| share.file_id) else { continue };
             let share_state = control.get_share_status(file_id).map(|status| status.state);
-            if share_state == Ok(ShareState::Pending) {
+            let file_state = control.lock_replica().log().get_file_state(file_id);
+            if share_state == Ok(ShareState::Pending) && file_state != FileState::Unknown {
                 continue;
             }
-            let is_live = control.lock_replica().log().get_file_state(file_id) == FileState::Live;
             let Some(mut record) = self.state.items.remove(&build_key(path)) else { continue };
             self.is_dirty = true;
-            if is_live && share_state == Ok(ShareState::Failed) {
+            if file_state == FileState::Unknown {
+                // The entry was lost with the database before it had reached another device.
+                continue;
+            } else if file_state == FileState::Live && share_state == Ok(ShareState::Failed) {
                 if self.select_replaced(path).is_none_or(|latest_id| latest_id == file_id) {
                     continue;
                 }

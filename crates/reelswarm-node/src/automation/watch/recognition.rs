@@ -50,6 +50,14 @@ impl Watcher<'_> {
         for (path, fingerprint) in items {
             self.review_item(path, fingerprint, is_other_directory).await;
         }
+        if self.state.unknown_shares.has_unnamed_share {
+            // The items of these shares are absent, and may return or be exported again.
+            for (name, file_id) in &self.state.unknown_shares.file_ids {
+                if !name.contains('/') && !self.state.stacks.contains_item(name.as_ref()) {
+                    self.state.stacks.start_stack(name.as_ref(), *file_id);
+                }
+            }
+        }
         (self.state.directory, self.state.unknown_shares) = (directory, UnknownShares::default());
         self.outage_count = Some(outage_count);
         self.save_state().await
@@ -112,7 +120,9 @@ impl Watcher<'_> {
 
     /// A rollback is shared, unless it returns to a state that was retracted or never shared, or may have been.
     async fn check_rollback(&self, path: &Path, fingerprint: &Fingerprint) -> Result<Option<HoldReason>, NodeError> {
-        if self.state.migrated_versions.contains(&fingerprint.content) {
+        if self.state.migrated_versions.contains(&fingerprint.content)
+            || self.state.unrecorded_period.as_ref().is_some_and(|period| period.contains(&fingerprint.modified_at))
+        {
             return Ok(Some(HoldReason::StaleState));
         }
         let (control, mut digest) = (&self.context.environment.control, None);

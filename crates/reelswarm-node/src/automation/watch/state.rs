@@ -1,6 +1,7 @@
 //! What a watch knows about the items of its directory. `docs/formats/data-directory.md` specifies the encoding.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -10,6 +11,7 @@ use reelswarm_store::{FileIdentities, Fingerprint};
 use serde::{Deserialize, Serialize};
 
 use super::directory::DirectoryIdentity;
+use super::observation::MAX_CLOCK_SKEW;
 use crate::automation::table::REMOVED_EXTENSION;
 use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
@@ -39,6 +41,8 @@ pub(crate) struct WatchState {
     /// The share numbers of this device that `items` and `unknown_shares` account for.
     pub(super) known_numbers: ShareRanges,
     pub(super) marker_time: ChangeTime,
+    /// The time that a restore has removed from this state. An export with such an mtime may have been shared then.
+    pub(super) unrecorded_period: Option<Range<SystemTime>>,
     pub(super) unknown_shares: UnknownShares,
     pub(super) shares: ShareVersions,
     pub(super) stacks: VersionStacks,
@@ -172,12 +176,20 @@ impl WatchState {
             earlier_versions: BTreeMap::new(),
             intent: None,
             marker_time,
+            unrecorded_period: None,
             known_numbers: list_own_share_numbers(control),
             unknown_shares: UnknownShares::default(),
             shares: ShareVersions::default(),
             stacks: VersionStacks::default(),
             migrated_versions: BTreeSet::new(),
         }
+    }
+
+    /// Call it while `listed_at` is still that of the backup.
+    pub(super) fn record_restore(&mut self) {
+        let start = self.unrecorded_period.take().map_or(self.listed_at - MAX_CLOCK_SKEW, |period| period.start);
+        self.unrecorded_period = Some(start..SystemTime::now());
+        self.unknown_shares.has_unnamed_share = true;
     }
 
     /// Returns `None` for a damaged state, and for one of an earlier release.
