@@ -11,10 +11,14 @@ Two later runs, with 15 versions, did not repeat it. Every workstation stayed un
 
 Not established. Those devices take the first pins, which start while the sharer is sealing, so they may request whole pieces before they know the base.
 
+One way is reproduced: a transfer opens its base once, when it learns of it, so a base that becomes complete later is never used.
+By reading, neither is one if the partial copy was first opened for an upload. Whether either caused those runs is not known.
+
 ## Fix
 
 None was attempted, because this round has no speed work.
 
 ## Test
 
-`python3 -m faulttest BINARY --scenario versions --duration-s 600` fails `deltas` in some runs. There is no deterministic test.
+`python3 -m faulttest BINARY --scenario versions --duration-s 600` fails `deltas` in some runs.
+`fault_version_ignores_base_that_arrives_later.py` shows the late base, and is expected to fail.

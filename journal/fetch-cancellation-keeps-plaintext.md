@@ -1,4 +1,4 @@
-# A cancelled fetch keeps its plaintext while it is sealed into the cache
+# A cancelled fetch kept its plaintext while it was sealed into the cache
 
 Found by a reader of the code.
 
@@ -12,9 +12,21 @@ The promise both removes a staging within 10 s and reuses its pieces, and the se
 
 ## Fix
 
-Not fixed. A time limit would discard most of a large download at each `--timeout`, so that a repeated command might
-never finish. The staging is readable only by its owner, and a retraction removes it at once.
+After 5 s of sealing, a single file on a local disk is unlinked, and the sealing continues from its descriptor.
+
+## Other attempts and what remains
+
+A time limit would discard most of a large download at each `--timeout`, so that a repeated command might never finish.
+A directory can have more files than the daemon has descriptors, and FUSE and NFS keep a name for an open file, so those
+stagings still stay until the sealing ends. `fetch_cancellation_keeps_plaintext_of_directory.py` shows that, and is
+expected to fail.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script, which fails without the fix, and now also requires that the next fetch reuses the pieces.
+`pieces_of_an_unlinked_file_stay_readable`.
+
+## Cost
+
+A fetch to the same path that starts after the unlinking waits for the sealing. The volume is busy until then, and a
+crash loses the pieces that are not sealed yet.

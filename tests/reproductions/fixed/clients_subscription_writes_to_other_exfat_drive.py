@@ -40,7 +40,8 @@ def run_scenario(world):
     has_output = lib.wait(lambda: os.path.isdir(f"{mount_point}/in") and os.listdir(f"{mount_point}/in"), 10)
     world.expect(not has_output, "nothing is written to the other drive")
     if not IS_CONTROL:
-        lib.sh(f"umount {mount_point}")
+        # A check of the volume makes it busy for a moment.
+        assert lib.wait(lambda: subprocess.call(["umount", mount_point]) == 0, 30)
     mount_drive(world, "own", mount_point)
     has_output = lib.wait(lambda: any(name[0] != "." for name in os.listdir(f"{mount_point}/in")), 60)
     world.expect(has_output, "the subscribed drive gets the file", ben.get("subscriptions"))

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A stopping daemon seals stagings for this long, and then removes them with whatever is not cached yet.
 const FINAL_SEALING_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this time, the sealing of a single file continues from a descriptor, and its staging is removed.
+const UNLINK_DELAY: Duration = Duration::from_secs(5);
 /// Covers the last sync of a job that has just been stopped.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -73,6 +76,8 @@ struct Entry {
     claim_count: watch::Sender<usize>,
     /// The cleanup has failed and is being repeated, so no fetch waits for its pieces.
     is_delayed: bool,
+    /// The staging cannot be resumed, so a fetch to its path waits until the cache has its pieces.
+    is_unlinked: bool,
 }
 
 #[derive(Default)]
@@ -177,8 +182,11 @@ impl StagingTable {
     /// Waits for an earlier fetch to `path`, and for the cache to get the pieces of other ended fetches of `file_id`.
     pub(super) async fn claim_staging(&self, file_id: FileId, path: &Path) -> StagingClaim {
         let key = build_key(file_id, path);
-        self.wait_until(|table| !table.iter_siblings(&key).any(|(key, entry)| table.is_being_cleaned(key, entry)))
-            .await;
+        self.wait_until(|table| {
+            !table.iter_siblings(&key).any(|(key, entry)| table.is_being_cleaned(key, entry))
+                && !table.entries.get(&key).is_some_and(|entry| entry.is_unlinked)
+        })
+        .await;
         let mut claim = None;
         self.table.send_if_modified(|table| {
             if !table.entries.contains_key(&key) {
@@ -207,6 +215,7 @@ impl StagingTable {
         // `claim_staging` inserts the entry and counts its claim under this lock.
         drop(self.table.borrow());
         loop {
+            self.set_unlinked(&key, false);
             drop(claim_count.wait_for(|count| *count == 0).await);
             let sealing = tokio::select! {
                 biased;
@@ -236,6 +245,13 @@ impl StagingTable {
                 sleep(RETRY_DELAY).await;
             }
         }
+    }
+
+    fn set_unlinked(&self, key: &StagingKey, is_unlinked: bool) {
+        self.table.send_if_modified(|table| {
+            let entry = table.entries.get_mut(key);
+            entry.is_some_and(|entry| std::mem::replace(&mut entry.is_unlinked, is_unlinked) != is_unlinked)
+        });
     }
 
     async fn wait_for_sealing_timeout(&self, key: &StagingKey) {
@@ -268,7 +284,13 @@ impl StagingTable {
             match update_slot(slot, open_copy).await? {
                 Some(copy) => {
                     drop(copy.take_allocation());
-                    seal_pieces(control, file_id, PieceCopy::Plaintext(copy)).await
+                    let mut sealing = pin!(seal_pieces(control, file_id, PieceCopy::Plaintext(copy)));
+                    if let Ok(result) = timeout(UNLINK_DELAY, &mut sealing).await {
+                        return result;
+                    }
+                    let unlink = |slot: &mut Slot| slot.copy.as_ref().map_or(Ok(false), |copy| copy.unlink_staging());
+                    self.set_unlinked(key, update_slot(slot, unlink).await == Ok(true));
+                    sealing.await
                 }
                 None => Ok(()),
             }

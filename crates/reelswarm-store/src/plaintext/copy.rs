@@ -1,7 +1,8 @@
 //! The pieces of one file, backed by a staged or published output (invariants I8 and I9).
 
 use std::collections::HashSet;
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -44,6 +45,8 @@ pub struct PlaintextCopy {
     record_end: Mutex<(u64, bool)>,
     /// By entry index, or `None` if the output had changed before they were first needed.
     published_stamps: Arc<OnceLock<Option<Vec<Option<FileStamp>>>>>,
+    /// The staged file after [`Self::unlink_staging`].
+    unlinked_file: OnceLock<File>,
 }
 
 pub(super) struct Backing {
@@ -124,6 +127,7 @@ impl PlaintextCopy {
             }),
             write_finished: Condvar::new(),
             published_stamps: Arc::default(),
+            unlinked_file: OnceLock::new(),
             deferred_pieces: Mutex::new(DeferredPieces::new(deferred_path, layout)),
         }
     }
@@ -271,9 +275,12 @@ impl PlaintextCopy {
         }
         let mut buffer = PooledBuffer::new(self.layout.ciphertext_len(index));
         let (offset, length) = (self.layout.plaintext_offset(index), self.layout.plaintext_len(index));
-        let result = backing.access_content(has_timeout, move |path, listing| {
-            read_content(path, listing, offset, &mut buffer[..length]).map(|()| buffer)
-        });
+        let result = match self.unlinked_file.get() {
+            Some(file) => file.read_exact_at(&mut buffer[..length], offset).map(|()| buffer),
+            None => backing.access_content(has_timeout, move |path, listing| {
+                read_content(path, listing, offset, &mut buffer[..length]).map(|()| buffer)
+            }),
+        };
         let result = match (result, &backing.content) {
             (Err(error), Content::Staged(output)) if has_timeout && error.kind() == std::io::ErrorKind::TimedOut => {
                 return Err(error).add_context("read", output.path());
@@ -473,6 +480,22 @@ impl PlaintextCopy {
         let signed_hashes = self.pieces.lock().signed_hashes.clone();
         encoder.push_pieces(&Vec::from_iter((0..).zip(signed_hashes.into_iter().flatten())));
         replace_file(&record_path, &encoder.bytes, 0o600).add_context("write", &record_path)
+    }
+
+    /// Removes the staging of an ended fetch, whose pieces stay readable until this copy is dropped. Returns `false`, and
+    /// does nothing, for a directory and on a volume that may keep a name for an open file.
+    pub fn unlink_staging(&self) -> Result<bool> {
+        let header = &self.backing.write().header;
+        let (directory, path) = (header.get_staging_directory(), header.get_content_path());
+        if header.kind == ShareKind::Directory
+            || header.publication.is_some()
+            || !reelswarm_sys::has_stable_inodes(&path)
+        {
+            return Ok(false);
+        }
+        let file = open_for_reading(&path).add_context("open", &path)?;
+        self.unlinked_file.get_or_init(|| file);
+        directory.remove().map(|()| true).add_context("remove", &directory.0)
     }
 
     /// Ends a staged copy, so that another handle can own its files. Waits for its running reads and writes.

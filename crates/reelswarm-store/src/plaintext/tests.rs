@@ -396,3 +396,18 @@ fn staging_is_removed_after_its_directory_has_moved_to_another_parent() {
         assert!(list_names(&root.join("archive/week/old")).is_empty(), "is_recreated={is_recreated}");
     }
 }
+
+#[test]
+fn pieces_of_an_unlinked_file_stay_readable() {
+    for fixture in iterate_fixtures() {
+        let store = fixture.open_store().0;
+        let (staging, copy) = fixture.create_staging(&store);
+        fixture.write_pieces(&copy, 0..fixture.layout.piece_count());
+        let is_expected = fixture.kind == ShareKind::File && reelswarm_sys::has_stable_inodes(fixture.root.path());
+        assert_eq!(copy.unlink_staging().unwrap(), is_expected);
+        assert_eq!(fixture.list_output_names().is_empty(), is_expected);
+        assert_eq!(*copy.read_piece(1).unwrap().0, *fixture.pieces[1].0);
+        copy.close();
+        store.remove_staging(&staging).unwrap();
+    }
+}

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use reelswarm_crypto::{Digest, ShareKind};
+use reelswarm_crypto::{Digest, FileId, ShareKind};
 use reelswarm_log::File;
 use reelswarm_store::{Fingerprint, compute_content_digest};
 
@@ -54,13 +54,20 @@ impl Watcher<'_> {
             // The items of these shares are absent, and may return or be exported again.
             for (name, file_id) in &self.state.unknown_shares.file_ids {
                 if !name.contains('/') && !self.state.stacks.contains_item(name.as_ref()) {
-                    self.state.stacks.start_stack(name.as_ref(), *file_id);
+                    self.state.stacks.start_stack(name.as_ref(), self.find_first_version(*file_id));
                 }
             }
         }
         (self.state.directory, self.state.unknown_shares) = (directory, UnknownShares::default());
         self.outage_count = Some(outage_count);
         self.save_state().await
+    }
+
+    /// Returns `file_id` if the first version of its stack is not listed.
+    fn find_first_version(&self, file_id: FileId) -> FileId {
+        let stack = self.context.environment.control.lock_replica().log().get_version_stack(file_id).ok();
+        let mut versions = stack.iter().flat_map(|stack| stack.iter_versions());
+        versions.find(|version| version.number() == 1).map_or(file_id, |version| version.file_id)
     }
 
     /// Whether `items` show that a directory without an identifier is the recorded one.
@@ -95,7 +102,7 @@ impl Watcher<'_> {
             _ => ItemStatus::Held(reason),
         };
         if let Some(file_id) = unknown_id.filter(|_| !self.state.stacks.contains_item(path)) {
-            self.state.stacks.start_stack(path, file_id);
+            self.state.stacks.start_stack(path, self.find_first_version(file_id));
         }
         self.set_record(path, ItemRecord::new(fingerprint, status));
     }
