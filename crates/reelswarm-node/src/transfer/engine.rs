@@ -316,6 +316,10 @@ impl Engine {
                     tracing::warn!(file_id = %session.file_id, %peer, index, "peer sent an invalid piece");
                     return self.swarm.handle_invalid_piece(swarm_id, peer, index, now);
                 }
+                // The only fetch that has stored it may have ended since, and the readers would wait for it forever.
+                if file.windows.has_reader() && !session.storage.has_piece(index) {
+                    return self.swarm.handle_unusable_piece(swarm_id, index, now);
+                }
                 if session.storage.is_buffered(index) {
                     file.windows.record_buffered_piece(index);
                 }
