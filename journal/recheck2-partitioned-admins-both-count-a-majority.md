@@ -24,7 +24,8 @@ of two admins. An admin that is itself a target can still remove a witness: see
 ## Test
 
 The script, which fails without the fix, and its control.
-`removed_admin_counts_among_the_admins_unless_all_others_answer`.
+`removed_admin_counts_among_the_admins_unless_all_others_answer`. The script first passed without the fix in one run: it
+expected the lower device ID to decide a tie. It now gives that side the founder.
 
 ## Cost
 

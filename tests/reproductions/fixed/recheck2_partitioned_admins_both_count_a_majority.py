@@ -19,10 +19,9 @@ import lib
 
 
 def run_scenario(world):
-    admins = [world.add(name, admin=True, machine=name, quota="1 kB") for name in ("admin1", "admin2")]
-    [root_key_path] = glob.glob(f"{admins[0].data}/root*")
-    # The lower device ID decides a tie.
-    ana, ben = sorted(admins, key=lambda node: node.device_id)
+    # The founder decides a tie.
+    ana, ben = (world.add(name, admin=True, machine=name, quota="1 kB") for name in ("ana", "ben"))
+    [root_key_path] = glob.glob(f"{ana.data}/root*")
     cleo = world.add("cleo", admin="--control" not in sys.argv, machine="cleo")
     dan = world.add("dan", machine="dan")
     assert world.converge()
