@@ -1,19 +1,18 @@
-# Replacing a lost version by name forks its stack
+# Replacing a lost version by name forked its stack
 
-Found by a tester who tried to break an earlier fix.
+**Found by.** A tester who tried to break an earlier fix.
 
-## How it showed
+**Symptom.** `62e5c46` then found the latest version ambiguous. So did every release once the lost copy had returned.
 
-`62e5c46` then finds the latest version ambiguous.
+**Cause.** `--replaces NAME` and a watch select among the versions that are not lost, so the link skipped the lost one.
 
-## Cause
+**Fix.** The author of the link follows the lost versions that descend from the replaced one, and links to the last. That covers
+names, IDs and watches. A version that a listed one replaces is linked as named, because that fork is the sharer's choice.
 
-`--replaces NAME` selects among the versions that are not lost, so the link skips the lost one.
+**Test.** `successor_of_the_latest_version_also_replaces_a_lost_one_whose_copy_returns`, and
+`tests/reproductions/fixed/recheck2_replacing_lost_version_forks_stack.py`, which fails without the fix.
 
-## Fix
+**Alternatives.** Resolving the name to the lost version would need the same rule in the watch, and would make the lost file the first
+candidate for the delta's base.
 
-Not fixed. It could link to the lost version. That has not been tried.
-
-## Test
-
-The script in `tests/reproductions/open`, which is expected to fail.
+**Cost.** The version numbers skip the lost one.

@@ -1,21 +1,22 @@
-# Unrelated retracted pins block a member's names after a removal
+# Unrelated retracted pins blocked a member's names after a removal
 
-Found by a tester who tried to break an earlier fix.
+**Found by.** A tester who tried to break an earlier fix.
 
-## How it showed
+**Symptom.** After an unconfirmed retraction by a removed device, that member's names and `--latest` exited 6 although every
+device ran. `62e5c46` delivered them.
 
-After an unconfirmed retraction by a removed device, that member's names and `--latest` exit 6 although every device
-runs. `62e5c46` delivered them.
+**Cause.** One fix takes a pin without an entry for the erased share. Another keeps the pins of retracted files announced.
 
-## Cause
+**Fix.** A pin names its file by a hash of the ID, and the ID contains the share number. Before it refuses, the device looks for
+the IDs of those pins in its own copies and audit record, and then asks the holders and the storage devices. A pin counts only
+if its ID stays unknown or its number is erased. An answer is checked against the hash, so it needs no trust.
 
-One fix takes a pin without an entry for a missed retraction. Another keeps the pins of retracted files announced.
+**Test.** `tests/reproductions/fixed/recheck2_running_holders_block_names_after_removal.py`, which fails without the fix.
+`known_removed_retraction_outlasts_stopped_holders.py` shows that the older cut is still refused.
 
-## Fix
+**Alternatives and wrong guesses.** `is_seeded` cannot tell the two kinds of pin apart, because a replica does not seed. A flag for
+"has seen the retraction" would pass the older cut while a holder that has seen the retraction, but not the removal, is off. A ping is
+no evidence that a holder has republished.
 
-Not fixed. `is_seeded` cannot tell the two apart, because a replica does not seed. A ping is no evidence that a holder
-has republished. The refusal stays, because undoing either fix gives a wrong cut or a loss.
-
-## Test
-
-The script in `tests/reproductions/open`, which is expected to fail.
+**Cost.** The guest message `QueryWitness`. The refusal can come 10 s later. It remains, with the names of the holders, while a pin is
+known to no running device that is asked.

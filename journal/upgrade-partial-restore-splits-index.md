@@ -1,18 +1,20 @@
-# Restoring part of a bulk retraction splits the index of a mixed group (partly open)
+# Restoring part of a bulk retraction split the index of a mixed group
 
 **Found by.** A review of the fix of `log_restore_revives_whole_bulk_retraction`.
 
 **Symptom.** After `restore` of one file, upgraded devices listed it, and those of `62e5c46` did not (I15).
 
 **Cause.** Earlier releases ignore `RevokeRetractions`. They can void only a whole `Retract`, and only the sharer can retract the other files again, so no entry that
-they understand has this effect.
+they understand has this effect. The log did not show a device's release.
 
-**Fix.** Partial. `restore`, `reject` and `remove` sign nothing if they need that entry and the daemon has met a device of an earlier release. The error names the devices, and
+**Fix.** This release publishes its `Machine` with a version of at least 2^32, which earlier ones accept and never reach. `restore`, `reject` and `remove` sign
+nothing if they need that entry and a current device has no such `Machine`, or has just connected with an earlier release. The error names the devices, and
 offers to undo the whole retraction.
 
-**What remains.** The log does not show a device's release. One that has not connected since the admin's daemon started keeps the file retracted until its upgrade. Refusing
-unless every device has answered would disable the command in any large group.
+**Earlier attempt.** The first fix refused only if the daemon had met such a device since its start. Refusing unless every device has answered would disable
+the command in any large group. A new entry kind for the release would never be compacted by earlier ones, and would make them warn.
 
-**Test.** `tests/reproductions/open/upgrade_partial_restore_splits_index.py` is expected to fail. Its control shows the refusal.
+**Test.** `tests/reproductions/fixed/upgrade_partial_restore_splits_index.py`, which fails without the fix.
 
-**Cost.** Such a restore has to wait for the upgrade, within the grace period.
+**Cost.** One entry for each device at its upgrade. Such a restore has to wait until every device, also a sleeping one, has run this release or is removed.
+[A rollback](upgrade-partial-restore-misses-rollback.md) does not show.

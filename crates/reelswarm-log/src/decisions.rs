@@ -75,6 +75,12 @@ pub(crate) struct Revocation {
     ranges: ShareRanges,
 }
 
+impl Revocation {
+    pub fn has_entry(&self, entry_id: EntryId) -> bool {
+        self.entry_ids.contains(&entry_id)
+    }
+}
+
 /// One `RevokeRetractions`.
 #[derive(Clone)]
 struct RangeRevocation {
@@ -218,7 +224,7 @@ impl DecisionTable {
         entry: &VerifiedEntry,
     ) -> TrustLevel {
         let is_revocable = matches!(entry.kind(), EntryKind::Share | EntryKind::Retract | EntryKind::PersistentRetract);
-        let is_listed = |revocation: &Revocation| is_revocable && revocation.entry_ids.contains(&entry.id());
+        let is_listed = |revocation: &Revocation| is_revocable && revocation.has_entry(entry.id());
         self.evaluate_revocations(removals, entry.author(), is_listed, |removal| removal.has_survivor(entry.id()))
     }
 

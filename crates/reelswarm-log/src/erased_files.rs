@@ -1,10 +1,10 @@
 //! Finds the files whose `Share` a removed or restricted device has taken out of the log (I13).
 
-use reelswarm_crypto::{DeviceId, ShareNumber};
+use reelswarm_crypto::{DeviceId, FileId, ShareNumber};
 
 use crate::decisions::Validity;
 use crate::retractions::unite_ranges;
-use crate::{FileRef, Log, ShareRanges};
+use crate::{EntryKind, FileRef, Log, ShareRanges};
 
 /// Bounds the work for a retraction of numbers that no file has. Such numbers count as erased, so the limit hides no
 /// such retraction.
@@ -19,7 +19,8 @@ impl Log {
         for device in devices.filter(|&device| !membership.may_receive_keys(device)) {
             let Some(retractions) = files.get_retractions(device) else { continue };
             let valid_ranges = membership.decisions().list_undisputed_ranges(membership.iter_removals(device), device);
-            let known_ranges = files.list_device_files(device).into_iter().map(|id| id.share_number().into()).collect();
+            let known_ids = files.list_device_files(device).into_iter().filter(|&id| self.has_sharer_entry(id));
+            let known_ranges = known_ids.map(|id| id.share_number().into()).collect();
             let ranges = unite_ranges(&retractions.own).subtract(&valid_ranges.union(&known_ranges));
             let numbers = ranges.as_slice().iter().flat_map(|range| {
                 (range.first..=range.last).map(move |counter| ShareNumber { device, run_id: range.run_id, counter })
@@ -35,9 +36,9 @@ impl Log {
     }
 
     /// Returns the current devices that pin `file_ref`, if the log has no entry of that file. They have not seen its
-    /// retraction yet, so they still have its `Share`.
+    /// retraction yet or keep it for the grace period, so they still have its `Share`.
     pub fn list_unresolved_pinners(&self, file_ref: FileRef) -> Vec<DeviceId> {
-        if self.files.resolve_reference(file_ref).next().is_some() {
+        if self.files.resolve_reference(file_ref).any(|file_id| self.has_sharer_entry(file_id)) {
             return Vec::new();
         }
         self.holdings
@@ -51,6 +52,12 @@ impl Log {
     pub fn is_number_erased(&self, number: ShareNumber) -> bool {
         self.files.get_retractions(number.device).is_some_and(|retractions| {
             retractions.has_own(number) && retractions.get_validity(number, &self.membership) != Validity::Valid
-        }) && self.files.list_files_in_ranges(number.device, &ShareRanges::from_iter([number.into()])).is_empty()
+        }) && !(self.files.list_files_in_ranges(number.device, &ShareRanges::from_iter([number.into()])).into_iter())
+            .any(|file_id| self.has_sharer_entry(file_id))
+    }
+
+    /// A `Grant` does not count: any device can sign and preserve one, and it has neither the name nor the version link.
+    fn has_sharer_entry(&self, file_id: FileId) -> bool {
+        self.files.get_entries(file_id).iter().any(|entry| entry.kind() != EntryKind::Grant)
     }
 }

@@ -10,7 +10,7 @@ use crate::decisions::Validity;
 use crate::payload::Payload;
 use crate::ranges::get_guard_number;
 use crate::retractions::unite_ranges;
-use crate::{EntryId, EntryKind, Log, ShareRanges, VerifiedEntry};
+use crate::{EntryId, EntryKind, FIRST_MACHINE_VERSION, Log, ShareRanges, VerifiedEntry};
 
 /// A share or a retraction of one file by one device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +40,11 @@ impl Log {
     /// Whether a `RevokeRetractions` is in effect. Releases up to `62e5c46` ignore it.
     pub fn has_range_revocations(&self) -> bool {
         self.membership.decisions().has_range_revocations()
+    }
+
+    /// Whether `device_id` has run a release that applies a `RevokeRetractions`. A rollback does not show.
+    pub fn supports_range_revocations(&self, device_id: DeviceId) -> bool {
+        self.machine_ids.get(&device_id).is_some_and(|register| register.version >= FIRST_MACHINE_VERSION)
     }
 
     /// Whether `change` is the sharing device's automatic repetition of a sibling's retraction.
@@ -119,13 +124,17 @@ impl Log {
         changes
     }
 
-    /// Whether `device_id` has retracted own files that are not among `known_ids`, and whose IDs the log lacks. Repetitions
-    /// of a sibling's retractions do not count.
-    pub fn has_unidentified_retractions(&self, device_id: DeviceId, known_ids: impl Iterator<Item = FileId>) -> bool {
+    /// Returns the numbers of the own files that `device_id` has retracted, that are not among `known_ids`, and whose IDs the
+    /// log lacks. Repetitions of a sibling's retractions do not count.
+    pub fn list_unidentified_retractions(
+        &self,
+        device_id: DeviceId,
+        known_ids: impl Iterator<Item = FileId>,
+    ) -> ShareRanges {
         let ranges = unite_ranges(self.files.get_retractions(device_id).into_iter().flat_map(|all| &all.own));
         let file_ids = known_ids.filter(|id| id.device() == device_id).chain(self.files.list_device_files(device_id));
         let known_ranges = ShareRanges::from_iter(file_ids.map(|file_id| file_id.share_number().into()));
-        !known_ranges.union(&ranges.get_guard_ranges()).is_superset(&ranges)
+        ranges.subtract(&known_ranges.union(&ranges.get_guard_ranges()))
     }
 
     /// Returns the retractions that a `Finalize` can make permanent.

@@ -42,6 +42,7 @@ mod version_link;
 mod versions;
 mod withholding;
 
+pub use author::registers::FIRST_MACHINE_VERSION;
 pub use author::{Author, create_group};
 pub use entry::{
     ENTRY_VERSION, EntryKind, VerifiedEntry, compute_entry_id, sign_entry, sign_envelope, verify_entries, verify_entry,

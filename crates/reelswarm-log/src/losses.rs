@@ -20,13 +20,14 @@ impl Log {
     }
 
     /// Whether the sharing device reports the live `file_id` as lost, and no device lists a copy. The latter protects a
-    /// saved file from a sharing device that was restored from a backup.
+    /// saved file from a sharing device that was restored from a backup. Its own copy counts only with the epochs of its key.
     pub fn is_share_lost(&self, file_id: FileId) -> bool {
         self.losses.get(&file_id).is_some_and(|((_, is_lost), entry)| {
             *is_lost
                 && self.membership.get_validity(entry) == Validity::Valid
                 && self.get_file_state(file_id) == FileState::Live
-                && self.list_holders(file_id).is_empty()
+                && (self.list_holders(file_id).into_iter())
+                    .all(|(id, _)| id == file_id.device() && !self.has_dependencies(file_id))
         })
     }
 }

@@ -205,14 +205,26 @@ impl Log {
     }
 
     /// Returns the `Grant`s of `file_id` by removed devices of its sharer that are not valid.
+    ///
+    /// An admin that has undone the share has seen it, so the removals name the grants that existed then. A void one was
+    /// rejected by itself, and is left out.
     pub fn list_restorable_grants(&self, file_id: FileId) -> Vec<&VerifiedEntry> {
+        let (membership, entries) = (&self.membership, self.files.get_entries(file_id));
+        let is_share_undone = !self.files.is_compacted(file_id)
+            && (membership.iter_removals(file_id.device()))
+                .flat_map(|removal| membership.decisions().get_revocations(removal, file_id.device()))
+                .any(|revocation| revocation.is_valid && entries.iter().any(|entry| revocation.has_entry(entry.id())));
         let is_restorable = |entry: &&VerifiedEntry| {
             entry.kind() == EntryKind::Grant
                 && self.get_member_id(entry.author()) == self.get_member_id(file_id.device())
                 && self.has_valid_removal(entry.author())
-                && self.membership.get_validity(entry) != Validity::Valid
+                && match membership.get_validity(entry) {
+                    Validity::Valid => false,
+                    Validity::Unconfirmed => true,
+                    Validity::Void => !is_share_undone,
+                }
         };
-        self.files.get_entries(file_id).iter().filter(is_restorable).collect()
+        entries.iter().filter(is_restorable).collect()
     }
 
     /// Unlike [`Log::is_removed`], this is false for a device that is only suspended or lacks a valid admission.

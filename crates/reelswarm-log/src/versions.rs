@@ -53,17 +53,15 @@ impl Version {
 pub struct VersionStack {
     /// By number and file ID. At least one is visible; the others include those that an unconfirmed entry hides.
     versions: Vec<Version>,
-    /// The listed files that have left the stack, because they pass [`Log::is_share_lost`]. Sorted.
-    lost_ids: Vec<FileId>,
+    /// The listed files that have left the stack, because they pass [`Log::is_share_lost`]. In the same order.
+    lost_versions: Vec<Version>,
 }
 
 impl VersionStack {
     fn new(mut versions: Vec<Version>, is_lost: impl Fn(FileId) -> bool) -> Option<Self> {
         let has_other_version = versions.iter().any(|version| version.is_visible() && !is_lost(version.file_id));
-        let lost_versions = versions.extract_if(.., |version| has_other_version && is_lost(version.file_id));
-        let mut lost_ids = Vec::from_iter(lost_versions.map(|version| version.file_id));
-        lost_ids.sort_unstable();
         versions.sort_unstable_by_key(|version| (version.number(), version.file_id));
+        let lost_versions = versions.extract_if(.., |version| has_other_version && is_lost(version.file_id)).collect();
         let confirmed_versions = versions.iter().filter(|version| !version.is_unconfirmed);
         let ancestors: HashSet<_> =
             confirmed_versions.clone().flat_map(|version| version.link.iter_ancestors()).collect();
@@ -84,11 +82,21 @@ impl VersionStack {
             version.is_replaced = ancestors.contains(&version.get_position())
                 || highest.as_ref().is_some_and(|highest| is_distant_ancestor(version, highest));
         }
-        versions.iter().any(Version::is_visible).then_some(Self { versions, lost_ids })
+        versions.iter().any(Version::is_visible).then_some(Self { versions, lost_versions })
     }
 
-    pub fn lost_ids(&self) -> &[FileId] {
-        &self.lost_ids
+    pub fn is_lost(&self, file_id: FileId) -> bool {
+        self.lost_versions.iter().any(|version| version.file_id == file_id)
+    }
+
+    /// Returns the last lost version that descends from `head_id`, unless another version replaces `head_id`.
+    pub(crate) fn find_lost_successor(&self, head_id: FileId) -> Option<FileId> {
+        let head = self.versions.iter().find(|version| version.file_id == head_id && !version.is_replaced)?;
+        let find_successor = |version: &&Version| {
+            let position = version.get_position();
+            (self.lost_versions.iter()).rfind(|lost| lost.link.iter_ancestors().any(|ancestor| ancestor == position))
+        };
+        std::iter::successors(Some(head), find_successor).skip(1).last().map(|version| version.file_id)
     }
 
     /// Iterates over the listed and offered versions, oldest first.

@@ -8,7 +8,7 @@ use reelswarm_log::{GroupId, Invitation, JoinRequest, TokenId};
 use serde::{Deserialize, Serialize};
 
 use crate::contacts::EntryList;
-use crate::control::InventoryPage;
+use crate::control::{InventoryPage, WitnessQuery};
 use crate::error::NodeError;
 use crate::record::Record;
 use crate::transport::request_as_guest;
@@ -51,6 +51,8 @@ pub(crate) enum GuestMessage {
     ReportInventory(InventoryPage),
     /// Only for an admin's device, which is checking a removal. The reply lists the targets of other admins.
     AnnounceRemoval { target_ids: BTreeSet<DeviceId>, is_withdrawn: bool },
+    /// Only for current devices. The reply has what the receiver has seen and the log does not keep.
+    QueryWitness(WitnessQuery),
 }
 
 impl Record for GuestMessage {

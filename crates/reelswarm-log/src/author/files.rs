@@ -42,10 +42,11 @@ impl Author<'_> {
         if self.log.is_file_unconfirmed(replaced_id) {
             return Err(AuthorError::UnconfirmedFile(replaced_id));
         }
-        self.log
-            .get_version_link(replaced_id)
-            .build_successor(replaced_id)
-            .ok_or(AuthorError::VersionOverflow(replaced_id))
+        // A link past a lost version would be a fork for releases that ignore its `Loss`, and once its copy returns.
+        let lost_id =
+            self.log.get_version_stack(replaced_id).ok().and_then(|stack| stack.find_lost_successor(replaced_id));
+        let parent_id = lost_id.unwrap_or(replaced_id);
+        self.log.get_version_link(parent_id).build_successor(parent_id).ok_or(AuthorError::VersionOverflow(replaced_id))
     }
 
     /// Withdraws the offer of `file_id`. It has no effect if a `Share` of `file_id` exists on any node.

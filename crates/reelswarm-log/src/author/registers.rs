@@ -15,6 +15,8 @@ use crate::{AuthorError, FileRef, MachineId};
 
 /// The `version` of a `DeviceInfo` that `join` publishes. Release 0.1.0 counts from 0, and never reaches it.
 pub(crate) const JOINER_INFO_VERSION: u64 = 1 << 32;
+/// The `version` of a device's first `Machine`. Releases that ignore a `RevokeRetractions` count from 0, and never reach it.
+pub const FIRST_MACHINE_VERSION: u64 = 1 << 32;
 
 impl Author<'_> {
     pub fn set_device_info(&self, info: DeviceInfo) -> AuthorResult {
@@ -35,10 +37,11 @@ impl Author<'_> {
     pub fn set_machine_id(&self, machine_id: MachineId) -> AuthorResult {
         self.require_current()?;
         let register = self.log.machine_ids.get(&self.device_id());
-        if register.is_some_and(|register| register.value == machine_id) {
+        if register.is_some_and(|register| register.value == machine_id && register.version >= FIRST_MACHINE_VERSION) {
             return Ok(Vec::new());
         }
-        let version = register.map_or(0, |register| register.version.saturating_add(1));
+        let previous_version = register.map(|register| register.version.max(FIRST_MACHINE_VERSION));
+        let version = previous_version.map_or(FIRST_MACHINE_VERSION, |version| version.saturating_add(1));
         Ok(vec![self.sign_payload(&Payload::Machine { version, machine_id })?])
     }
 

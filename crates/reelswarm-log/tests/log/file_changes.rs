@@ -165,6 +165,18 @@ fn restored_file_keeps_its_reshares() {
 }
 
 #[test]
+fn restoring_an_undone_share_leaves_its_rejected_reshare_void() {
+    let (mut group, joiner, file_id) = reshare_file(28);
+    let change = FileChange { author: file_id.device(), file_id, is_retraction: false };
+    group
+        .publish(ADMIN, |author, _| author.remove_and_reject(RemovalTarget::Device(change.author), &[change]))
+        .unwrap();
+    group.sync_all();
+    group.publish(ADMIN, |author, _| author.restore_share(file_id)).unwrap();
+    assert!(has_confirmed_key(&mut group, HOLDER, file_id) && !has_confirmed_key(&mut group, joiner, file_id));
+}
+
+#[test]
 fn reshare_that_a_removal_missed_is_listed_and_can_be_confirmed() {
     let (mut group, joiner, file_id) = reshare_file(24);
     group.remove_device(ADMIN, SHARER).unwrap();
@@ -214,8 +226,9 @@ fn own_retraction_of_an_unknown_file_is_detected_unless_it_is_a_reissue() {
     group.publish(SHARER, |author, _| author.reissue_retractions(&file_ids)).unwrap();
     retract_files(&mut group, SHARER, &file_ids[1..]);
     let (log, device_id) = (group.fold_history(), file_ids[0].device());
-    assert!(log.has_unidentified_retractions(device_id, std::iter::empty()));
-    assert!(!log.has_unidentified_retractions(device_id, std::iter::once(file_ids[1])));
+    let ranges = log.list_unidentified_retractions(device_id, std::iter::empty());
+    assert_eq!(ranges.as_slice(), [file_ids[1].share_number().into()]);
+    assert_eq!(log.list_unidentified_retractions(device_id, std::iter::once(file_ids[1])).as_slice(), []);
 }
 
 #[test]

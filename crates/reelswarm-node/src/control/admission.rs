@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 use super::Control;
 use super::fleet::report_health;
+use super::witnesses::answer_witness_query;
 use crate::blocking::run_blocking;
 use crate::contacts::{ContactSelector, EntryList, list_credentials};
 use crate::error::{ErrorKind, NodeError};
@@ -64,6 +65,9 @@ pub(super) async fn serve_guests(control: Control, mut requests: mpsc::Receiver<
                     let result = control.record_removal_announcement(peer, target_ids, is_withdrawn);
                     return drop(reply.send(result.encode()));
                 }
+                Ok(GuestMessage::QueryWitness(query)) => {
+                    return drop(reply.send(answer_witness_query(&control, peer, query).await.encode()));
+                }
                 Ok(message) => control.answer_guest(peer, message).await,
                 Err(error) => Err(NodeError::other(format!("the other device cannot decode the request: {error}"))),
             };
@@ -91,6 +95,7 @@ impl Control {
             GuestMessage::QueryHealth
             | GuestMessage::QueryInventory { .. }
             | GuestMessage::ReportInventory(_)
+            | GuestMessage::QueryWitness(_)
             | GuestMessage::AnnounceRemoval { .. } => {
                 unreachable!("`serve_guests` answers it with another type of reply")
             }

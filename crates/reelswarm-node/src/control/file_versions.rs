@@ -1,12 +1,13 @@
 //! Resolves what a user typed to a stack of versions or to one of them, and describes the stack.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, ShareKind};
 use reelswarm_log::{FileState, ResolveError, Version};
 use tokio::time::{Instant, sleep};
 
+use super::pinned_files::identify_pins;
 use super::selector::has_id_prefix;
 use super::{Control, VersionSummary};
 use crate::error::{ErrorKind, NodeError};
@@ -36,18 +37,34 @@ impl FileVersions<'_> {
             Ok(file_id) => self.0.wait_until(|| self.is_file_known(file_id).then_some(())).await,
             Err(_) => {}
         }
+        let (mut queried_refs, mut pinned_ids) = (BTreeSet::new(), BTreeMap::new());
         loop {
             let file_id = self.select_fetched(selector, is_latest)?;
-            let (remaining_time, holder_ids) = {
+            let (remaining_time, mut pins) = {
                 let replica = self.0.lock_replica();
-                (replica.get_republication_wait(file_id), replica.list_awaited_holders(file_id))
+                (replica.get_republication_wait(file_id), replica.list_awaited_pins(file_id))
             };
             if let Some(remaining_time) = remaining_time {
                 sleep(remaining_time.min(POLL_INTERVAL)).await;
-            } else if !holder_ids.is_empty() && (is_latest || !has_id_prefix(file_id, selector)) {
-                return Err(self.describe_erased_version(file_id, &holder_ids));
+                continue;
+            }
+            if !pins.is_empty() && (is_latest || !has_id_prefix(file_id, selector)) {
+                // Most of them belong to validly retracted files, whose pins stay for the grace period.
+                if pins.keys().any(|file_ref| !queried_refs.contains(file_ref)) {
+                    queried_refs.extend(pins.keys().copied());
+                    pinned_ids.extend(identify_pins(self.0, &pins).await);
+                    continue;
+                }
+                let replica = self.0.lock_replica();
+                let may_be_erased = |id: &FileId| replica.log().is_number_erased(id.share_number());
+                pins.retain(|file_ref, _| pinned_ids.get(file_ref).is_none_or(may_be_erased));
+                drop(replica);
+                if !pins.is_empty() {
+                    return Err(self.describe_erased_version(file_id, &pins.into_values().flatten().collect()));
+                }
+            }
             // A republication that has just ended the wait can change the selection.
-            } else if self.select_fetched(selector, is_latest)? == file_id {
+            if self.select_fetched(selector, is_latest)? == file_id {
                 return Ok(file_id);
             }
         }
@@ -182,7 +199,7 @@ impl FileVersions<'_> {
     fn is_one_stack(&self, file_ids: &[FileId]) -> bool {
         let Ok(stack) = self.0.lock_replica().log().get_version_stack(file_ids[0]) else { return false };
         let version_ids: HashSet<_> = stack.iter_versions().map(|version| version.file_id).collect();
-        file_ids.iter().all(|file_id| version_ids.contains(file_id) || stack.lost_ids().contains(file_id))
+        file_ids.iter().all(|file_id| version_ids.contains(file_id) || stack.is_lost(*file_id))
     }
 }
 

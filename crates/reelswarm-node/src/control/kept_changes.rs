@@ -1,7 +1,7 @@
 //! Finds the shares and retractions that a removal keeps, and completes their undoing.
 //!
-//! The log has neither a clock nor the name of a file that its own device has retracted. Both come from this device's audit
-//! record, which a thief cannot backdate.
+//! The log has neither a clock nor the name of a file that its own device has retracted. Both come from audit records, which a
+//! thief cannot backdate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -15,8 +15,8 @@ use tokio::time::timeout;
 
 use super::Control;
 use super::fleet::{NamedDevice, name_devices};
+use super::receipts::{Receipts, add_witnessed_receipts, read_receipts};
 use super::selector::{CandidateKind, select_candidate};
-use crate::audit::AuditAction;
 use crate::error::{ErrorKind, NodeError};
 use crate::transport::WeakTransport;
 use crate::wall_clock::get_unix_seconds;
@@ -94,8 +94,8 @@ impl ChangeSelector<'_> {
             )
         });
         let unidentified_warning = (has_unidentified_files && self.max_age.is_some()).then(|| {
-            "files that were retracted before this device listed them stay retracted; `reelswarm recover` shows their \
-             IDs, and `reelswarm restore ID` lists one again"
+            "files that were retracted before this device listed them stay retracted, unless a running device has a \
+             record of them; `reelswarm recover` shows their IDs, and `reelswarm restore ID` lists one again"
                 .to_owned()
         });
         Ok((selected, warnings.chain(unidentified_warning).collect()))
@@ -117,6 +117,9 @@ impl ChangeSelector<'_> {
                 .collect()
         };
         let mut receipts = read_receipts(control, &sibling_ids).await?;
+        if self.max_age.is_some() {
+            add_witnessed_receipts(control, author_ids, &mut receipts).await;
+        }
         let (replica, now) = (control.lock_replica(), get_unix_seconds());
         let log = replica.log();
         let min_retraction_time = now.saturating_sub(self.grace_period.as_secs());
@@ -140,8 +143,10 @@ impl ChangeSelector<'_> {
                 receipts.entry(FileChange { author, file_id, is_retraction: true }).or_default();
             }
         }
-        let has_unidentified_files = (author_ids.iter())
-            .any(|&author| log.has_unidentified_retractions(author, receipts.keys().map(|change| change.file_id)));
+        let has_unidentified_files = author_ids.iter().any(|&author| {
+            let known_ids = receipts.keys().map(|change| change.file_id);
+            !log.list_unidentified_retractions(author, known_ids).as_slice().is_empty()
+        });
         receipts.retain(|change, (_, received_at)| {
             let is_selectable = *received_at >= min_retraction_time
                 || undated_changes.contains(change)
@@ -164,9 +169,6 @@ impl ChangeSelector<'_> {
         Ok((changes.filter(is_candidate).collect(), has_unidentified_files))
     }
 }
-
-/// The file name and the time of arrival of each change.
-type Receipts = BTreeMap<FileChange, (String, u64)>;
 
 /// A sharing device repeats a sibling's retraction by itself, so no age selects that. Returns the repetitions since
 /// `min_time` whose original this device has not recorded.
@@ -195,25 +197,6 @@ pub(super) async fn list_expired_retractions(
     Ok(changes)
 }
 
-async fn read_receipts(control: &Control, author_ids: &BTreeSet<DeviceId>) -> Result<Receipts, NodeError> {
-    let (mut receipts, mut next_cursor) = (BTreeMap::new(), Some(0).filter(|_| !author_ids.is_empty()));
-    while let Some(cursor) = next_cursor {
-        let records;
-        (records, next_cursor) = control.read_audit_page(cursor).await?;
-        for record in records.into_iter().filter(|record| author_ids.contains(&record.device_id)) {
-            if let (AuditAction::Share | AuditAction::Retract, Some(file_id)) = (record.action, record.file_id) {
-                let change = FileChange {
-                    author: record.device_id,
-                    file_id,
-                    is_retraction: record.action == AuditAction::Retract,
-                };
-                receipts.entry(change).or_insert((record.file_name.unwrap_or_default(), record.recorded_at));
-            }
-        }
-    }
-    Ok(receipts)
-}
-
 fn select_file<'a>(
     changes: impl IntoIterator<Item = &'a KeptChange>,
     selector: &str,
@@ -223,7 +206,7 @@ fn select_file<'a>(
     select_candidate(files, selector, kind)
 }
 
-/// Fails if undoing `changes` would split the index (I15), because a device is known to run a release that ignores it.
+/// Fails if undoing `changes` would split the index (I15), because a device may run a release that ignores it.
 fn check_release_support(control: &Control, changes: &[KeptChange]) -> Result<(), NodeError> {
     let Some(transport) = control.0.transport.get().and_then(WeakTransport::upgrade) else { return Ok(()) };
     let replica = control.lock_replica();
@@ -231,14 +214,17 @@ fn check_release_support(control: &Control, changes: &[KeptChange]) -> Result<()
     let other_ids = log.list_unselected_files(&Vec::from_iter(changes.iter().map(|kept| kept.change)));
     let is_outdated = |id: &DeviceId| {
         changes.iter().all(|kept| kept.change.author != *id)
-            && transport.get_peer_version(*id).is_some_and(|version| version < RANGE_REVOCATION_WIRE_VERSION)
+            && match transport.get_peer_version(*id) {
+                Some(version) => version < RANGE_REVOCATION_WIRE_VERSION,
+                None => *id != control.device_id() && !log.supports_range_revocations(*id),
+            }
     };
     let devices = Vec::from_iter(log.iter_current_device_ids().filter(is_outdated).map(|id| NamedDevice::new(log, id)));
     let Some(other_id) = other_ids.first().filter(|_| !devices.is_empty()) else { return Ok(()) };
     Err(NodeError::refusal(format!(
-        "nothing was changed: the same command retracted {} other files, such as {other_id}, and the release on {} cannot \
-         list only some of them again. Upgrade those devices first, or undo all of the files with --undo of `remove` or \
-         `reject`. `remove` without undo options works meanwhile",
+        "nothing was changed: the same command retracted {} other files, such as {other_id}, and {} did not last run \
+         a release that can list only some of them again. Upgrade and start those devices, remove them, or undo all of \
+         the files with --undo of `remove` or `reject`. `remove` without undo options works meanwhile",
         other_ids.len(),
         name_devices(devices.iter())
     )))

@@ -26,10 +26,13 @@ mod listing;
 mod maintenance;
 mod member_names;
 mod membership;
+mod missed_members;
 mod outputs;
 mod path_probe;
 mod pending_removals;
+mod pinned_files;
 mod readiness;
+mod receipts;
 mod recent_retractions;
 mod reinstatement;
 mod removal;
@@ -46,6 +49,7 @@ mod unconfirmed;
 mod unconfirmed_cache;
 mod unsaved_shares;
 mod views;
+mod witnesses;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -76,6 +80,7 @@ pub use self::invitations::{DEFAULT_INVITATION_LIFETIME, UnusedInvitation, list_
 pub use self::kept_changes::{ChangeSelector, restore_file};
 pub use self::listing::{FileAttributes, FileSelection};
 pub(crate) use self::maintenance::{start_maintenance, update_contacts};
+pub(crate) use self::missed_members::run_missed_member_checks;
 pub(crate) use self::path_probe::{PathFault, diagnose_path};
 pub use self::readiness::Freshness;
 use self::readiness::get_node_state;
@@ -92,6 +97,7 @@ pub(crate) use self::unconfirmed_cache::run_cache_reviews;
 use self::unsaved_shares::FailedShareTable;
 pub use self::unsaved_shares::UnsavedShare;
 pub use self::views::*;
+pub(crate) use self::witnesses::WitnessQuery;
 use crate::audit::AuditLog;
 use crate::blocking::run_blocking;
 use crate::data_directory::DataDirectory;
@@ -143,6 +149,7 @@ struct Shared {
     invitations: Mutex<InvitationTable>,
     /// Held from the last check of a token until its admission is in the log.
     admission_lock: tokio::sync::Mutex<()>,
+    admissions: missed_members::AdmissionTimes,
     removals: pending_removals::RemovalState,
     transport: OnceLock<WeakTransport>,
     /// Locked after `replica`.

@@ -15,6 +15,7 @@ use super::change_times::ChangeTimes;
 use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
 use super::maintenance::{Restoration, ScrubProgress};
+use super::missed_members::AdmissionTimes;
 use super::outputs::PublishedOutputs;
 use super::storage::convert_usage;
 use super::unsaved_shares::FailedShareTable;
@@ -107,6 +108,7 @@ impl Control {
             clock: Mutex::default(),
             machine: Mutex::new(machine),
             share_monitor: ShareMonitor::new(&replica),
+            admissions: AdmissionTimes::new(replica.log()),
             replica: Mutex::new(replica),
             has_actions: Notify::new(),
             changes: watch::Sender::default(),

@@ -8,12 +8,13 @@ use reelswarm_crypto::FileId;
 use reelswarm_store::{DatabaseBatch, LocalRecord};
 use tokio::sync::watch;
 
+use super::id_gaps::IdGaps;
 use super::{EventKind, EventPage, FileEvent};
 use crate::blocking::run_blocking;
 use crate::data_directory::{DataDirectory, describe_io_error, replace_private_file};
 use crate::error::{ErrorKind, NodeError};
 use crate::local_path::LocalPath;
-use crate::wall_clock::get_unix_seconds;
+use crate::wall_clock::{get_unix_seconds, get_unix_time};
 
 const KEY_PREFIX: &[u8] = b"event/";
 /// About 4 MB. A further event replaces the oldest one.
@@ -24,13 +25,13 @@ const RESERVED_ID_COUNT: u64 = 1000;
 struct State {
     /// In order of their IDs.
     events: VecDeque<FileEvent>,
-    /// The latest event that is on disk.
+    /// The latest event that is on disk, or the end of a later gap.
     durable_id: u64,
 }
 
 impl State {
     fn get_last_id(&self) -> u64 {
-        self.events.back().map_or(self.durable_id, |event| event.event_id)
+        self.events.back().map_or(self.durable_id, |event| event.event_id.max(self.durable_id))
     }
 
     fn iter_events_after(&self, event_id: u64) -> impl Iterator<Item = &FileEvent> {
@@ -44,6 +45,7 @@ pub(crate) struct EventLog {
     reservation_path: PathBuf,
     /// No client has seen a higher ID.
     reserved_id: tokio::sync::Mutex<u64>,
+    gaps: IdGaps,
 }
 
 impl EventLog {
@@ -54,9 +56,11 @@ impl EventLog {
         events.sort_unstable_by_key(|event| event.event_id);
         let reservation_path = directory.path().join("event-id");
         let reserved_id = fs::read_to_string(&reservation_path).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
-        let durable_id = events.last().map_or(reserved_id, |event| event.event_id);
+        let last_id = events.last().map_or(reserved_id, |event| event.event_id);
+        let gaps = IdGaps::load(directory, last_id, MAX_EVENT_COUNT, get_unix_time());
+        let durable_id = last_id.max(gaps.get_last_id());
         let state = watch::Sender::new(State { events: events.into(), durable_id });
-        Self { state, reservation_path, reserved_id: reserved_id.into() }
+        Self { state, reservation_path, reserved_id: reserved_id.into(), gaps }
     }
 
     /// A failure is repeated with the next event, so that a full disk delays no event that the database has stored.
@@ -101,7 +105,9 @@ impl EventLog {
         }
         let events: Vec<_> =
             state.iter_events_after(since).take_while(|event| event.event_id <= last_event_id).cloned().collect();
-        Ok(EventPage { missed_count: last_event_id - since - events.len() as u64, events, last_event_id })
+        let missed_count =
+            (last_event_id - since).saturating_sub(self.gaps.count_ids_after(since) + events.len() as u64);
+        Ok(EventPage { missed_count, events, last_event_id })
     }
 
     pub async fn wait_for_event_after(&self, event_id: u64) {
@@ -150,6 +156,36 @@ mod tests {
         for log in [log, EventLog::load(&Vec::from_iter(records), &directory)] {
             let page = log.read_page(Some(2)).unwrap();
             assert_eq!((page.missed_count, page.events[0].event_id, page.last_event_id), (3, 6, MAX_EVENT_COUNT + 5));
+        }
+    }
+
+    #[test]
+    fn restored_directory_skips_the_ids_that_clients_may_have_seen_and_counts_none_as_missed() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::new(root.path());
+        fs::write(directory.identity_path(), "").unwrap();
+        let write_event = |log: &EventLog| {
+            log.append_event(EventKind::Saved, FileId::from_bytes([1; FileId::LENGTH]), None, None, None);
+            let (batch, last_id) = log.build_batch().unwrap();
+            log.confirm_write(last_id);
+            Vec::from_iter(batch.local_records.into_iter().map(|(key, value)| (key, value.unwrap())))
+        };
+        let backup = write_event(&EventLog::load(&[], &directory));
+        let log = EventLog::load(&backup, &directory);
+        write_event(&log);
+        assert_eq!(log.read_page(None).unwrap().last_event_id, 2);
+
+        let change_time = directory.read_identity_change_time().unwrap();
+        while directory.read_identity_change_time().unwrap() == change_time {
+            fs::write(directory.identity_path(), "restored").unwrap();
+        }
+        // The gap outlasts a start without an event.
+        drop(EventLog::load(&backup, &directory));
+        let log = EventLog::load(&backup, &directory);
+        write_event(&log);
+        for (since, event_count) in [(0, 2), (2, 1)] {
+            let page = log.read_page(Some(since)).unwrap();
+            assert_eq!((page.events.len(), page.missed_count), (event_count, 0), "since={since}");
         }
     }
 }

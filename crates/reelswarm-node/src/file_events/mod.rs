@@ -2,6 +2,7 @@
 //!
 //! Invariant: a client sees an event only once it is on disk, so no restart gives its ID to another event.
 
+mod id_gaps;
 mod log;
 mod shares;
 

@@ -62,7 +62,7 @@ impl Durability {
         self.is_sealing(file_id, state) || (is_live_share && !self.shares.contains_key(&file_id))
     }
 
-    /// Fails this device's pending share once no complete copy is known and no replica gains pieces.
+    /// Fails this device's pending share once no complete, readable copy is known and no replica gains pieces.
     pub(super) fn review_share_source(
         &mut self,
         file_id: FileId,
@@ -75,16 +75,23 @@ impl Durability {
             replica_bytes = contacts.values().map(|contact| contact.completed_bytes).max().unwrap_or(0);
             has_complete_replica = contacts.values().any(|contact| contact.has_every_piece(*size_bytes, context.now));
         }
-        // An absent holder may return, and cannot have evicted a pin.
+        // A restored database can lack the only copy of the `Rekey` under which the file key is wrapped.
+        let has_key_epochs = context.log.has_dependencies(file_id);
+        // An absent holder may return, and cannot have evicted a pin. It has pinned only with those epochs.
         let is_source = |(device_id, holding): (DeviceId, Holding)| {
-            device_id != self.device_id && (holding.is_pinned || !self.detector.is_absent(device_id))
+            device_id != self.device_id
+                && (holding.is_pinned || (has_key_epochs && !self.detector.is_absent(device_id)))
         };
-        let has_source = self.copies.get_copy(file_id).is_some_and(|copy| copy.has_every_piece())
-            || has_complete_replica
+        let has_complete_copy = self.copies.get_copy(file_id).is_some_and(|copy| copy.has_every_piece());
+        let has_source = (has_key_epochs && (has_complete_copy || has_complete_replica))
             || context.log.list_holders(file_id).into_iter().any(is_source);
         let previous_loss_time = watch.loss_time.take();
         match self.shares.get(&file_id) {
             Some(ShareRecord::Failed { .. }) if has_source => self.resume_share(file_id),
+            // The arrival of an epoch marks no file.
+            Some(ShareRecord::Failed { .. }) if !has_key_epochs => {
+                self.timers.schedule_timer(file_id, context.now + ANNOUNCEMENT_TIMEOUT)
+            }
             Some(_) => {}
             None => {
                 let has_progress = replica_bytes > watch.max_replica_bytes;
@@ -95,16 +102,16 @@ impl Durability {
                     if context.now < deadline {
                         self.timers.schedule_timer(file_id, deadline);
                     } else {
-                        self.fail_lost_share(file_id);
+                        self.fail_lost_share(file_id, if has_key_epochs { "only complete copy" } else { "key" });
                     }
                 }
             }
         }
     }
 
-    /// Fails a pending share of which no complete copy is left. The remaining pieces become cache.
-    fn fail_lost_share(&mut self, file_id: FileId) {
-        let reason = "its only complete copy was lost before it was saved; retract it and share the file again".into();
+    /// Fails a pending share that cannot be saved without `lost_part`. The remaining pieces become cache.
+    fn fail_lost_share(&mut self, file_id: FileId, lost_part: &str) {
+        let reason = format!("its {lost_part} was lost before it was saved; retract it and share the file again");
         self.copies.unseed_file(file_id);
         self.copies.end_pin(file_id);
         self.set_share_record(file_id, ShareRecord::Failed { reason });

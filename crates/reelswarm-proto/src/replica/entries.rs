@@ -2,7 +2,7 @@
 
 use rand::CryptoRng;
 use reelswarm_crypto::DeviceId;
-use reelswarm_log::{EntryKind, GroupId, InsertOutcome, Payload, VerifiedEntry, verify_entries};
+use reelswarm_log::{EntryKind, FIRST_MACHINE_VERSION, GroupId, InsertOutcome, Payload, VerifiedEntry, verify_entries};
 
 use super::{Action, Core, Replica};
 use crate::sync::{BatchId, EntryOrigin};
@@ -155,7 +155,8 @@ impl Replica {
     }
 }
 
-/// A later version shows that the device has run before, on another machine.
+/// A later version shows that the device has run before, on another machine or with an earlier release.
 fn is_first_machine(entry: &VerifiedEntry) -> bool {
-    entry.kind() == EntryKind::Machine && matches!(entry.decode_payload(), Some(Payload::Machine { version: 0, .. }))
+    entry.kind() == EntryKind::Machine
+        && matches!(entry.decode_payload(), Some(Payload::Machine { version: FIRST_MACHINE_VERSION, .. }))
 }

@@ -2,9 +2,9 @@
 //!
 //! Until then, any name or stack of versions may lack a file. The wait has to end, because nobody else may ever have had
 //! the share. Running devices get a timeout. A stopped one is awaited if it pins a file that the log lacks: the erased
-//! share's ID is unknown, so any such pin may be its.
+//! share's ID is unknown, so any such pin may be its, unless the driver finds the ID of the pinned file.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, ShareNumber};
@@ -101,11 +101,12 @@ impl ErasedFiles {
         (now < deadline).then(|| deadline - now)
     }
 
-    pub fn list_awaited_holders(&self, file_id: FileId, log: &Log) -> BTreeSet<DeviceId> {
+    pub fn list_awaited_pins(&self, file_id: FileId, log: &Log) -> BTreeMap<FileRef, Vec<DeviceId>> {
         if !self.has_erased_successor(file_id, log) {
-            return BTreeSet::new();
+            return BTreeMap::new();
         }
-        self.awaited_pins.file_refs.iter().flat_map(|&file_ref| log.list_unresolved_pinners(file_ref)).collect()
+        let pins = self.awaited_pins.file_refs.iter().map(|&pin| (pin, log.list_unresolved_pinners(pin)));
+        pins.filter(|(_, holder_ids)| !holder_ids.is_empty()).collect()
     }
 
     /// Whether an erased share may be a later version of `file_id`.

@@ -1,10 +1,10 @@
 //! Read-only access to a replica's state.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId, FileKey};
-use reelswarm_log::{Author, Log, VerifiedEntry, VersionError};
+use reelswarm_log::{Author, FileRef, Log, VerifiedEntry, VersionError};
 
 use super::{Backlog, FileDurability, LocalCopy, RecoverableFile, Replica, ReplicaError, ShareStatus, StorageStatus};
 use crate::sync::{SyncState, Synchronizer};
@@ -91,9 +91,9 @@ impl Replica {
         self.maintenance.erased_files.get_remaining_time(file_id, &self.core)
     }
 
-    /// Returns the devices that may still republish an erased later version of `file_id` after that wait.
-    pub fn list_awaited_holders(&self, file_id: FileId) -> BTreeSet<DeviceId> {
-        self.maintenance.erased_files.list_awaited_holders(file_id, &self.core.log)
+    /// Returns the pins that may still be of an erased later version of `file_id` after that wait, with their holders.
+    pub fn list_awaited_pins(&self, file_id: FileId) -> BTreeMap<FileRef, Vec<DeviceId>> {
+        self.maintenance.erased_files.list_awaited_pins(file_id, &self.core.log)
     }
 
     /// Also fails while a retraction that is not valid has compacted a later version, which no device has republished yet.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 use reelswarm_log::{EntryKind, FileState};
-use reelswarm_proto::replica::{Command, CommandOutput, Event};
+use reelswarm_proto::replica::{Command, CommandOutput, Event, ShareState};
 
 use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT, describe_file};
 use crate::node::StoredCopy;
@@ -43,6 +43,57 @@ fn version_whose_only_copy_is_lost_leaves_the_stack_until_the_copy_returns() {
 }
 
 #[test]
+fn successor_of_the_latest_version_also_replaces_a_lost_one_whose_copy_returns() {
+    let mut cluster = Cluster::new("abc", 1);
+    let (first_id, _) = cluster.save_file(0);
+    cluster.nodes.iter_mut().for_each(|node| node.fetch_bytes_per_second = FILE_BYTES / 10);
+    let lost_id = share_version(&mut cluster, 0, first_id);
+    cluster.advance_clock(Duration::from_secs(3));
+    let lost_copy = cluster.nodes[0].disk.copies.remove(&lost_id).unwrap();
+    cluster.send_event(0, Event::CopyDamaged(lost_id));
+    cluster.advance_clock(TIMEOUT + Duration::from_secs(5));
+    assert_eq!(cluster.get_replica(0).select_latest_version(first_id), Ok(first_id));
+    let third_id = share_version(&mut cluster, 0, first_id);
+    cluster.wait_until_saved(0, third_id);
+
+    cluster.stop_node(0);
+    cluster.nodes[0].disk.copies.insert(lost_id, lost_copy);
+    cluster.start_node(0);
+    cluster.wait_until_saved(0, lost_id);
+    assert_eq!(cluster.get_replica(1).select_latest_version(first_id), Ok(third_id));
+}
+
+#[test]
+fn share_whose_rekey_is_lost_fails_until_the_rekey_returns() {
+    let mut cluster = Cluster::new("abcd", 3);
+    let (first_id, _) = cluster.save_file(0);
+    // It has joined first, so every earlier epoch of the others is wrapped for it.
+    cluster.stop_node(1);
+    cluster.nodes[0].partition = 1;
+    cluster.remove_device(1);
+    cluster.wait_until(|cluster| cluster.nodes[0].disk.entries.values().any(|entry| entry.kind() == EntryKind::Rekey));
+    cluster.advance_clock(Duration::from_secs(1));
+    let second_id = share_version(&mut cluster, 0, first_id);
+    cluster.advance_clock(Duration::from_secs(1));
+    cluster.stop_node(0);
+    let rekeys =
+        Vec::from_iter(cluster.nodes[0].disk.entries.extract_if(.., |_, entry| entry.kind() == EntryKind::Rekey));
+    cluster.nodes[0].partition = 0;
+    cluster.start_node(0);
+    cluster.wait_until_converged();
+    assert!(cluster.get_replica(0).log().has_unresolved_epochs(second_id));
+
+    cluster.advance_clock(2 * TIMEOUT);
+    let status = cluster.get_share_status(0, second_id);
+    assert!(status.state == ShareState::Failed && status.reason.as_ref().unwrap().contains("its key"), "{status:?}");
+    assert_eq!(cluster.get_replica(2).select_latest_version(first_id), Ok(first_id));
+
+    cluster.send_event(2, Event::EntriesReceived(rekeys.iter().map(|(_, entry)| entry.as_bytes().to_vec()).collect()));
+    cluster.advance_clock(TIMEOUT);
+    cluster.wait_until_saved(0, second_id);
+}
+
+#[test]
 fn erased_version_is_awaited_until_its_stopped_holder_returns() {
     const OBSERVER: usize = 4;
     let mut cluster = Cluster::new("aaaaa", 2);
@@ -74,14 +125,14 @@ fn erased_version_is_awaited_until_its_stopped_holder_returns() {
             (replica.get_republication_wait(first_id), replica.select_latest_version(first_id)),
             (None, Ok(first_id))
         );
-        assert!(!replica.list_awaited_holders(first_id).is_empty());
-        assert!(replica.list_awaited_holders(other_id).is_empty());
+        assert!(!replica.list_awaited_pins(first_id).is_empty());
+        assert!(replica.list_awaited_pins(other_id).is_empty());
         cluster.start_node(OBSERVER);
     }
     (1..OBSERVER).for_each(|index| cluster.start_node(index));
     cluster.wait_until(|cluster| {
         let replica = cluster.get_replica(OBSERVER);
-        replica.get_republication_wait(first_id).is_none() && replica.list_awaited_holders(first_id).is_empty()
+        replica.get_republication_wait(first_id).is_none() && replica.list_awaited_pins(first_id).is_empty()
     });
     assert!(cluster.get_replica(OBSERVER).select_latest_version(first_id).is_err());
 }

@@ -3,7 +3,8 @@
 Steps: ben's laptop is cut off. dan joins the group. Afterwards ben runs `share --no-wait`; the share is pending. The
 laptop reconnects, learns of dan, and reports the share as saved, without a warning.
 Promise: M5 ("every current member gets a new file's key"). B14 withholds keys only from members who join later.
-Expected: within 45 s of `saved`, dan can fetch the file.
+Expected: within 45 s of `saved`, dan can fetch the file. eve, who joins just after the share, cannot.
+--site: cleo is cut off together with ben, so he does not become isolated at once.
 --control: dan joins before the laptop is cut off.
 """
 
@@ -13,6 +14,7 @@ import sys
 import lib
 
 IS_CONTROL = "--control" in sys.argv
+IS_SITE = "--site" in sys.argv
 
 
 def add_device(world, name, **options):
@@ -49,12 +51,13 @@ def run_scenario(world):
     ana, ben, cleo = (add_device(world, name) for name in ("ana", "ben", "cleo"))
     dan = add_device(world, "dan") if IS_CONTROL else None
     wait_for_convergence(world, world.nodes)
-    world.cut([ben])
+    world.cut([ben, cleo] if IS_SITE else [ben])
     dan = dan or add_device(world, "dan")
-    wait_for_convergence(world, [ana, cleo, dan])
-    assert lib.wait(lambda: ben.state() == "isolated", 40, 1)
+    wait_for_convergence(world, [ana, dan] if IS_SITE else [ana, cleo, dan])
+    assert IS_SITE or lib.wait(lambda: ben.state() == "isolated", 40, 1)
     file_id = run_checked(ben, "share", world.source(50_000), "--name", "cut.mov", "--no-wait")["file_id"]
     assert lib.wait(lambda: list_names(ben) == ["cut.mov"], 20, 1)
+    eve = add_device(world, "eve")
     world.heal()
     wait_for_convergence(world, world.nodes)
     assert lib.wait(lambda: run_checked(ben, "status", file_id)["state"] == "saved", 60, 1)
@@ -64,6 +67,9 @@ def run_scenario(world):
     world.expect(
         results[-1][0] == 0, "dan, who joined before the share, fetches it", results[-1][0], results[-1][1].get("error")
     )
+    wait_for_convergence(world, world.nodes)
+    result = fetch_file(world, eve, file_id)
+    world.expect(result[0] == 5, "eve, who joined after the share, has no key", result)
 
 
 lib.run(run_scenario, sys.argv[1])

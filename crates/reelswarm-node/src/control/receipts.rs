@@ -1,0 +1,117 @@
+//! When shares and retractions arrived, according to the audit record of this device or, failing that, of others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_log::{FileChange, ShareRanges};
+use reelswarm_proto::sync::Presence;
+use serde::{Deserialize, Serialize};
+
+use super::Control;
+use super::witnesses::{WitnessQuery, ask_witnesses};
+use crate::audit::AuditAction;
+use crate::error::NodeError;
+use crate::wall_clock::get_unix_seconds;
+
+/// Each reads its whole audit record.
+const MAX_WITNESS_COUNT: usize = 8;
+/// These fit into one guest request and one reply. The caller warns about the files that stay unidentified.
+const MAX_QUERIED_RANGE_COUNT: usize = 8192;
+const MAX_WITNESSED_RETRACTION_COUNT: usize = 3000;
+
+/// The file name and the time of arrival of each change.
+pub(super) type Receipts = BTreeMap<FileChange, (String, u64)>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct WitnessedRetraction {
+    file_id: FileId,
+    name: String,
+    share_age_seconds: u64,
+    retraction_age_seconds: u64,
+}
+
+pub(super) async fn read_receipts(control: &Control, author_ids: &BTreeSet<DeviceId>) -> Result<Receipts, NodeError> {
+    let (mut receipts, mut next_cursor) = (BTreeMap::new(), Some(0).filter(|_| !author_ids.is_empty()));
+    while let Some(cursor) = next_cursor {
+        let records;
+        (records, next_cursor) = control.read_audit_page(cursor).await?;
+        for record in records.into_iter().filter(|record| author_ids.contains(&record.device_id)) {
+            if let (AuditAction::Share | AuditAction::Retract, Some(file_id)) = (record.action, record.file_id) {
+                let change = FileChange {
+                    author: record.device_id,
+                    file_id,
+                    is_retraction: record.action == AuditAction::Retract,
+                };
+                receipts.entry(change).or_insert((record.file_name.unwrap_or_default(), record.recorded_at));
+            }
+        }
+    }
+    Ok(receipts)
+}
+
+/// Returns the latest retractions by `author` of its files in `ranges`, if this device has recorded the share too.
+pub(super) async fn list_witnessed_retractions(
+    control: &Control,
+    author: DeviceId,
+    ranges: &ShareRanges,
+) -> Result<Vec<WitnessedRetraction>, NodeError> {
+    let (receipts, now) = (read_receipts(control, &BTreeSet::from([author])).await?, get_unix_seconds());
+    let retractions =
+        receipts.iter().filter(|(change, _)| change.is_retraction && is_in_ranges(change.file_id, author, ranges));
+    let mut retractions = Vec::from_iter(retractions.filter_map(|(change, (_, retracted_at))| {
+        let (name, shared_at) = receipts.get(&FileChange { is_retraction: false, ..*change })?;
+        Some(WitnessedRetraction {
+            file_id: change.file_id,
+            name: name.clone(),
+            share_age_seconds: now.saturating_sub(*shared_at),
+            retraction_age_seconds: now.saturating_sub(*retracted_at),
+        })
+    }));
+    retractions.sort_by_key(|retraction| retraction.retraction_age_seconds);
+    retractions.truncate(MAX_WITNESSED_RETRACTION_COUNT);
+    Ok(retractions)
+}
+
+fn is_in_ranges(file_id: FileId, sharer_id: DeviceId, ranges: &ShareRanges) -> bool {
+    file_id.device() == sharer_id && ranges.contains_range(file_id.share_number().into())
+}
+
+/// Adds the files that `author_ids` have shared and retracted before this device listed them. The earliest arrival counts,
+/// because a witness may have been off too. The time of the share decides whether an undone retraction lists the file.
+pub(super) async fn add_witnessed_receipts(
+    control: &Control,
+    author_ids: &BTreeSet<DeviceId>,
+    receipts: &mut Receipts,
+) {
+    let witness_ids: BTreeSet<_> = {
+        let replica = control.lock_replica();
+        let is_witness = |id: &DeviceId| {
+            !author_ids.contains(id)
+                && replica.log().may_receive_keys(*id)
+                && replica.synchronizer().get_presence(*id) != Presence::Unreachable
+        };
+        replica.log().iter_current_device_ids().filter(is_witness).collect()
+    };
+    for &author in author_ids {
+        let known_ids = receipts.keys().map(|change| change.file_id);
+        let ranges = control.lock_replica().log().list_unidentified_retractions(author, known_ids);
+        let ranges = ShareRanges::from_iter(ranges.as_slice().iter().copied().take(MAX_QUERIED_RANGE_COUNT));
+        if ranges.as_slice().is_empty() {
+            continue;
+        }
+        let query = WitnessQuery::Retractions { device_id: author, ranges: ranges.clone() };
+        ask_witnesses(control, witness_ids.clone(), MAX_WITNESS_COUNT, query, |_, answer| {
+            let now = get_unix_seconds();
+            for file in answer.retractions.into_iter().filter(|file| is_in_ranges(file.file_id, author, &ranges)) {
+                for (is_retraction, age) in [(false, file.share_age_seconds), (true, file.retraction_age_seconds)] {
+                    let change = FileChange { author, file_id: file.file_id, is_retraction };
+                    let (_, received_at) = receipts.entry(change).or_insert_with(|| (file.name.clone(), now));
+                    *received_at = now.saturating_sub(age).min(*received_at);
+                }
+            }
+            ControlFlow::Continue(())
+        })
+        .await;
+    }
+}
