@@ -175,7 +175,7 @@ pub enum ClientCommand {
         #[arg(long, value_name = "ID")]
         device: Option<String>,
         /// Also list the shares and retractions within this time, such as 12h or 2d, that a removal keeps
-        #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+        #[arg(long, value_name = "AGE", value_parser = parse_age)]
         since: Option<Seconds>,
     },
     /// Make permanent the entries of a removed member or device that `unconfirmed` has shown
@@ -225,7 +225,7 @@ pub enum ClientCommand {
     /// Export the shares, fetches, retractions and membership changes that this device made or saw
     Audit {
         /// Only records within this time, such as 12h or 30d
-        #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+        #[arg(long, value_name = "AGE", value_parser = parse_age)]
         newer_than: Option<Seconds>,
         /// Print CSV with full IDs
         #[arg(long)]
@@ -269,7 +269,7 @@ pub struct OwnFileArguments {
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     pub tag: Option<String>,
     /// Your files that were shared at least this long ago, such as 90d
-    #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+    #[arg(long, value_name = "AGE", value_parser = parse_age)]
     pub older_than: Option<Seconds>,
     /// List the files and change nothing
     #[arg(long)]
@@ -428,10 +428,10 @@ pub struct ListArguments {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub max_size: Option<u64>,
     /// Only files shared within this time, such as 12h or 7d
-    #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+    #[arg(long, value_name = "AGE", value_parser = parse_age)]
     pub newer_than: Option<Seconds>,
     /// Only files shared at least this long ago
-    #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+    #[arg(long, value_name = "AGE", value_parser = parse_age)]
     pub older_than: Option<Seconds>,
     /// Only files that this device seeds or pins
     #[arg(long)]
@@ -523,7 +523,7 @@ pub struct UndoArguments {
     #[arg(long = "undo", value_name = "FILE")]
     pub undone_files: Vec<String>,
     /// After a theft: also undo the target's shares and retractions that arrived within this time, such as 12h or 2d
-    #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+    #[arg(long, value_name = "AGE", value_parser = parse_age)]
     pub undo_since: Option<Seconds>,
 }
 
@@ -561,6 +561,14 @@ pub fn build_path_parser() -> impl TypedValueParser<Value = LocalPath> {
 /// Accepts a number of seconds, or a duration with a unit.
 pub fn parse_seconds(text: &str) -> Result<Seconds, String> {
     text.parse::<f64>().or_else(|_| config::parse_duration(text).map(|duration| duration.as_secs_f64()))?.try_into()
+}
+
+/// Requires a unit, because a forgotten one would select nearly every file.
+fn parse_age(text: &str) -> Result<Seconds, String> {
+    match text.parse::<f64>() {
+        Ok(number) if number > 0.0 => Err(format!("it needs a unit, as in {text}d or {text}s")),
+        _ => parse_seconds(text),
+    }
 }
 
 /// Accepts a number of bytes, or a size with a unit.

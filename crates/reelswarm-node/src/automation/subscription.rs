@@ -352,7 +352,14 @@ impl Subscriber<'_> {
         taken_names.extend(jobs.iter().filter_map(|job| Some(job.path.file_name()?.to_str()?.to_owned())));
         let mut names = NameAllocator::new(taken_names);
         for file in files {
-            if let Some(job) = deliveries.get(&file.file_id) {
+            let mut delivery = deliveries.get(&file.file_id);
+            // That job can be one of a removed rule, and the user has asked for the file again.
+            if let Some(job) = delivery.filter(|job| self.rule.include_existing && job.state == JobState::Completed)
+                && matches!(tokio::fs::try_exists(&*job.path).await, Ok(false))
+            {
+                delivery = None;
+            }
+            if let Some(job) = delivery {
                 if job.should_retry && job.priority < self.rule.priority {
                     // The queue refuses this for a finished job.
                     let _ = queue.update_job(job.job_id, JobAction::SetPriority(self.rule.priority)).await;

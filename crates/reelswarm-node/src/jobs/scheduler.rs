@@ -338,13 +338,14 @@ impl<F: Fetcher> Scheduler<F> {
             .for_each(|(job_id, class)| classes.entry(self.jobs[job_id].file_id).or_default().push(*class));
         self.fetcher.set_classes(classes);
         let mut selected_ids = BTreeSet::from_iter(selected_jobs.into_keys());
-        // A manifest needs no bandwidth, so one at a time is written beside the fetches.
+        // A manifest needs no bandwidth, so one at a time on each volume is written beside the fetches.
         let due_jobs = finishing_jobs
             .into_iter()
             .filter(|job| self.activities.get(&job.job_id).is_none_or(|activity| activity.is_due(now)));
-        let (manifest_jobs, mtime_jobs): (Vec<_>, Vec<_>) = due_jobs.partition(|job| job.should_write_mhl);
-        let manifest_ids = manifest_jobs.into_iter().map(|job| job.job_id);
-        selected_ids.extend(manifest_ids.min_by_key(|job_id| !self.attempts.contains_key(job_id)));
+        let (mut manifest_jobs, mtime_jobs): (Vec<_>, Vec<_>) = due_jobs.partition(|job| job.should_write_mhl);
+        manifest_jobs.sort_by_key(|job| (job.mount_point.as_deref(), !self.attempts.contains_key(&job.job_id)));
+        manifest_jobs.dedup_by_key(|job| job.mount_point.clone());
+        selected_ids.extend(manifest_jobs.into_iter().map(|job| job.job_id));
         selected_ids.extend(mtime_jobs.into_iter().map(|job| job.job_id));
         let started_ids: BTreeSet<JobId> = self.attempts.keys().copied().collect();
         for &job_id in started_ids.difference(&selected_ids) {

@@ -50,7 +50,7 @@ impl Watcher<'_> {
         for (path, fingerprint) in items {
             self.review_item(path, fingerprint, is_other_directory).await;
         }
-        if self.state.unknown_shares.has_unnamed_share {
+        if self.state.is_restore_pending() {
             // The items of these shares are absent, and may return or be exported again.
             for (name, file_id) in &self.state.unknown_shares.file_ids {
                 if !name.contains('/') && !self.state.stacks.contains_item(name.as_ref()) {
@@ -101,7 +101,9 @@ impl Watcher<'_> {
             }
             _ => ItemStatus::Held(reason),
         };
-        if let Some(file_id) = unknown_id.filter(|_| !self.state.stacks.contains_item(path)) {
+        // After a plain restart, the share of that name can be the user's own, of an unrelated file.
+        let is_own_share = self.state.is_restore_pending() || matches!(status, ItemStatus::Shared(_));
+        if let Some(file_id) = unknown_id.filter(|_| is_own_share && !self.state.stacks.contains_item(path)) {
             self.state.stacks.start_stack(path, self.find_first_version(file_id));
         }
         self.set_record(path, ItemRecord::new(fingerprint, status));

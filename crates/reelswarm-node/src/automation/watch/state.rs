@@ -192,6 +192,11 @@ impl WatchState {
         self.unknown_shares.has_unnamed_share = true;
     }
 
+    /// Whether the items have not been reviewed since a restore.
+    pub(super) fn is_restore_pending(&self) -> bool {
+        self.unrecorded_period.is_some() && self.unknown_shares.has_unnamed_share
+    }
+
     /// Returns `None` for a damaged state, and for one of an earlier release.
     pub(super) async fn read_removed(path: PathBuf) -> Option<Self> {
         decode_line(&tokio::fs::read(&path).await.ok()?, &path).ok()?.ok()

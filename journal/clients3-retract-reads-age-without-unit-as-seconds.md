@@ -1,0 +1,23 @@
+# `retract --older-than 90` meant 90 seconds
+
+Found by the tester of the clients.
+
+## How it showed
+
+Without a terminal, a missing unit retracted nearly every file of the member.
+
+## Cause
+
+An age was parsed like a timeout.
+
+## Fix
+
+An age other than 0 needs a unit.
+
+## Test
+
+The script, which the tester saw fail without the fix.
+
+## Cost
+
+A script that passes plain seconds has to append `s`.
