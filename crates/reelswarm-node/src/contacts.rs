@@ -12,6 +12,10 @@ use serde_bytes::ByteBuf;
 use crate::data_directory::{DataDirectory, describe_io_error, read_optional_file, replace_private_file};
 use crate::error::NodeError;
 use crate::record::Record;
+use crate::transport::MAX_GUEST_REQUEST_BYTES;
+
+/// Covers the other fields and the checksum of a guest request.
+const REQUEST_OVERHEAD_BYTES: usize = 256;
 
 /// Encoded entries, without duplicates, in an order that suits insertion.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +36,11 @@ impl FromIterator<VerifiedEntry> for EntryList {
 impl EntryList {
     pub fn len(&self) -> usize {
         self.0.len()
+    }
+
+    /// The `Remove` of a device with thousands of entries exceeds a guest request, which the peer would never answer.
+    pub fn fits_guest_request(&self) -> bool {
+        postcard::to_stdvec(self).is_ok_and(|bytes| bytes.len() + REQUEST_OVERHEAD_BYTES <= MAX_GUEST_REQUEST_BYTES)
     }
 
     /// Fails if any entry is invalid, since no correct device sends one.

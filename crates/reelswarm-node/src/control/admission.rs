@@ -247,7 +247,9 @@ async fn run_presentation(control: Control, peer: DeviceId) {
         let (replica, own_id) = (control.lock_replica(), control.device_id());
         let reinstatement = (!replica.is_removed()).then(|| replica.log().list_removal_proof(own_id));
         let entries = list_credentials(replica.log(), own_id).chain(reinstatement.into_iter().flatten());
-        entries.take(MAX_PRESENTED_ENTRY_COUNT).collect()
+        let entries = EntryList::from_iter(entries.take(MAX_PRESENTED_ENTRY_COUNT));
+        // The admission chain suffices for a peer to answer with this device's removal.
+        if entries.fits_guest_request() { entries } else { list_credentials(replica.log(), own_id).collect() }
     };
     match control.send_guest_message(peer, GuestMessage::Present(credentials)).await {
         // The replica verifies the proof, so a peer cannot make this device believe in a removal that nobody signed.

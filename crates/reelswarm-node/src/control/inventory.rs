@@ -121,6 +121,10 @@ impl Control {
     /// Returns `None` if `device_id` does not answer, or runs an earlier build. A removed device learns of its removal.
     pub(super) async fn query_inventory(&self, device_id: DeviceId) -> Option<Inventory> {
         let mut removal_proof = EntryList::from_iter(self.lock_replica().log().list_removal_proof(device_id));
+        if !removal_proof.fits_guest_request() {
+            // A removed device also receives its removal in the reply to its own request.
+            removal_proof = EntryList::default();
+        }
         let mut inventory = Inventory::new();
         while !inventory.is_complete {
             let (removal_proof, previous_id) = (std::mem::take(&mut removal_proof), inventory.get_last_id());

@@ -48,7 +48,7 @@ use tokio::time::Instant;
 pub use self::callback::WeakTransport;
 pub(crate) use self::event_loop::spawn_on_event_loop;
 use self::frame::FrameKind;
-pub use self::frame::{FRAME_HEADER_BYTES, MAX_CONTROL_MESSAGE_BYTES};
+pub use self::frame::{FRAME_HEADER_BYTES, MAX_CONTROL_MESSAGE_BYTES, MAX_GUEST_REQUEST_BYTES};
 pub use self::handshake::request_as_guest;
 use self::handshake_pacer::HandshakePacer;
 use self::link::LinkHandle;
