@@ -67,7 +67,7 @@ pub(crate) struct StagedOutput {
 
 enum Content {
     File(LazyFile),
-    Tree(StagedTree),
+    Tree(Box<StagedTree>),
 }
 
 impl StagedOutput {
@@ -89,7 +89,7 @@ impl StagedOutput {
                 Content::File(LazyFile::new(&content_path, OFlags::WRONLY))
             }
             ShareKind::Directory => {
-                Content::Tree(StagedTree::create(&content_path, size_bytes).add_context("stage", path)?)
+                Content::Tree(StagedTree::create(&content_path, size_bytes).add_context("stage", path)?.into())
             }
         };
         Ok(Self::new(path, staging, content, size_bytes))
@@ -105,7 +105,7 @@ impl StagedOutput {
     ) -> Result<Self> {
         let content_path = staging.content_path();
         let content = match listing {
-            Some(listing) => StagedTree::open(&content_path, listing).map(Content::Tree),
+            Some(listing) => StagedTree::open(&content_path, listing).map(Box::new).map(Content::Tree),
             // A write would also change the file under its other name, which belongs to the user.
             None if staging.may_be_linked() => None,
             None => fs::symlink_metadata(&content_path)
