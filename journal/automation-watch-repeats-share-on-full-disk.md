@@ -16,6 +16,7 @@ The intent is stored first. If the file ID cannot be stored, the next run finds 
 ## Test
 
 `share_starts_only_once_its_intent_is_stored`.
+The script is in `tests/reproductions/fixed/`, because it fills a real volume.
 
 ## Attempts and wrong guesses
 

@@ -18,6 +18,7 @@ without a matching record is held and named. A volume without these values is re
 
 `items_of_a_directory_that_replaces_the_watched_one_are_held` and
 `only_a_stable_identifier_proves_that_a_directory_is_the_same`.
+The script is in `tests/reproductions/fixed/`, because it mounts real volumes.
 
 ## Attempts and wrong guesses
 

@@ -23,6 +23,7 @@ is used unless it would also match another item.
 ## Test
 
 `manifest_has_a_date_before_1970_and_ignores_a_dangling_link`. The script passed.
+The script is in `tests/reproductions/fixed/`, because it gives the reference tool an output with a dangling link.
 
 ## Cost
 

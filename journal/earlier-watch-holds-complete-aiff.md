@@ -16,6 +16,7 @@ Fewer than 4,096 zero bytes may follow it.
 ## Test
 
 `placeholders_and_preallocated_files_are_incomplete`.
+The script is in `tests/reproductions/fixed/`, because it also has a file without its last pad byte.
 
 ## Attempts and wrong guesses
 

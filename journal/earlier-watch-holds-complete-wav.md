@@ -16,6 +16,7 @@ Fewer than 4,096 zero bytes may follow it.
 ## Test
 
 `unusual_but_finished_forms_are_complete`.
+The script is in `tests/reproductions/fixed/`, because it also has a RIFF size that counts its own header.
 
 ## Attempts and wrong guesses
 

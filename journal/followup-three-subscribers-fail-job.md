@@ -16,6 +16,7 @@ Each alternative yields the next suffix.
 ## Test
 
 `job_takes_the_next_free_name_however_many_others_appear`.
+The script is in `tests/reproductions/fixed/`, because it runs three subscribers.
 
 ## Attempts and wrong guesses
 

@@ -16,6 +16,7 @@ They are held, and `waiting_reason` names the newest.
 ## Test
 
 `items_of_a_directory_that_replaces_the_watched_one_are_held`.
+The script is in `tests/reproductions/fixed/`, because it unmounts a volume and deletes its record.
 
 ## Attempts and wrong guesses
 

@@ -16,6 +16,7 @@ Its event waits for the reconciliation.
 ## Test
 
 `offer_of_an_earlier_run_is_no_failure_before_the_reconciliation`.
+The script is in `tests/reproductions/fixed/`, because it restores a snapshot of a share that was then saved.
 
 ## Attempts and wrong guesses
 

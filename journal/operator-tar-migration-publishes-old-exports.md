@@ -17,6 +17,7 @@ and sizes and its mtime was only rounded.
 ## Test
 
 `content_decides_whether_an_item_with_an_old_mtime_is_shared`.
+The script is in `tests/reproductions/fixed/`, because it also moves the data directory.
 
 ## Attempts and wrong guesses
 

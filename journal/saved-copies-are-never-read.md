@@ -8,7 +8,7 @@
 
 **Fix.** Only a read from the drive is a verification. The sharer reads its copy after sealing, and a replica before it takes a pin. Every release needs each remaining copy to have been read once. The reads of a device's own repaired pins now have a lower priority, or those after an outage would delay every save.
 
-**Test.** `faulty_write_of_either_copy_does_not_save_a_share`, `faulty_write_of_a_repair_is_not_announced_as_a_pin` and `read_for_a_save_starts_at_once_although_every_pin_was_repaired`. The simulated year now corrupts some replicas at their commit, and reports `UnreadPin` (`faulty_write_never_becomes_a_pin`). The fault simulator has no silent corruption. Tests that count rereads exclude the first read of each pin. In `pins_survive_random_unseeds_power_losses_and_message_loss`, the new timing leaves one seed partitioned for most of its 120 steps, so a seed now continues until it has had the required fetches.
+**Test.** `faulty_write_of_either_copy_does_not_save_a_share`, `faulty_write_of_a_repair_is_not_announced_as_a_pin` and `read_for_a_save_starts_at_once_although_every_pin_was_repaired`. The simulated year now corrupts some replicas at their commit, and reports `UnreadPin` (`faulty_write_never_becomes_a_pin`). The fault simulator has no silent corruption. Tests that count rereads exclude the first read of each pin. In `pins_survive_random_unseeds_power_losses_and_message_loss`, the new timing leaves one seed partitioned for most of its 120 steps, so every seed now runs 240.
 
 **Rejected approaches and wrong guesses.** A first version also made repairs wait until the pins of earlier releases were read, which gives up no copy and would have delayed every repair after the upgrade.
 

@@ -26,3 +26,25 @@ A reader who wrote none of these changes compared the fault test's checker and t
 | The year's `is_listed` | It equals the earlier `is_protected`, which now also covers rejected shares |
 | `deltas` | Stricter for each device, but it subtracts the other copies that a device stores meanwhile |
 | `faults/versions.rs` | Stricter for unreported offers. **Weaker** for lost versions: it trusts `is_share_lost`, the code under test |
+
+## A third reading
+
+Another reader, who wrote none of the fixes, restored the checks that had been judged weaker. The product passes all of them.
+
+| Check | Now |
+|---|---|
+| `pins_survive_random_unseeds_power_losses_and_message_loss` | Every seed runs 240 steps, instead of stopping once it has had enough fetches. Seven seeds start 34 to 52 fetches, and one starts 9 |
+| `suspended_fetcher_that_is_also_a_replica_reads_only_its_output_and_its_pin` | New, with the steps of `62e5c46`: the fetcher has no quota. It has to become a pin, and to read the file exactly twice, with the same 500 kB of slack |
+| `faults/versions.rs` | Derives the lost files from the `Loss` and `Remove` entries and the holdings, and requires that `is_share_lost` agrees. A lost file's sharer must also have lacked its copy on the simulated disk |
+
+| Test | Change | Verdict |
+|---|---|---|
+| `offline_gc_frees_cache_unless_the_data_directory_was_restored` | Waits for `isolated` before `gc` | Right, and stricter for the restored device. Until then `gc` keeps every copy whose holders are silent, so 0 freed bytes proved nothing about the restore |
+| `test_missed_share_is_awaited_and_never_unknown` | Exit 6 for a saved file fails before the heal too | Stricter. The check no longer depends on the heal, so the deleted case after it is implied. The passing case now has exit 3 |
+| `test_version_is_transferred_whole` | One device with a whole transfer fails, instead of the median | Stricter. The same traffic passes only with as many bytes of other stored copies |
+| `test_stores.py` | New | Right. It reads a real daemon's pins, and fails cache, a missing database and a damaged page. The cached record is written by hand |
+
+The 41 scripts of the watches, subscriptions, records, configuration and the MHL reference tool that had been deleted all pass at `a5e300e`, as do their 37 controls and 2 variants. Each one's journal file names an existing test.
+Nine have steps that their tests lack, and are in `tests/reproductions/fixed/` again.
+
+No fixture had recipes. `released_recipes_are_served_and_a_released_copy_becomes_a_base` opens a directory that `62e5c46` wrote, and bounds the bytes of two deltas.

@@ -124,11 +124,7 @@ fn pins_survive_random_unseeds_power_losses_and_message_loss() {
         let mut cluster = Cluster::new("aabb", rng_seed);
         let (file_id, _) = cluster.save_file(0);
         cluster.loss_probability = 0.1;
-        for step_index in 0.. {
-            if step_index >= 120 && cluster.count_started_fetches() > 5 {
-                break;
-            }
-            assert!(step_index < 240, "the workload caused too few handovers");
+        for _ in 0..240 {
             let index = cluster.rng.random_range(0..4);
             match cluster.rng.random_range(0..8) {
                 0 => cluster.start_node(index),
@@ -139,6 +135,7 @@ fn pins_survive_random_unseeds_power_losses_and_message_loss() {
             let duration = STEP * cluster.rng.random_range(0..60);
             assert_two_pins_remain(&mut cluster, file_id, duration);
         }
+        assert!(cluster.count_started_fetches() > 5, "the workload caused too few handovers");
     }
 }
 

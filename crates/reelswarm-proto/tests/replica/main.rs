@@ -6,6 +6,7 @@ mod churn;
 mod cluster;
 mod delayed_frees;
 mod flood;
+mod full_groups;
 mod fuzz;
 mod handover;
 mod log;

@@ -24,7 +24,7 @@ fn fetch_file(cluster: &mut Cluster, index: usize, file_id: FileId) -> Result<()
     complete_copy(cluster, index, file_id, SpacePurpose::Share)
 }
 
-fn complete_copy(
+pub fn complete_copy(
     cluster: &mut Cluster,
     index: usize,
     file_id: FileId,

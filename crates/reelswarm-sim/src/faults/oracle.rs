@@ -13,7 +13,7 @@ use reelswarm_proto::durability::{DurabilityMessage, Operation};
 use reelswarm_proto::replica::{ControlMessage, Replica, ShareState, WriteBatch};
 use reelswarm_proto::sync::SyncState;
 
-use super::versions::VersionPaths;
+use super::versions::{VersionPaths, derive_lost_files};
 use super::workload::Continuation;
 use super::world::{FOUNDER_INDEX, World};
 use super::{CheckResult, require};
@@ -40,6 +40,8 @@ pub(super) struct FileRecord {
     replaced_pin_count: usize,
     /// The devices that have ever had a complete, synced copy.
     pub past_holders: BTreeSet<DeviceId>,
+    /// A machine of the sharing device has run without the copy that this device had sealed.
+    has_sharer_lost_copy: bool,
     /// The members that have ever had the `Share` on disk.
     entry_members: BTreeSet<MemberId>,
     /// The machines that have written the `Share` to their present disk.
@@ -75,6 +77,7 @@ impl FileRecord {
             pin_loss_times: Vec::new(),
             replaced_pin_count: 0,
             past_holders: BTreeSet::new(),
+            has_sharer_lost_copy: false,
             entry_members: BTreeSet::new(),
             entry_machines: BTreeSet::new(),
             has_key_holder: false,
@@ -217,7 +220,13 @@ impl Oracle {
             let is_justified = !log.is_removed(device_id) || self.may_be_removed(device_id);
             require!(is_justified, "P2: device {device_id} is removed, but not by an admin");
         }
-        self.version_paths.check_log(log)?;
+        let lost_ids = derive_lost_files(log);
+        for (&file_id, file) in &self.files {
+            let is_lost = lost_ids.contains(&file_id);
+            require!(log.is_share_lost(file_id) == is_lost, "P1: {file_id} has is_lost={is_lost} by its entries");
+            require!(!is_lost || file.has_sharer_lost_copy, "P2: {file_id} is lost, but its sharer has kept its copy");
+        }
+        self.version_paths.check_log(log, &lost_ids)?;
         self.files.iter_mut().try_for_each(|(&file_id, file)| file.check_listing(file_id, log, process_id))
     }
 }
@@ -226,6 +235,7 @@ impl World {
     pub fn store_batch(&mut self, machine_index: usize, batch: WriteBatch) {
         let machine = &mut self.machines[machine_index];
         let has_entries = !batch.inserted_entries.is_empty();
+        let has_loss = batch.inserted_entries.iter().any(|entry| entry.kind() == EntryKind::Loss);
         for entry in machine.disk.apply_batch(batch) {
             if entry.kind() == EntryKind::Share {
                 let file = self.oracle.get_file(entry.file_id().expect("a share names its file"));
@@ -242,6 +252,9 @@ impl World {
             if has_entries && file.is_retraction_requested && !file.is_retraction_stored {
                 file.is_retraction_stored = stored_log.get_file_state(file_id).is_retracted();
             }
+        }
+        if has_loss {
+            self.count_event("check.LossStored");
         }
     }
 
@@ -330,6 +343,9 @@ impl World {
         for (&file_id, file) in &mut self.oracle.files {
             let is_pinned = machine.disk.has_committed_copy(file_id)
                 && machine.get_replica().get_local_copy(file_id).is_some_and(|copy| copy.is_pinned);
+            file.has_sharer_lost_copy |= machine.device.device_id == file_id.device()
+                && file.past_holders.contains(&file_id.device())
+                && !machine.disk.has_committed_copy(file_id);
             file.forget_repaired_losses(self.now);
             let machines = &mut file.pinning_machines;
             let has_changed = if is_pinned { machines.insert(machine_index) } else { machines.remove(&machine_index) };

@@ -1,9 +1,9 @@
 //! Compares the version stacks of a replica with the links that the users asked for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::FileId;
-use reelswarm_log::{FileState, Log};
+use reelswarm_log::{EntryKind, FileState, Log, Payload, RemovalTarget, VerifiedEntry};
 
 use super::{CheckResult, require};
 
@@ -11,22 +11,52 @@ use super::{CheckResult, require};
 #[derive(Default)]
 pub(super) struct VersionPaths(BTreeMap<FileId, Vec<FileId>>);
 
+/// Applies the rule of `docs/formats/entries.md` to the `Loss` entries of `log`.
+pub(super) fn derive_lost_files(log: &Log) -> BTreeSet<FileId> {
+    let mut reports = Vec::new();
+    for entry in log.iter_entries().filter(|entry| entry.kind() == EntryKind::Loss) {
+        if let Some(Payload::Loss { file_id, version, is_lost }) = entry.decode_payload() {
+            reports.push((file_id, version, is_lost, entry));
+        }
+    }
+    reports.sort_by_key(|&(file_id, version, is_lost, _)| (file_id, version, is_lost));
+    let last_reports = BTreeMap::from_iter(reports.into_iter().map(|report| (report.0, report)));
+    let lost_reports = last_reports.into_values().filter(|&(file_id, _, is_lost, entry)| {
+        is_lost
+            && (log.is_current(entry.author()) || is_survivor(log, entry))
+            && log.get_file_state(file_id) == FileState::Live
+            && log.iter_current_device_ids().all(|device_id| !log.get_holding(device_id, file_id).is_held())
+    });
+    lost_reports.map(|(file_id, ..)| file_id).collect()
+}
+
+/// Whether a removal of the author of `entry` names it. Forged removals name no survivors.
+fn is_survivor(log: &Log, entry: &VerifiedEntry) -> bool {
+    let author = entry.author();
+    let targets = [Some(RemovalTarget::Device(author)), log.get_member_id(author).map(RemovalTarget::Member)];
+    let mut removals = log.iter_entries().filter(|removal| removal.kind() == EntryKind::Remove);
+    removals.any(|removal| {
+        matches!(removal.decode_payload(), Some(Payload::Remove(remove))
+            if targets.contains(&Some(remove.target)) && remove.survivors.contains(&entry.id()))
+    })
+}
+
 impl VersionPaths {
     pub fn add_file(&mut self, file_id: FileId, replaced_id: Option<FileId>) {
         let ancestor_ids = replaced_id.map_or(&[][..], |replaced_id| &self.0[&replaced_id]);
         self.0.insert(file_id, [ancestor_ids, &[file_id]].concat());
     }
 
-    pub fn check_log(&self, log: &Log) -> CheckResult {
+    pub fn check_log(&self, log: &Log, lost_ids: &BTreeSet<FileId>) -> CheckResult {
         let mut first_versions = self.0.iter().filter(|(_, path)| path.len() == 1);
-        first_versions.try_for_each(|(&first_id, _)| self.check_stack(log, first_id))
+        first_versions.try_for_each(|(&first_id, _)| self.check_stack(log, first_id, lost_ids))
     }
 
-    fn check_stack(&self, log: &Log, first_id: FileId) -> CheckResult {
+    fn check_stack(&self, log: &Log, first_id: FileId, lost_ids: &BTreeSet<FileId>) -> CheckResult {
         let is_listed = |file_id| matches!(log.get_file_state(file_id), FileState::Live | FileState::Offered);
         let paths = self.0.iter().filter(|(_, path)| path[0] == first_id).map(|(&file_id, path)| (file_id, path));
-        let has_intact_version = paths.clone().any(|(file_id, _)| is_listed(file_id) && !log.is_share_lost(file_id));
-        let is_visible = |file_id| is_listed(file_id) && !(has_intact_version && log.is_share_lost(file_id));
+        let has_intact_version = paths.clone().any(|(file_id, _)| is_listed(file_id) && !lost_ids.contains(&file_id));
+        let is_visible = |file_id| is_listed(file_id) && !(has_intact_version && lost_ids.contains(&file_id));
         let visible_paths = paths.clone().filter(|(file_id, _)| is_visible(*file_id));
         let mut expected = Vec::from_iter(visible_paths.clone().map(|(file_id, path)| (path.len() as u32, file_id)));
         expected.sort_unstable();

@@ -71,15 +71,16 @@ impl World {
         }
     }
 
+    /// A draining machine may seal its own output while it reaches no pin, because that may be the last copy.
     pub fn check_replica_target(&mut self, machine_index: usize, file_id: FileId) {
-        if self.scenario.profiles[machine_index].is_draining
-            && !self.machines[machine_index].disk.copies.contains_key(&file_id)
-        {
-            self.report_machine_violation(
-                ViolationKind::ReplicaWhileDraining,
-                machine_index,
-                format!("starts a replica of {file_id:?}"),
-            );
+        let disk = &self.machines[machine_index].disk;
+        let is_last_copy = || {
+            disk.outputs.contains_key(&file_id)
+                && !self.list_reachable_members(machine_index).into_iter().any(|index| self.has_pin(index, file_id))
+        };
+        if self.scenario.profiles[machine_index].is_draining && !disk.copies.contains_key(&file_id) && !is_last_copy() {
+            let description = format!("gets a replica on the draining machine {machine_index}");
+            self.report_file_violation(ViolationKind::ReplicaWhileDraining, file_id, description);
         }
     }
 

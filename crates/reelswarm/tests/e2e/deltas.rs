@@ -3,7 +3,8 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use crate::harness::{Node, Workspace, list_files_recursively};
+use crate::formats::extract_fixture;
+use crate::harness::{Node, Workspace, get_string, list_files_recursively};
 
 const BASE_BYTES: usize = 6_000_000;
 const NEW_BYTES: usize = 300_000;
@@ -130,4 +131,37 @@ fn replica_rebuilds_a_directory_from_its_sealed_copy_of_the_previous_one() {
     for name in workspace.list_directory("card") {
         workspace.assert_equal_files(&format!("output/{name}"), &format!("card/{name}"));
     }
+}
+
+/// `fixtures/write-delta-directory` has written the same contents.
+#[test]
+fn released_recipes_are_served_and_a_released_copy_becomes_a_base() {
+    const MAX_GAP_BYTES: usize = 20_000;
+    let base = String::from_iter((1..=70_000).map(|number| format!("{number}\n")));
+    let second_version = &format!("title\n{}", base.repeat(3))[..1 << 20];
+    let workspace = Workspace::new();
+    let mut ana = extract_fixture(&workspace, "delta-directory-62e5c46");
+    ana.start_daemon();
+    ana.wait_for_json(&["status"], |status| status["state"] == "ready");
+    let mut laptop = workspace.create_node("laptop");
+    laptop.join_group(&ana.create_token(&["--device"])).expect_json();
+    // A replica would receive both files before it has a base.
+    laptop.set_config("quota = '1 kB'");
+    laptop.start_daemon();
+    let fetch_version = |name: &str, expected: &str| {
+        let initial_bytes = count_received_bytes(&laptop);
+        laptop.wait_until_listed(&get_string(&ana.run_json(&["status", name]), "file_id"));
+        laptop.fetch_file(name, &format!("fetched-{name}")).expect_json();
+        assert!(workspace.read_file(format!("fetched-{name}")) == expected.as_bytes(), "{name} has other bytes");
+        count_received_bytes(&laptop) - initial_bytes
+    };
+    assert!(fetch_version("monday.mov", &base) >= base.len());
+    let received_bytes = fetch_version("final.mov", second_version);
+    assert!(received_bytes < MAX_GAP_BYTES, "received_bytes={received_bytes}");
+
+    let third_version = format!("credits\n{second_version}");
+    fs::write(workspace.get_path("third.mov"), &third_version).unwrap();
+    ana.publish_file(&["third.mov"]);
+    let received_bytes = fetch_version("third.mov", &third_version);
+    assert!(received_bytes < MAX_GAP_BYTES, "received_bytes={received_bytes}");
 }

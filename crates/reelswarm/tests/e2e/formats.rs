@@ -14,12 +14,17 @@ fn replace_text(path: &Path, old_text: &str, new_text: &str) {
     fs::write(path, text.replace(old_text, new_text)).unwrap();
 }
 
-/// Returns the archived device, with a free port and with the outputs of its jobs in `workspace`.
-fn extract_device(workspace: &Workspace, release: &str) -> Node {
-    workspace
-        .extract_archive(&format!("{}/tests/fixtures/data-directory-{release}.tar.gz", env!("CARGO_MANIFEST_DIR")));
+/// Returns the archived device, with a free port.
+pub fn extract_fixture(workspace: &Workspace, fixture_name: &str) -> Node {
+    workspace.extract_archive(&format!("{}/tests/fixtures/{fixture_name}.tar.gz", env!("CARGO_MANIFEST_DIR")));
     let node = workspace.create_node("ana");
     replace_text(&node.data_directory.join("config.toml"), "127.0.0.1:17401", &node.get_listen_address().to_string());
+    node
+}
+
+/// As [`extract_fixture`], with the outputs of its jobs in `workspace`.
+fn extract_device(workspace: &Workspace, release: &str) -> Node {
+    let node = extract_fixture(workspace, &format!("data-directory-{release}"));
     for path in list_files_recursively(&node.data_directory.join("jobs")) {
         replace_text(&path, "/tmp/reelswarm-fixture/", workspace.get_path("").to_str().unwrap());
     }

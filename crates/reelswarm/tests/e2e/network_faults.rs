@@ -47,6 +47,15 @@ fn fetch_advances_between_repeated_stalls_of_its_daemon() {
 
 #[test]
 fn suspended_fetcher_that_loses_its_address_finishes_without_rereading_its_pieces() {
+    check_suspended_fetcher(false);
+}
+
+#[test]
+fn suspended_fetcher_that_is_also_a_replica_reads_only_its_output_and_its_pin() {
+    check_suspended_fetcher(true);
+}
+
+fn check_suspended_fetcher(is_replica: bool) {
     const FILE_BYTES: usize = 4_000_000;
     let workspace = Workspace::new();
     let [mut sharer] = workspace.start_group(["sharer"]);
@@ -56,8 +65,9 @@ fn suspended_fetcher_that_loses_its_address_finishes_without_rereading_its_piece
     let (mut fetcher, port_lock) = (workspace.create_node("fetcher"), reserve_port());
     let lost_address = port_lock.local_addr().unwrap().to_string();
     fetcher.run_enrollment(&["join", &sharer.create_token(&["fetcher"]), "--advertise", &lost_address]).expect_json();
-    // A replica would be read once more, for its pin.
-    fetcher.set_config("quota = '1 kB'");
+    if !is_replica {
+        fetcher.set_config("quota = '1 kB'");
+    }
     fetcher.start_daemon();
     workspace.write_source("cut.mov", FILE_BYTES);
     workspace.write_source("notes.txt", 100);
@@ -76,10 +86,15 @@ fn suspended_fetcher_that_loses_its_address_finishes_without_rereading_its_piece
     fetcher.signal_daemon(Signal::CONT);
 
     fetch.wait_for_exit().expect_json();
+    sharer.wait_for_json(&["status", &file_id], |status| {
+        let copy_counts = status["copies_by_site"].as_object().unwrap().values().filter_map(Value::as_u64);
+        copy_counts.sum::<u64>() == 1 + u64::from(is_replica)
+    });
     let (read_bytes, relayed_bytes) = (count_read_bytes() - initial_read_bytes, relay.count_relayed_bytes());
-    // The output is read back once before its publication.
+    // The output is read back once before its publication, and a replica once before it becomes a pin.
+    let expected_bytes = FILE_BYTES * (1 + usize::from(is_replica));
     assert!(
-        (FILE_BYTES..FILE_BYTES + 500_000).contains(&(read_bytes as usize)),
+        (expected_bytes..expected_bytes + 500_000).contains(&(read_bytes as usize)),
         "the fetcher read {read_bytes} bytes from its disk"
     );
     assert!(relayed_bytes < FILE_BYTES + 500_000, "the fetch transferred {relayed_bytes} bytes");
