@@ -20,7 +20,8 @@ it to another holder.
 ## Other attempts and what remains
 
 Where no machine has room, the pin stays, as that of a live file does: the loss that an early end allowed is worse. The
-simulators do not run the uploads of retracted files, so the fix does not change their results.
+simulators do not run the uploads of retracted files, so the fix does not change their results. The year's oracle also
+expects any retracted pin to leave, even where no machine has room. It is unchanged, so `VolumeFull` can recur.
 
 ## Test
 

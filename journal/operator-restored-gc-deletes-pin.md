@@ -8,7 +8,7 @@
 
 **Fix.** The database records the ctime of the identity file after a reconciliation. With another ctime, every complete cached copy is treated like one without a record. So is committed ciphertext beside the record of an output.
 
-**Test.** `offline_gc_frees_cache_unless_the_data_directory_was_restored`.
+**Test.** `offline_gc_keeps_cache_and_eviction_frees_it_unless_the_data_directory_was_restored`.
 
 **Rejected approaches and wrong guesses.** Making every `gc` and eviction wait for a reconciliation would keep an offline laptop from freeing space.
 

@@ -40,6 +40,7 @@ Another reader, who wrote none of the fixes, restored the checks that had been j
 | Test | Change | Verdict |
 |---|---|---|
 | `offline_gc_frees_cache_unless_the_data_directory_was_restored` | Waits for `isolated` before `gc` | Right, and stricter for the restored device. Until then `gc` keeps every copy whose holders are silent, so 0 freed bytes proved nothing about the restore |
+| Its successor, `offline_gc_keeps_cache_and_eviction_frees_it_unless_the_data_directory_was_restored` | An isolated `gc` keeps the copy, and a quota evicts it | Right: the earlier one asserted the deletion of what may be a last copy. But it read the restored device's status at once, possibly before a wrong eviction. It now waits 3 s first |
 | `test_missed_share_is_awaited_and_never_unknown` | Exit 6 for a saved file fails before the heal too | Stricter. The check no longer depends on the heal, so the deleted case after it is implied. The passing case now has exit 3 |
 | `test_version_is_transferred_whole` | One device with a whole transfer fails, instead of the median | Stricter. The same traffic passes only with as many bytes of other stored copies |
 | `test_stores.py` | New | Right. It reads a real daemon's pins, and fails cache, a missing database and a damaged page. The cached record is written by hand |

@@ -31,11 +31,11 @@ a releaser counted beside its successor; a new pin whose record a power loss the
 
 ## What the runs found
 
-[docs/testing.md](../docs/testing.md#simulator-result) has the results. Any change of the protocol changes what a seed does, so the cases of the years have their own tests in `full_groups.rs`.
+[docs/testing.md](../docs/testing.md#simulator-result) has the results. Any change of the protocol changes what a seed does, so the cases of the years have tests of their own.
 
 | Seed at `79d07f7` | Observation | Likely cause |
 |---|---|---|
 | Faults 3872 | An unsaved share stays listed and pending, and three complete copies never become pins | The sharer's database was restored after its `Share` had left, but not the `Rekey` that wraps its key |
-| Years 0 and 36 | Four volumes stay under 1% free, in groups without room | [Only the sharing device now ends a retracted pin early](retracted-pins-keep-volume-full.md) |
+| Years 0 and 36 | Four volumes stay under 1% free, in groups without room | [Only the sharing device now ends a retracted pin early](fault-retracted-pins-fill-volumes.md) |
 | Year 0 | Two repairs miss a deadline of 6.4 hours by 6 minutes | [A rescued copy is repaired as a mere precaution](rescued-copy-repaired-as-precaution.md) |
 | Year 2007 | A draining machine starts a replica | The oracle. A draining machine pins its own last copy, and the oracle allowed that for ciphertext but not for an output. By reading, the simulator has no other way to that event; the seed was not replayed. The oracle now allows it while the machine reaches no pin, and prints the file's history. `draining_device_seals_its_output_only_if_no_holder_answers` shows both cases |

@@ -1,16 +1,13 @@
 //! The cases that the simulated year has found in groups with little room.
 
-use std::time::Duration;
-
-use reelswarm_proto::replica::{Command, RetainedPinAction, SpacePurpose};
+use reelswarm_proto::replica::{Command, SpacePurpose};
 
 use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT};
 use crate::repair::save_files;
-use crate::space::{complete_copy, publish_output, set_capacity};
+use crate::space::{complete_copy, publish_output};
 
 /// A repair that is only a precaution skips a device with 8 fetches.
 #[test]
-#[should_panic(expected = "the rescued copy is not being repaired, fetch_count=8")]
 fn rescued_copy_is_repaired_onto_a_busy_device() {
     for fetch_count in [7, 8] {
         let mut cluster = Cluster::new("aaa", 1);
@@ -29,23 +26,6 @@ fn rescued_copy_is_repaired_onto_a_busy_device() {
         let is_repairing = cluster.get_process(successor).fetches.contains(&file_id);
         assert!(is_repairing, "the rescued copy is not being repaired, fetch_count={fetch_count}");
     }
-}
-
-/// The daemon moves the pins of retracted files, so a task for it suffices.
-#[test]
-#[should_panic(expected = "the pin stays on the full volume")]
-fn spare_pin_of_a_retracted_file_leaves_a_full_volume() {
-    let mut cluster = Cluster::new("aab", 2);
-    let (file_id, replica) = cluster.save_file(0);
-    cluster.advance_clock(Duration::from_mins(6));
-    assert_eq!(cluster.list_pinners(file_id), [0, 1, 2]);
-    cluster.run_command(0, Command::Retract(file_id)).unwrap();
-    cluster.wait_until_converged();
-    set_capacity(&mut cluster, replica, 1);
-    cluster.advance_clock(Duration::from_mins(62));
-    let task = cluster.get_replica(replica).get_retained_pin_task(file_id, None);
-    let has_task = task.is_some_and(|task| task.action == RetainedPinAction::Handover);
-    assert!(has_task || !cluster.list_pinners(file_id).contains(&replica), "the pin stays on the full volume");
 }
 
 #[test]

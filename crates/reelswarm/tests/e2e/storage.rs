@@ -100,6 +100,8 @@ fn offline_gc_keeps_cache_and_eviction_frees_it_unless_the_data_directory_was_re
         assert_eq!(node.run_json(&["gc"]), json!({"freed_bytes": 0, "unconfirmed_copy_count": 1}));
         node.set_config("quota = '500 B'");
         node.wait_for_json(&["status"], |status| status["state"] == "isolated");
+        // An eviction takes up to 2 s, so an earlier status could not show a wrong one.
+        std::thread::sleep(std::time::Duration::from_secs(3));
         node.wait_for_json(&["status"], |status| status["stored_bytes"] == expected_bytes);
     }
 }
