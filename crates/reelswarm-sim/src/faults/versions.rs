@@ -42,8 +42,19 @@ fn is_survivor(log: &Log, entry: &VerifiedEntry) -> bool {
 }
 
 impl VersionPaths {
-    pub fn add_file(&mut self, file_id: FileId, replaced_id: Option<FileId>) {
-        let ancestor_ids = replaced_id.map_or(&[][..], |replaced_id| &self.0[&replaced_id]);
+    /// `log` is the sharer's, with the offer. A link may skip ahead, but only to a lost descendant of `replaced_id`.
+    pub fn add_file(&mut self, file_id: FileId, replaced_id: Option<FileId>, log: &Log) {
+        let number = log.list_file_entries(file_id).iter().find_map(|entry| entry.read_version_number());
+        let ancestor_ids = replaced_id.map_or(&[][..], |replaced_id| {
+            let replaced_path = &self.0[&replaced_id];
+            let lost_parent = self.0.iter().rfind(|&(&id, path)| {
+                path.len() > replaced_path.len()
+                    && path.starts_with(replaced_path)
+                    && Some(path.len() as u32 + 1) == number
+                    && log.is_share_lost(id)
+            });
+            lost_parent.map_or(replaced_path, |(_, path)| path).as_slice()
+        });
         self.0.insert(file_id, [ancestor_ids, &[file_id]].concat());
     }
 

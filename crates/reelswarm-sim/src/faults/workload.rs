@@ -251,7 +251,8 @@ impl World {
                     require!(is_sharer, "P2: machine {machine_index} replaces {replaced_id} of another member");
                     self.count_event("completed.ShareVersion");
                 }
-                self.oracle.version_paths.add_file(file_id, replaced_id);
+                let process = self.machines[machine_index].process.as_ref().expect("the command has completed");
+                self.oracle.version_paths.add_file(file_id, replaced_id, process.replica.log());
                 self.start_job(machine_index, (file_id, TransferKind::Seal));
             }
             (Continuation::ReserveSpace(key), result) => self.handle_reservation(machine_index, key, result.ok()),
