@@ -61,9 +61,10 @@ impl Author<'_> {
             let cache_entry = missing_devices.entry((index.get_holders(log, file_id), entitlement));
             let (device_ids, has_later_joiners) = cache_entry.or_insert_with_key(|(holders, entitlement)| {
                 let member_ids = entitlement.list_members(log);
-                let (entitled, later_joiners): (Vec<&Device>, Vec<_>) = (devices.iter())
-                    .filter(|device| index.find_member(holders, device.device_id).is_none())
-                    .partition(|device| member_ids.contains(&device.member_id));
+                // A later joiner can claim to hold the key, and would get it from a group wrap.
+                let (mut entitled, later_joiners): (Vec<&Device>, Vec<_>) =
+                    devices.iter().partition(|device| member_ids.contains(&device.member_id));
+                entitled.retain(|device| index.find_member(holders, device.device_id).is_none());
                 (Vec::from_iter(entitled.iter().map(|device| device.device_id)), !later_joiners.is_empty())
             });
             let file_key = (!device_ids.is_empty()).then(|| self.keyring.unwrap_file_key(log, file_id));
