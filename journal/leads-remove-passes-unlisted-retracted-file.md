@@ -30,5 +30,4 @@ The script, which fails without the fix, and its control.
 
 ## Cost
 
-Such a removal reads the audit record and can ask every device. It can be refused for a file that has just expired on
-its other holders.
+Such a removal reads the audit record and can ask every device.

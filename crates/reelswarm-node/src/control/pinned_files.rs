@@ -9,6 +9,7 @@ use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::FileRef;
 
 use super::Control;
+use super::receipts::MAX_WITNESS_COUNT;
 use super::witnesses::{WitnessQuery, ask_witnesses};
 
 /// Fits into one guest request. Further pins stay unidentified.
@@ -48,4 +49,22 @@ pub(super) async fn identify_pins(
     })
     .await;
     file_ids
+}
+
+/// Removes from `file_refs` the files whose grace period has ended on a current device outside `excluded_ids`.
+pub(super) async fn remove_expired_files(
+    control: &Control,
+    file_refs: &mut BTreeSet<FileRef>,
+    excluded_ids: &BTreeSet<DeviceId>,
+) {
+    if file_refs.is_empty() {
+        return;
+    }
+    let device_ids = &BTreeSet::from_iter(control.lock_replica().log().iter_current_device_ids()) - excluded_ids;
+    let query = WitnessQuery::ExpiredFiles(file_refs.iter().copied().take(MAX_QUERIED_REFERENCE_COUNT).collect());
+    ask_witnesses(control, device_ids, MAX_WITNESS_COUNT, query, |_, answer| {
+        answer.file_ids.into_iter().for_each(|file_id| _ = file_refs.remove(&FileRef::new(file_id)));
+        if file_refs.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })
+    .await;
 }

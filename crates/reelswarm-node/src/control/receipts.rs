@@ -15,7 +15,7 @@ use crate::error::NodeError;
 use crate::wall_clock::get_unix_seconds;
 
 /// Each reads its whole audit record.
-const MAX_WITNESS_COUNT: usize = 8;
+pub(super) const MAX_WITNESS_COUNT: usize = 8;
 /// These fit into one guest request and one reply. The caller warns about the files that stay unidentified.
 const MAX_QUERIED_RANGE_COUNT: usize = 8192;
 const MAX_WITNESSED_RETRACTION_COUNT: usize = 3000;

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reelswarm_crypto::FileId;
+use reelswarm_log::FileRef;
 
 use super::Control;
 use crate::audit::AuditAction;
@@ -18,6 +19,19 @@ pub(super) struct RetractionCache {
 }
 
 impl Control {
+    /// Returns the files among `file_refs` whose last recorded retraction is older than this device's grace period.
+    pub(super) async fn list_expired_files(&self, file_refs: &BTreeSet<FileRef>) -> Result<Vec<FileId>, NodeError> {
+        let (mut file_ids, mut next_cursor) = (BTreeSet::new(), Some(0));
+        while let Some(cursor) = next_cursor {
+            let records;
+            (records, next_cursor) = self.read_audit_page(cursor).await?;
+            let retractions = records.iter().filter(|record| record.action == AuditAction::Retract);
+            let retracted_ids = retractions.filter_map(|record| record.file_id);
+            file_ids.extend(retracted_ids.filter(|&file_id| file_refs.contains(&FileRef::new(file_id))));
+        }
+        Ok(Vec::from_iter(&file_ids - &self.list_recent_retractions().await?))
+    }
+
     /// Returns the files whose retractions this device has recorded within its grace period.
     pub(super) async fn list_recent_retractions(&self) -> Result<BTreeSet<FileId>, NodeError> {
         let min_time = get_unix_seconds().saturating_sub(self.lock_replica().grace_period().as_secs());

@@ -34,6 +34,8 @@ pub(crate) enum WitnessQuery {
         ranges: ShareRanges,
     },
     Admissions(BTreeSet<DeviceId>),
+    /// Those of the files whose grace period has ended on the witness.
+    ExpiredFiles(BTreeSet<FileRef>),
 }
 
 /// Each kind of query fills one field, and omits what the witness does not know.
@@ -61,6 +63,7 @@ pub(super) async fn answer_witness_query(control: &Control, peer: DeviceId, quer
         WitnessQuery::Retractions { device_id, ranges } => {
             answer.retractions = list_witnessed_retractions(control, device_id, &ranges).await?
         }
+        WitnessQuery::ExpiredFiles(file_refs) => answer.file_ids = control.list_expired_files(&file_refs).await?,
         WitnessQuery::Admissions(device_ids) => answer.admission_ages = control.0.admissions.list_ages(&device_ids),
     }
     Ok(answer)

@@ -10,6 +10,7 @@ use reelswarm_log::{FileRef, FileState};
 use super::is_kept;
 use crate::control::Control;
 use crate::control::inventory::Inventory;
+use crate::control::pinned_files::remove_expired_files;
 use crate::control::survey::visit_with_log;
 use crate::error::NodeError;
 use crate::recovery::{list_recoverable_pins, resolve_references};
@@ -88,6 +89,7 @@ pub(super) async fn list_held_files(control: &Control, removed_ids: &BTreeSet<De
     file_ids.extend(list_announced_retained_pins(control, removed_ids).await.map_err(describe_error)?);
     let mut file_refs = list_unrecorded_pins(control, &silent_ids, &file_ids).await.map_err(describe_error)?;
     file_ids.extend(resolve_references(control, transport, &mut file_refs, removed_ids).await);
+    remove_expired_files(control, &mut file_refs, removed_ids).await;
     if !file_refs.is_empty() {
         return Err(format!(
             "a device to be removed does not answer, and may have the last copy of retracted files ({}) that no other \
