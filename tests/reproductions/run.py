@@ -60,9 +60,12 @@ def run_script(script: Path, arguments: argparse.Namespace) -> Verdict:
         environment = {**os.environ, "PYTHONPATH": str(DIRECTORY)}
         process = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
         verdict = VERDICTS.get(("fixed" if arguments.control else script.parent.name, process.returncode))
-        verdict = verdict or Verdict.SETUP_FAILED
         log.seek(0)
-        detail = "\n" + log.read()[-3000:] if verdict in (Verdict.FAILED, Verdict.SETUP_FAILED) else ""
+        output = log.read()
+        # Python exits with 1 too if an import fails.
+        if not verdict or re.search(r"^(Import|ModuleNotFound)Error", output, re.MULTILINE):
+            verdict = Verdict.SETUP_FAILED
+        detail = "\n" + output[-3000:] if verdict in (Verdict.FAILED, Verdict.SETUP_FAILED) else ""
     print(f"{verdict:16} {time.monotonic() - start_time:4.0f} s  {script.stem}{detail}", flush=True)
     return verdict
 

@@ -315,7 +315,7 @@ fn founder_that_forgot_every_peer_catches_up_and_keeps_its_pin() {
     let workspace = Workspace::new();
     let (mut nodes, file_id) = start_group_with_file(&workspace, ["alice", "bob", "carol"]);
     nodes.iter_mut().for_each(Node::stop_daemon);
-    let [mut founder, _stopped_holder, mut other] = nodes;
+    let [mut founder, mut holder, mut other] = nodes;
     for name in ["entries.redb", "contacts"] {
         fs::remove_file(founder.data_directory.join(name)).unwrap();
     }
@@ -323,6 +323,12 @@ fn founder_that_forgot_every_peer_catches_up_and_keeps_its_pin() {
     assert_eq!(wait_for_equal_indexes(&[&founder])["device_count"], 1);
     assert_eq!(founder.run_json(&["gc"])["freed_bytes"], 0);
     other.start_daemon();
+    founder.wait_for_json(&["status"], |status| status["device_count"] == 3 && status["pinned_bytes"] == FILE_BYTES);
+    // The founder may have lost a retraction that only `holder` has too, so the two are no quorum.
+    other.run_command(&["list"]).expect_failure(3, "--offline");
+    holder.start_daemon();
+    wait_for_equal_indexes(&[&founder, &holder, &other]);
+    holder.stop_daemon();
     assert_eq!(wait_for_equal_indexes(&[&founder, &other])["pinned_bytes"], FILE_BYTES);
     assert_fetchable(&workspace, &other, &file_id);
 }
