@@ -14,7 +14,7 @@ deadline.
 
 ## Fix
 
-Not fixed.
+Not fixed, unless the holder has run after the end of the local grace period.
 
 ## Other attempts and what remains
 

@@ -51,9 +51,11 @@ pub(super) async fn identify_pins(
     file_ids
 }
 
-/// Removes from `file_refs` the files whose grace period has ended on a current device outside `excluded_ids`.
+/// Removes from `file_refs` the files whose grace period has ended, on a current device outside `excluded_ids`, since the
+/// last contact with `holder_id`.
 pub(super) async fn remove_expired_files(
     control: &Control,
+    holder_id: DeviceId,
     file_refs: &mut BTreeSet<FileRef>,
     excluded_ids: &BTreeSet<DeviceId>,
 ) {
@@ -61,7 +63,10 @@ pub(super) async fn remove_expired_files(
         return;
     }
     let device_ids = &BTreeSet::from_iter(control.lock_replica().log().iter_current_device_ids()) - excluded_ids;
-    let query = WitnessQuery::ExpiredFiles(file_refs.iter().copied().take(MAX_QUERIED_REFERENCE_COUNT).collect());
+    let query = WitnessQuery::ExpiredFiles {
+        file_refs: file_refs.iter().copied().take(MAX_QUERIED_REFERENCE_COUNT).collect(),
+        contact_age: control.lock_replica().get_contact_age(holder_id),
+    };
     ask_witnesses(control, device_ids, MAX_WITNESS_COUNT, query, |_, answer| {
         answer.file_ids.into_iter().for_each(|file_id| _ = file_refs.remove(&FileRef::new(file_id)));
         if file_refs.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

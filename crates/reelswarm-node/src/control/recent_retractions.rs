@@ -2,6 +2,7 @@
 //! device's audit record.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use reelswarm_crypto::FileId;
 use reelswarm_log::FileRef;
@@ -19,17 +20,30 @@ pub(super) struct RetractionCache {
 }
 
 impl Control {
-    /// Returns the files among `file_refs` whose last recorded retraction is older than this device's grace period.
-    pub(super) async fn list_expired_files(&self, file_refs: &BTreeSet<FileRef>) -> Result<Vec<FileId>, NodeError> {
-        let (mut file_ids, mut next_cursor) = (BTreeSet::new(), Some(0));
+    /// Returns each of `file_refs` that the audit record names and, if it has its retraction, whether the grace period has
+    /// ended within the last `contact_age`. A pin that was still announced after that end has a later one of its own.
+    pub(super) async fn check_expiries(
+        &self,
+        file_refs: &BTreeSet<FileRef>,
+        contact_age: Duration,
+    ) -> Result<BTreeMap<FileId, Option<bool>>, NodeError> {
+        let (now, grace_seconds) = (get_unix_seconds(), self.lock_replica().grace_period().as_secs());
+        let expiry_times = now.saturating_sub(contact_age.as_secs().saturating_add(1))..=now;
+        let (mut expiries, mut next_cursor) = (BTreeMap::new(), Some(0).filter(|_| !file_refs.is_empty()));
         while let Some(cursor) = next_cursor {
             let records;
             (records, next_cursor) = self.read_audit_page(cursor).await?;
-            let retractions = records.iter().filter(|record| record.action == AuditAction::Retract);
-            let retracted_ids = retractions.filter_map(|record| record.file_id);
-            file_ids.extend(retracted_ids.filter(|&file_id| file_refs.contains(&FileRef::new(file_id))));
+            for record in records {
+                let Some(file_id) = record.file_id.filter(|&id| file_refs.contains(&FileRef::new(id))) else {
+                    continue;
+                };
+                let has_expired = expiries.entry(file_id).or_default();
+                if record.action == AuditAction::Retract {
+                    *has_expired = Some(expiry_times.contains(&record.recorded_at.saturating_add(grace_seconds)));
+                }
+            }
         }
-        Ok(Vec::from_iter(&file_ids - &self.list_recent_retractions().await?))
+        Ok(expiries)
     }
 
     /// Returns the files whose retractions this device has recorded within its grace period.

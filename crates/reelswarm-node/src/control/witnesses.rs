@@ -34,8 +34,11 @@ pub(crate) enum WitnessQuery {
         ranges: ShareRanges,
     },
     Admissions(BTreeSet<DeviceId>),
-    /// Those of the files whose grace period has ended on the witness.
-    ExpiredFiles(BTreeSet<FileRef>),
+    /// Those of the files whose grace period has ended on the witness within the last `contact_age`.
+    ExpiredFiles {
+        file_refs: BTreeSet<FileRef>,
+        contact_age: Duration,
+    },
 }
 
 /// Each kind of query fills one field, and omits what the witness does not know.
@@ -63,7 +66,10 @@ pub(super) async fn answer_witness_query(control: &Control, peer: DeviceId, quer
         WitnessQuery::Retractions { device_id, ranges } => {
             answer.retractions = list_witnessed_retractions(control, device_id, &ranges).await?
         }
-        WitnessQuery::ExpiredFiles(file_refs) => answer.file_ids = control.list_expired_files(&file_refs).await?,
+        WitnessQuery::ExpiredFiles { file_refs, contact_age } => {
+            let expiries = control.check_expiries(&file_refs, contact_age).await?.into_iter();
+            answer.file_ids.extend(expiries.filter_map(|(file_id, has_expired)| has_expired?.then_some(file_id)));
+        }
         WitnessQuery::Admissions(device_ids) => answer.admission_ages = control.0.admissions.list_ages(&device_ids),
     }
     Ok(answer)

@@ -80,6 +80,9 @@ pub(crate) async fn run_retained_pin_replication(control: Control, transport: Tr
             if let Err(error) = result {
                 tracing::debug!(?task, %error, "cannot place a copy of a retracted file");
                 failed_tasks.insert(task);
+                if let Task::Pin(RetainedPinAction::Handover, file_id) = task {
+                    control.lock_replica().record_blocked_handover(file_id);
+                }
             }
         }
     }

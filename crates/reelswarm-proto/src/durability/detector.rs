@@ -319,6 +319,12 @@ impl FailureDetector {
         self.informed_time.saturating_sub(self.get_last_seen_time(DevicePrefix::new(device_id)))
     }
 
+    /// Unlike a silence, it includes the time since the last report, so it is an upper bound.
+    pub fn get_contact_age(&self, device_id: DeviceId, now: Duration) -> Duration {
+        let time = self.last_seen_times.get(&DevicePrefix::new(device_id));
+        time.map_or(Duration::MAX, |&time| (now + self.clock_offset).saturating_sub(time))
+    }
+
     fn get_last_seen_time(&self, device: DevicePrefix) -> Duration {
         self.last_seen_times.get(&device).copied().unwrap_or(self.observation_start_time)
     }

@@ -34,6 +34,10 @@ impl Durability {
         self.detector.get_silence(device_id, context)
     }
 
+    pub(crate) fn get_contact_age(&self, device_id: DeviceId, now: Duration) -> Duration {
+        self.detector.get_contact_age(device_id, now)
+    }
+
     pub fn get_local_copy(&self, file_id: FileId) -> Option<LocalCopy> {
         self.copies.get_copy(file_id).map(|copy| LocalCopy {
             file_id,

@@ -70,6 +70,11 @@ impl Replica {
         self.durability.is_draining() || self.durability.copies.is_excess_pin(file_id)
     }
 
+    /// Records a failed handover of the retracted `file_id`, so that a lack of space selects further pins.
+    pub fn record_blocked_handover(&mut self, file_id: FileId) {
+        self.durability.copies.record_blocked_release(file_id);
+    }
+
     /// Returns the pins that this device has lost together with their records, each with the other holders.
     pub fn list_forgotten_pins(&self) -> Vec<(FileRef, Vec<DeviceId>)> {
         let list_holders = |file_ref| {
@@ -94,6 +99,11 @@ impl Replica {
     /// Returns for how long no device has heard from `device_id`.
     pub fn get_silence(&self, device_id: DeviceId) -> Duration {
         self.durability.get_silence(device_id, self.core.get_context())
+    }
+
+    /// Returns an upper bound on the time since some device heard from `device_id`.
+    pub fn get_contact_age(&self, device_id: DeviceId) -> Duration {
+        self.durability.get_contact_age(device_id, self.core.now)
     }
 
     /// How long this device keeps a retracted file.

@@ -223,15 +223,7 @@ fn inviter_on_a_rolled_back_volume_refuses_a_used_token_and_accepts_an_unused_on
     wait_for_equal_indexes(&[&admin, &bob]);
     [&mut admin, &mut bob].into_iter().for_each(Node::stop_daemon);
 
-    // The identity file stays, and so keeps its ctime too.
-    let list_names = |path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().file_name());
-    let discarded_path = workspace.get_path("discarded");
-    workspace.create_directory("discarded");
-    for (source, target) in [(&admin.data_directory, &discarded_path), (&snapshot_path, &admin.data_directory)] {
-        for name in Vec::from_iter(list_names(source).filter(|name| name != "identity")) {
-            fs::rename(source.join(&name), target.join(&name)).unwrap();
-        }
-    }
+    admin.roll_back_volume(&snapshot_path);
     admin.start_daemon();
     other.join_group(&used_token).expect_failure(1, "cannot check that the token is unused");
     bob.start_daemon();

@@ -108,8 +108,7 @@ fn inviter_on_a_rolled_back_volume_does_not_trust_a_stale_peer() {
     wait_for_equal_logs(&[&admin, &recent_peer]);
     [&mut admin, &mut recent_peer].into_iter().for_each(Node::stop_daemon);
 
-    fs::remove_dir_all(&admin.data_directory).unwrap();
-    fs::rename(snapshot_path, &admin.data_directory).unwrap();
+    admin.roll_back_volume(&snapshot_path);
     [&mut stale_peer, &mut admin].into_iter().for_each(Node::start_daemon);
     assert_eq!(wait_for_equal_indexes(&[&admin, &stale_peer])["device_count"], 3);
     other.join_group(&token).expect_failure(1, "cannot check that the token is unused");

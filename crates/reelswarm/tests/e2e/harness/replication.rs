@@ -28,6 +28,18 @@ pub fn wait_for_equal_indexes(nodes: &[&Node]) -> Value {
 }
 
 impl Node {
+    /// Replaces all files of the data directory but the identity, which keeps its ctime as in a snapshot of the volume.
+    pub fn roll_back_volume(&self, snapshot_path: &Path) {
+        let discarded_path = self.data_directory.with_extension("discarded");
+        fs::create_dir(&discarded_path).unwrap();
+        for (source, target) in [(&*self.data_directory, &*discarded_path), (snapshot_path, &self.data_directory)] {
+            let names = fs::read_dir(source).unwrap().map(|entry| entry.unwrap().file_name());
+            for name in Vec::from_iter(names.filter(|name| name != "identity")) {
+                fs::rename(source.join(&name), target.join(&name)).unwrap();
+            }
+        }
+    }
+
     /// Restarts the running daemon around the backup.
     pub fn back_up_device(&mut self) {
         self.stop_daemon();
