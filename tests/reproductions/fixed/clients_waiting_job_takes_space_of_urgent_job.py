@@ -34,7 +34,15 @@ def run_scenario(world):
     def get_urgent_job():
         return next(job for job in fetcher.get("jobs")["jobs"] if job["priority"] == 10)
 
-    lib.wait(lambda: get_urgent_job()["state"] in ("completed", "failed"), 20)
+    def has_ended():
+        return get_urgent_job()["state"] in ("completed", "failed")
+
+    def get_completed_bytes():
+        return sum(transfer["completed_bytes"] for transfer in fetcher.get("transfers")["transfers"])
+
+    # The job has 20 s to start. A busy machine may need longer for the download itself.
+    if lib.wait(lambda: has_ended() or get_completed_bytes(), 20):
+        lib.wait(has_ended, 60)
     job = get_urgent_job()
     world.expect(
         job["state"] == "completed",
