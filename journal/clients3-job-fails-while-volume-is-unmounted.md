@@ -12,9 +12,17 @@ Only the jobs of subscriptions are retried.
 
 ## Fix
 
-Not fixed, and not attempted for lack of time. An existing test expects the failure, so waiting is a change of
-behaviour.
+After a transient error, an attempt checks its volume. If both the output directory and the mount point fail that check,
+the job stays queued with its reason, and is retried with the delays of a subscription's job. A directory that was deleted
+from a mounted volume still fails the job. So does an absent volume when only the manifest remains, because such a job
+could not be cancelled if its drive never returned.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+`rules_and_jobs_do_not_use_an_unmounted_mount_point` no longer calls `jobs resume`. The script in
+`tests/reproductions/fixed` fails with the build before the fix.
+
+## Cost
+
+The job continues about a minute after the drive's return at most, or at once with `jobs resume`. It keeps its claim on
+the output path until it is cancelled.

@@ -12,8 +12,16 @@ A job that needs no peer always counts as making progress.
 
 ## Fix
 
-Not fixed, and not attempted for lack of time. The progress of its local writes would have to be reported.
+Each attempt calls `statvfs` on its output directory once a second. While a call has lasted over 2 s, an attempt that
+needs no peer counts as making no progress, so it stalls like one without a holder. The first idea, to report the progress
+of local writes, was dropped: a long `fsync` of a healthy volume reports none.
+
+A volume that answers `statvfs` from a cache while its writes hang is not detected.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script in `tests/reproductions/fixed`, which fails with the build before the fix.
+
+## Cost
+
+One call a second for each running job, and one blocked thread for each job on a hung volume.

@@ -13,8 +13,16 @@ No history of an ancestor is loaded.
 
 ## Fix
 
-Not fixed, and not attempted for lack of time. The hashes of the ancestors' histories would have to be compared.
+Before a generation is written, each file of the output is compared with the history of every ancestor directory that
+lists it and does not ignore it. Those histories get no generation. One that cannot be read or parsed is skipped: it has
+no hash to compare, and another user's or a damaged `ascmhl` far above would otherwise fail every fetch below it.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+`output_is_verified_against_the_histories_of_its_ancestors`, and the script in `tests/reproductions/fixed`, which fails
+with the build before the fix.
+
+## Cost
+
+One lookup for each ancestor, and another read of a file that an ancestor lists in another hash format. Other bytes at a
+path that an ancestor's history lists get no manifest, as beside that history.

@@ -29,10 +29,11 @@ use self::hashing::{HashCache, HashFormat, HashedFile};
 use self::history::History;
 pub use self::history::MAX_HISTORY_BYTES;
 use self::ignore::IgnoreRules;
-pub use self::selection::verify_selected_files;
+use self::selection::verify_listed_files;
+pub use self::selection::{requires_any_path, verify_selected_files};
 use self::xml::FileRecord;
 
-const HISTORY_DIRECTORY_NAME: &str = "ascmhl";
+pub const HISTORY_DIRECTORY_NAME: &str = "ascmhl";
 const MANIFEST_SUFFIX: &str = ".mhl";
 const CHAIN_FILE_NAME: &str = "ascmhl_chain.xml";
 /// Each further attempt follows a generation that another writer has added meanwhile.
@@ -50,7 +51,8 @@ pub fn compute_media_fingerprint(content_path: &Path, output_path: &Path) -> Res
 ///
 /// The history is in `output_path/ascmhl` for a directory, and in `ascmhl` beside a file. A file that the history
 /// already lists is verified in its original hash format; if it differs or is missing, no history is changed
-/// and the result is an error. Histories in subdirectories get a generation too.
+/// and the result is an error. Histories in subdirectories get a generation too. Those of
+/// ancestor directories are only compared.
 pub fn write_mhl_manifest(output_path: &Path, expected_fingerprint: Digest) -> Result<PathBuf> {
     let check_fingerprint = || match compute_media_fingerprint(output_path, output_path)? == expected_fingerprint {
         true => Ok(()),
@@ -77,6 +79,7 @@ pub fn write_mhl_manifest(output_path: &Path, expected_fingerprint: Digest) -> R
     };
     let item_names = BTreeSet::from_iter(file_paths.iter().chain(&directory_paths).map(|path| get_name(path)));
     let mut cache = HashCache::default();
+    verify_ancestor_histories(root, &file_paths, &mut cache)?;
     for _ in 0..MAX_ATTEMPT_COUNT {
         let mut generation = check_files(root.to_owned(), &file_paths, scope, &mut cache)?;
         if scope == Scope::WholeTree {
@@ -89,6 +92,22 @@ pub fn write_mhl_manifest(output_path: &Path, expected_fingerprint: Digest) -> R
         }
     }
     Err(build_error(output_path, "other programs keep changing its history"))
+}
+
+/// Compares `file_paths`, which are relative to `root`, with the history of each ancestor of `root`. The reference tool
+/// uses only the innermost history, so a new one would hide a mismatch.
+fn verify_ancestor_histories(root: &Path, file_paths: &[&str], cache: &mut HashCache) -> Result<()> {
+    for ancestor in root.ancestors().skip(1) {
+        // A history lists only UTF-8 paths.
+        let Some(prefix) = root.strip_prefix(ancestor).ok().and_then(Path::to_str) else { break };
+        // An unreadable history outside the output, such as another user's, has no hash to compare.
+        let Ok(history) = History::load(&ancestor.join(HISTORY_DIRECTORY_NAME)) else { continue };
+        if !history.original_hashes.is_empty() {
+            let paths = Vec::from_iter(file_paths.iter().map(|path| format!("{prefix}/{path}")));
+            verify_listed_files(ancestor, &paths, history, cache, || false)?;
+        }
+    }
+    Ok(())
 }
 
 /// If the relative `path` is a chain file or a manifest, returns the prefix of the paths that its history covers, and
@@ -203,15 +222,11 @@ fn check_files<'a>(
     if scope == Scope::WholeTree {
         let present_paths: BTreeSet<_> = file_paths.iter().copied().collect();
         previous_paths = history.rename_equivalent_paths(&present_paths);
-        // A share leaves out the items of operating systems.
-        let is_required = |path: &&String| !ignore_rules.is_ignored(path) && !is_system_path(Path::new(path));
-        let media_paths = history.original_hashes.keys().filter(is_required);
-        let manifest_paths = history.nested_manifest_paths.iter().filter(|path| {
-            // A history directory is always ignored, so the test uses a path beside it.
-            !ignore_rules.is_ignored(&path.replace(&format!("/{HISTORY_DIRECTORY_NAME}/"), "/"))
+        let is_missing = |path: &&String| {
+            !present_paths.contains(path.as_str())
                 && !file_paths.iter().any(|other| other.ends_with(MANIFEST_SUFFIX) && other.nfc().eq(path.nfc()))
-        });
-        if let Some(path) = media_paths.chain(manifest_paths).find(|path| !present_paths.contains(path.as_str())) {
+        };
+        if let Some(path) = iter_required_paths(&history, &ignore_rules).find(is_missing) {
             return Err(build_error(&root, format!("{path:?} is in the existing manifest but not in the share")));
         }
     }
@@ -243,6 +258,17 @@ fn check_files<'a>(
         records,
         directories: BTreeMap::new(),
     })
+}
+
+/// Returns the files and nested manifests that a tree must have for another generation of `history`.
+fn iter_required_paths<'a>(history: &'a History, ignore_rules: &'a IgnoreRules) -> impl Iterator<Item = &'a String> {
+    // A share leaves out the items of operating systems.
+    let is_required = |path: &&String| !ignore_rules.is_ignored(path) && !is_system_path(Path::new(path));
+    let manifest_paths = history.nested_manifest_paths.iter().filter(|path| {
+        // A history directory is always ignored, so the test uses a path beside it.
+        !ignore_rules.is_ignored(&path.replace(&format!("/{HISTORY_DIRECTORY_NAME}/"), "/"))
+    });
+    history.original_hashes.keys().filter(is_required).chain(manifest_paths)
 }
 
 /// Groups `file_paths` by the outermost subdirectory that has its own history, and strips that prefix from them.

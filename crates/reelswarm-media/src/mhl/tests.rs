@@ -321,3 +321,19 @@ fn selected_file_is_not_verified_once_its_history_ignores_it() {
         assert_eq!(result.is_ok(), is_accepted, "{result:?}");
     }
 }
+
+#[test]
+fn output_is_verified_against_the_histories_of_its_ancestors() {
+    for output_name in ["clips/a.mov", "clips"] {
+        let card = create_card();
+        write_mhl_manifest(card.path()).unwrap();
+        let output_path = card.path().join(output_name);
+        fs::write(card.path().join("clips/a.mov"), "ho\n").unwrap();
+        assert_error!(write_mhl_manifest(&output_path), MhlFailed);
+        assert!(!card.path().join("clips/ascmhl").exists());
+        fs::write(card.path().join("clips/a.mov"), "hi\n").unwrap();
+        write_mhl_manifest(&output_path).unwrap();
+        fs::write(card.path().join("ascmhl").join(CHAIN_FILE_NAME), "invalid").unwrap();
+        write_mhl_manifest(&output_path).unwrap();
+    }
+}

@@ -1,9 +1,11 @@
 //! What a job needs from the rest of the daemon, and one attempt at a job.
 
+use std::convert::Infallible;
 use std::fs::{File, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use reelswarm_crypto::{DeviceId, Digest, FileId, PieceLayout};
@@ -23,6 +25,7 @@ use crate::transfer::{FetchOutcome, JobClasses, PreparedOutput, Transfers};
 use crate::volume::{VOLUME_POLL_INTERVAL, check_same_volume};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
+const VOLUME_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Added to the mtime of a subscription's output, a multiple of 10 ms, so that a watch of another machine recognizes it.
 /// NTFS and SMB keep it, and no time that was set in microseconds has it.
 const OUTPUT_TIME_MARK: Duration = Duration::from_nanos(317_300);
@@ -187,7 +190,19 @@ pub(super) enum CompletedStep {
     Metadata { mhl_path: Option<LocalPath> },
 }
 
-pub(super) type AttemptResult = Result<CompletedStep, NodeError>;
+pub(super) struct AttemptFailure {
+    pub error: NodeError,
+    /// The volume of the output is unmounted or replaced, so the job waits for it.
+    pub is_volume_absent: bool,
+}
+
+impl From<NodeError> for AttemptFailure {
+    fn from(error: NodeError) -> Self {
+        Self { error, is_volume_absent: false }
+    }
+}
+
+pub(super) type AttemptResult = Result<CompletedStep, AttemptFailure>;
 
 /// Runs the next step of `job`. Only the output step can be cancelled, and then returns `None`.
 pub(super) async fn run_attempt(
@@ -205,11 +220,37 @@ pub(super) async fn run_attempt(
     if result.is_ok() && !needs_metadata {
         set_output_time(&job).await;
     }
-    Some(result.map(|outcome| CompletedStep::Output {
-        fingerprint: outcome.media_fingerprint,
-        outcome,
-        needs_metadata,
-    }))
+    Some(match result {
+        Ok(outcome) => Ok(CompletedStep::Output { fingerprint: outcome.media_fingerprint, outcome, needs_metadata }),
+        Err(error) => {
+            Err(AttemptFailure { is_volume_absent: error.is_transient() && is_volume_absent(&job).await, error })
+        }
+    })
+}
+
+/// Returns `false` if only the output directory of `job` is missing from its volume.
+async fn is_volume_absent(job: &Job) -> bool {
+    let Some(mount_point) = &job.mount_point else { return false };
+    for directory in [get_output_directory(&job.path), &**mount_point] {
+        if check_same_volume(directory, Some(mount_point.clone()), job.volume).await.is_ok() {
+            return false;
+        }
+    }
+    true
+}
+
+/// Sets `is_hung` while a call on the volume of `output_path` has lasted over `VOLUME_PROBE_TIMEOUT`.
+pub(super) async fn monitor_volume(output_path: LocalPath, is_hung: Arc<AtomicBool>) -> Infallible {
+    loop {
+        tokio::time::sleep(VOLUME_POLL_INTERVAL).await;
+        let directory = get_output_directory(&output_path).to_owned();
+        let mut probe = tokio::task::spawn_blocking(move || rustix::fs::statvfs(&directory).is_ok());
+        if tokio::time::timeout(VOLUME_PROBE_TIMEOUT, &mut probe).await.is_err() {
+            is_hung.store(true, Ordering::Relaxed);
+            _ = probe.await;
+            is_hung.store(false, Ordering::Relaxed);
+        }
+    }
 }
 
 async fn write_metadata(job: &Job) -> AttemptResult {

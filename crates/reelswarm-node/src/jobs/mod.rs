@@ -102,7 +102,7 @@ pub struct Job {
     pub mhl_path: Option<LocalPath>,
     /// With `should_write_mhl`, the fingerprint of the output when it was verified.
     pub output_fingerprint: Option<Digest>,
-    /// After a transient error, the job stays queued. Set for the jobs of subscriptions.
+    /// After any transient error, not only that of an absent volume, the job stays queued. Set for the jobs of subscriptions.
     pub should_retry: bool,
     /// Replaces `path` if another file appears there.
     pub alternative_path: Option<LocalPath>,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::fetcher::{AttemptResult, CompletedStep, Fetcher, run_attempt};
+use super::fetcher::{AttemptFailure, AttemptResult, CompletedStep, Fetcher, monitor_volume, run_attempt};
 use super::selection::{Activity, Candidate, JobSelector, MAX_ACTIVE_JOBS};
 use super::storage::JobStorage;
 use super::{Job, JobAction, JobId, JobRequest, JobState};
@@ -43,6 +44,7 @@ struct Attempt {
     task: AbortOnDropHandle<Option<AttemptResult>>,
     cancellation: CancellationToken,
     is_stopping: bool,
+    is_volume_hung: Arc<AtomicBool>,
 }
 
 pub(crate) struct Scheduler<F> {
@@ -267,13 +269,13 @@ impl<F: Fetcher> Scheduler<F> {
             (Ok(CompletedStep::Metadata { mhl_path }), _) => {
                 (job.state, job.mhl_path) = (JobState::Completed, mhl_path)
             }
-            (Err(error), Some(path)) if error.kind == ErrorKind::OutputExists => {
+            (Err(AttemptFailure { error, .. }), Some(path)) if error.kind == ErrorKind::OutputExists => {
                 (job.alternative_path, job.path) = (derive_next_path(&path), path);
             }
-            (Err(error), _) => {
+            (Err(AttemptFailure { error, is_volume_absent }), _) => {
                 tracing::warn!(%job_id, reason = ?error.message, "fetch job failed");
                 (job.reason, job.error_kind) = (Some(self.fetcher.describe_error(&error)), Some(error.kind));
-                if job.should_retry && error.is_transient() {
+                if is_volume_absent || (job.should_retry && error.is_transient()) {
                     activity.schedule_retry(Instant::now());
                     self.activities.insert(job_id, activity);
                 } else {
@@ -318,9 +320,11 @@ impl<F: Fetcher> Scheduler<F> {
 
     async fn schedule_jobs(&mut self) {
         let now = Instant::now();
-        for job in self.attempts.keys().map(|job_id| &self.jobs[job_id]) {
-            let completed_bytes = self.fetcher.get_completed_bytes(job.file_id);
-            self.activities.entry(job.job_id).and_modify(|activity| activity.record_progress(completed_bytes, now));
+        for (job_id, attempt) in &self.attempts {
+            // An attempt that needs no peer makes progress unless its volume hangs.
+            let completed_bytes = self.fetcher.get_completed_bytes(self.jobs[job_id].file_id);
+            let completed_bytes = completed_bytes.or(attempt.is_volume_hung.load(Ordering::Relaxed).then_some(0));
+            self.activities.entry(*job_id).and_modify(|activity| activity.record_progress(completed_bytes, now));
         }
         let (finishing_jobs, fetching_jobs): (Vec<_>, Vec<_>) =
             list_runnable_jobs(&self.jobs).partition(|job| job.is_finishing());
@@ -358,10 +362,15 @@ impl<F: Fetcher> Scheduler<F> {
         let (is_retry, now) = (!self.unattempted_jobs.remove(&job_id), Instant::now());
         let cancellation = CancellationToken::new();
         let attempt = run_attempt(self.fetcher.clone(), self.jobs[&job_id].clone(), is_retry, cancellation.clone());
-        self.attempts.insert(
-            job_id,
-            Attempt { task: AbortOnDropHandle::new(tokio::spawn(attempt)), cancellation, is_stopping: false },
-        );
+        let (attempt, is_volume_hung) = (Box::pin(attempt), Arc::new(AtomicBool::new(false)));
+        let monitor = monitor_volume(self.jobs[&job_id].path.clone(), is_volume_hung.clone());
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            tokio::select! {
+                result = attempt => result,
+                never = monitor => match never {},
+            }
+        }));
+        self.attempts.insert(job_id, Attempt { task, cancellation, is_stopping: false, is_volume_hung });
         self.activities.entry(job_id).or_insert_with(|| Activity::new(now)).record_start(now);
     }
 
@@ -404,7 +413,7 @@ async fn wait_for_attempt(attempts: &mut BTreeMap<JobId, Attempt>) -> (JobId, Op
     poll_fn(|context| {
         for (&job_id, attempt) in attempts.iter_mut() {
             if let Poll::Ready(result) = attempt.task.poll_unpin(context) {
-                return Poll::Ready((job_id, result.unwrap_or_else(|error| Some(Err(NodeError::other(error))))));
+                return Poll::Ready((job_id, result.unwrap_or_else(|error| Some(Err(NodeError::other(error).into())))));
             }
         }
         Poll::Pending

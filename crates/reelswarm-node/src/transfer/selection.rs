@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use reelswarm_crypto::{Digest, FileId, ShareKind};
-use reelswarm_media::split_history_path;
+use reelswarm_media::{HISTORY_DIRECTORY_NAME, split_history_path};
 use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_proto::transfer::StepFailure;
 use reelswarm_store::{
@@ -116,20 +116,25 @@ impl Transfers {
         patterns: &[NamePattern],
         should_write_mhl: bool,
     ) -> Result<(Arc<Selection>, RangeReader), NodeError> {
-        let (listing, reader) = self.read_listing(file_id, TrafficClass::default()).await?;
+        let (listing, mut reader) = self.read_listing(file_id, TrafficClass::default()).await?;
+        let (listing, partial_histories) = match should_write_mhl {
+            true => {
+                let patterns = patterns.to_vec();
+                list_partial_histories(listing, &mut reader, move |path| is_file_selected(&patterns, path)).await?
+            }
+            false => (listing, BTreeSet::new()),
+        };
         let mut patterns = Vec::from_iter(patterns.iter().map(|pattern| (pattern.clone(), false)));
         run_blocking(move || {
-            let partial_histories = match should_write_mhl {
-                true => list_partial_histories(&listing, |path| {
-                    patterns.iter().any(|(pattern, _)| pattern.is_item_match(path, false))
-                }),
-                false => BTreeSet::new(),
-            };
             let selection = listing.select_items(|entry| {
                 let path = String::from_utf8_lossy(&entry.path);
                 let is_match = |pattern: &NamePattern| pattern.is_item_match(&path, entry.kind == EntryKind::Directory);
-                let is_omitted =
-                    split_history_path(&path).is_some_and(|(prefix, _)| partial_histories.contains(prefix));
+                // A selected history directory would select its documents.
+                let history_prefix = match entry.kind {
+                    EntryKind::Directory => path.strip_suffix(HISTORY_DIRECTORY_NAME),
+                    _ => split_history_path(&path).map(|(prefix, _)| prefix),
+                };
+                let is_omitted = history_prefix.is_some_and(|prefix| partial_histories.contains(prefix));
                 patterns.iter_mut().filter(|(pattern, _)| is_match(pattern)).fold(false, |_, (_, has_match)| {
                     *has_match = true;
                     !is_omitted
@@ -158,6 +163,13 @@ impl Transfers {
             share.open_file_record(&file_key).and_then(Result::ok),
         ))
     }
+}
+
+/// Whether one of `patterns` matches the file at `path`, or a directory above it.
+fn is_file_selected(patterns: &[NamePattern], path: &str) -> bool {
+    let directories = path.match_indices('/').map(|(index, _)| (&path[..index], true));
+    let mut items = directories.chain([(path, false)]);
+    items.any(|(path, is_directory)| patterns.iter().any(|pattern| pattern.is_item_match(path, is_directory)))
 }
 
 async fn write_selection(writer: &Arc<SelectionWriter>, reader: &mut RangeReader) -> Result<(), StepError> {

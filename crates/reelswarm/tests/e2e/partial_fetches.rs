@@ -179,3 +179,22 @@ fn selection_with_a_manifest_is_verified_against_the_history_of_the_share() {
     fetch_clip("clips/c.mov").expect_json();
     assert_eq!(workspace.list_directory("outputs/clip"), ["ascmhl", "clips"]);
 }
+
+#[test]
+fn selected_history_is_left_out_only_if_it_requires_an_unselected_file() {
+    let workspace = Workspace::new();
+    let (ana, ben, file_id) = share_card(&workspace);
+    ana.run_json(&["fetch", &file_id, "--mhl", "-o", "offload"]);
+    fs::write(workspace.get_path("offload/unlisted.txt"), "notes").unwrap();
+    let file_id = ana.start_share(&["offload"]);
+    for (patterns, output_path, expected_manifest_count) in [
+        (&["ascmhl", "clips/a.mov"][..], "outputs/directory", 1),
+        (&["*.xml", "*.mhl", "clips/a.mov"], "outputs/documents", 1),
+        (&["ascmhl", "clips", "audio", "latest"], "outputs/listed", 2),
+    ] {
+        let mut arguments = vec!["fetch", &file_id, "--mhl", "-o", output_path];
+        arguments.extend(patterns.iter().flat_map(|pattern| ["--include", *pattern]));
+        ben.run_json(&arguments);
+        assert_eq!(workspace.list_directory(&format!("{output_path}/ascmhl")).len(), expected_manifest_count + 1);
+    }
+}

@@ -357,11 +357,9 @@ fn rules_and_jobs_do_not_use_an_unmounted_mount_point() {
     transfer.remove_rate_limit();
     let node = &transfer.fetcher;
     node.wait_until_listed(&transfer.sharer.start_share(&["later.mov"]));
-    node.run_json(&["jobs", "resume", "1"]);
     wait_for_errors(node);
 
     run_in_namespace(node, &mount_script);
-    node.run_json(&["jobs", "resume", "1"]);
     workspace.write_source("export-volume/export.mov", 100);
     wait_for_completed_jobs(node, 3);
     node.wait_for_json(&["list"], |reply| {
