@@ -6,6 +6,7 @@ Open. Found by the fault test's `deltas` check, once that covered every device i
 
 In 2 of 16 measured versions (`versions`, seeds 1 and 2), storage devices received 0.95 to 1.28 of a 16 MB share, seconds after they had fetched its base.
 Two later runs, with 15 versions, did not repeat it. Every workstation stayed under half, and every output was right. It costs only time.
+At `b5f61bd`, seed 1, one device received 2.17 times a 16 MB share in one round.
 
 ## Cause
 

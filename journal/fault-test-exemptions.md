@@ -30,5 +30,5 @@ Only [storage devices that receive a whole version](fault-replica-receives-whole
 
 ## Runs
 
-[faulttest/README.md](../faulttest/README.md#result) has the runs at `46d8ac8` and `34fb5e2`. Between them, a build with the fixes of stores, the log and retracted files passed
+[faulttest/README.md](../faulttest/README.md#result) has the latest runs. Every scenario ran at `46d8ac8`, where only `deltas` failed, and five passed at `34fb5e2`. Between those, a build with the fixes of stores, the log and retracted files passed
 `random` with 36 daemons (1,140 s, 404 faults), `turnover` seed 9 (1,155 s, one reinstatement), `versions` seed 1, `outputs` seed 1, `volumes` seed 0, `theft` seed 2 and `relays` seed 1.

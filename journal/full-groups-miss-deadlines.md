@@ -1,0 +1,26 @@
+# Full groups keep volumes full, and repair late
+
+Found by the simulated years at `b5f61bd`.
+
+## How it showed
+
+`VolumeFull` in seeds 0, 36, 2003 and 2009, `RepairLate` in 0 and 2008, `ShareNotSaved` in 0, and `SpareCopyMissing` in
+2008.
+
+## Cause
+
+Three traces were read. In each, only one running machine had ample room. In 2008, it refused a repair as busy, and the
+only holder, which was never idle, asked again after 6.5 hours. In 2003, it was a storage device that refused the
+handovers of a full workstation as busy. In 0, the replica became a pin 22 s before the check, and the sharer was still
+rereading its own copy.
+
+Reading each new pin has probably added to that load: the years reread 9 to 20 bytes for each sealed one, and 3.7 to 11
+before. That is not verified. Pins of retracted files may add to `VolumeFull`, because the simulator does not move them.
+
+## Fix
+
+Not fixed, and not tried.
+
+## Test
+
+Those seeds, which take 15 to 50 minutes each. CI has no expected failure for them.
