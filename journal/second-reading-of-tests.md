@@ -49,3 +49,6 @@ The 41 scripts of the watches, subscriptions, records, configuration and the MHL
 Nine have steps that their tests lack, and are in `tests/reproductions/fixed/` again.
 
 No fixture had recipes. `released_recipes_are_served_and_a_released_copy_becomes_a_base` opens a directory that `62e5c46` wrote, and bounds the bytes of two deltas.
+
+The replacement of `watch_that_a_restore_revives_*` is stricter about the markers of a removal, but no longer shows that the
+detection of a restore alone holds an earlier arrival. It still needs a case that deletes both markers.
