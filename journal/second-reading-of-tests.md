@@ -52,3 +52,8 @@ No fixture had recipes. `released_recipes_are_served_and_a_released_copy_becomes
 
 The replacement of `watch_that_a_restore_revives_*` is stricter about the markers of a removal, but no longer shows that the
 detection of a restore alone holds an earlier arrival. It still needs a case that deletes both markers.
+
+The two tests of tokens on a rolled-back volume keep their assertions, but no longer cover a restore by copying files. The fault
+oracle's `add_file` accepts a link to a lost descendant by the product's own `is_share_lost`, and should use `derive_lost_files`.
+The year's exemption for a draining machine's last output is narrow and reasonable. The script of the urgent job gives a
+started download 60 s more, and still fails with `62e5c46`.
