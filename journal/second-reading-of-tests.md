@@ -57,3 +57,6 @@ The two tests of tokens on a rolled-back volume keep their assertions, but no lo
 oracle's `add_file` accepts a link to a lost descendant by the product's own `is_share_lost`, and should use `derive_lost_files`.
 The year's exemption for a draining machine's last output is narrow and reasonable. The script of the urgent job gives a
 started download 60 s more, and still fails with `62e5c46`.
+
+Another reader found the three changed scripts of keys, names and unlisted retractions stricter, and agreed about `add_file`: with
+a lost descendant it also accepts a fork, and should compute the expected parent itself.
