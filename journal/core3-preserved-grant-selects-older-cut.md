@@ -11,7 +11,6 @@ fetched version 1 by name and with `--latest`.
 
 **Test.** `tests/reproductions/fixed/core3_preserved_grant_selects_older_cut.py`, which fails without the fix.
 
-**What may remain.** By reading, a thief can preserve a second `Share` of its own with that number instead. Requiring a valid share would keep an honestly
-preserved unconfirmed one erased for good. Neither the attack nor that change has been tried.
+**What remained.** A thief could [preserve a second `Share`](recheck6-preserved-second-share-selects-older-cut.md) with that number instead.
 
 **Cost.** None.

@@ -57,7 +57,15 @@ impl Log {
     }
 
     /// A `Grant` does not count: any device can sign and preserve one, and it has neither the name nor the version link.
+    ///
+    /// A removed or restricted device can also sign and preserve a substitute for the `Share` that it has erased. So a
+    /// preserved `Share` counts only if it is valid, or if a current and unrestricted device has preserved it.
     fn has_sharer_entry(&self, file_id: FileId) -> bool {
-        self.files.get_entries(file_id).iter().any(|entry| entry.kind() != EntryKind::Grant)
+        let Self { membership, files, .. } = self;
+        files.get_entries(file_id).iter().filter(|entry| entry.kind() != EntryKind::Grant).any(|entry| {
+            membership.get_validity(entry) == Validity::Valid
+                || !files.is_compacted(file_id)
+                || files.get_preservers(entry.id()).iter().any(|&id| membership.may_receive_keys(id))
+        })
     }
 }

@@ -105,10 +105,10 @@ impl Author<'_> {
     pub fn preserve_file(&self, file_id: FileId, entries: &[VerifiedEntry]) -> AuthorResult {
         self.require_current()?;
         let is_needed = self.log.files.is_compacted(file_id) && !self.log.is_validly_retracted(file_id);
-        // Only what a current device has preserved can be restored.
-        let is_missing = |entry: &&VerifiedEntry| {
-            is_needed && !self.log.files.get_preservers(entry.id()).iter().any(|&id| self.log.is_current(id))
-        };
+        // Only what a current device has preserved can be restored, and a restricted one leaves the number erased.
+        let is_sufficient = |&id: &DeviceId| self.log.may_receive_keys(id) || id == self.device_id();
+        let is_missing =
+            |entry: &&VerifiedEntry| is_needed && !self.log.files.get_preservers(entry.id()).iter().any(is_sufficient);
         entries.iter().filter(is_missing).map(|entry| self.preserve_entry(entry)).collect()
     }
 

@@ -73,6 +73,40 @@ fn late_retraction_does_not_pass_a_name_to_another_file() {
 }
 
 #[test]
+fn substitute_share_that_only_the_removed_device_has_preserved_leaves_the_number_erased() {
+    let mut group = Group::new(2, 2);
+    let file_id = group.share_file(1);
+    group.sync_all();
+    group.set_holding(2, file_id, PINNED).unwrap();
+    let original_entries = group.list_preservable_entries(file_id);
+    group.remove_member(ADMIN, 1).unwrap();
+    let substitute = group.share_content(1, file_id, "other.mov", 1).unwrap().pop().unwrap();
+    group.retract_file(1, file_id).unwrap();
+    group.publish_unchecked(1, Payload::Preserve(substitute.as_bytes().to_vec()));
+    group.sync_all();
+    let log = group.fold_history();
+    assert_eq!(log.list_erased_numbers(), [file_id.share_number()]);
+    assert_eq!(log.list_unresolved_pinners(FileRef::new(file_id)), [group.nodes[2].device_id]);
+
+    group.publish(2, |author, _| author.preserve_file(file_id, &original_entries)).unwrap();
+    let log = group.fold_history();
+    assert_eq!(log.list_erased_numbers(), []);
+    assert_eq!(log.iter_unresolved_pins().count(), 0);
+}
+
+#[test]
+fn unconfirmed_share_that_a_current_device_has_preserved_is_not_erased() {
+    let mut group = Group::new(2, 2);
+    group.remove_member(ADMIN, 1).unwrap();
+    let file_id = group.share_file(1);
+    group.retract_file(1, file_id).unwrap();
+    group.sync_all();
+    assert_eq!(group.fold_history().list_erased_numbers(), [file_id.share_number()]);
+    group.preserve_file(2, file_id).unwrap();
+    assert_eq!(group.fold_history().list_erased_numbers(), []);
+}
+
+#[test]
 fn key_from_a_late_grant_is_unconfirmed_only_for_those_who_lacked_it() {
     let mut group = Group::new(3, 2);
     let file_id = group.share_file(1);
