@@ -7,7 +7,7 @@
 **Cause.** The retraction had compacted the share, so the log had neither the file's ID nor a time, and the audit record had neither too.
 
 **Fix.** For the retracted share numbers that it cannot identify, the device asks up to eight others, except the targets, for the ID, the name and the
-ages of the share and of the retraction in their audit records. The highest age counts, because a witness may have been off too.
+ages of the share and of the retraction in their audit records. The highest age counted, because a witness may have been off too; [a clock step defeated that](recheck6-witness-clock-step-defeats-undo-since.md).
 
 **Test.** `tests/reproductions/fixed/leads_unlisted_retraction_is_not_undone.py`, which fails without the fix. It also checks that an earlier retraction and the
 thief's own share stay unlisted.

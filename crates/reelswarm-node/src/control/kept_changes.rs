@@ -94,8 +94,9 @@ impl ChangeSelector<'_> {
             )
         });
         let unidentified_warning = (has_unidentified_files && self.max_age.is_some()).then(|| {
-            "files that were retracted before this device listed them stay retracted, unless a running device has a \
-             record of them; `reelswarm recover` shows their IDs, and `reelswarm restore ID` lists one again"
+            "files that were retracted before this device listed them stay retracted, unless running devices have \
+             records of them that agree on the time; `reelswarm recover` shows their IDs, and `reelswarm restore ID` \
+             lists one again"
                 .to_owned()
         });
         Ok((selected, warnings.chain(unidentified_warning).collect()))
@@ -117,8 +118,8 @@ impl ChangeSelector<'_> {
                 .collect()
         };
         let mut receipts = read_receipts(control, &sibling_ids).await?;
-        if self.max_age.is_some() {
-            add_witnessed_receipts(control, author_ids, &mut receipts).await;
+        if let Some(max_age) = self.max_age {
+            add_witnessed_receipts(control, author_ids, max_age, &mut receipts).await;
         }
         let (replica, now) = (control.lock_replica(), get_unix_seconds());
         let log = replica.log();

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileChange, ShareRanges};
@@ -77,11 +78,12 @@ fn is_in_ranges(file_id: FileId, sharer_id: DeviceId, ranges: &ShareRanges) -> b
     file_id.device() == sharer_id && ranges.contains_range(file_id.share_number().into())
 }
 
-/// Adds the files that `author_ids` have shared and retracted before this device listed them. The earliest arrival counts,
-/// because a witness may have been off too. The time of the share decides whether an undone retraction lists the file.
+/// Adds the files that `author_ids` have shared and retracted before this device listed them. The time of the share
+/// decides whether an undone retraction lists the file, so a file is omitted unless both changes pass [`select_time`].
 pub(super) async fn add_witnessed_receipts(
     control: &Control,
     author_ids: &BTreeSet<DeviceId>,
+    max_age: Duration,
     receipts: &mut Receipts,
 ) {
     let witness_ids: BTreeSet<_> = {
@@ -101,17 +103,51 @@ pub(super) async fn add_witnessed_receipts(
             continue;
         }
         let query = WitnessQuery::Retractions { device_id: author, ranges: ranges.clone() };
-        ask_witnesses(control, witness_ids.clone(), MAX_WITNESS_COUNT, query, |_, answer| {
+        // For each file, the name and each witness's times of the share and of the retraction, by this device's clock.
+        let mut files = BTreeMap::<FileId, (String, BTreeMap<DeviceId, [u64; 2]>)>::new();
+        ask_witnesses(control, witness_ids.clone(), MAX_WITNESS_COUNT, query, |witness_id, answer| {
             let now = get_unix_seconds();
             for file in answer.retractions.into_iter().filter(|file| is_in_ranges(file.file_id, author, &ranges)) {
-                for (is_retraction, age) in [(false, file.share_age_seconds), (true, file.retraction_age_seconds)] {
-                    let change = FileChange { author, file_id: file.file_id, is_retraction };
-                    let (_, received_at) = receipts.entry(change).or_insert_with(|| (file.name.clone(), now));
-                    *received_at = now.saturating_sub(age).min(*received_at);
-                }
+                let times = [file.share_age_seconds, file.retraction_age_seconds].map(|age| now.saturating_sub(age));
+                files.entry(file.file_id).or_insert((file.name, BTreeMap::new())).1.insert(witness_id, times);
             }
             ControlFlow::Continue(())
         })
         .await;
+        let min_time = get_unix_seconds().saturating_sub(max_age.as_secs());
+        for (file_id, (name, reports)) in files {
+            let times = [0, 1].map(|index| select_time(reports.values().map(|times| times[index]).collect(), min_time));
+            let [Some(shared_at), Some(retracted_at)] = times else { continue };
+            for (is_retraction, time) in [(false, shared_at), (true, retracted_at)] {
+                receipts.entry(FileChange { author, file_id, is_retraction }).or_insert((name.clone(), time));
+            }
+        }
+    }
+}
+
+/// Returns the second earliest of the `times` that witnesses report for one change, or the only one.
+///
+/// A witness that was off reports a late time, and one whose clock was set forward an early one. So if only one of several
+/// times precedes `min_time`, the change may or may not precede it, and the result is `None`.
+fn select_time(mut times: Vec<u64>, min_time: u64) -> Option<u64> {
+    times.sort_unstable();
+    match times[..] {
+        [first, second, ..] => (min_time <= first || second < min_time).then_some(second),
+        _ => times.pop(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_of_several_witnesses_cannot_date_a_change_before_the_period() {
+        let min_time = 100;
+        assert_eq!(select_time(vec![120, 10, 121], min_time), None);
+        assert_eq!(select_time(vec![100, 99], min_time), None);
+        assert_eq!(select_time(vec![150, 100, 101], min_time), Some(101));
+        assert_eq!(select_time(vec![150, 10, 90, 160], min_time), Some(90));
+        assert_eq!(select_time(vec![10], min_time), Some(10));
     }
 }
