@@ -12,7 +12,9 @@ Only a `Share` is recorded as made offline, and not a `Grant`.
 
 ## Fix
 
-Not fixed, and not tried.
+Not fixed. Extending the comparison of ages to a `Grant` would have extended
+[its leak](recheck6-paused-sharer-gives-key-to-later-joiner.md), and no other evidence orders the admission before the
+`reshare`. A second `reshare` after the reconnection gives the key.
 
 ## Test
 

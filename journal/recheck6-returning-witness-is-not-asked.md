@@ -12,8 +12,9 @@ The member had no key 45 s after all devices were back. By the code, the next at
 
 ## Fix
 
-Not fixed, and not tried.
+Not fixed. `check_joiners` [leaked keys](recheck6-paused-sharer-gives-key-to-later-joiner.md) and was deleted, so the member
+gets no key in any order of contacts. This is now [the same bug](log-member-misses-key-of-later-share.md) as the one it followed from.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+`tests/reproductions/open/log_member_misses_key_of_later_share.py`, which has the same steps without the partial contact.

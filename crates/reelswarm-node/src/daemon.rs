@@ -13,8 +13,8 @@ use tokio::time::timeout;
 use crate::api::{self, ApiContext};
 use crate::config::Config;
 use crate::control::{
-    Control, run_audit_writer, run_cache_reviews, run_driver, run_missed_member_checks, run_reinstatement_polls,
-    start_maintenance, update_contacts,
+    Control, run_audit_writer, run_cache_reviews, run_driver, run_reinstatement_polls, start_maintenance,
+    update_contacts,
 };
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
@@ -93,7 +93,6 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
     tokio::spawn(run_event_writer(control.clone()));
     tokio::spawn(run_share_monitor(control.clone()));
     tokio::spawn(run_reinstatement_polls(control.clone()));
-    tokio::spawn(run_missed_member_checks(control.clone()));
     tokio::spawn(run_cache_reviews(control.clone()));
     tokio::spawn(run_rescue_uploader(control.clone(), transport.clone()));
     tokio::spawn(run_retained_pin_replication(control.clone(), transport.clone()));

@@ -9,7 +9,6 @@ mod superblock;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(target_os = "macos", path = "macos.rs")]
 mod system;
-mod uptime;
 
 use std::fs::{self, File};
 use std::io;
@@ -30,7 +29,6 @@ pub use system::{
     USER_ATTRIBUTE_PREFIX, advise_cache, evict_cached_pages, has_stable_inodes, has_visible_writer,
     is_every_write_observable, may_delay_frees, probe_lease, protect_dirty_pages, start_mapping_search,
 };
-pub use uptime::read_uptime;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LeaseOutcome {

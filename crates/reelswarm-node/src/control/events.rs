@@ -36,7 +36,6 @@ impl Control {
         // Sending fails if there is no subscription.
         let send_event = |event| _ = self.0.index_events.send(event);
         for entry in changes.iter().flat_map(|change| &change.added) {
-            self.0.admissions.record_entry(entry);
             match (entry.kind(), entry.file_id()) {
                 (EntryKind::Offer | EntryKind::Share | EntryKind::Grant, Some(id)) => send_event(IndexEvent::File(id)),
                 (EntryKind::Admit | EntryKind::Rekey, _) => send_event(IndexEvent::Epoch),

@@ -13,7 +13,6 @@ use reelswarm_proto::transfer::{
 };
 use tokio::time::timeout;
 
-use super::missed_members::ShareTime;
 use super::readiness::get_node_state;
 use super::{AtRiskFile, Control, NodeState, SeederSummary, ShareState, ShareStatus, UnreachableHolder};
 use crate::error::{ErrorKind, NodeError};
@@ -328,7 +327,6 @@ impl Control {
         record: Vec<u8>,
     ) -> Result<(), NodeError> {
         self.record_first_commit(file_id).await;
-        self.0.admissions.record_share(file_id, ShareTime::read_clocks());
         self.run_command(Command::FinishShare { file_id, manifest_root, sealed_digest, record }).await.map(drop)
     }
 

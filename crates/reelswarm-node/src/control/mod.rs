@@ -26,7 +26,6 @@ mod listing;
 mod maintenance;
 mod member_names;
 mod membership;
-mod missed_members;
 mod outputs;
 mod path_probe;
 mod pending_removals;
@@ -80,7 +79,6 @@ pub use self::invitations::{DEFAULT_INVITATION_LIFETIME, UnusedInvitation, list_
 pub use self::kept_changes::{ChangeSelector, restore_file};
 pub use self::listing::{FileAttributes, FileSelection};
 pub(crate) use self::maintenance::{start_maintenance, update_contacts};
-pub(crate) use self::missed_members::run_missed_member_checks;
 pub(crate) use self::path_probe::{PathFault, diagnose_path};
 pub use self::readiness::Freshness;
 use self::readiness::get_node_state;
@@ -149,7 +147,6 @@ struct Shared {
     invitations: Mutex<InvitationTable>,
     /// Held from the last check of a token until its admission is in the log.
     admission_lock: tokio::sync::Mutex<()>,
-    admissions: missed_members::AdmissionTimes,
     removals: pending_removals::RemovalState,
     transport: OnceLock<WeakTransport>,
     /// Locked after `replica`.

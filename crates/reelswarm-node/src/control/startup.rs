@@ -15,7 +15,6 @@ use super::change_times::ChangeTimes;
 use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
 use super::maintenance::{Restoration, ScrubProgress};
-use super::missed_members::AdmissionTimes;
 use super::outputs::PublishedOutputs;
 use super::storage::convert_usage;
 use super::unsaved_shares::FailedShareTable;
@@ -108,7 +107,6 @@ impl Control {
             clock: Mutex::default(),
             machine: Mutex::new(machine),
             share_monitor: ShareMonitor::new(&replica),
-            admissions: AdmissionTimes::new(replica.log()),
             replica: Mutex::new(replica),
             has_actions: Notify::new(),
             changes: watch::Sender::default(),

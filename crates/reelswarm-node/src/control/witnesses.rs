@@ -33,6 +33,7 @@ pub(crate) enum WitnessQuery {
         device_id: DeviceId,
         ranges: ShareRanges,
     },
+    /// Only earlier development builds send it. The answer is empty, because they give out keys by the ages (B14).
     Admissions(BTreeSet<DeviceId>),
     /// Those of the files whose grace period has ended on the witness within the last `contact_age`.
     ExpiredFiles {
@@ -46,8 +47,8 @@ pub(crate) enum WitnessQuery {
 pub(super) struct WitnessAnswer {
     pub file_ids: Vec<FileId>,
     pub retractions: Vec<WitnessedRetraction>,
-    /// A lower bound on the time since each admission.
-    pub admission_ages: Vec<(DeviceId, Duration)>,
+    /// Always empty. Earlier development builds cannot decode an answer without it.
+    admission_ages: Vec<(DeviceId, Duration)>,
 }
 
 pub(super) type WitnessReply = Result<WitnessAnswer, NodeError>;
@@ -70,7 +71,7 @@ pub(super) async fn answer_witness_query(control: &Control, peer: DeviceId, quer
             let expiries = control.check_expiries(&file_refs, contact_age).await?.into_iter();
             answer.file_ids.extend(expiries.filter_map(|(file_id, has_expired)| has_expired?.then_some(file_id)));
         }
-        WitnessQuery::Admissions(device_ids) => answer.admission_ages = control.0.admissions.list_ages(&device_ids),
+        WitnessQuery::Admissions(_) => {}
     }
     Ok(answer)
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use reelswarm_crypto::{AgreementKey, DeviceId, Digest, FileId, FileKey, SealedDigest, SigningKey};
 use reelswarm_log::{
-    DeviceInfo, EntryId, FileChange, FileDescription, Invite, JoinRequest, LogChange, MemberId, RemovalTarget, Role,
-    TokenId, UnconfirmedEffect, VerifiedEntry,
+    DeviceInfo, EntryId, FileChange, FileDescription, Invite, JoinRequest, LogChange, RemovalTarget, Role, TokenId,
+    UnconfirmedEffect, VerifiedEntry,
 };
 
 use super::{
@@ -52,11 +52,6 @@ pub enum Command {
     Reshare(FileId),
     /// Reshares as many of the first files as suit one write, and returns [`CommandOutput::ResharedCount`].
     ReshareBatch(Vec<FileId>),
-    /// States that the member had joined before this device shared `file_ids`. The keys follow by themselves.
-    EntitleMember {
-        member_id: MemberId,
-        file_ids: BTreeSet<FileId>,
-    },
     /// Announces the copy, after fetching it with [`Action::FetchCopy`] if necessary. Succeeds once the intent is on
     /// disk; [`LocalCopy::is_complete`](super::LocalCopy) reports the end of the fetch.
     Seed(FileId),

@@ -101,10 +101,6 @@ impl Replica {
             Command::RetractAll(file_ids) => self.retract_files(&file_ids)?,
             Command::Reshare(file_id) => author.grant_file(file_id, &mut self.rng)?,
             Command::ReshareBatch(file_ids) => return self.reshare_files(&file_ids),
-            Command::EntitleMember { member_id, file_ids } => {
-                let ranges = file_ids.into_iter().map(|file_id| file_id.share_number().into()).collect();
-                author.record_withheld_keys(&ranges, [member_id].into())?
-            }
             Command::Seed(file_id) => {
                 self.require_state(file_id, |state| state == FileState::Live)?;
                 self.durability.copies.seed_file(file_id, self.core.get_context())?;

@@ -37,7 +37,7 @@ pub(super) struct WithheldKeys {
 
 impl Replica {
     /// Returns the live files that this run shared while it was out of date, with the members that it did not know then. Those
-    /// may have joined after the share, so only a reshare or [`Command::EntitleMember`](super::Command) gives them the key.
+    /// may have joined after the share, so only a reshare gives them the key.
     pub fn list_missed_members(&self) -> Vec<(FileId, &BTreeSet<MemberId>)> {
         let files = self.maintenance.withheld_keys.missed_members.iter().map(|(file_id, members)| (*file_id, members));
         files.filter(|(file_id, _)| self.core.log.get_file_state(*file_id) == FileState::Live).collect()
@@ -99,16 +99,7 @@ impl WithheldKeys {
         let mut needs_review = change.is_validity_changed;
         for entry in &change.added {
             match (entry.kind(), entry.file_id()) {
-                (EntryKind::Withhold, _) if entry.author() == core.device_id => {
-                    let Some(Payload::Withhold(withhold)) = entry.decode_payload() else { continue };
-                    needs_review = true;
-                    self.missed_members.retain(|file_id, member_ids| {
-                        if withhold.ranges.contains_range(file_id.share_number().into()) {
-                            member_ids.retain(|member_id| !withhold.member_ids.contains(member_id));
-                        }
-                        !member_ids.is_empty()
-                    });
-                }
+                (EntryKind::Withhold, _) => needs_review |= entry.author() == core.device_id,
                 (EntryKind::Share, Some(file_id)) if is_local && core.synchronizer.get_state() != SyncState::Ready => {
                     self.offline_files.push(file_id);
                     needs_review = true;
