@@ -16,4 +16,4 @@
 store's detection of a restore could not be reused, because a group of one device never records its ctime. A cursor with a generation would change the API.
 
 **Cost.** IDs have 15 digits after a restore, a move or a `chown`. After a rollback, an earlier release counts the gap as missed.
-[A restore in place](operator-in-place-restore-reuses-event-ids.md) is not detected.
+[A restore in place](operator-in-place-restore-reuses-event-ids.md) needed a further fix.

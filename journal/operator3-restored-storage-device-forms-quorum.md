@@ -18,11 +18,13 @@ founder that learns of forgotten admissions.
 
 ## Other attempts and what remains
 
-A block-level rollback, or a restore of only the database, leaves the ctime as it was, and is not noticed.
+A block-level rollback, or a restore of only the database, leaves the ctime as it was. The second has
+[its own fix](known-rolled-back-database-forms-quorum.md).
 
 `inviter_on_a_rolled_back_volume_refuses_a_used_token_and_accepts_an_unused_one` imitated a snapshot by copying the
 identity file, so its inviter no longer voted. It now leaves that file as a snapshot would, as does
-`inviter_on_a_rolled_back_volume_does_not_trust_a_stale_peer`.
+`inviter_on_a_rolled_back_volume_does_not_trust_a_stale_peer`. The two tests `inviter_with_copied_files_*` have the same
+steps with a copied identity file.
 
 `founder_that_forgot_every_peer_catches_up_and_keeps_its_pin` expected such a founder and one of two other devices to be
 `ready`. It now requires the pin without the third device, a refused `list`, and the fetch once that device has run briefly.

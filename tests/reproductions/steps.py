@@ -4,6 +4,8 @@ import contextlib
 import json
 import os
 import subprocess
+import sys
+import time
 
 import lib
 
@@ -112,3 +114,17 @@ def write_random_file(path, size_bytes):
     os.makedirs(os.path.dirname(path), exist_ok=True)
     with open(path, "wb") as file:
         file.write(os.urandom(size_bytes))
+
+
+def restore_in_place(backup_path, data_path):
+    """Restores only the database, or what the script's option selects. The identity file stays untouched."""
+    if "--control" in sys.argv:
+        return
+    if "--rsync" in sys.argv:
+        # The daemon tolerates a difference of 1 s between the mtime and the ctime of `commit-count`.
+        time.sleep(2)
+        lib.sh(f"rsync -a --delete {backup_path}/ {data_path}/")
+        return
+    lib.sh(f"cp {backup_path}/entries.redb {data_path}/")
+    if "--snapshot" in sys.argv and os.path.exists(f"{backup_path}/commit-count"):
+        lib.sh(f"cp {backup_path}/commit-count {data_path}/")

@@ -6,6 +6,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use reelswarm_store::{allow_missing, create_file, replace_file, sync_parent_directory};
 
@@ -67,6 +68,18 @@ impl DataDirectory {
         let path = self.identity_path();
         let metadata = path.metadata().map_err(describe_io_error("inspect", &path))?;
         Ok((metadata.ctime(), metadata.ctime_nsec()))
+    }
+
+    /// Durably gives the identity file a new ctime, as a restore of that file would.
+    pub(crate) fn update_identity_change_time(&self) -> Result<(), NodeError> {
+        let path = self.identity_path();
+        File::open(&path)
+            .and_then(|file| file.set_modified(SystemTime::now()).and_then(|()| file.sync_all()))
+            .map_err(describe_io_error("update the times of", &path))
+    }
+
+    pub(crate) fn commit_count_path(&self) -> PathBuf {
+        self.0.join("commit-count")
     }
 
     pub(crate) fn stagings_path(&self) -> PathBuf {

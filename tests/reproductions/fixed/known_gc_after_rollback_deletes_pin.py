@@ -28,6 +28,8 @@ def run_scenario(world):
         node.stop()
     if "--control" not in sys.argv:
         shutil.copyfile(f"{world.dir}/backup", f"{cleo.data}/entries.redb")
+        # As after a block-level rollback, nothing shows the restore.
+        lib.sh(f"rm -f {cleo.data}/commit-count")
     assert cleo.start(ready=False) and lib.wait(lambda: cleo.state() == "isolated", 60)
     result = cleo.cli("gc")
     world.expect(result[0] == 0 and cleo.has_copy(file_id), "`gc` leaves the pinned copy", result)

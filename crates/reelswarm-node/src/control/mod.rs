@@ -7,6 +7,7 @@ mod admission;
 mod audit_writer;
 mod change_times;
 mod clock;
+mod commit_counter;
 mod copies;
 mod copy_survey;
 mod driver;
@@ -121,6 +122,8 @@ struct Shared {
     site: String,
     signing_key: Arc<SigningKey>,
     database: EntryDatabase,
+    /// Held across each commit, so that the counts are stored in ascending order.
+    commit_counter: Mutex<commit_counter::CommitCounter>,
     store: Arc<PieceStore>,
     outputs: outputs::PublishedOutputs,
     clock: Mutex<ReplicaClock>,
@@ -321,7 +324,7 @@ impl Control {
 
     pub(crate) async fn commit_batch(&self, batch: DatabaseBatch) -> Result<(), NodeError> {
         let control = self.clone();
-        run_blocking(move || control.0.database.commit_batch(&batch)).await
+        run_blocking(move || control.0.commit_counter.lock().commit_batch(&control.0.database, batch)).await
     }
 }
 

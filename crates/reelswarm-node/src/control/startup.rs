@@ -12,6 +12,7 @@ use reelswarm_store::{CopySummary, DatabaseBatch, DatabaseError, EntryDatabase, 
 use tokio::sync::{Notify, broadcast, watch};
 
 use super::change_times::ChangeTimes;
+use super::commit_counter::CommitCounter;
 use super::events::INDEX_EVENT_CAPACITY;
 use super::invitations::InvitationTable;
 use super::maintenance::{Restoration, ScrubProgress};
@@ -46,6 +47,7 @@ impl Control {
         let device_info = config.build_device_info()?;
         let store = Arc::new(open_store(directory, config, identity.to_signing_key().device_id())?);
         let LoadedDatabase { database, mut log, local_records } = recover_database(directory, identity.group_id)?;
+        let commit_counter = open_commit_counter(directory, config, &local_records)?;
         let mut known_entries = identity.admission_chain.verify(identity.group_id).map_err(NodeError::other)?;
         match load_contacts(directory, identity.group_id) {
             Ok(contacts) => known_entries.extend(contacts),
@@ -102,6 +104,7 @@ impl Control {
             group_view: Mutex::new(Arc::new(GroupView::new(replica.log(), signing_key.device_id(), &device_info.site))),
             signing_key,
             database,
+            commit_counter: Mutex::new(commit_counter),
             store,
             outputs,
             clock: Mutex::default(),
@@ -158,6 +161,25 @@ fn open_store(directory: &DataDirectory, config: &Config, device_id: DeviceId) -
     let store = PieceStore::open_owned(&store_path, device_id, is_configured)?;
     record_store_volume(directory, &store_path)?;
     Ok(store)
+}
+
+/// Gives a restore that the counter shows the durable sign of every other restore: a new ctime of the identity file.
+/// Call it before anything reads that ctime or commits.
+fn open_commit_counter(
+    directory: &DataDirectory,
+    config: &Config,
+    local_records: &[LocalRecord],
+) -> Result<CommitCounter, NodeError> {
+    let (counter, is_restored) = CommitCounter::open(&directory.commit_count_path(), local_records);
+    if is_restored {
+        tracing::warn!("the entry database was restored from a backup");
+        match directory.update_identity_change_time() {
+            // With the previous ctime in its record, the next start would accept another drive for the store.
+            Ok(()) => record_store_volume(directory, &config.resolve_store_path(directory))?,
+            Err(error) => tracing::warn!(%error, "cannot record the restore"),
+        }
+    }
+    Ok(counter)
 }
 
 /// Replaces a corrupt database with an empty one, which reconciliation refills. The corrupt file is kept.

@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::harness::{Node, Workspace, collect_field, copy_directory, wait_for_equal_indexes};
+use crate::harness::{Node, RollbackMethod, Workspace, collect_field, copy_directory, wait_for_equal_indexes};
 
 fn list_member_names(node: &Node) -> Vec<String> {
     collect_field(&node.run_json(&["members"])["members"], "name").into_iter().map(str::to_owned).collect()
@@ -208,6 +208,15 @@ fn restored_inviter_refuses_a_used_token_although_its_only_peer_lacks_the_admiss
 
 #[test]
 fn inviter_on_a_rolled_back_volume_refuses_a_used_token_and_accepts_an_unused_one() {
+    check_tokens_after_rollback(RollbackMethod::Snapshot);
+}
+
+#[test]
+fn inviter_with_copied_files_refuses_a_used_token_and_accepts_an_unused_one() {
+    check_tokens_after_rollback(RollbackMethod::FileCopy);
+}
+
+fn check_tokens_after_rollback(method: RollbackMethod) {
     let workspace = Workspace::new();
     let [mut admin, mut bob] = workspace.start_group(["admin", "bob"]);
     let [used_token, unused_token] = [(); 2].map(|()| admin.create_token(&["--device"]));
@@ -223,10 +232,18 @@ fn inviter_on_a_rolled_back_volume_refuses_a_used_token_and_accepts_an_unused_on
     wait_for_equal_indexes(&[&admin, &bob]);
     [&mut admin, &mut bob].into_iter().for_each(Node::stop_daemon);
 
-    admin.roll_back_volume(&snapshot_path);
+    admin.roll_back_volume(&snapshot_path, method);
     admin.start_daemon();
     other.join_group(&used_token).expect_failure(1, "cannot check that the token is unused");
     bob.start_daemon();
+    if method == RollbackMethod::FileCopy {
+        // `admin` and `bob` are no quorum, so the inviter needs `laptop` once.
+        admin.wait_for_json(&["status"], |status| status["device_count"] == 3);
+        assert_ne!(other.join_group(&used_token).exit_code, Some(0));
+        laptop.start_daemon();
+        wait_for_equal_indexes(&[&admin, &bob, &laptop]);
+        laptop.stop_daemon();
+    }
     assert_eq!(wait_for_equal_indexes(&[&admin, &bob])["device_count"], 3);
     other.join_group(&used_token).expect_failure(5, "already used");
     other.join_group(&unused_token).expect_failure(1, "only 1 of the 2 other devices");

@@ -123,6 +123,8 @@ fn restored_device_is_not_drained_before_it_learns_of_its_pins() {
     bob.wait_for_seeders(&alice.publish_file(&["cut.mov"]), &["alice"]);
     [&mut alice, &mut bob].into_iter().for_each(Node::stop_daemon);
     fs::copy(&backup_path, &database_path).unwrap();
+    // As after a block-level rollback, nothing shows the restore.
+    fs::remove_file(alice.data_directory.join("commit-count")).unwrap();
     alice.start_daemon();
     alice.run_command(&["drain"]).expect_failure(3, "has not reached the group");
     assert_eq!(alice.run_json(&["status"])["is_draining"], false);

@@ -7,8 +7,8 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::{
-    Node, Workspace, collect_field, copy_directory, get_string, list_files_recursively, wait_for_equal_indexes,
-    wait_until,
+    Node, RollbackMethod, Workspace, collect_field, copy_directory, get_string, list_files_recursively,
+    wait_for_equal_indexes, wait_until,
 };
 
 /// The index digest does not cover invitations, so this compares the numbers of entries.
@@ -91,6 +91,15 @@ fn device_token_of_a_member_that_was_removed_during_a_suspension_is_refused() {
 
 #[test]
 fn inviter_on_a_rolled_back_volume_does_not_trust_a_stale_peer() {
+    check_stale_peer_after_rollback(RollbackMethod::Snapshot);
+}
+
+#[test]
+fn inviter_with_copied_files_does_not_trust_a_stale_peer() {
+    check_stale_peer_after_rollback(RollbackMethod::FileCopy);
+}
+
+fn check_stale_peer_after_rollback(method: RollbackMethod) {
     let workspace = Workspace::new();
     let [mut admin, mut stale_peer, mut recent_peer] = workspace.start_group(["admin", "stale", "recent"]);
     wait_for_equal_logs(&[&admin, &stale_peer, &recent_peer]);
@@ -108,9 +117,17 @@ fn inviter_on_a_rolled_back_volume_does_not_trust_a_stale_peer() {
     wait_for_equal_logs(&[&admin, &recent_peer]);
     [&mut admin, &mut recent_peer].into_iter().for_each(Node::stop_daemon);
 
-    admin.roll_back_volume(&snapshot_path);
+    admin.roll_back_volume(&snapshot_path, method);
     [&mut stale_peer, &mut admin].into_iter().for_each(Node::start_daemon);
-    assert_eq!(wait_for_equal_indexes(&[&admin, &stale_peer])["device_count"], 3);
+    let status = match method {
+        RollbackMethod::Snapshot => wait_for_equal_indexes(&[&admin, &stale_peer]),
+        // The two are no quorum, so they do not become ready.
+        RollbackMethod::FileCopy => wait_until(|| {
+            let [status, peer_status] = [&admin, &stale_peer].map(|node| node.run_json(&["status"]));
+            if status["index_digest"] == peer_status["index_digest"] { Ok(status) } else { Err(status.to_string()) }
+        }),
+    };
+    assert_eq!(status["device_count"], 3);
     other.join_group(&token).expect_failure(1, "cannot check that the token is unused");
     recent_peer.start_daemon();
     other.join_group(&token).expect_failure(5, "already used");

@@ -16,7 +16,7 @@ use tempfile::TempDir;
 pub use self::command::RunningCommand;
 pub use self::node::{Node, reserve_port};
 pub use self::relay::Relay;
-pub use self::replication::{copy_directory, wait_for_equal_indexes};
+pub use self::replication::{RollbackMethod, copy_directory, wait_for_equal_indexes};
 
 /// Only ends a test that would otherwise hang, so it is generous enough for a loaded machine.
 const TEST_TIMEOUT: Duration = Duration::from_secs(90);

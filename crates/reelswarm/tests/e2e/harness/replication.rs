@@ -27,16 +27,32 @@ pub fn wait_for_equal_indexes(nodes: &[&Node]) -> Value {
     })
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RollbackMethod {
+    /// The identity file keeps its ctime, as in a snapshot of the volume, so the daemon detects no restore.
+    Snapshot,
+    /// The identity file is a copy too, so the device counts toward no quorum.
+    FileCopy,
+}
+
 impl Node {
-    /// Replaces all files of the data directory but the identity, which keeps its ctime as in a snapshot of the volume.
-    pub fn roll_back_volume(&self, snapshot_path: &Path) {
-        let discarded_path = self.data_directory.with_extension("discarded");
-        fs::create_dir(&discarded_path).unwrap();
-        for (source, target) in [(&*self.data_directory, &*discarded_path), (snapshot_path, &self.data_directory)] {
-            let names = fs::read_dir(source).unwrap().map(|entry| entry.unwrap().file_name());
-            for name in Vec::from_iter(names.filter(|name| name != "identity")) {
-                fs::rename(source.join(&name), target.join(&name)).unwrap();
+    /// Replaces the data directory of the stopped daemon with `snapshot_path`.
+    pub fn roll_back_volume(&self, snapshot_path: &Path, method: RollbackMethod) {
+        if method == RollbackMethod::Snapshot {
+            let discarded_path = self.data_directory.with_extension("discarded");
+            fs::create_dir(&discarded_path).unwrap();
+            for (source, target) in [(&*self.data_directory, &*discarded_path), (snapshot_path, &self.data_directory)] {
+                let names = fs::read_dir(source).unwrap().map(|entry| entry.unwrap().file_name());
+                for name in Vec::from_iter(names.filter(|name| name != "identity")) {
+                    fs::rename(source.join(&name), target.join(&name)).unwrap();
+                }
             }
+            // The rename has changed only its ctime, which shows a restore. A write sets both times.
+            let counter_path = self.data_directory.join("commit-count");
+            fs::write(&counter_path, fs::read(&counter_path).unwrap()).unwrap();
+        } else {
+            fs::remove_dir_all(&self.data_directory).unwrap();
+            fs::rename(snapshot_path, &self.data_directory).unwrap();
         }
     }
 

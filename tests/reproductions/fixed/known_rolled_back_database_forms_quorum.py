@@ -6,13 +6,15 @@ Steps:
 3. The site of cleo and vault is cut off. vault gets its earlier database. Both daemons start, and cleo fetches the cut.
 
 Promises: L3, L4, L6. Expected: the fetch fails.
---control keeps the database.
+--control keeps the database. --rsync restores the data directory in place, which skips the unchanged identity file.
+--snapshot also rolls back `commit-count` without a trace, as a block-level rollback does.
 """
 
 import os
 import sys
 
 import lib
+from steps import restore_in_place
 
 
 def run_scenario(world):
@@ -23,11 +25,10 @@ def run_scenario(world):
     assert cut_id in world.saved and not lib.err(cleo.post("seed", file=cut_id)) and world.converge()
     cleo.stop()
     vault.stop()
-    lib.sh(f"cp {vault.data}/entries.redb {vault.home}/backup")
+    lib.sh(f"cp -a {vault.data} {vault.home}/backup")
     assert vault.start() and ben.post("retract", file=cut_id)["is_propagated"] and world.converge()
     vault.stop()
-    if "--control" not in sys.argv:
-        lib.sh(f"cp {vault.home}/backup {vault.data}/entries.redb")
+    restore_in_place(f"{vault.home}/backup", vault.data)
     world.cut([cleo, vault])
     assert cleo.start(ready=False) and vault.start(ready=False)
     lib.wait(lambda: cleo.state() == "ready", 40)

@@ -1,14 +1,13 @@
 """After a restore that leaves the identity file untouched, an event gets an ID that a script has already seen.
 
 Promise: O8. Expected: `events` after the last seen ID has the new event, counts it as missed, or fails.
---control restarts the daemon without the restore.
+--control restarts the daemon without the restore. --rsync and --snapshot select other kinds of restore.
 """
 
 import sys
 
 import lib
-
-IS_CONTROL = "--control" in sys.argv
+from steps import restore_in_place
 
 
 def fetch_and_read_events(node, file_id, since):
@@ -29,8 +28,7 @@ def run_scenario(world):
     assert ana.start()
     seen_id = fetch_and_read_events(ana, file_id, 0)["last_event_id"]
     ana.stop()
-    if not IS_CONTROL:
-        lib.sh(f"cp -a {world.dir}/backup/entries.redb {ana.data}/")
+    restore_in_place(f"{world.dir}/backup", ana.data)
     assert ana.start()
     page = fetch_and_read_events(ana, file_id, seen_id)
     world.expect(lib.err(page) or page["events"] or page["missed_count"], "the new event is not skipped silently", page)
