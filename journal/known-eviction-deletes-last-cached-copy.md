@@ -20,7 +20,11 @@ Not fixed. To the caching device, two dead holders look exactly like two that sl
 Keeping every unconfirmed copy would let the volume of an offline laptop fill, and fail its user's fetches for space
 that cache holds, which breaks I14. Pinning the copy elsewhere first needs a transfer of hours, and would copy every
 cached file each night (I12). Such a copy is already evicted after all other cache. For the same reason, an offline
-device whose database was rolled back without a trace can evict a copy that has become a pin since.
+device can evict a copy that has become a pin since a snapshot to which its volume was rolled back.
+
+No rule can keep both promises. Until a holder returns or is overdue, every device receives the same messages whether the two
+holders are dead or asleep. If they sleep, I14 requires the eviction before the user's program fills the reserve, and if they are
+dead, S10 forbids it. An upload before the eviction does not fit into that time, and in the script no device accepts one.
 
 ## Test
 
