@@ -4,13 +4,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::FileRef;
 
 use super::Control;
 use super::receipts::MAX_WITNESS_COUNT;
+use super::recent_retractions::has_expired_since_contact;
 use super::witnesses::{WitnessQuery, ask_witnesses};
+use crate::error::NodeError;
 
 /// Fits into one guest request. Further pins stay unidentified.
 const MAX_QUERIED_REFERENCE_COUNT: usize = 20_000;
@@ -51,25 +54,45 @@ pub(super) async fn identify_pins(
     file_ids
 }
 
-/// Removes from `file_refs` the files whose grace period has ended, on a current device outside `excluded_ids`, since the
-/// last contact with `holder_id`.
+/// Removes from `file_refs` the pins of retracted files that the silent `holder_id` is taken to have ended: all of them after
+/// a grace period of silence, and before that those whose grace period has ended since the last contact.
+///
+/// This device and witnesses outside `excluded_ids` supply the times. The earliest arrival of a retraction counts, because
+/// any of them may have been off. The grace period is this device's, or the witnesses' shortest one if that is longer.
 pub(super) async fn remove_expired_files(
     control: &Control,
     holder_id: DeviceId,
     file_refs: &mut BTreeSet<FileRef>,
     excluded_ids: &BTreeSet<DeviceId>,
-) {
+) -> Result<(), NodeError> {
     if file_refs.is_empty() {
-        return;
+        return Ok(());
     }
-    let device_ids = &BTreeSet::from_iter(control.lock_replica().log().iter_current_device_ids()) - excluded_ids;
-    let query = WitnessQuery::ExpiredFiles {
-        file_refs: file_refs.iter().copied().take(MAX_QUERIED_REFERENCE_COUNT).collect(),
-        contact_age: control.lock_replica().get_contact_age(holder_id),
+    let (device_ids, own_period, silence, contact_age) = {
+        let replica = control.lock_replica();
+        let device_ids = &BTreeSet::from_iter(replica.log().iter_current_device_ids()) - excluded_ids;
+        (device_ids, replica.grace_period(), replica.get_silence(holder_id), replica.get_contact_age(holder_id))
     };
+    let mut ages = control.read_retraction_ages(file_refs).await?;
+    let mut witness_periods = BTreeSet::<Duration>::new();
+    let query = WitnessQuery::RetractionAges(file_refs.iter().copied().take(MAX_QUERIED_REFERENCE_COUNT).collect());
     ask_witnesses(control, device_ids, MAX_WITNESS_COUNT, query, |_, answer| {
-        answer.file_ids.into_iter().for_each(|file_id| _ = file_refs.remove(&FileRef::new(file_id)));
-        if file_refs.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if let Some((grace_period, witnessed_ages)) = answer.retraction_ages.0 {
+            witness_periods.insert(grace_period);
+            for (file_id, witnessed_age) in witnessed_ages {
+                let age = ages.entry(file_id).or_default();
+                *age = witnessed_age.max(*age);
+            }
+        }
+        let is_decided = witness_periods.first().is_some_and(|&period| silence >= period.max(own_period));
+        if is_decided { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })
     .await;
+    let grace_period = witness_periods.first().map_or(own_period, |&period| period.max(own_period));
+    if silence >= grace_period {
+        file_refs.clear();
+    }
+    ages.retain(|_, age| has_expired_since_contact(*age, grace_period, contact_age));
+    ages.into_keys().for_each(|file_id| _ = file_refs.remove(&FileRef::new(file_id)));
+    Ok(())
 }

@@ -19,31 +19,31 @@ pub(super) struct RetractionCache {
     unix_seconds_by_file: BTreeMap<FileId, u64>,
 }
 
+/// Whether the grace period of a retraction that arrived `age_seconds` ago has ended within the last `contact_age`. A pin
+/// that was still announced after that end has a later one of its own.
+pub(super) fn has_expired_since_contact(age_seconds: u64, grace_period: Duration, contact_age: Duration) -> bool {
+    let seconds_since_expiry = age_seconds.checked_sub(grace_period.as_secs());
+    seconds_since_expiry.is_some_and(|seconds| seconds <= contact_age.as_secs().saturating_add(1))
+}
+
 impl Control {
-    /// Returns each of `file_refs` that the audit record names and, if it has its retraction, whether the grace period has
-    /// ended within the last `contact_age`. A pin that was still announced after that end has a later one of its own.
-    pub(super) async fn check_expiries(
+    /// Returns the seconds since the latest retraction of each of `file_refs` arrived, if the audit record has one.
+    pub(super) async fn read_retraction_ages(
         &self,
         file_refs: &BTreeSet<FileRef>,
-        contact_age: Duration,
-    ) -> Result<BTreeMap<FileId, Option<bool>>, NodeError> {
-        let (now, grace_seconds) = (get_unix_seconds(), self.lock_replica().grace_period().as_secs());
-        let expiry_times = now.saturating_sub(contact_age.as_secs().saturating_add(1))..=now;
-        let (mut expiries, mut next_cursor) = (BTreeMap::new(), Some(0).filter(|_| !file_refs.is_empty()));
+    ) -> Result<BTreeMap<FileId, u64>, NodeError> {
+        let now = get_unix_seconds();
+        let (mut ages, mut next_cursor) = (BTreeMap::new(), Some(0).filter(|_| !file_refs.is_empty()));
         while let Some(cursor) = next_cursor {
             let records;
             (records, next_cursor) = self.read_audit_page(cursor).await?;
-            for record in records {
-                let Some(file_id) = record.file_id.filter(|&id| file_refs.contains(&FileRef::new(id))) else {
-                    continue;
-                };
-                let has_expired = expiries.entry(file_id).or_default();
-                if record.action == AuditAction::Retract {
-                    *has_expired = Some(expiry_times.contains(&record.recorded_at.saturating_add(grace_seconds)));
+            for record in records.into_iter().filter(|record| record.action == AuditAction::Retract) {
+                if let Some(file_id) = record.file_id.filter(|&id| file_refs.contains(&FileRef::new(id))) {
+                    ages.insert(file_id, now.saturating_sub(record.recorded_at));
                 }
             }
         }
-        Ok(expiries)
+        Ok(ages)
     }
 
     /// Returns the files whose retractions this device has recorded within its grace period.

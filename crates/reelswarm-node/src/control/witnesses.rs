@@ -2,7 +2,7 @@
 //!
 //! An age is measured on one device, so the clocks of two need not agree. No answer is an input of the index (I1).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -10,12 +10,14 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_log::{FileRef, ShareRanges};
+use reelswarm_proto::version::Appended;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::Control;
 use super::pinned_files::list_known_files;
 use super::receipts::{WitnessedRetraction, list_witnessed_retractions};
+use super::recent_retractions::has_expired_since_contact;
 use super::survey::{Survey, run_survey};
 use crate::error::{ErrorKind, NodeError};
 use crate::guest::GuestMessage;
@@ -35,11 +37,13 @@ pub(crate) enum WitnessQuery {
     },
     /// Only earlier development builds send it. The answer is empty, because they give out keys by the ages (B14).
     Admissions(BTreeSet<DeviceId>),
-    /// Those of the files whose grace period has ended on the witness within the last `contact_age`.
+    /// Those of the files whose grace period has ended on the witness within the last `contact_age`. Only earlier
+    /// builds ask that.
     ExpiredFiles {
         file_refs: BTreeSet<FileRef>,
         contact_age: Duration,
     },
+    RetractionAges(BTreeSet<FileRef>),
 }
 
 /// Each kind of query fills one field, and omits what the witness does not know.
@@ -49,6 +53,8 @@ pub(super) struct WitnessAnswer {
     pub retractions: Vec<WitnessedRetraction>,
     /// Always empty. Earlier development builds cannot decode an answer without it.
     admission_ages: Vec<(DeviceId, Duration)>,
+    /// The witness's `grace_period`, and the seconds since each retraction arrived.
+    pub retraction_ages: Appended<(Duration, BTreeMap<FileId, u64>)>,
 }
 
 pub(super) type WitnessReply = Result<WitnessAnswer, NodeError>;
@@ -67,9 +73,15 @@ pub(super) async fn answer_witness_query(control: &Control, peer: DeviceId, quer
         WitnessQuery::Retractions { device_id, ranges } => {
             answer.retractions = list_witnessed_retractions(control, device_id, &ranges).await?
         }
+        WitnessQuery::RetractionAges(file_refs) => {
+            let ages = control.read_retraction_ages(&file_refs).await?;
+            answer.retraction_ages.0 = Some((control.lock_replica().grace_period(), ages));
+        }
         WitnessQuery::ExpiredFiles { file_refs, contact_age } => {
-            let expiries = control.check_expiries(&file_refs, contact_age).await?.into_iter();
-            answer.file_ids.extend(expiries.filter_map(|(file_id, has_expired)| has_expired?.then_some(file_id)));
+            let mut ages = control.read_retraction_ages(&file_refs).await?;
+            let grace_period = control.lock_replica().grace_period();
+            ages.retain(|_, age| has_expired_since_contact(*age, grace_period, contact_age));
+            answer.file_ids.extend(ages.into_keys());
         }
         WitnessQuery::Admissions(_) => {}
     }

@@ -88,9 +88,10 @@ pub(super) async fn list_held_files(control: &Control, removed_ids: &BTreeSet<De
     let describe_error = |error| format!("cannot read the audit record, which lists the retracted files: {error}");
     file_ids.extend(list_announced_retained_pins(control, removed_ids).await.map_err(describe_error)?);
     for &device_id in &silent_ids {
-        let mut file_refs = list_undated_pins(control, device_id, &file_ids).await.map_err(describe_error)?;
+        let mut file_refs = control.lock_replica().log().list_retracted_pins(device_id);
+        file_ids.iter().for_each(|&file_id| _ = file_refs.remove(&FileRef::new(file_id)));
+        remove_expired_files(control, device_id, &mut file_refs, removed_ids).await.map_err(describe_error)?;
         file_ids.extend(resolve_references(control, transport, &mut file_refs, removed_ids).await);
-        remove_expired_files(control, device_id, &mut file_refs, removed_ids).await;
         if !file_refs.is_empty() {
             return Err(format!(
                 "a device to be removed does not answer, and may have the last copy of retracted files ({}) that no \
@@ -115,28 +116,4 @@ async fn list_announced_retained_pins(
     })
     .await;
     Ok(file_ids)
-}
-
-/// Returns the pins that the silent `device_id` announces of retracted files outside `known_ids`, if this device's audit
-/// record lacks the file, or shows that the pin has outlasted the local grace period. The ends of those pins are unknown,
-/// so they count for one grace period after the last message of `device_id`.
-async fn list_undated_pins(
-    control: &Control,
-    device_id: DeviceId,
-    known_ids: &BTreeSet<FileId>,
-) -> Result<BTreeSet<FileRef>, NodeError> {
-    let (mut file_refs, contact_age) = {
-        let replica = control.lock_replica();
-        if replica.get_silence(device_id) >= replica.grace_period() {
-            return Ok(BTreeSet::new());
-        }
-        (BTreeSet::from_iter(replica.log().list_retracted_pins(device_id)), replica.get_contact_age(device_id))
-    };
-    known_ids.iter().for_each(|&file_id| _ = file_refs.remove(&FileRef::new(file_id)));
-    for (file_id, has_expired) in control.check_expiries(&file_refs, contact_age).await? {
-        if has_expired != Some(false) {
-            file_refs.remove(&FileRef::new(file_id));
-        }
-    }
-    Ok(file_refs)
 }

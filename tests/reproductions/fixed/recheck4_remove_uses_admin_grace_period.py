@@ -6,7 +6,7 @@ Steps:
 3. dan recovers the file, which has 7 days left.
 
 Promises: M7, S19. Expected: `remove` exits 1, or the file is still recoverable.
---control gives the admin's device the default grace_period.
+--control gives the admin's device the default grace_period. --only-holders gives 5 s to all but ana and ben.
 """
 
 import sys
@@ -17,13 +17,14 @@ import lib
 
 def run_scenario(world):
     grace_period = "7 days" if "--control" in sys.argv else "5 s"
+    other_period = grace_period if "--only-holders" in sys.argv else "7 days"
     admin = world.add("admin", machine="admin", quota="1 kB", grace_period=grace_period)
     ana, ben = (world.add(name, machine=name) for name in ("ana", "ben"))
-    dan = world.add("dan", machine="dan", quota="1 kB")
+    dan = world.add("dan", machine="dan", quota="1 kB", grace_period=other_period)
     assert world.converge()
     file_id = ana.share()
     assert file_id in world.saved and world.converge() and ana.cli("retract", file_id)[0] == 0
-    world.add("eve", machine="eve")
+    world.add("eve", machine="eve", grace_period=other_period)
     assert world.converge()
     ana.destroy()
     ben.stop()
