@@ -15,6 +15,7 @@ mod xml;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use reelswarm_crypto::Digest;
@@ -49,10 +50,10 @@ pub fn compute_media_fingerprint(content_path: &Path, output_path: &Path) -> Res
 /// Hashes `output_path`, records the result in a new manifest and returns the path of that manifest. Fails unless the
 /// output still has `expected_fingerprint` after its last read.
 ///
-/// The history is in `output_path/ascmhl` for a directory, and in `ascmhl` beside a file. A file that the history
-/// already lists is verified in its original hash format; if it differs or is missing, no history is changed
-/// and the result is an error. Histories in subdirectories get a generation too. Those of
-/// ancestor directories are only compared.
+/// The history is in `output_path/ascmhl` for a directory. For a file, it is the one that already covers the file's
+/// directory, or else in `ascmhl` beside the file. A file that the history already lists is verified in its original
+/// hash format; if it differs or is missing, no history is changed and the result is an error. Histories in
+/// subdirectories get a generation too. Those of further ancestor directories are only compared.
 pub fn write_mhl_manifest(output_path: &Path, expected_fingerprint: Digest) -> Result<PathBuf> {
     let check_fingerprint = || match compute_media_fingerprint(output_path, output_path)? == expected_fingerprint {
         true => Ok(()),
@@ -70,10 +71,11 @@ pub fn write_mhl_manifest(output_path: &Path, expected_fingerprint: Digest) -> R
         };
         paths.push(convert_path(&path, entry.relative_path())?);
     }
-    let (root, scope) = match path.parent().zip(path.file_name()) {
-        Some((parent, name)) if entries.is_empty() => {
-            file_paths.push(convert_path(parent, name.as_ref())?);
-            (parent, Scope::SingleFile)
+    let (root, scope) = match path.parent() {
+        Some(parent) if entries.is_empty() => {
+            let root = find_covering_root(parent).unwrap_or(parent);
+            file_paths.push(convert_path(root, path.strip_prefix(root).expect("`root` is an ancestor of `path`"))?);
+            (root, Scope::SingleFile)
         }
         _ => (path.as_path(), Scope::WholeTree),
     };
@@ -92,6 +94,19 @@ pub fn write_mhl_manifest(output_path: &Path, expected_fingerprint: Digest) -> R
         }
     }
     Err(build_error(output_path, "other programs keep changing its history"))
+}
+
+/// Returns the root of the innermost history if that is above `directory` and lists a file in or below `directory`. The
+/// reference tool would no longer verify that file once `directory` has a history of its own.
+fn find_covering_root(directory: &Path) -> Option<&Path> {
+    let root = directory.ancestors().find(|ancestor| ancestor.join(HISTORY_DIRECTORY_NAME).is_dir())?;
+    let prefix = directory.strip_prefix(root).ok()?.to_str().filter(|prefix| !prefix.is_empty())?;
+    let prefix = String::from_iter(prefix.nfc().chain(['/']));
+    let history = History::load(&root.join(HISTORY_DIRECTORY_NAME)).ok()?;
+    let ignore_rules = IgnoreRules::new(&history.ignore_patterns);
+    let is_covered =
+        |path: &String| String::from_iter(path.nfc()).starts_with(&prefix) && !ignore_rules.is_ignored(path);
+    history.original_hashes.keys().any(is_covered).then_some(root)
 }
 
 /// Compares `file_paths`, which are relative to `root`, with the history of each ancestor of `root`. The reference tool
@@ -218,10 +233,13 @@ fn check_files<'a>(
         history.remove_link_patterns();
     }
     let ignore_rules = IgnoreRules::new(&history.ignore_patterns);
-    let mut previous_paths = BTreeMap::new();
+    let other_paths = match (scope, file_paths) {
+        (Scope::SingleFile, [path]) => list_equivalent_files(&root, path, &history),
+        _ => Vec::new(),
+    };
+    let present_paths = BTreeSet::from_iter(file_paths.iter().copied().chain(other_paths.iter().map(String::as_str)));
+    let mut previous_paths = history.rename_equivalent_paths(&present_paths);
     if scope == Scope::WholeTree {
-        let present_paths: BTreeSet<_> = file_paths.iter().copied().collect();
-        previous_paths = history.rename_equivalent_paths(&present_paths);
         let is_missing = |path: &&String| {
             !present_paths.contains(path.as_str())
                 && !file_paths.iter().any(|other| other.ends_with(MANIFEST_SUFFIX) && other.nfc().eq(path.nfc()))
@@ -258,6 +276,17 @@ fn check_files<'a>(
         records,
         directories: BTreeMap::new(),
     })
+}
+
+/// Returns the listed paths that differ from `path` only in Unicode normalization, and exist as other files. On a volume
+/// that ignores normalization, such a path is the same file.
+fn list_equivalent_files(root: &Path, path: &str, history: &History) -> Vec<String> {
+    let read_identity =
+        |path: &str| fs::metadata(root.join(path)).ok().map(|metadata| (metadata.dev(), metadata.ino()));
+    let is_other_file = |other: &&String| {
+        other.nfc().eq(path.nfc()) && read_identity(other).is_some_and(|identity| Some(identity) != read_identity(path))
+    };
+    history.original_hashes.keys().filter(is_other_file).cloned().collect()
 }
 
 /// Returns the files and nested manifests that a tree must have for another generation of `history`.

@@ -227,8 +227,11 @@ fn history_is_written_on_a_volume_without_an_atomic_no_replace_operation() {
 fn file_below_a_later_nested_history_is_verified_against_the_root_history() {
     let card = create_card();
     write_mhl_manifest(card.path()).unwrap();
-    fs::write(card.path().join("clips/pickup.mov"), "pickup").unwrap();
-    write_mhl_manifest(&card.path().join("clips/pickup.mov")).unwrap();
+    fs::write(card.path().join("clips/empty/pickup.mov"), "pickup").unwrap();
+    write_mhl_manifest(&card.path().join("clips/empty/pickup.mov")).unwrap();
+    for name in ["pickup.mov", HISTORY_DIRECTORY_NAME] {
+        fs::rename(card.path().join("clips/empty").join(name), card.path().join("clips").join(name)).unwrap();
+    }
     fs::write(card.path().join("clips/a.mov"), "ho\n").unwrap();
     assert_error!(write_mhl_manifest(card.path()), MhlFailed);
     fs::write(card.path().join("clips/a.mov"), "hi\n").unwrap();
@@ -335,5 +338,53 @@ fn output_is_verified_against_the_histories_of_its_ancestors() {
         write_mhl_manifest(&output_path).unwrap();
         fs::write(card.path().join("ascmhl").join(CHAIN_FILE_NAME), "invalid").unwrap();
         write_mhl_manifest(&output_path).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "needs the ascmhl package in python3"]
+fn reference_tool_verifies_the_siblings_of_a_single_file() {
+    // The last file starts a history, because the card's history lists nothing in its directory.
+    for (name, history_name) in
+        [("clips/a.mov", "ascmhl"), ("clips/new.mov", "ascmhl"), ("clips/empty/new.mov", "clips/empty/ascmhl")]
+    {
+        let card = create_card();
+        let root = &card.path().canonicalize().unwrap();
+        fs::write(root.join("clips/sibling.mov"), "sibling").unwrap();
+        assert!(run_reference_tool("create -h md5", root));
+        fs::write(root.join(name), "hi\n").unwrap();
+        assert_eq!(write_mhl_manifest(&root.join(name)).unwrap().parent().unwrap(), root.join(history_name));
+        assert!(run_reference_tool("verify", root), "{name}");
+        write_mhl_manifest(root).unwrap();
+        fs::write(root.join("clips/sibling.mov"), "changed").unwrap();
+        assert!(!run_reference_tool("create -h md5", root), "{name}");
+    }
+}
+
+#[test]
+#[ignore = "needs the ascmhl package in python3"]
+fn reference_tool_follows_the_normalization_of_a_single_file() {
+    for prefix in ["", "clips/"] {
+        let card = create_card();
+        let [composed_path, decomposed_path] =
+            ["\u{e9}.mov", "e\u{301}.mov"].map(|name| card.path().join(format!("{prefix}{name}")));
+        fs::write(&composed_path, "cut").unwrap();
+        write_mhl_manifest(card.path()).unwrap();
+        fs::remove_file(composed_path).unwrap();
+        fs::write(&decomposed_path, "changed").unwrap();
+        assert_error!(write_mhl_manifest(&decomposed_path), MhlFailed);
+        fs::write(&decomposed_path, "cut").unwrap();
+        assert!(write_and_read_manifest(&decomposed_path).contains("<previousPath>"));
+        assert!(run_reference_tool("verify", card.path()), "{prefix:?}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn single_file_is_not_a_rename_of_an_existing_file() {
+    let directory = tempfile::tempdir().unwrap();
+    for name in ["\u{e9}.mov", "e\u{301}.mov"] {
+        fs::write(directory.path().join(name), name).unwrap();
+        assert!(write_and_read_manifest(&directory.path().join(name)).contains("original"));
     }
 }
