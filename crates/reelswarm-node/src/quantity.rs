@@ -66,7 +66,7 @@ pub(crate) fn normalize_whitespace(text: &str) -> String {
 }
 
 /// Refuses a number such as `1.500`, which is 1500 in many countries.
-fn check_decimal_point(text: &str) -> Result<(), String> {
+pub fn check_decimal_point(text: &str) -> Result<(), String> {
     if let Some((integer, remainder)) = normalize_whitespace(text).split_once('.')
         && matches!(integer.parse::<u16>(), Ok(1..=999))
         && remainder.find(|character: char| !character.is_ascii_digit()) == Some(3)

@@ -563,8 +563,9 @@ pub fn parse_seconds(text: &str) -> Result<Seconds, String> {
     text.parse::<f64>().or_else(|_| config::parse_duration(text).map(|duration| duration.as_secs_f64()))?.try_into()
 }
 
-/// Requires a unit, because a forgotten one would select nearly every file.
+/// Requires a unit, because a forgotten one would select nearly every file. So would a thousands separator.
 fn parse_age(text: &str) -> Result<Seconds, String> {
+    config::check_decimal_point(text)?;
     match text.parse::<f64>() {
         Ok(number) if number > 0.0 => Err(format!("it needs a unit, as in {text}d or {text}s")),
         _ => parse_seconds(text),

@@ -24,7 +24,7 @@ use crate::automation::{Subscription, Watch, check_directories, check_distinct_r
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::{ErrorKind, NodeError};
 use crate::quantity::{self, deserialize_text};
-pub use crate::quantity::{parse_duration, parse_rate, parse_size};
+pub use crate::quantity::{check_decimal_point, parse_duration, parse_rate, parse_size};
 use crate::store_volume::check_store_volume;
 use crate::transport::RateLimits;
 
