@@ -56,6 +56,42 @@ def test_removal_shows_lost_files_and_admitted_members_before_it_can_be_submitte
     assert len(list_sites(alice)) == 3
 
 
+def test_removal_stops_at_a_device_that_was_admitted_while_its_dialog_was_open(group: Group, page: Page) -> None:
+    alice, bob = group.start_node("alice"), group.start_node("bob", "first")
+    add_device(group, bob, "second")
+    wait_until(lambda: "second" in list_sites(alice))
+    open_page(page, alice)
+    press_keys(page, "4")
+    click_button(page.locator(f"[data-key='{bob.run_json('status')['device_id']}']").last, "Remove device…")
+    page.get_by_label("second").check()
+    expect(page.get_by_role("dialog")).not_to_contain_text("without a device")
+    page.get_by_label("Stolen or gone for good").check()
+    add_device(group, bob, "third")
+    wait_until(lambda: "third" in list_sites(alice))
+    click_button(page, "Remove")
+    expect(page.get_by_role("alert")).to_contain_text("Nothing was removed yet")
+    expect(page.get_by_label("third")).not_to_be_checked()
+    assert list_sites(alice) == ["first", "london", "second", "third"]
+    click_button(page, "Remove")
+    expect(page.get_by_text("Also removed")).to_contain_text("third")
+    assert list_sites(alice) == ["london", "second"]
+
+
+def test_removal_reports_a_member_that_was_admitted_while_its_dialog_was_open(group: Group, page: Page) -> None:
+    alice = group.start_node("alice")
+    bob = group.start_node("bob", token=alice.run_json("invite", "bob", "--admin")["token"])
+    wait_until(lambda: len(list_sites(alice)) == 2)
+    open_page(page, alice)
+    press_keys(page, "4")
+    click_button(page.get_by_role("group", name="bob"), "Remove…")
+    expect(page.get_by_role("dialog")).to_contain_text("may still have the root key")
+    page.get_by_label("Stolen or gone for good").check()
+    group.start_node("mallory", token=bob.run_json("invite", "mallory")["token"])
+    wait_until(lambda: len(list_sites(alice)) == 3)
+    click_button(page, "Remove")
+    expect(page.get_by_role("dialog", name="Removed")).to_contain_text("admitted stay: mallory")
+
+
 def test_rejection_shows_the_changes_of_admitted_devices_and_reports_its_effect(group: Group, page: Page) -> None:
     alice, bob, carol = (group.start_node(name) for name in ("alice", "bob", "carol"))
     laptop = add_device(group, bob, "laptop")

@@ -36,9 +36,18 @@ pub async fn remove_member(session: &Session, arguments: RemoveArguments) -> Com
         root_key_path: root_key.path,
     };
     if !yes && std::io::stdin().is_terminal() {
-        let consequences = render_plan(&session.client.send_request(PreviewRemoval(request.clone())).await?);
+        let load_plan = || session.client.send_request(PreviewRemoval(request.clone()));
+        let shown_plan = load_plan().await?;
+        let consequences = render_plan(&shown_plan);
         eprintln!("Nobody can retract or reshare the files of a member that has no device left.{consequences}");
         confirm_action(&format!("Permanently remove {description} from the group?"), yes)?;
+        // The target can admit a device while the prompt waits.
+        let list_ids = |plan: RemovalPlan| Vec::from_iter(plan.admitted_devices.iter().map(|device| device.device_id));
+        if request.device.is_some() && list_ids(load_plan().await?) != list_ids(shown_plan) {
+            let message =
+                "nothing was removed, because its admitted devices changed; run the command again to review them";
+            return Err(NodeError::other(message).into());
+        }
     }
     let reply = session.client.send_request(request).await?;
     print_warnings(&reply.result.warnings);

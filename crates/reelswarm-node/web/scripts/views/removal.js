@@ -29,24 +29,25 @@ export function openRemoval(description, target, needsRootKey) {
     kept_devices: [...keptIds],
     undo_since_seconds: Number(undoSelect.value) || undefined,
   });
-  /** Resolves to whether the preview for the latest options is shown. */
+  /** Resolves to the plan for the latest options once it is shown, or to `undefined` if it could not be loaded. */
   let latestPreview;
 
   function refreshPreview() {
-    const showContent = (isLoaded, ...children) => {
+    const showContent = (plan, ...children) => {
       if (preview === latestPreview) patchChildren(consequences, children);
-      return isLoaded;
+      return plan;
     };
     const preview = loadPreview(getRequest()).then(
-      (reply) => showContent(true, renderConsequences(reply), renderChoices(reply)),
-      (error) => showContent(false, createElement("p.form-error", {}, capitalizeText(error.message))),
+      (reply) => showContent(reply.plan, renderConsequences(reply), renderChoices(reply)),
+      (error) => showContent(undefined, createElement("p.form-error", {}, capitalizeText(error.message))),
     );
     latestPreview = preview;
   }
 
   function renderChoices({ plan, candidates }) {
-    const removedIds = new Set(plan.admitted_devices.map(({ device_id }) => device_id));
-    const renderChoice = ({ device_id, site, addresses }) => {
+    const removedIds = new Set(listRemovedIds(plan));
+    const renderChoice = (device) => {
+      const { device_id } = device;
       const onclick = ({ target: checkbox }) => {
         if (checkbox.checked) keptIds.add(device_id);
         else keptIds.delete(device_id);
@@ -58,7 +59,7 @@ export function openRemoval(description, target, needsRootKey) {
         "label.inline",
         { "data-key": `${device_id} ${isImplied}` },
         createElement("input", { type: "checkbox", checked, disabled: isImplied, onclick }),
-        `Keep ${[formatId(device_id), site, ...addresses].join(" · ")}`,
+        `Keep ${describeDevice(device)}`,
         isImplied && " (stays with the kept device that admitted it, unless you remove it separately)",
       );
     };
@@ -68,12 +69,20 @@ export function openRemoval(description, target, needsRootKey) {
 
   async function removeTarget(dialog) {
     const [shownText, request] = [consequences.textContent, getRequest()];
-    if (!(await latestPreview)) {
+    const shownPlan = await latestPreview;
+    if (!shownPlan) {
       refreshPreview();
       throw new Error("nothing was removed, because the consequences could not be loaded");
     }
     if (consequences.textContent !== shownText) {
       throw new Error("nothing was removed yet; review the consequences, and select Remove again");
+    }
+    // Only the devices are compared: a thief who keeps sharing or retracting must not be able to delay the removal.
+    const currentPlan = target.device ? await postJson("remove/preview", request) : shownPlan;
+    if (listRemovedIds(currentPlan).join() !== listRemovedIds(shownPlan).join()) {
+      refreshPreview();
+      await latestPreview;
+      throw new Error("nothing was removed yet; its admitted devices changed, so review them and select Remove again");
     }
     const reply = await postJson("remove", {
       ...request,
@@ -84,7 +93,9 @@ export function openRemoval(description, target, needsRootKey) {
     invalidateIndex();
     dialog.close();
     const undone = reply.undone_effects.map((effect) => `Undone: ${describeEffect(effect)}`);
-    const hints = [...reply.warnings.map(formatMessage), ...undone].map((text) => createHint(text));
+    const devices = reply.admitted_devices.map((device) => `Also removed: ${describeDevice(device)}`);
+    const sentences = [...devices, describeAdmittedMembers(reply), ...reply.warnings.map(formatMessage), ...undone];
+    const hints = sentences.filter(Boolean).map((text) => createHint(text));
     if (hints.length > 0) openDialog({ title: `Removed ${description}`, content: hints });
   }
 
@@ -120,13 +131,28 @@ async function loadPreview(request) {
   return { plan, candidates: (defaultPlan ?? plan).admitted_devices, files: listing?.files ?? [] };
 }
 
+function listRemovedIds(plan) {
+  return plan.admitted_devices.map(({ device_id }) => device_id);
+}
+
+function describeDevice({ device_id, site, addresses }) {
+  return [formatId(device_id), site, ...addresses].join(" · ");
+}
+
+function describeAdmittedMembers({ admitted_members }) {
+  return (
+    admitted_members.length > 0 &&
+    `The members that it admitted stay: ${admitted_members.join(", ")}. Remove any that you do not recognize.`
+  );
+}
+
 function describeNames(names, noun) {
   const quotedNames = names.slice(0, MAX_NAME_COUNT).map((name) => `“${name}”`);
   return [formatCount(names.length, noun), quotedNames.join(", ") + (names.length > MAX_NAME_COUNT ? ", …" : "")];
 }
 
 function renderConsequences({ plan, files }) {
-  const { lost_files = [], undone_effects, admitted_members, ended_member, warnings } = plan;
+  const { lost_files = [], undone_effects, ended_member, warnings } = plan;
   const { share: shares = [], retraction: retractions = [] } = Object.groupBy(undone_effects, ({ kind }) => kind);
   const voidedIds = new Set(shares.map(({ subject_id }) => subject_id));
   const lostIds = new Set(lost_files.map(({ file_id }) => file_id));
@@ -146,8 +172,7 @@ function renderConsequences({ plan, files }) {
     describeFiles(restorations, (count, names) => `This undoes the retraction of ${count}: ${names}.`),
     describeFiles(keptFiles, (count, names) => `The group keeps ${count} of this member: ${names}.`),
     keptFiles.length > 0 && "A removed member cannot retract or reshare, so members who join later get no key.",
-    admitted_members.length > 0 &&
-      `The members that it admitted stay: ${admitted_members.join(", ")}. Remove any that you do not recognize.`,
+    describeAdmittedMembers(plan),
     ended_member && `This leaves ${ended_member} without a device.`,
     ...warnings.map(formatMessage),
   ];
