@@ -13,19 +13,16 @@ The watch took each share of an earlier run that it had not polled yet for its o
 
 ## Fix
 
-It takes over such a share only if the digest equals that of the item, or its marker shows a restore.
+It took over such a share only if the digest equaled that of the item, or its marker showed a restore. The export was
+still held until `touch`, since a block-level restore looked the same.
 
-## Other attempts and what remains
-
-The export is still held until `touch`, since a block-level restore looks the same.
-`clients3_restart_holds_export_with_name_of_other_share.py` shows that, and is expected to fail. Recording the share
-numbers at a stop has not been tried.
+Now the shares of a watch have [a mark](recheck5-restore-links-export-to-manual-share.md), and it ignores those without
+one. `marks_shares` in its state tells whether an earlier build may have made them, in which case it holds the export.
 
 ## Test
 
-The script, which the tester saw fail without the fix. Its expectation that nothing is held has moved to `--strict`.
+The script, which the tester saw fail without the fix. It also expects that nothing is held.
 
 ## Cost
 
-After a block-level restore, or that of a backup of an earlier release, a directory or a changed file starts a new stack
-if it was first shared after the backup.
+After a restore, a directory or a changed file starts a new stack if an earlier release first shared it after the backup.

@@ -25,4 +25,5 @@ The script, which the tester saw fail without the fix.
 
 ## Cost
 
-An export is also linked to a manual share of the same name since the backup, as it already was if the item was present.
+An export was also linked to a manual share of the same name since the backup, until
+[a later fix](recheck5-restore-links-export-to-manual-share.md).

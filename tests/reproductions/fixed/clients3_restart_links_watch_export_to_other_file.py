@@ -1,9 +1,9 @@
 """After a restart, a watch makes its export a version of an unrelated share with the same name.
 
 Steps: watch ProjectB. Share ProjectA/final.bin with `share`, and stop the daemon before the watch's next poll.
-Export ProjectB/final.bin, and start the daemon. If the watch holds the export, run `touch`, as it advises.
+Export ProjectB/final.bin, and start the daemon. The watch must not hold the export. If it does, run `touch`.
 Promise: F16, F17, A7 ("Only --replaces and a watch link versions; similar names or content never do").
---control: the manual share has another name. --strict also expects that the watch does not hold the export.
+--control: the manual share has another name.
 """
 
 import glob
@@ -36,8 +36,7 @@ def run_scenario(world):
 
     steps.require(lib.wait(lambda: is_export_shared() or steps.get_waiting_reason(sharer), 60), "the watch is idle")
     waiting_reason = steps.get_waiting_reason(sharer)
-    if "--strict" in sys.argv:
-        world.expect(not waiting_reason, "the watch does not hold the new export", waiting_reason)
+    world.expect(not waiting_reason, "the watch does not hold the new export", waiting_reason)
     if waiting_reason:
         os.utime(export_path)
     steps.require(lib.wait(is_export_shared, 60), "the export was not shared")

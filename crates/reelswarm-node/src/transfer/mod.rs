@@ -14,6 +14,7 @@ mod fetcher_count;
 mod fill;
 mod import;
 mod open_file;
+mod origin;
 mod output;
 mod piece_cache;
 mod piece_io;
@@ -79,6 +80,8 @@ pub struct ShareOptions {
     pub link_policy: LinkPolicy,
     /// The file whose next version this share is.
     pub replaced_id: Option<FileId>,
+    /// Identifies the item of a watch. `None` for a share by command.
+    pub origin: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug)]

@@ -1,5 +1,6 @@
 //! Seals a source into the piece store, and serves each piece as soon as it is signed.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::future::try_join_all;
@@ -22,7 +23,7 @@ impl Transfers {
     /// Returns as soon as the file can be fetched. Sealing continues in the background.
     /// Also returns warnings about the metadata that the share lacks.
     pub async fn start_share(&self, options: ShareOptions) -> Result<(FileId, Vec<String>), NodeError> {
-        let ShareOptions { path, name, tags, copy_count, link_policy, replaced_id } = options;
+        let ShareOptions { path, name, tags, copy_count, link_policy, replaced_id, origin } = options;
         let name = name.or_else(|| Some(path.file_name()?.to_string_lossy().into_owned())).ok_or_else(|| {
             NodeError::new(ErrorKind::Usage, format!("{} has no file name; pass --name", path.display()))
         })?;
@@ -49,7 +50,8 @@ impl Transfers {
                 Err(error) => return drop(reply.try_send(Err(error))),
             };
             let on_start = || drop(reply.try_send(Ok(file_id)));
-            if let Err(error) = transfers.seal_source(file_id, &file_key, source, layout, replaced_id, on_start).await {
+            let result = transfers.seal_source(file_id, &file_key, source, replaced_id, origin, on_start).await;
+            if let Err(error) = result {
                 control.fail_share(file_id, error.message.clone()).await;
                 drop(reply.try_send(Err(error)));
             }
@@ -62,10 +64,11 @@ impl Transfers {
         file_id: FileId,
         file_key: &FileKey,
         source: Source,
-        layout: PieceLayout,
         replaced_id: Option<FileId>,
+        origin: Option<PathBuf>,
         on_start: impl FnOnce(),
     ) -> Result<(), NodeError> {
+        let layout = PieceLayout::new(source.size_bytes()).map_err(NodeError::other)?;
         let (control, store) = (&self.context.control, self.context.store.clone());
         let _lease =
             control.reserve_space(file_id, layout.size_bytes(), TransferKind::Seal.get_space_purpose()).await?;
@@ -95,7 +98,7 @@ impl Transfers {
         let result = self.run_until_withdrawn(file_id, try_join_all(workers)).await;
         guard.session.seal_order.lock().stop_sealing();
         result?;
-        let (manifest_root, digest, record) = run_blocking(move || {
+        let (manifest_root, digest, mut record) = run_blocking(move || {
             sealer.source.finish_digest_table();
             digest_pieces.into_iter().try_for_each(|index| sealer.seal_piece(index, None))?;
             sealer.source.verify_content(layout, &sealer.subtree_hashes.lock())?;
@@ -105,6 +108,9 @@ impl Transfers {
             copy.commit(manifest_root).map(|()| (manifest_root, digest, sealer.source.encode_file_record()))
         })
         .await?;
+        if let Some(origin) = origin {
+            self.append_origin_mark(&mut record, &origin);
+        }
         control.finish_share(file_id, manifest_root, file_key.seal_digest(digest), record).await
     }
 }

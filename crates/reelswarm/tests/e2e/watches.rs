@@ -710,3 +710,31 @@ fn early_share_is_retracted_after_an_older_file_is_moved_into_its_item() {
         |reply| matches!(collect_field(&reply["files"], "file_id")[..], [id] if id != early_id),
     );
 }
+
+#[test]
+fn restored_watch_continues_its_own_shares_and_no_manual_share_of_the_same_name() {
+    let workspace = Workspace::new();
+    let [ana, mut ben] = workspace.start_group(["ana", "ben"]);
+    workspace.create_directory("exports");
+    add_watch(&ben);
+    ben.back_up_device();
+    ["cut", "stems/music"].into_iter().for_each(|name| write_export(&workspace, name, "first", 1000));
+    wait_for_names(&ana, &["cut", "stems"]);
+    let reply = ana.run_json(&["list"]);
+    let [cut_id, stems_id] = [0, 1].map(|index| get_string(&reply["files"][index], "file_id"));
+    let manual_ids = ["other/cut", "other/mix"].map(|name| {
+        write_nested_source(&workspace, name);
+        ben.publish_file(&[name])
+    });
+    wait_for_names(&ana, &["cut", "cut", "mix", "stems"]);
+    ben.stop_daemon();
+    ben.restore_device();
+    wait_for_rule_text(&ben, "waiting_reason", "stems");
+
+    ["cut", "mix", "stems/music"].into_iter().for_each(|name| write_export(&workspace, name, "second", 9000));
+    assert_shared_names(&workspace, &ben, &["cut", "cut", "cut", "mix", "mix", "stems", "stems"]);
+    for (file_id, expected_count) in [(&cut_id, 2), (&stems_id, 2), (&manual_ids[0], 1), (&manual_ids[1], 1)] {
+        let reply = ben.run_json(&["versions", file_id]);
+        assert_eq!(reply["versions"].as_array().unwrap().len(), expected_count, "{reply}");
+    }
+}

@@ -26,6 +26,7 @@ pub async fn share_file(services: &RequestContext, request: ShareFile) -> Result
         copy_count,
         link_policy,
         replaced_id,
+        origin: None,
     };
     let (file_id, mut warnings) = services.transfers.start_share(options).await?;
     warnings.extend(replaced_id.and_then(|_| versions.check_latest(file_id)));

@@ -76,6 +76,7 @@ impl Rule for Watch {
         let (directory, marker_time) =
             (DirectoryIdentity::read(&self.directory).await?, read_marker_time(&context.state_path).await?);
         let mut state = WatchState::new(directory, marker_time, &context.environment.control);
+        state.marks_shares = true;
         state.stacks = VersionStacks::load_inherited(&context.state_path, &state.directory.path).await?;
         let paths = self.list_items().await?;
         if !self.include_existing {
@@ -160,6 +161,11 @@ impl Watch {
             && !name.ends_with('~')
             && !has_temporary_name(name.as_ref())
             && self.pattern.as_ref().is_none_or(|pattern| pattern.is_match(&name))
+    }
+
+    /// Returns the origin of the shares that any watch on this directory makes of the item `name`.
+    fn build_origin(&self, name: &str) -> PathBuf {
+        self.directory.components().collect::<PathBuf>().join(name)
     }
 
     async fn inspect_item(&self, path: &Path) -> Result<Fingerprint, NodeError> {
@@ -401,7 +407,9 @@ impl Watcher<'_> {
         let copy_count = reelswarm_proto::replica::MIN_COPY_COUNT;
         let link_policy = LinkPolicy::new(self.rule.follow_links);
         let replaced_id = self.select_replaced(path);
-        let options = ShareOptions { path: path.to_owned(), name: None, tags, copy_count, link_policy, replaced_id };
+        let origin = Some(self.rule.build_origin(&path.file_name().unwrap_or_default().to_string_lossy()));
+        let options =
+            ShareOptions { path: path.to_owned(), name: None, tags, copy_count, link_policy, replaced_id, origin };
         let intent = self.build_intent(path, fingerprint, replaced_id.is_none()).await?;
         self.reconcile_with_log().await?;
         if !self.state.unknown_shares.is_empty() || !self.is_directory_unchanged().await {

@@ -47,20 +47,29 @@ impl Watcher<'_> {
             DirectoryMatch::Different => true,
             DirectoryMatch::Unknown => !is_continuous && !self.has_recorded_content(&items),
         };
+        self.attribute_unknown_shares();
         for (path, fingerprint) in items {
             self.review_item(path, fingerprint, is_other_directory).await;
         }
-        if self.state.is_restore_pending() {
-            // The items of these shares are absent, and may return or be exported again.
-            for (name, file_id) in &self.state.unknown_shares.file_ids {
-                if !name.contains('/') && !self.state.stacks.contains_item(name.as_ref()) {
-                    self.state.stacks.start_stack(name.as_ref(), self.find_first_version(*file_id));
-                }
-            }
-        }
         (self.state.directory, self.state.unknown_shares) = (directory, UnknownShares::default());
+        self.state.marks_shares = true;
         self.outage_count = Some(outage_count);
         self.save_state().await
+    }
+
+    /// Takes over the stacks of the unknown shares that this watch has made, also if their items are absent. Forgets the
+    /// shares that it has not made: an equal name does not relate them to an item.
+    fn attribute_unknown_shares(&mut self) {
+        let UnknownShares { file_ids, earlier_shares, .. } = &mut self.state.unknown_shares;
+        for (name, file_id) in std::mem::take(earlier_shares).into_iter().chain(std::mem::take(file_ids)) {
+            let has_origin = self.context.environment.transfers.has_origin(file_id, &self.rule.build_origin(&name));
+            if has_origin == Some(true) && !self.state.stacks.contains_item(name.as_ref()) {
+                self.state.stacks.start_stack(name.as_ref(), self.find_first_version(file_id));
+            }
+            if has_origin != Some(false) || !self.state.marks_shares {
+                self.state.unknown_shares.file_ids.insert(name, file_id);
+            }
+        }
     }
 
     /// Returns `file_id` if the first version of its stack is not listed.
@@ -101,8 +110,8 @@ impl Watcher<'_> {
             }
             _ => ItemStatus::Held(reason),
         };
-        // After a plain restart, the share of that name can be the user's own, of an unrelated file.
-        let is_own_share = self.state.is_restore_pending() || matches!(status, ItemStatus::Shared(_));
+        // A share without a mark of its origin belongs to the item only if it has the item's bytes.
+        let is_own_share = matches!(status, ItemStatus::Shared(_));
         if let Some(file_id) = unknown_id.filter(|_| is_own_share && !self.state.stacks.contains_item(path)) {
             self.state.stacks.start_stack(path, self.find_first_version(file_id));
         }

@@ -44,6 +44,9 @@ pub(crate) struct WatchState {
     /// The time that a restore has removed from this state. An export with such an mtime may have been shared then.
     pub(super) unrecorded_period: Option<Range<SystemTime>>,
     pub(super) unknown_shares: UnknownShares,
+    /// Each share that the watch has made since this state was written has a mark of its origin.
+    #[serde(default)]
+    pub(super) marks_shares: bool,
     pub(super) shares: ShareVersions,
     pub(super) stacks: VersionStacks,
     /// The content fingerprints that an earlier release had handled. They apply to items without a record.
@@ -114,6 +117,9 @@ pub(super) struct ShareIntent {
 pub(super) struct UnknownShares {
     /// The latest share of each name.
     pub file_ids: BTreeMap<String, FileId>,
+    /// The other shares, with their names, oldest first.
+    #[serde(default)]
+    pub earlier_shares: Vec<(String, FileId)>,
     /// A retraction has erased the name of one, or the state is known to be restored.
     pub has_unnamed_share: bool,
 }
@@ -179,6 +185,7 @@ impl WatchState {
             unrecorded_period: None,
             known_numbers: list_own_share_numbers(control),
             unknown_shares: UnknownShares::default(),
+            marks_shares: false,
             shares: ShareVersions::default(),
             stacks: VersionStacks::default(),
             migrated_versions: BTreeSet::new(),
@@ -190,11 +197,6 @@ impl WatchState {
         let start = self.unrecorded_period.take().map_or(self.listed_at - MAX_CLOCK_SKEW, |period| period.start);
         self.unrecorded_period = Some(start..SystemTime::now());
         self.unknown_shares.has_unnamed_share = true;
-    }
-
-    /// Whether the items have not been reviewed since a restore.
-    pub(super) fn is_restore_pending(&self) -> bool {
-        self.unrecorded_period.is_some() && self.unknown_shares.has_unnamed_share
     }
 
     /// Returns `None` for a damaged state, and for one of an earlier release.
@@ -303,8 +305,10 @@ impl WatchState {
                 |intent: &mut ShareIntent| intent.path.file_name().unwrap_or_default().to_string_lossy() == name;
             if let Some(intent) = intent.take_if(is_source) {
                 self.intent = Some(ShareIntent { file_id: Some(file.file_id), ..intent });
-            } else if file.file_id.share_number().run_id != run_id {
-                self.unknown_shares.file_ids.insert(name, file.file_id);
+            } else if file.file_id.share_number().run_id != run_id
+                && let Some(earlier_id) = self.unknown_shares.file_ids.insert(name.clone(), file.file_id)
+            {
+                self.unknown_shares.earlier_shares.push((name, earlier_id));
             }
         }
         // In this run of the daemon, only `intent` can be a share of this watch that it has not recorded.
