@@ -74,6 +74,11 @@ impl VersionStacks {
         self.0.insert(build_key(path), first_id);
     }
 
+    /// Iterates over the key and the first version of each item.
+    pub fn iter_first_versions(&self) -> impl Iterator<Item = (String, FileId)> {
+        self.0.iter().map(|(key, file_id)| (key.clone(), *file_id))
+    }
+
     pub fn contains_item(&self, path: &Path) -> bool {
         self.0.contains_key(&build_key(path))
     }

@@ -8,6 +8,7 @@ use reelswarm_crypto::FileId;
 use reelswarm_store::{PlaintextReader, is_continuation};
 use serde::{Deserialize, Serialize};
 
+use super::version_stacks::build_key;
 use crate::blocking::run_blocking;
 use crate::control::{Control, FileLookup, ShareState};
 use crate::error::NodeError;
@@ -30,6 +31,12 @@ impl ShareVersions {
 
     pub fn get_last_share(&self, name: &str) -> Option<FileId> {
         self.0.get(name)?.last().copied()
+    }
+
+    /// Iterates over the shares with the keys of their items. A name that is not UTF-8 does not identify its item.
+    pub fn iter_shares(&self) -> impl Iterator<Item = (String, FileId)> {
+        let entries = self.0.iter().filter(|(name, _)| !name.contains(char::REPLACEMENT_CHARACTER));
+        entries.flat_map(|(name, file_ids)| file_ids.iter().map(|file_id| (build_key(name.as_ref()), *file_id)))
     }
 
     pub fn retain_names(&mut self, is_present: impl Fn(&str) -> bool) {

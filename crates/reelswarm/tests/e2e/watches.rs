@@ -738,3 +738,31 @@ fn restored_watch_continues_its_own_shares_and_no_manual_share_of_the_same_name(
         assert_eq!(reply["versions"].as_array().unwrap().len(), expected_count, "{reply}");
     }
 }
+
+#[test]
+fn migrated_watch_that_is_added_again_shares_only_the_items_that_cannot_be_retracted_ones() {
+    for is_share_recorded in [true, false] {
+        let workspace = Workspace::new();
+        let [mut node] = workspace.start_group(["ana"]);
+        ["private", "wrong"].into_iter().for_each(|name| write_export(&workspace, name, name, 1000));
+        let file_id = node.publish_file(&["exports/wrong"]);
+        node.run_json(&["retract", "wrong"]);
+        let rule_id = add_watch(&node);
+        node.stop_daemon();
+        let versions = ["private", "wrong"].map(|name| compute_fingerprint(&workspace, name, &[""]));
+        let shares = if is_share_recorded { serde_json::json!({ "wrong": [file_id] }) } else { serde_json::json!({}) };
+        let state = serde_json::json!({ "handled_versions": versions, "shares": shares });
+        let record = serde_json::json!({ "format_version": 1, "value": state });
+        let state_path = node.data_directory.join(format!("watches/{rule_id}.state"));
+        fs::write(&state_path, format!("\n{record}")).unwrap();
+        node.start_daemon();
+        wait_until(|| {
+            let state = fs::read_to_string(&state_path).unwrap();
+            state.contains("migrated_versions").then_some(()).ok_or(state)
+        });
+        node.run_json(&["unwatch", &rule_id]);
+        node.run_json(&["watch", "exports", "--quiet-period", "1", "--include-existing"]);
+        wait_for_rule_text(&node, "waiting_reason", "wrong");
+        assert_shared_names(&workspace, &node, if is_share_recorded { &["private"] } else { &[] });
+    }
+}

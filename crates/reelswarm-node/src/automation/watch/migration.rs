@@ -22,6 +22,7 @@ use crate::automation::versions::ShareVersions;
 use crate::control::{Control, Freshness};
 use crate::data_directory::describe_io_error;
 use crate::error::NodeError;
+use crate::json_record::decode_line;
 use crate::local_path::LocalPath;
 
 #[derive(Deserialize)]
@@ -52,6 +53,12 @@ pub(super) async fn load_state(rule: &Watch, context: &RuleContext) -> Result<Wa
             context.write_state(&state).await.map(|()| state)
         }
     }
+}
+
+/// Returns `None` unless the file at `path` has the state of an earlier release.
+pub(super) async fn read_handled_versions(path: &Path) -> Option<BTreeSet<Digest>> {
+    let state: EarlierState = decode_line(&tokio::fs::read(path).await.ok()?, path).ok()?.ok()?;
+    Some(state.handled_versions)
 }
 
 async fn migrate_state(

@@ -93,7 +93,7 @@ impl Rule for Watch {
         } else if context.is_running {
             state.inherit_items(&context.state_path).await;
         }
-        state.inherit_versions(&context.state_path, self.include_existing).await?;
+        state.inherit_versions(context, self.include_existing).await?;
         delete_tombstones(context, &self.directory).await.map(|()| state)
     }
 

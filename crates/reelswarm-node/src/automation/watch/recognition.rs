@@ -169,7 +169,13 @@ impl Watcher<'_> {
     ) -> Result<Option<ItemStatus>, NodeError> {
         let hold = |reason| Ok(Some(ItemStatus::Held(reason)));
         match self.get_record(path).cloned() {
-            None if self.state.migrated_versions.contains(&fingerprint.content) => Ok(Some(ItemStatus::Existing)),
+            None if self.state.migrated_versions.contains(&fingerprint.content) => {
+                if self.rule.include_existing {
+                    hold(HoldReason::StaleState)
+                } else {
+                    Ok(Some(ItemStatus::Existing))
+                }
+            }
             Some(ItemRecord { fingerprint: None, status, .. }) => Ok(Some(status)),
             Some(ItemRecord { fingerprint: Some(recorded), status, was_absent })
                 if recorded.layout == fingerprint.layout =>

@@ -11,8 +11,9 @@ use reelswarm_store::{FileIdentities, Fingerprint};
 use serde::{Deserialize, Serialize};
 
 use super::directory::DirectoryIdentity;
+use super::migration::read_handled_versions;
 use super::observation::MAX_CLOCK_SKEW;
-use crate::automation::table::REMOVED_EXTENSION;
+use crate::automation::table::{REMOVED_EXTENSION, RuleContext};
 use crate::automation::version_stacks::VersionStacks;
 use crate::automation::versions::ShareVersions;
 use crate::blocking::run_blocking;
@@ -173,6 +174,17 @@ pub(super) fn list_own_share_numbers(control: &Control) -> ShareRanges {
     control.lock_replica().log().list_share_numbers(control.device_id(), &ShareRanges::default())
 }
 
+/// Whether a share of this device other than `file_ids` is retracted.
+fn has_other_retraction(control: &Control, file_ids: impl IntoIterator<Item = FileId>) -> bool {
+    let (replica, device_id) = (control.lock_replica(), control.device_id());
+    let log = replica.log();
+    let mut known_ids = log.list_device_files(device_id);
+    known_ids.retain(|file_id| !log.get_file_state(*file_id).is_retracted());
+    known_ids.extend(file_ids.into_iter().filter(|file_id| file_id.device() == device_id));
+    let known_numbers = known_ids.into_iter().map(|file_id| file_id.share_number().into()).collect();
+    !log.list_share_numbers(device_id, &known_numbers).as_slice().is_empty()
+}
+
 impl WatchState {
     pub(super) fn new(directory: DirectoryIdentity, marker_time: ChangeTime, control: &Control) -> Self {
         Self {
@@ -208,15 +220,20 @@ impl WatchState {
     /// With `include_existing`, the user has asked for the items that those had left private.
     pub(super) async fn inherit_versions(
         &mut self,
-        state_path: &Path,
+        context: &RuleContext,
         include_existing: bool,
     ) -> Result<(), NodeError> {
+        let (control, state_path) = (&context.environment.control, &context.state_path);
         let directory = state_path.with_file_name("");
         let mut paths = run_blocking(move || list_record_paths(&directory)).await?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == REMOVED_EXTENSION));
         for path in paths {
             let is_same_rule = path.file_stem() == state_path.file_stem();
-            let removed = Self::read_removed(path).await;
+            let removed = Self::read_removed(path.clone()).await;
+            if removed.is_none() && is_same_rule && has_other_retraction(control, []) {
+                // The watch was removed before its migration.
+                self.migrated_versions.extend(read_handled_versions(&path).await.unwrap_or_default());
+            }
             let Some(removed) = removed.filter(|other| is_same_rule || other.directory.path == self.directory.path)
             else {
                 continue;
@@ -233,11 +250,29 @@ impl WatchState {
                     self.add_earlier_version(key.clone(), version);
                 }
             }
-            if !include_existing {
-                self.migrated_versions.extend(removed.migrated_versions);
-            }
+            let unshared_versions =
+                if include_existing { removed.list_unshared_versions(control) } else { BTreeSet::new() };
+            self.migrated_versions.extend(removed.migrated_versions.difference(&unshared_versions));
         }
         Ok(())
+    }
+
+    /// Returns the content fingerprints of the items that are known never to have been shared. The migration records an
+    /// item whose share was retracted as existing too, so each retracted share has to be that of another item.
+    fn list_unshared_versions(&self, control: &Control) -> BTreeSet<Digest> {
+        let earlier_shares = self
+            .earlier_versions
+            .iter()
+            .flat_map(|(key, versions)| versions.iter().filter_map(|version| Some((key.clone(), version.file_id?))));
+        let latest_shares =
+            self.items.iter().filter_map(|(key, record)| Some((key.clone(), record.get_share()?.file_id)));
+        let shares = self.stacks.iter_first_versions().chain(self.shares.iter_shares());
+        let (shared_keys, file_ids): (BTreeSet<_>, Vec<_>) = shares.chain(earlier_shares).chain(latest_shares).unzip();
+        if has_other_retraction(control, file_ids) {
+            return BTreeSet::new();
+        }
+        let records = self.items.iter().filter(|(key, _)| !shared_keys.contains(*key));
+        records.filter_map(|(_, record)| Some(record.get_version()?.content)).collect()
     }
 
     /// A rule that returns to `config.toml` must not share again what it has shared, or held, before it left.
