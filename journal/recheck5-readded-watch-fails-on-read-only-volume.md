@@ -12,8 +12,18 @@ A regression of `operator-revived-watch-shares-later-arrivals.md`: the new rule 
 
 ## Fix
 
-Not fixed, and not tried. The state could record the marker's inode and ctime as superseded.
+The new state records the mtime of each marker that it cannot delete, and the watch ignores a marker with that mtime.
+A removal replaces an existing marker, so that it counts again.
+
+## Other attempts
+
+The inode and the ctime were the first idea. A remount or a `chown` can change them, which would stop the watch.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+`tombstone_on_a_read_only_volume_is_superseded_until_the_next_removal`, and the script in `tests/reproductions/fixed`,
+which fails without the fix.
+
+## Cost
+
+If the directory is still read-only at the next removal, only the marker beside the data directory records it.

@@ -766,3 +766,35 @@ fn migrated_watch_that_is_added_again_shares_only_the_items_that_cannot_be_retra
         assert_shared_names(&workspace, &node, if is_share_recorded { &["private"] } else { &[] });
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn tombstone_on_a_read_only_volume_is_superseded_until_the_next_removal() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    let rule_id = add_watch(&node);
+    node.run_json(&["unwatch", &rule_id]);
+    node.stop_daemon();
+    let script = format!("mount --bind -o ro {0:?} {0:?}", workspace.get_path("exports"));
+    node.start_daemon_after(crate::harness::MOUNT_NAMESPACE_LAUNCHER, &script);
+    add_watch(&node);
+    assert_shared_names(&workspace, &node, &[]);
+
+    node.stop_daemon();
+    fs::remove_file(node.data_directory.join(format!("watches/{rule_id}.volume"))).unwrap();
+    node.start_daemon();
+    node.back_up_device();
+    // The watch holds this item or shares it, once it has recorded the mount point of the writable directory.
+    write_export(&workspace, "polled", "content", 1000);
+    let state_path = node.data_directory.join(format!("watches/{rule_id}.state"));
+    wait_until(|| {
+        let state = fs::read_to_string(&state_path).unwrap();
+        state.contains("polled").then_some(()).ok_or(state)
+    });
+    node.run_json(&["unwatch", &rule_id]);
+    node.stop_daemon();
+    assert_eq!(delete_tombstones(node.data_directory.parent().unwrap()), 1);
+    node.restore_device();
+    wait_for_rule_text(&node, "error", "was removed");
+}

@@ -94,7 +94,8 @@ impl Rule for Watch {
             state.inherit_items(&context.state_path).await;
         }
         state.inherit_versions(context, self.include_existing).await?;
-        delete_tombstones(context, &self.directory).await.map(|()| state)
+        state.superseded_tombstones = delete_tombstones(context, &self.directory).await?;
+        Ok(state)
     }
 
     async fn record_removal(environment: &Environment, state_path: &Path) {
@@ -210,13 +211,14 @@ impl Watcher<'_> {
 
     /// If the user continues a removed watch, it holds what the directory has received until then.
     async fn check_not_removed(&mut self) -> Result<(), NodeError> {
-        let paths = list_tombstones(self.context, &self.rule.directory).await?;
-        if paths.is_empty() {
+        let mut tombstones = list_tombstones(self.context, &self.rule.directory).await?;
+        tombstones.retain(|(_, modified_at)| !self.state.superseded_tombstones.contains(modified_at));
+        if tombstones.is_empty() {
             return Ok(());
         }
         self.state.unknown_shares.has_unnamed_share = true;
         self.save_state().await?;
-        let paths = Vec::from_iter(paths.iter().map(|path| format!("{path:?}"))).join(" and ");
+        let paths = Vec::from_iter(tombstones.iter().map(|(path, _)| format!("{path:?}"))).join(" and ");
         Err(NodeError::other(format!(
             "this watch was removed, and a restore has brought it back; remove it again, or delete {paths} to continue it"
         )))

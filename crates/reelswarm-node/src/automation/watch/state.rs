@@ -42,6 +42,9 @@ pub(crate) struct WatchState {
     /// The share numbers of this device that `items` and `unknown_shares` account for.
     pub(super) known_numbers: ShareRanges,
     pub(super) marker_time: ChangeTime,
+    /// The mtimes of the tombstones that the addition of this watch could not delete.
+    #[serde(default)]
+    pub(super) superseded_tombstones: Vec<SystemTime>,
     /// The time that a restore has removed from this state. An export with such an mtime may have been shared then.
     pub(super) unrecorded_period: Option<Range<SystemTime>>,
     pub(super) unknown_shares: UnknownShares,
@@ -194,6 +197,7 @@ impl WatchState {
             earlier_versions: BTreeMap::new(),
             intent: None,
             marker_time,
+            superseded_tombstones: Vec::new(),
             unrecorded_period: None,
             known_numbers: list_own_share_numbers(control),
             unknown_shares: UnknownShares::default(),

@@ -3,9 +3,8 @@
 //! One is beside the data directory and one in the watched directory, because either can be unwritable or replaced.
 
 use std::fs::{self, File};
-use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use reelswarm_store::{allow_missing, delete_file, sync_parent_directory};
 use tokio::time::timeout;
@@ -31,11 +30,11 @@ pub(super) async fn create_tombstones(environment: &Environment, state_path: &Pa
     let name = build_name(environment, state_path);
     let create_file = |path: PathBuf| {
         run_blocking(move || {
-            let result = match File::create_new(&path) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-                result => result.and_then(|file| file.sync_all()),
-            };
-            result.and_then(|()| sync_parent_directory(&path)).map_err(describe_io_error("create", &path))
+            // An existing tombstone may be superseded, so it needs a new mtime.
+            allow_missing(fs::remove_file(&path))
+                .and_then(|_| File::create_new(&path)?.sync_all())
+                .and_then(|()| sync_parent_directory(&path))
+                .map_err(describe_io_error("create", &path))
         })
     };
     let create_in_directory = async {
@@ -53,20 +52,27 @@ pub(super) async fn create_tombstones(environment: &Environment, state_path: &Pa
     }
 }
 
-/// Returns the tombstones that exist for the watch on `directory`.
-pub(super) async fn list_tombstones(context: &RuleContext, directory: &Path) -> Result<Vec<PathBuf>, NodeError> {
+/// Returns the tombstones that exist for the watch on `directory`, with their mtimes.
+pub(super) async fn list_tombstones(
+    context: &RuleContext,
+    directory: &Path,
+) -> Result<Vec<(PathBuf, SystemTime)>, NodeError> {
     let name = build_name(&context.environment, &context.state_path);
-    let mut paths = vec![context.environment.data_directory.path().with_file_name(&name), directory.join(&name)];
-    run_blocking(move || {
-        paths.retain(|path| fs::symlink_metadata(path).is_ok());
-        Ok::<_, NodeError>(paths)
-    })
-    .await
+    let paths = [context.environment.data_directory.path().with_file_name(&name), directory.join(&name)];
+    let read_tombstone = |path: PathBuf| {
+        let modified_at = fs::symlink_metadata(&path).ok()?.modified().ok()?;
+        // An earlier time cannot be serialized.
+        Some((path, modified_at.max(SystemTime::UNIX_EPOCH)))
+    };
+    run_blocking(move || Ok::<_, NodeError>(paths.into_iter().filter_map(read_tombstone).collect())).await
 }
 
-pub(super) async fn delete_tombstones(context: &RuleContext, directory: &Path) -> Result<(), NodeError> {
-    for path in list_tombstones(context, directory).await? {
-        run_blocking(move || allow_missing(delete_file(&path)).map_err(describe_io_error("delete", &path))).await?;
-    }
-    Ok(())
+/// Returns the mtimes of the tombstones that cannot be deleted, such as one on a read-only volume.
+pub(super) async fn delete_tombstones(context: &RuleContext, directory: &Path) -> Result<Vec<SystemTime>, NodeError> {
+    let mut tombstones = list_tombstones(context, directory).await?;
+    run_blocking(move || {
+        tombstones.retain(|(path, _)| allow_missing(delete_file(path)).is_err());
+        Ok::<_, NodeError>(tombstones.into_iter().map(|(_, modified_at)| modified_at).collect())
+    })
+    .await
 }
