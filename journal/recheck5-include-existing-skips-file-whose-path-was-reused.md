@@ -13,8 +13,19 @@ It checks only that the path of the completed job exists.
 
 ## Fix
 
-Not fixed, and not tried. It could compare the output's size and mtime.
+A file counts as the output if it has the output's size, and either its exact mtime or its digest. A directory counts if
+it has the output's mtime.
+
+## Other attempts and what remains
+
+Size and mtime alone would fetch a file again after `touch`, and on a volume that keeps no mtime. A manual job records
+no mtime, so any directory at its path still counts as its output.
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script in `tests/reproductions/fixed`, which fails without the fix, also with `--same-size`.
+
+## Cost
+
+With `--include-existing`, a new rule reads an earlier output whose mtime differs. It fetches a directory again, under
+another name, if an entry has been added to its root or removed from it.

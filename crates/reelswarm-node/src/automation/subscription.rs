@@ -10,8 +10,9 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use parking_lot::MutexGuard;
-use reelswarm_crypto::{DeviceId, FileId};
+use reelswarm_crypto::{DeviceId, FileId, ShareKind};
 use reelswarm_log::{File, FileState, MemberId, ShareRange, ShareRanges};
+use reelswarm_store::{LinkPolicy, compute_content_digest};
 use serde::{Deserialize, Serialize};
 
 use super::output_name::NameAllocator;
@@ -21,7 +22,7 @@ use crate::blocking::run_blocking;
 use crate::control::{Control, Freshness, IndexEvent};
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::{Job, JobAction, JobQueue, JobRequest, JobState, has_output_time};
+use crate::jobs::{Job, JobAction, JobQueue, JobRequest, JobState, decode_output_time, has_output_time};
 use crate::json_record::encode_json_record;
 use crate::local_path::LocalPath;
 use crate::text::TagFilter;
@@ -355,7 +356,7 @@ impl Subscriber<'_> {
             let mut delivery = deliveries.get(&file.file_id);
             // That job can be one of a removed rule, and the user has asked for the file again.
             if let Some(job) = delivery.filter(|job| self.rule.include_existing && job.state == JobState::Completed)
-                && matches!(tokio::fs::try_exists(&*job.path).await, Ok(false))
+                && !is_output_present(job, file.description.kind).await
             {
                 delivery = None;
             }
@@ -434,6 +435,25 @@ impl Subscriber<'_> {
 /// A manual job stands for that of a subscription only if it writes or has written the whole file.
 fn is_delivery(job: &Job) -> bool {
     job.should_retry || (job.include.is_empty() && !matches!(job.state, JobState::Failed | JobState::Cancelled))
+}
+
+/// Whether the path of the completed `job` still has its output, a share of that `kind`. Reads a file only if it has the
+/// size of the output and another mtime.
+async fn is_output_present(job: &Job, kind: ShareKind) -> bool {
+    let metadata = match tokio::fs::metadata(&*job.path).await {
+        Ok(metadata) => metadata,
+        Err(error) => return error.kind() != io::ErrorKind::NotFound,
+    };
+    let expected_time = job.modified_at_milliseconds;
+    if kind == ShareKind::Directory {
+        return metadata.is_dir() && expected_time.is_none_or(|milliseconds| has_output_time(&metadata, milliseconds));
+    } else if !metadata.is_file() || job.size_bytes != Some(metadata.len()) {
+        return false;
+    }
+    let path = job.path.clone();
+    let compute_digest = move || compute_content_digest(&path, LinkPolicy::new(false));
+    (expected_time.is_some() && metadata.modified().ok().and_then(decode_output_time) == expected_time)
+        || run_blocking(compute_digest).await.is_ok_and(|digest| job.digest == Some(digest))
 }
 
 fn describe_waiting_files(file_count: usize) -> Option<String> {

@@ -2,7 +2,7 @@
 
 Steps: subscribe, receive cut.mov, unsubscribe, and delete the output. Save another cut.mov in the directory, and run
 `subscribe --include-existing`.
-Promise: A4. --control gives the other file another name.
+Promise: A4. --control gives the other file another name. --same-size gives it the size of the share.
 """
 
 import glob
@@ -26,7 +26,8 @@ def run_scenario(world):
     steps.require(lib.wait(lambda: list_job_states() == ["completed"], 60), "the first delivery did not complete")
     steps.run_command(subscriber, "unsubscribe", rule_id)
     os.unlink(f"{directory}/cut.mov")
-    steps.write_file(f"{directory}/{'other' if '--control' in sys.argv else 'cut'}.mov")
+    other_path = f"{directory}/{'other' if '--control' in sys.argv else 'cut'}.mov"
+    steps.write_file(other_path, 100_000 if "--same-size" in sys.argv else 1000)
     steps.run_command(subscriber, "subscribe", directory, "--include-existing")
     # The delivery of a later share shows that the rule has handled the existing files.
     steps.share_path(world, sharer, world.source(100_000), "--name", "later.mov")
