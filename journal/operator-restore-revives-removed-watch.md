@@ -19,7 +19,8 @@ marker.
 
 ## Test
 
-`watch_that_a_restore_revives_waits_and_then_holds_what_its_directory_has_received`.
+`watch_that_a_restore_revives_without_tombstones_holds_what_its_directory_has_received`. It deletes both markers of the
+removal, so only the detection of the restore can hold the item.
 
 ## Attempts and wrong guesses
 

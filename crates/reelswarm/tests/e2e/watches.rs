@@ -602,6 +602,24 @@ fn watch_that_a_restore_revives_waits_and_then_holds_what_its_directory_has_rece
 }
 
 #[test]
+fn watch_that_a_restore_revives_without_tombstones_holds_what_its_directory_has_received() {
+    let workspace = Workspace::new();
+    let [mut node] = workspace.start_group(["ana"]);
+    workspace.create_directory("exports");
+    let rule_id = add_watch(&node);
+    node.back_up_device();
+    node.run_json(&["unwatch", &rule_id]);
+    write_export(&workspace, "private", "secret", 1000);
+    node.stop_daemon();
+    for directory in [&workspace.get_path("exports"), node.data_directory.parent().unwrap()] {
+        assert_eq!(delete_tombstones(directory), 1);
+    }
+    node.restore_device();
+    wait_for_rule_text(&node, "waiting_reason", "private");
+    assert_shared_names(&workspace, &node, &[]);
+}
+
+#[test]
 fn watch_that_is_added_again_holds_the_versions_that_were_retracted() {
     let workspace = Workspace::new();
     let [node] = workspace.start_group(["ana"]);
