@@ -22,7 +22,7 @@ use crate::blocking::run_blocking;
 use crate::control::{Control, Freshness, IndexEvent};
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
-use crate::jobs::{Job, JobAction, JobQueue, JobRequest, JobState, decode_output_time, has_output_time};
+use crate::jobs::{Job, JobAction, JobId, JobQueue, JobRequest, JobState, decode_output_time, has_output_time};
 use crate::json_record::encode_json_record;
 use crate::local_path::LocalPath;
 use crate::text::TagFilter;
@@ -40,6 +40,8 @@ pub(crate) struct SubscriptionState {
     /// The handled files that their sharers have retracted, in less space. An admin can still restore them.
     #[serde(default)]
     retracted_numbers: BTreeMap<DeviceId, ShareRanges>,
+    /// With `include_existing`, the newest job when the rule was added. No cancellation up to it concerns this rule.
+    last_earlier_job_id: Option<JobId>,
 }
 
 impl SubscriptionState {
@@ -92,7 +94,9 @@ impl Rule for Subscription {
         }
         // A configured rule may name a member who joins later. `load_state` reports that, and binds the rule then.
         state.sharer_id = self.sharer.as_ref().and_then(|sharer| control.resolve_member(sharer.as_str()).ok());
-        if !self.include_existing {
+        if self.include_existing {
+            state.last_earlier_job_id = context.environment.jobs.list_jobs().await?.iter().map(|job| job.job_id).max();
+        } else {
             let filter = self.build_filter(state.sharer_id);
             state.handled_ids = scan_index(control, move |file| file.state.is_listed() && filter(file)).await?;
         }
@@ -344,6 +348,7 @@ impl Subscriber<'_> {
         let _guard = self.context.environment.lock_directory(&self.rule.directory).await;
         let queue = &self.context.environment.jobs;
         let mut jobs = self.rule.list_jobs(queue).await?;
+        jobs.retain(|job| job.state != JobState::Cancelled || Some(job.job_id) > self.state.last_earlier_job_id);
         // Another rule may have queued the file, or this one just before a crash.
         let deliveries: HashMap<_, _> =
             jobs.iter().filter(|job| is_delivery(job)).map(|job| (job.file_id, job.clone())).collect();
