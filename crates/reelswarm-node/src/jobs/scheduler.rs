@@ -180,6 +180,12 @@ impl<F: Fetcher> Scheduler<F> {
         Ok(())
     }
 
+    /// Returns the first alternative path of `job` that no unfinished job has.
+    fn find_alternative_path(&self, job: &Job) -> Option<LocalPath> {
+        std::iter::successors(job.alternative_path.clone(), derive_next_path)
+            .find(|path| self.check_path_unclaimed(path).is_ok())
+    }
+
     async fn update_job(&mut self, job_id: JobId, action: JobAction) -> Result<Job, NodeError> {
         let mut job =
             self.jobs.get(&job_id).cloned().ok_or_else(|| {
@@ -187,7 +193,11 @@ impl<F: Fetcher> Scheduler<F> {
             })?;
         match (action, job.state) {
             (JobAction::Resume, JobState::Failed) => {
-                self.check_path_unclaimed(&job.path)?;
+                if let Err(error) = self.check_path_unclaimed(&job.path) {
+                    // A job with a digest has published its output at `job.path`.
+                    job.path = self.find_alternative_path(&job).filter(|_| job.digest.is_none()).ok_or(error)?;
+                    job.alternative_path = derive_next_path(&job.path);
+                }
                 (job.state, job.reason, job.error_kind) = (JobState::Queued, None, None);
             }
             (JobAction::Cancel, JobState::Cancelled | JobState::Failed) => job.state = JobState::Cancelled,
@@ -252,9 +262,7 @@ impl<F: Fetcher> Scheduler<F> {
         let Some(result) = result else { return };
         self.unpublished_jobs.remove(&job_id);
         self.change_times.insert(job_id, Instant::now());
-        let alternative_path = self.jobs[&job_id].alternative_path.clone();
-        let alternative_path = std::iter::successors(alternative_path, derive_next_path)
-            .find(|path| self.check_path_unclaimed(path).is_ok());
+        let alternative_path = self.find_alternative_path(&self.jobs[&job_id]);
         let job = self.jobs.get_mut(&job_id).expect("a job with an attempt is unfinished, so it was not pruned");
         let mut activity = self.activities.remove(&job_id).expect("`start_attempt` creates the activity");
         let previous = job.clone();
