@@ -17,7 +17,9 @@ A resumed job of a subscription moves to its next unclaimed path, as it does whe
 
 ## Test
 
-The script in `tests/reproductions/fixed`, which fails without the fix.
+`failed_job_resumes_at_another_path_while_a_later_job_has_its_own`. The tester saw a script with the whole scenario fail
+without the fix, and it passed with it. It is not kept: it took over 40 s, and under load its first download sometimes
+ended before the retraction.
 
 ## Cost
 

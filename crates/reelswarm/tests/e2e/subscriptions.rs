@@ -451,6 +451,24 @@ fn restored_file_is_delivered_after_its_failed_job_is_pruned() {
 }
 
 #[test]
+fn failed_job_resumes_at_another_path_while_a_later_job_has_its_own() {
+    let workspace = Workspace::new();
+    let SlowTransfer { sharer, fetcher, file_id } = SlowTransfer::new(&workspace);
+    let wait_for_states = |expected: &[&str]| {
+        fetcher.wait_for_json(&["jobs"], |reply| collect_field(&reply["jobs"], "state") == expected)
+    };
+    fetcher.run_json(&["subscribe", "outputs", "--include-existing"]);
+    wait_for_states(&["running"]);
+    sharer.run_json(&["retract", &file_id]);
+    let path = get_string(&wait_for_states(&["failed"])["jobs"][0], "path");
+    sharer.publish_file(&["cut.mov"]);
+    wait_for_states(&["failed", "running"]);
+    assert_eq!(get_string(&fetcher.run_json(&["jobs", "pause", "2"]), "path"), path);
+    let resumed_path = get_string(&fetcher.run_json(&["jobs", "resume", "1"]), "path");
+    assert!(resumed_path.contains("/outputs/cut_"), "{resumed_path}");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn subscription_and_job_wait_while_another_volume_is_at_their_mount_point() {
     let workspace = Workspace::new();
