@@ -20,7 +20,7 @@ marker.
 ## Test
 
 `watch_that_a_restore_revives_without_tombstones_holds_what_its_directory_has_received`. It deletes both markers of the
-removal, so only the detection of the restore can hold the item.
+removal, so only the detection of the restore can hold the item. It fails in a build without that detection.
 
 ## Attempts and wrong guesses
 

@@ -22,6 +22,14 @@ without peers. The watch still returns if both files are missing, as after a res
 directory and the watched directory: nothing on the machine is then newer than the backup.
 `operator_watch_revived_with_its_directory.py` shows that, and is expected to fail.
 
+A later attempt stopped a watch if its marker showed a restore and its directory had been replaced too. The script then
+passed. The same script without `unwatch`, which is an ordinary restore of a disk, no longer shared a new export, so the
+attempt was dropped: it breaks O8 (a restored backup needs no step) for every watch that is still in use.
+
+No rule on the device can pass both. The two runs restore the same backup, so they start from the same bytes, and a
+device without peers has no other input. With peers, an entry in the log could record the removal. That needs a new kind
+of entry, which earlier releases could never compact, and it was not tried.
+
 ## Test
 
 The script, which fails without the fix.
