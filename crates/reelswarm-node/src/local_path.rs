@@ -85,6 +85,11 @@ pub(crate) async fn check_output_path(path: &Path) -> Result<(), NodeError> {
     check_directory(path.parent().unwrap_or(path)).await
 }
 
+/// Whether `path` is a directory and ends with a slash, so that the output is inside it.
+pub(crate) async fn is_output_directory(path: &Path) -> bool {
+    path.as_os_str().as_bytes().ends_with(b"/") && check_directory(path).await.is_ok()
+}
+
 pub(crate) async fn check_directory(path: &Path) -> Result<(), NodeError> {
     if !tokio::fs::metadata(path).await.is_ok_and(|metadata| metadata.is_dir()) {
         return Err(NodeError::refusal(format!("{path:?} is not an accessible directory; create or mount it first")));

@@ -6,13 +6,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
 use reelswarm_sys::{find_mount_point, is_mounted, read_mount_table, read_serial_number};
 use serde::{Deserialize, Serialize};
 
 use crate::blocking::run_blocking;
 use crate::data_directory::{DataDirectory, describe_io_error};
 use crate::error::NodeError;
-use crate::local_path::{LocalPath, check_directory};
+use crate::local_path::{LocalPath, check_directory, is_output_directory};
 
 /// Rules and running jobs notice an unmount within this time.
 pub(crate) const VOLUME_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -50,6 +52,37 @@ impl VolumeIdentity {
         (has_other_serial_number || (self.volume_id, self.created_at) != (expected.volume_id, expected.created_at))
             && !(self.directory_created_at == expected.directory_created_at
                 && self.directory_created_at.is_some_and(is_exact))
+    }
+}
+
+/// The volume that an output was requested for. It can be ejected while the fetch waits for an entry, a key or a listing.
+#[derive(Clone)]
+pub struct ExpectedVolume(Shared<BoxFuture<'static, (Option<LocalPath>, Option<VolumeIdentity>)>>);
+
+impl ExpectedVolume {
+    /// Without `mount_point`, any volume is accepted.
+    pub(crate) fn new(mount_point: Option<LocalPath>, identity: Option<VolumeIdentity>) -> Self {
+        Self(std::future::ready((mount_point, identity)).boxed().shared())
+    }
+
+    /// Expects the present volume of `output_path`, which may name the output's directory with a final slash. The
+    /// inspection runs in a task, so that a hung volume does not delay the request beyond its timeout.
+    pub(crate) fn inspect(output_path: LocalPath) -> Self {
+        let task = tokio::spawn(async move {
+            let is_directory = is_output_directory(&output_path).await;
+            let directory = if is_directory { &*output_path } else { output_path.parent()? };
+            check_same_volume(directory, None, None).await.ok()
+        });
+        Self(task.map(|result| result.ok().flatten().unzip()).boxed().shared())
+    }
+
+    /// Fails if the volume is no longer mounted at the directory of `output_path`.
+    pub(crate) async fn check_mounted(&self, output_path: &Path) -> Result<(), NodeError> {
+        let (mount_point, identity) = self.0.clone().await;
+        match output_path.parent().filter(|_| mount_point.is_some()) {
+            Some(directory) => check_same_volume(directory, mount_point, identity).await.map(drop),
+            None => Ok(()),
+        }
     }
 }
 

@@ -135,7 +135,8 @@ async fn fetch_from_an_offer_fails_if_the_share_has_another_size_or_kind() {
         let copy = control.store().create_copy(file_id, layout).unwrap();
         copy.write_piece(0, &piece, signed_hash).unwrap();
         let output_path = root.path().join("output");
-        let mut fetch = pin!(transfers.prepare_output(file_id, output_path.clone()));
+        let volume = crate::volume::ExpectedVolume::new(None, None);
+        let mut fetch = pin!(transfers.prepare_output(file_id, output_path.clone(), volume));
         assert!(fetch.as_mut().now_or_never().is_none());
 
         let sealed_digest = file_key.seal_digest(blake3::hash(b"x").into());

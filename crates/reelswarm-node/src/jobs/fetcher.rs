@@ -22,7 +22,7 @@ use crate::error::{ErrorKind, NodeError};
 use crate::file_events::record_fetch;
 use crate::local_path::LocalPath;
 use crate::transfer::{FetchOutcome, JobClasses, PreparedOutput, Transfers};
-use crate::volume::{VOLUME_POLL_INTERVAL, check_same_volume};
+use crate::volume::{ExpectedVolume, VOLUME_POLL_INTERVAL, check_same_volume};
 
 const HASH_BUFFER_BYTES: usize = 1 << 20;
 const VOLUME_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -90,12 +90,12 @@ impl Fetcher for SwarmFetcher {
 
     async fn prepare_output(&self, job: &Job) -> Result<PreparedOutput, NodeError> {
         let freshness = if job.is_offline { Freshness::Local } else { Freshness::Reconciled };
-        let path = job.path.to_path_buf();
+        let location = (job.path.to_path_buf(), ExpectedVolume::new(job.mount_point.clone(), job.volume));
         let mut output = self
             .transfers
             .prepare_publication(
                 job.file_id,
-                path,
+                location,
                 &job.include,
                 freshness,
                 job.accepts_unconfirmed,

@@ -20,6 +20,7 @@ use super::storage::Target;
 use super::{Transfers, run_blocking};
 use crate::control::{CopyFetcher, CopyLease, FileInfo, FileLookup};
 use crate::error::NodeError;
+use crate::volume::ExpectedVolume;
 
 impl CopyFetcher for Transfers {
     fn fetch_copy(&self, file_id: FileId, class: TrafficClass) -> BoxFuture<'_, Result<(), NodeError>> {
@@ -33,9 +34,14 @@ impl CopyFetcher for Transfers {
 
 impl Transfers {
     /// Waits for the entry and for seeders. Dropping the future hands the staged output to the `StagingTable`.
-    pub async fn prepare_output(&self, file_id: FileId, output_path: PathBuf) -> Result<PreparedOutput, NodeError> {
+    pub async fn prepare_output(
+        &self,
+        file_id: FileId,
+        output_path: PathBuf,
+        volume: ExpectedVolume,
+    ) -> Result<PreparedOutput, NodeError> {
         let mut fetch = Fetch::new(self, file_id, TransferKind::Output, TrafficClass::default());
-        fetch.output_path = Some(output_path);
+        fetch.output_location = Some((output_path, volume));
         let sealed_digest = fetch.run_steps().await?;
         let output = fetch.output.expect("`Step::Reserve` has staged the output");
         PreparedOutput::new(output, fetch.guard, &sealed_digest, self.context.control.get_share_entry(file_id))
@@ -76,7 +82,7 @@ struct Fetch<'a> {
     file_id: FileId,
     kind: TransferKind,
     class: TrafficClass,
-    output_path: Option<PathBuf>,
+    output_location: Option<(PathBuf, ExpectedVolume)>,
     guard: Option<SessionGuard>,
     output: Option<LeasedOutput>,
     lease: Option<CopyLease>,
@@ -84,7 +90,7 @@ struct Fetch<'a> {
 
 impl<'a> Fetch<'a> {
     fn new(transfers: &'a Transfers, file_id: FileId, kind: TransferKind, class: TrafficClass) -> Self {
-        Self { transfers, file_id, kind, class, output_path: None, guard: None, output: None, lease: None }
+        Self { transfers, file_id, kind, class, output_location: None, guard: None, output: None, lease: None }
     }
 
     async fn run_steps(&mut self) -> Result<SealedDigest, NodeError> {
@@ -129,12 +135,12 @@ impl<'a> Fetch<'a> {
 
     async fn reserve_space(&mut self, info: &FileInfo) -> Result<(), NodeError> {
         let (control, file_id) = (&self.transfers.context.control, self.file_id);
-        let Some(path) = self.output_path.clone() else {
+        let Some((path, volume)) = self.output_location.clone() else {
             self.lease = Some(control.reserve_space(file_id, info.size_bytes, self.kind.get_space_purpose()).await?);
             return Ok(());
         };
         let file_key = control.wait_until(|| control.unwrap_file_key(file_id).transpose()).await?;
-        self.output = Some(self.transfers.stage_output(file_id, info, file_key, path).await?);
+        self.output = Some(self.transfers.stage_output(file_id, info, file_key, path, &volume).await?);
         Ok(())
     }
 

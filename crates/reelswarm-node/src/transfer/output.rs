@@ -14,6 +14,7 @@ use super::staging::StagingClaim;
 use super::{FetchOutcome, Transfers, run_blocking};
 use crate::control::{Control, CopyLease, FileInfo};
 use crate::error::{ErrorKind, NodeError};
+use crate::volume::ExpectedVolume;
 
 pub(super) struct LeasedOutput {
     pub copy: Arc<PlaintextCopy>,
@@ -51,6 +52,7 @@ impl Transfers {
         info: &FileInfo,
         file_key: FileKey,
         path: PathBuf,
+        volume: &ExpectedVolume,
     ) -> Result<LeasedOutput, NodeError> {
         let (control, file_key, kind) = (self.context.control.clone(), Arc::new(file_key), info.kind);
         let layout = PieceLayout::new(info.size_bytes).map_err(NodeError::other)?;
@@ -58,6 +60,7 @@ impl Transfers {
         // The blocks of a resumed staging then count as its reservation, and not as other data.
         let (outputs, key) = (control.outputs().clone(), file_key.clone());
         claim = run_blocking(move || claim.resume_staging(&outputs, &key).map(|()| claim)).await?;
+        volume.check_mounted(&path).await?;
         let reserve_space = || async {
             control.reserve_space(file_id, info.size_bytes, control.locate_output(path.clone()).await?).await
         };
@@ -68,6 +71,8 @@ impl Transfers {
             }
             result => result?,
         };
+        // The reservation may have waited for an eviction.
+        volume.check_mounted(&path).await?;
         // The blocking job owns the claim, so a cancellation cannot leave a staging that nobody cleans up.
         run_blocking(move || {
             let request = OutputRequest { file_id, file_key: &file_key, layout, kind, path: &path };

@@ -10,6 +10,7 @@ use super::{PreparedOutput, Transfers};
 use crate::control::Freshness;
 use crate::error::NodeError;
 use crate::name_pattern::NamePattern;
+use crate::volume::ExpectedVolume;
 
 impl Transfers {
     /// Prepares the output, and returns it once an index with `freshness` shows that the file is still available.
@@ -19,7 +20,7 @@ impl Transfers {
     pub async fn prepare_publication(
         &self,
         file_id: FileId,
-        output_path: PathBuf,
+        (output_path, volume): (PathBuf, ExpectedVolume),
         patterns: &[NamePattern],
         freshness: Freshness,
         accepts_unconfirmed: bool,
@@ -27,9 +28,9 @@ impl Transfers {
     ) -> Result<PreparedOutput, NodeError> {
         let preparation = async {
             let mut output = match patterns {
-                [] => self.prepare_output(file_id, output_path).await?,
+                [] => self.prepare_output(file_id, output_path, volume).await?,
                 _ => {
-                    let preparation = self.prepare_selection(file_id, output_path, patterns, should_write_mhl);
+                    let preparation = self.prepare_selection(file_id, output_path, &volume, patterns, should_write_mhl);
                     self.run_until_withdrawn(file_id, preparation.boxed()).await?
                 }
             };

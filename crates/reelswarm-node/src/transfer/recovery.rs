@@ -14,6 +14,7 @@ use crate::control::FileInfo;
 use crate::error::{ErrorKind, NodeError};
 use crate::piece_stream::receive_batch;
 use crate::recovery::{Recovery, request_pieces};
+use crate::volume::ExpectedVolume;
 
 impl Transfers {
     /// Each holder continues where the previous one failed, until a pass over all of them adds no piece.
@@ -21,12 +22,13 @@ impl Transfers {
         &self,
         recovery: Recovery,
         output_path: PathBuf,
+        volume: &ExpectedVolume,
     ) -> Result<FetchOutcome, NodeError> {
         let Recovery { file, file_key, holders, share } = recovery;
         let (file_id, manifest) = (file.file_id, Some((file.manifest_root, file.sealed_digest)));
         let info = FileInfo { name: file.name, size_bytes: file.size_bytes, kind: file.kind, manifest };
         let path_text = output_path.display().to_string();
-        let output = self.stage_output(file_id, &info, file_key, output_path).await?;
+        let output = self.stage_output(file_id, &info, file_key, output_path, volume).await?;
         let (target, control) = (PieceCopy::Plaintext(output.copy.clone()), self.context.control.clone());
         let find_missing_piece = || (0..target.layout().piece_count()).find(|&index| !target.has_piece(index));
         let (mut last_error, mut failure_count) = (None, 0);

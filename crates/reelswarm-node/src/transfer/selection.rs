@@ -21,6 +21,7 @@ use crate::control::{FileInfo, FileLookup};
 use crate::data_directory::describe_io_error;
 use crate::error::{ErrorKind, NodeError};
 use crate::name_pattern::NamePattern;
+use crate::volume::ExpectedVolume;
 
 impl Transfers {
     /// Also returns the reader, which keeps the file's peers.
@@ -51,6 +52,7 @@ impl Transfers {
         &self,
         file_id: FileId,
         path: PathBuf,
+        volume: &ExpectedVolume,
         patterns: &[NamePattern],
         should_write_mhl: bool,
     ) -> Result<PreparedOutput, NodeError> {
@@ -64,7 +66,7 @@ impl Transfers {
         loop {
             let (info, file_key) = self.wait_until_readable(file_id).await?;
             let info = FileInfo { size_bytes: selection.size_bytes(), kind: ShareKind::Directory, ..info };
-            let output = self.stage_output(file_id, &info, file_key, path.clone()).await?;
+            let output = self.stage_output(file_id, &info, file_key, path.clone(), volume).await?;
             let (items, copy, expected) = (selection.clone(), output.copy.clone(), expected.clone());
             let attempt = async {
                 let writer = Arc::new(access_staging(move || SelectionWriter::open(items, copy, expected)).await?);

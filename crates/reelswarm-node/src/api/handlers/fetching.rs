@@ -14,10 +14,12 @@ use crate::control::{Control, FileLookup, FileVersions, Freshness, explain_error
 use crate::error::{ErrorKind, NodeError};
 use crate::file_events::record_fetch;
 use crate::jobs::{Fetcher, Job, JobRequest, JobState, SwarmFetcher, get_expected_content, write_manifest};
-use crate::local_path::{LocalPath, check_directory, check_output_path};
+use crate::local_path::{LocalPath, check_output_path, is_output_directory};
+use crate::volume::ExpectedVolume;
 
 pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result<FetchedFile, NodeError> {
     let ticket = request.ticket_id.map(|ticket_id| PublicationTicket::new(&services.data_directory, ticket_id));
+    let volume = ExpectedVolume::inspect(request.path.clone());
     let file_id = services.resolve_fetched(&request.file, request.latest).await?;
     let name = services.control.wait_until(|| services.control.get_file_name(file_id).map(Ok));
     let name = services.run_transfer(
@@ -28,7 +30,8 @@ pub async fn fetch_file(services: &RequestContext, request: FetchFile) -> Result
     );
     let path = resolve_output_path(request.path, name).await?;
     let mut event = Some(FetchEvent { control: services.control.clone(), file_id, path: path.clone() });
-    let result = write_output(services, file_id, &mut event, FetchFile { path: path.clone(), ..request }, ticket).await;
+    let result =
+        write_output(services, file_id, &mut event, FetchFile { path: path.clone(), ..request }, volume, ticket).await;
     if let Some(event) = event {
         event.record_outcome(result.as_ref().err());
     }
@@ -56,7 +59,7 @@ pub(super) async fn resolve_output_path(
     path: LocalPath,
     share_name: impl Future<Output = Result<String, NodeError>>,
 ) -> Result<LocalPath, NodeError> {
-    if !path.as_os_str().as_encoded_bytes().ends_with(b"/") || check_directory(&path).await.is_err() {
+    if !is_output_directory(&path).await {
         return Ok(path);
     }
     LocalPath::resolve(path.join(derive_output_name(&share_name.await?))).map_err(NodeError::other)
@@ -68,6 +71,7 @@ async fn write_output(
     file_id: FileId,
     event: &mut Option<FetchEvent>,
     request: FetchFile,
+    volume: ExpectedVolume,
     ticket: Option<PublicationTicket>,
 ) -> Result<FetchedFile, NodeError> {
     if !request.include.is_empty() || matches!(services.control.get_file(file_id), FileLookup::Unknown) {
@@ -78,7 +82,7 @@ async fn write_output(
     let (path, accepts_unconfirmed) = (request.path.to_path_buf(), is_selected_by_id(&request.file, request.latest));
     let preparation = services.transfers.prepare_publication(
         file_id,
-        path,
+        (path, volume),
         &request.include,
         services.freshness,
         accepts_unconfirmed,

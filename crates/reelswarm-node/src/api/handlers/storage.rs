@@ -15,6 +15,7 @@ use crate::control::fleet::name_devices;
 use crate::control::{AtRiskFile, DrainStatus, FileLookup, Freshness, ScrubReport};
 use crate::error::{ErrorKind, NodeError};
 use crate::recovery::RecoverySearch;
+use crate::volume::ExpectedVolume;
 
 pub async fn seed_file(services: &RequestContext, request: SeedFile) -> Result<FileReference, NodeError> {
     let file_id = services.resolve_file(&request.file).await?;
@@ -109,10 +110,11 @@ fn create_search(services: &RequestContext) -> RecoverySearch {
 }
 
 pub async fn recover_file(services: &RequestContext, request: RecoverFile) -> Result<FetchedFile, NodeError> {
+    let volume = ExpectedVolume::inspect(request.path.clone());
     let recovery = create_search(services).find_file(&request.file).await?;
     let file_id = recovery.file.file_id;
     let path = resolve_output_path(request.path, std::future::ready(Ok(recovery.file.name.clone()))).await?;
-    let outcome = services.transfers.recover_file(recovery, path.to_path_buf()).await?;
+    let outcome = services.transfers.recover_file(recovery, path.to_path_buf(), &volume).await?;
     Ok(FetchedFile {
         file_id,
         path,
