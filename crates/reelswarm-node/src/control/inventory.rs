@@ -1,14 +1,17 @@
 //! What a device says that it stores. The log lacks its latest pins, those of retracted files, and all after a removal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Control;
 use super::fleet::{is_admin, list_admin_devices};
+use crate::audit::AuditAction;
 use crate::contacts::EntryList;
 use crate::error::NodeError;
 use crate::guest::GuestMessage;
@@ -60,6 +63,8 @@ pub(super) struct Inventory {
     is_complete: bool,
     /// The device knew of its removal, so it stores no further copy.
     is_final: bool,
+    /// The items whose retractions the audit record had when it was first needed.
+    dated_ids: Arc<OnceCell<BTreeSet<FileId>>>,
 }
 
 /// The final inventories of removed devices.
@@ -67,7 +72,7 @@ pub(super) type InventoryTable = BTreeMap<DeviceId, Inventory>;
 
 impl Inventory {
     fn new() -> Self {
-        Self { items: Vec::new(), time: Instant::now(), is_complete: false, is_final: true }
+        Self { items: Vec::new(), time: Instant::now(), is_complete: false, is_final: true, dated_ids: Arc::default() }
     }
 
     fn get_last_id(&self) -> Option<FileId> {
@@ -88,6 +93,29 @@ impl Inventory {
     pub fn iter_items(&self) -> impl Iterator<Item = InventoryItem> {
         let age_seconds = self.time.elapsed().as_secs();
         self.items.iter().copied().filter(move |item| item.remaining_grace_seconds.is_none_or(|s| s >= age_seconds))
+    }
+
+    /// Whether the retraction of `file_id` may be in its grace period although the audit record lacks it, as it does for a
+    /// file that this device never listed. Such a retraction counts for one grace period after the report.
+    pub async fn has_undated_retraction(&self, control: &Control, file_id: FileId) -> bool {
+        let grace_period = control.lock_replica().grace_period();
+        if self.time.elapsed() >= grace_period {
+            return false;
+        }
+        let dated_ids = self.dated_ids.get_or_try_init(|| self.list_dated_retractions(control)).await;
+        !dated_ids.is_ok_and(|dated_ids| dated_ids.contains(&file_id))
+    }
+
+    async fn list_dated_retractions(&self, control: &Control) -> Result<BTreeSet<FileId>, NodeError> {
+        let file_ids = BTreeSet::from_iter(self.items.iter().map(|item| item.file_id));
+        let (mut dated_ids, mut next_cursor) = (BTreeSet::new(), Some(0));
+        while let Some(cursor) = next_cursor {
+            let records;
+            (records, next_cursor) = control.read_audit_page(cursor).await?;
+            let retractions = records.iter().filter(|record| record.action == AuditAction::Retract);
+            dated_ids.extend(retractions.filter_map(|record| record.file_id).filter(|id| file_ids.contains(id)));
+        }
+        Ok(dated_ids)
     }
 }
 

@@ -222,6 +222,26 @@ fn removed_holder_that_missed_the_retraction_is_not_safe_to_erase() {
 }
 
 #[test]
+fn removed_holder_that_missed_the_retraction_is_safe_to_erase_after_the_recorded_grace_period() {
+    let workspace = Workspace::new();
+    let [mut admin, sharer, mut holder] = workspace.start_group(["admin", "sharer", "holder"]);
+    admin.set_config("grace_period = '8 s'");
+    admin.run_json(&["drain"]);
+    workspace.write_source("cut.mov", 50_000);
+    let file_id = sharer.save_file("cut.mov");
+    wait_for_equal_indexes(&[&admin, &sharer, &holder]);
+    holder.stop_daemon();
+    sharer.run_json(&["retract", &file_id]);
+    admin.wait_for_json(&["status"], |status| status["file_count"] == 0);
+    admin.run_json(&["remove", "holder", "--force"]);
+    std::thread::sleep(Duration::from_secs(10));
+    holder.start_daemon();
+    let status =
+        admin.wait_for_json(&["status"], |status| find_removed_device(status, "holder")["has_reported"] == true);
+    assert_eq!(find_removed_device(&status, "holder")["is_safe_to_erase"], true);
+}
+
+#[test]
 fn last_holder_of_a_retracted_file_that_the_admin_never_listed_is_not_removed_while_it_is_off() {
     let workspace = Workspace::new();
     workspace.write_source("cut.mov", 50_000);

@@ -8,15 +8,15 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileState, MIN_COPY_COUNT};
+use reelswarm_log::{FileState, Log, MIN_COPY_COUNT};
 use reelswarm_proto::replica::Replica;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::NamedDevice;
 use crate::control::Control;
-use crate::control::inventory::InventoryItem;
-use crate::control::survey::visit_with_replica;
+use crate::control::inventory::{Inventory, InventoryItem};
+use crate::control::survey::{visit_with_log, visit_with_replica};
 
 /// `status` reuses a survey for this multiple of its duration, so that it can show the result of a slow one.
 const REUSE_FACTOR: u32 = 4;
@@ -34,8 +34,8 @@ pub struct RemovedDevice {
 }
 
 struct SurveyResult {
-    /// The files with enough confirmations.
-    confirmed_ids: BTreeSet<FileId>,
+    /// The files with enough confirmations, by the result of [`list_colocated_devices`], whose copies do not count.
+    confirmed_ids: BTreeMap<BTreeSet<DeviceId>, BTreeSet<FileId>>,
     holders: BTreeSet<DeviceId>,
     /// Until when the result is reused.
     expiry_time: Instant,
@@ -74,10 +74,11 @@ impl ErasureChecker {
         // In this order, no device is both among `removed_ids` and among the holders that count.
         let removed_ids = list_removed_devices(control);
         let result = result.ok().and_then(|result| result.ok()?).filter(|result| result.has_current_holders(control));
-        let is_confirmed =
-            |file_id: &FileId| result.as_ref().is_some_and(|result| result.confirmed_ids.contains(file_id));
         let mut devices = Vec::new();
         for device_id in removed_ids {
+            let colocated_ids = list_colocated_devices(control.lock_replica().log(), device_id);
+            let confirmed_ids = result.as_ref().and_then(|result| result.confirmed_ids.get(&colocated_ids));
+            let is_confirmed = |file_id: &FileId| confirmed_ids.is_some_and(|ids| ids.contains(file_id));
             let has_reported = control.has_final_inventory(device_id);
             let files = list_needed_files(control, device_id).await;
             let dependent_file_count =
@@ -101,6 +102,16 @@ fn list_removed_devices(control: &Control) -> Vec<DeviceId> {
     log.iter_member_names().map(|(device_id, _)| device_id).filter(|id| log.has_valid_removal(*id)).collect()
 }
 
+/// Returns the current devices on the machine of `device_id`, which are erased with it. If the whole group runs on that
+/// machine, each device counts as a machine, and the result is empty.
+fn list_colocated_devices(log: &Log, device_id: DeviceId) -> BTreeSet<DeviceId> {
+    let Some(machine_id) = log.get_machine_id(device_id) else { return BTreeSet::new() };
+    let device_ids = log.iter_current_device_ids().filter(|&id| log.get_machine_id(id).is_some());
+    let (colocated_ids, other_ids): (BTreeSet<_>, _) =
+        device_ids.partition(|&id| log.get_machine_id(id) == Some(machine_id));
+    if other_ids.is_empty() { BTreeSet::new() } else { colocated_ids }
+}
+
 /// Asks the removed devices that have not reported. Those that take longer than `max_wait` report in the background.
 pub(super) async fn collect_inventories(control: &Control, max_wait: Duration) {
     let device_ids = list_removed_devices(control).into_iter().filter(|id| !control.has_final_inventory(*id));
@@ -113,15 +124,22 @@ pub(super) async fn collect_inventories(control: &Control, max_wait: Duration) {
 
 async fn survey_copies(control: Control) -> Arc<SurveyResult> {
     collect_inventories(&control, super::INTERIM_DELAY / 2).await;
-    let (start_time, mut file_ids) = (Instant::now(), BTreeSet::new());
+    let (start_time, mut confirmed_ids) = (Instant::now(), BTreeMap::<_, BTreeSet<_>>::new());
     for device_id in list_removed_devices(&control) {
         let files = list_needed_files(&control, device_id).await.into_iter();
+        let colocated_ids = list_colocated_devices(control.lock_replica().log(), device_id);
+        let file_ids = confirmed_ids.entry(colocated_ids).or_default();
         file_ids.extend(files.filter_map(|(file_id, is_confirmable)| is_confirmable.then_some(file_id)));
     }
-    let survey = control.survey_copies(Vec::from_iter(file_ids.clone()), &BTreeSet::new(), MIN_COPY_COUNT.into()).await;
-    survey.unconfirmed_ids.iter().for_each(|file_id| _ = file_ids.remove(file_id));
+    let mut holders = BTreeSet::new();
+    for (colocated_ids, file_ids) in &mut confirmed_ids {
+        let survey =
+            control.survey_copies(Vec::from_iter(file_ids.clone()), colocated_ids, MIN_COPY_COUNT.into()).await;
+        survey.unconfirmed_ids.iter().for_each(|file_id| _ = file_ids.remove(file_id));
+        holders.extend(survey.holders);
+    }
     let expiry_time = Instant::now() + MAX_REUSE_TIME.min(REUSE_FACTOR * start_time.elapsed());
-    Arc::new(SurveyResult { confirmed_ids: file_ids, holders: survey.holders, expiry_time })
+    Arc::new(SurveyResult { confirmed_ids, holders, expiry_time })
 }
 
 /// Returns the files of `device_id` that the group has to keep, each with whether confirmations would suffice.
@@ -134,16 +152,14 @@ async fn list_needed_files(control: &Control, device_id: DeviceId) -> Vec<(FileI
         let create_item = |file_id| InventoryItem { file_id, is_pinned: false, remaining_grace_seconds: None };
         BTreeMap::from_iter(file_ids.map(|file_id| (file_id, create_item(file_id))))
     };
+    let mut expired_ids = BTreeSet::new();
     if let Some(inventory) = control.get_final_inventory(device_id) {
         items.extend(inventory.iter_items().map(|item| (item.file_id, item)));
+        expired_ids = list_expired_pins(control, &inventory).await;
     }
-    // A removed device receives no retraction. If the audit record cannot be read, any of them may be recent.
-    let has_live_pins = items.values().any(|item| item.is_pinned && item.remaining_grace_seconds.is_none());
-    let recent_ids = if has_live_pins { control.list_recent_retractions().await.ok() } else { None };
     let mut files = Vec::new();
     visit_with_replica(control, &Vec::from_iter(items.into_values()), |replica, item| {
-        let is_in_grace_period =
-            item.remaining_grace_seconds.is_some() || recent_ids.as_ref().is_none_or(|ids| ids.contains(&item.file_id));
+        let is_in_grace_period = !expired_ids.contains(&item.file_id);
         files.extend(
             classify_item(replica, device_id, item, is_in_grace_period)
                 .map(|is_confirmable| (item.file_id, is_confirmable)),
@@ -151,6 +167,29 @@ async fn list_needed_files(control: &Control, device_id: DeviceId) -> Vec<(FileI
     })
     .await;
     files
+}
+
+/// Returns the pins that `inventory` reports as live, and whose grace periods have ended. A removed device receives no
+/// retraction.
+async fn list_expired_pins(control: &Control, inventory: &Inventory) -> BTreeSet<FileId> {
+    let pins = inventory.iter_items().filter(|item| item.is_pinned && item.remaining_grace_seconds.is_none());
+    let (pinned_ids, mut retracted_ids) = (Vec::from_iter(pins.map(|item| item.file_id)), BTreeSet::new());
+    visit_with_log(control, &pinned_ids, |log, file_id| {
+        retracted_ids.extend((log.get_file_state(file_id) == FileState::Retracted).then_some(file_id));
+    })
+    .await;
+    if retracted_ids.is_empty() {
+        return retracted_ids;
+    }
+    // If the audit record cannot be read, any of the retractions may be recent.
+    let Ok(recent_ids) = control.list_recent_retractions().await else { return BTreeSet::new() };
+    let mut expired_ids = BTreeSet::new();
+    for file_id in &retracted_ids - &recent_ids {
+        if !inventory.has_undated_retraction(control, file_id).await {
+            expired_ids.insert(file_id);
+        }
+    }
+    expired_ids
 }
 
 /// Returns `None` if the group does not need the file, and otherwise whether the log shows no lack of copies.
