@@ -16,6 +16,7 @@ use super::Control;
 use super::fleet::is_admin;
 use super::inventory::InventoryTable;
 use super::recent_retractions::RetractionCache;
+use super::unconfirmed_cache::DeclinedOffers;
 use crate::error::NodeError;
 use crate::guest::GuestMessage;
 use crate::record::Record;
@@ -44,6 +45,7 @@ pub(super) struct RemovalState {
     pub reread_ids: Mutex<BTreeSet<FileId>>,
     pub reread_lock: tokio::sync::Mutex<()>,
     pub retractions: tokio::sync::Mutex<RetractionCache>,
+    pub declined_offers: DeclinedOffers,
 }
 
 impl Control {

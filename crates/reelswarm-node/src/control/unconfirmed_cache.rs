@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_proto::replica::{Event, FileDurability};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Control;
@@ -18,9 +18,38 @@ use crate::error::NodeError;
 const REVIEW_INTERVAL: Duration = Duration::from_mins(1);
 /// How long `gc` waits for the first reconciliation after a start.
 const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(30);
+/// How long `gc` on a removed device waits for the answers to its offers. That suffices for about 1,500 copies.
+const MAX_OFFER_WAIT: Duration = Duration::from_secs(15);
 
 /// Keeps a review from replacing the result of the pings before `gc` has used it.
 static REPORT_LOCK: Mutex<()> = Mutex::const_new(());
+
+/// Connects `gc` with the rescue uploader. A removed device learns only from a declined offer that the group has a copy.
+#[derive(Default)]
+pub(crate) struct DeclinedOffers {
+    round_request: Notify,
+    /// The files that were declined since the latest request.
+    file_ids: watch::Sender<BTreeSet<FileId>>,
+}
+
+impl DeclinedOffers {
+    pub async fn wait_for_round_request(&self) {
+        self.round_request.notified().await;
+    }
+
+    pub fn record_files(&self, file_ids: Vec<FileId>) {
+        self.file_ids.send_modify(|declined_ids| declined_ids.extend(file_ids));
+    }
+
+    /// Returns those of `file_ids` that the group does not decline now. Holders may have died since an earlier round.
+    async fn find_undeclined_files(&self, file_ids: BTreeSet<FileId>) -> BTreeSet<FileId> {
+        self.file_ids.send_modify(BTreeSet::clear);
+        self.round_request.notify_one();
+        let mut receiver = self.file_ids.subscribe();
+        drop(timeout(MAX_OFFER_WAIT, receiver.wait_for(|declined_ids| declined_ids.is_superset(&file_ids))).await);
+        &file_ids - &*self.file_ids.borrow()
+    }
+}
 
 /// Ranks the cache for eviction, which cannot wait for pings, by the outages that the failure detector knows.
 pub(crate) async fn run_cache_reviews(control: Control) {
@@ -51,13 +80,18 @@ async fn list_cached_files(control: &Control) -> Vec<FileDurability> {
 }
 
 impl Control {
+    pub(crate) fn declined_offers(&self) -> &DeclinedOffers {
+        &self.0.removals.declined_offers
+    }
+
     /// Returns the number of bytes freed, and the number of cached copies that stay because no holder of a pin answers.
     pub async fn collect_confirmed_garbage(&self) -> Result<(u64, usize), NodeError> {
         if !self.has_reconciled() {
             drop(timeout(MAX_CATCH_UP_WAIT, self.wait_until_synced()).await);
         }
         let kept_ids = if self.is_removed() {
-            BTreeSet::new()
+            let file_ids = list_cached_files(self).await.into_iter().map(|file| file.file_id).collect();
+            self.declined_offers().find_undeclined_files(file_ids).await
         } else if self.has_reconciled() {
             self.find_unconfirmed_cache().await
         } else {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_store::OutputCondition;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{MAX_OFFERED_FILE_COUNT, OFFERS_PER_SECOND, OfferReply};
 use crate::blocking::run_blocking;
@@ -52,7 +52,8 @@ impl Uploader {
             for file_ids in file_ids.chunks(MAX_OFFERED_FILE_COUNT) {
                 self.offer_to_group(self.select_stored_copies(file_ids.to_vec()).await).await;
             }
-            sleep(interval * file_ids.len().div_ceil(MAX_OFFERED_FILE_COUNT).max(1) as u32).await;
+            let pause = interval * file_ids.len().div_ceil(MAX_OFFERED_FILE_COUNT).max(1) as u32;
+            _ = timeout(pause, self.control.declined_offers().wait_for_round_request()).await;
             interval = MAX_ROUND_INTERVAL.min(interval + interval / 4);
         }
     }
@@ -81,7 +82,7 @@ impl Uploader {
                 Err(error) => tracing::debug!(%receiver, %error, "cannot offer the stored copies"),
             }
             if file_ids.is_empty() || decline_count == DECLINING_RECEIVER_COUNT {
-                return;
+                return self.control.declined_offers().record_files(file_ids);
             }
         }
     }

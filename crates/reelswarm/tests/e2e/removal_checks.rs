@@ -192,6 +192,25 @@ fn gc_of_an_isolated_device_keeps_a_cached_copy() {
 }
 
 #[test]
+fn gc_of_a_removed_device_frees_a_cached_copy_only_if_the_group_declines_it() {
+    let workspace = Workspace::new();
+    let [admin, bob, dave] = start_holders(&workspace);
+    let mut other = workspace.add_node("other", &admin, &["other"]);
+    other.run_json(&["drain"]);
+    let file_id = get_string(&other.run_json(&["seed", "cut.mov"]), "file_id");
+    other.run_json(&["unseed", &file_id]);
+    admin.run_json(&["remove", "other"]);
+    other.wait_for_json(&["status"], |status| status["is_removed"] == true);
+    other.stop_daemon();
+    let mut members = [admin, bob, dave];
+    members.iter_mut().for_each(Node::stop_daemon);
+    other.start_daemon();
+    assert_eq!(other.run_json(&["gc"]), json!({"freed_bytes": 0, "unconfirmed_copy_count": 1}));
+    members.iter_mut().for_each(Node::start_daemon);
+    other.wait_for_json(&["gc"], |reply| reply["freed_bytes"] == 50_000);
+}
+
+#[test]
 fn removed_admin_counts_among_the_admins_unless_all_others_answer() {
     let workspace = Workspace::new();
     let [admin, bob, dave] = start_holders(&workspace);
