@@ -13,7 +13,7 @@ use crate::control::{
     self, ChangeSelector, DEFAULT_INVITATION_LIFETIME, DecisionOutcome, DecisionRequest, FileSummary, Invitation,
     KeptDevices, RemovalPlan, TargetSelector, UnusedInvitation, execute_removal, plan_removal, review_effects,
 };
-use crate::error::NodeError;
+use crate::error::{ErrorKind, NodeError};
 
 pub async fn list_members(services: &Services, _: ListMembers) -> Result<MemberList, NodeError> {
     Ok(MemberList { members: services.control.list_members() })
@@ -46,6 +46,11 @@ pub async fn preview_removal(services: &Services, request: PreviewRemoval) -> Re
 async fn build_removal_plan(services: &Services, request: &RemoveMember) -> Result<RemovalPlan, NodeError> {
     let RemoveMember { member, device, kept_devices, should_keep_admitted, undone_files, undo_since_seconds, .. } =
         request;
+    if device.is_none() && (*should_keep_admitted || !kept_devices.is_empty()) {
+        let message =
+            "`kept_devices` and `should_keep_admitted` need `device`; `member` alone removes all of its devices";
+        return Err(NodeError::new(ErrorKind::Usage, message));
+    }
     let kept = if *should_keep_admitted { KeptDevices::All } else { KeptDevices::Selected(kept_devices) };
     let target = TargetSelector { member: member.as_deref(), device: device.as_deref() };
     plan_removal(&services.control, target, kept, build_change_selector(services, *undo_since_seconds, undone_files))
