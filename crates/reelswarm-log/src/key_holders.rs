@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use reelswarm_crypto::{DeviceId, FileId};
 
 use crate::payload::Payload;
-use crate::{EntryId, Log, MemberId};
+use crate::{EntryId, Log, MemberId, VerifiedEntry};
 
 /// With fewer members that can derive its key, one departure makes a file unreadable.
 const MIN_KEY_HOLDER_COUNT: usize = 2;
@@ -56,14 +56,23 @@ impl KeyHolderIndex {
 
     /// `log` may have grown since [`Self::new`]. Its newer devices and epochs are then ignored.
     pub fn get_holders(&self, log: &Log, file_id: FileId) -> KeyHolderSet {
+        self.get_entry_holders(log, file_id, &log.list_file_entries(file_id))
+    }
+
+    /// As [`Self::get_holders`], from the `entries` of a file that `log` has compacted.
+    pub fn get_entry_holders(&self, log: &Log, file_id: FileId, entries: &[VerifiedEntry]) -> KeyHolderSet {
         let mut holders = self.build_set(log.epochs.iter_file_inheritors(file_id));
-        for entry in log.list_file_entries(file_id) {
+        for entry in entries {
             let Some((_, wraps)) = entry.decode_payload().and_then(Payload::into_file_wraps) else { continue };
             holders.add_all(&self.build_set(wraps.devices.iter().map(|(device_id, _)| *device_id)));
             let epoch_holders = wraps.epochs.iter().filter_map(|(epoch_id, _)| self.epoch_holders.get(epoch_id));
             epoch_holders.for_each(|other| holders.add_all(other));
         }
         holders
+    }
+
+    pub fn iter_epoch_holders(&self) -> impl Iterator<Item = &KeyHolderSet> {
+        self.epoch_holders.values()
     }
 
     /// Iterates by member.

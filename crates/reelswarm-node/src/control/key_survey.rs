@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use futures_util::future::BoxFuture;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::{FileState, KeyHolderIndex, KeyHolderSet, MemberId};
+use reelswarm_log::{FileState, KeyHolderIndex, KeyHolderSet, MemberId, VerifiedEntry};
 
 use super::Control;
 use super::survey::{Survey, run_survey, visit_with_log};
@@ -49,6 +49,29 @@ impl KeySurvey {
             files_by_holders.entry(index.get_holders(log, file_id)).or_default().push(file_id);
         })
         .await;
+        Self::new(index, files_by_holders)
+    }
+
+    /// Groups retracted `files` by the entries that their holders have kept.
+    pub async fn for_entries(control: &Control, files: &[(FileId, Vec<VerifiedEntry>)]) -> Self {
+        let index = KeyHolderIndex::new(control.lock_replica().log());
+        let mut files_by_holders = HashMap::<KeyHolderSet, Vec<FileId>>::new();
+        visit_with_log(control, &Vec::from_iter(0..files.len()), |log, file_index| {
+            let (file_id, entries) = &files[file_index];
+            files_by_holders.entry(index.get_entry_holders(log, *file_id, entries)).or_default().push(*file_id);
+        })
+        .await;
+        Self::new(index, files_by_holders)
+    }
+
+    /// Has a group without files for the holders of each epoch key.
+    pub fn for_epochs(control: &Control) -> Self {
+        let index = KeyHolderIndex::new(control.lock_replica().log());
+        let files_by_holders = index.iter_epoch_holders().map(|holders| (holders.clone(), Vec::new())).collect();
+        Self::new(index, files_by_holders)
+    }
+
+    fn new(index: KeyHolderIndex, files_by_holders: HashMap<KeyHolderSet, Vec<FileId>>) -> Self {
         let create_group = |(holders, file_ids)| KeyGroup { holders, file_ids, reachable_members: BTreeSet::new() };
         Self { index, groups: files_by_holders.into_iter().map(create_group).collect(), reachable_ids: BTreeSet::new() }
     }

@@ -34,7 +34,7 @@ pub(crate) struct Recovery {
 pub(crate) struct Finding {
     pub(super) file: replica::RecoverableFile,
     file_key: Option<FileKey>,
-    share: Option<VerifiedEntry>,
+    entries: Vec<VerifiedEntry>,
     holders: Vec<DeviceId>,
     is_unconfirmed: bool,
 }
@@ -46,7 +46,7 @@ impl Finding {
         let replica = control.lock_replica();
         is_retracted_file(replica.log(), file.file_id, entries).then(|| Self {
             file_key: replica.recover_file_key(entries),
-            share: entries.iter().find(|entry| entry.kind() == EntryKind::Share).cloned(),
+            entries: entries.to_vec(),
             holders: vec![holder],
             is_unconfirmed: replica.log().is_recovery_unconfirmed(file.file_id),
             file,
@@ -90,6 +90,12 @@ impl RecoverySearch {
         (files.collect(), warning)
     }
 
+    /// Returns the `Share` and `Grant` entries of each file that this device keeps, or that another one pins.
+    pub async fn list_file_entries(mut self) -> Vec<(FileId, Vec<VerifiedEntry>)> {
+        self.ask_devices().await;
+        self.findings.into_iter().map(|(file_id, finding)| (file_id, finding.entries)).collect()
+    }
+
     fn describe_silence(&self) -> Option<String> {
         let replica = self.control.lock_replica();
         let mut devices = Vec::from_iter(self.silent_ids.iter().map(|&id| NamedDevice::new(replica.log(), id)));
@@ -107,7 +113,7 @@ impl RecoverySearch {
             Ok(file_id) if self.findings.contains_key(&file_id) => file_id,
             _ => self.resolve_selector(selector)?,
         };
-        let Finding { file, file_key, share, mut holders, .. } =
+        let Finding { file, file_key, entries, mut holders, .. } =
             self.findings.remove(&file_id).expect("`file_id` is a key of `findings`");
         let file_key = file_key.ok_or_else(|| {
             let message = format!(
@@ -118,6 +124,7 @@ impl RecoverySearch {
             NodeError::new(ErrorKind::NotPermitted, message)
         })?;
         holders.retain(|&holder| holder != self.control.device_id());
+        let share = entries.into_iter().find(|entry| entry.kind() == EntryKind::Share);
         Ok(Recovery { file, file_key, share, holders })
     }
 
@@ -184,7 +191,7 @@ impl Survey for RecoverySearch {
 
     fn record_answer(&mut self, (findings, silent_id): Self::Answer) {
         self.silent_ids.extend(silent_id);
-        for finding in findings {
+        for mut finding in findings {
             let Some(known) = self.findings.get_mut(&finding.file.file_id) else {
                 self.findings.insert(finding.file.file_id, finding);
                 continue;
@@ -193,6 +200,8 @@ impl Survey for RecoverySearch {
             *grace_period = finding.file.remaining_grace_period.max(*grace_period);
             known.file_key = known.file_key.take().or(finding.file_key);
             known.holders.extend(finding.holders);
+            finding.entries.retain(|entry| !known.entries.contains(entry));
+            known.entries.extend(finding.entries);
         }
     }
 }

@@ -242,6 +242,20 @@ fn removed_holder_that_missed_the_retraction_is_safe_to_erase_after_the_recorded
 }
 
 #[test]
+fn last_key_holder_of_a_retracted_file_is_not_removed() {
+    let workspace = Workspace::new();
+    workspace.write_source("cut.mov", 50_000);
+    let ([founder, _reader, first, second], _) = retract_moved_file(&workspace, "cut.mov");
+    let admin = workspace.add_node("admin", &founder, &["admin", "--admin"]);
+    wait_for_equal_indexes(&[&founder, &admin, &first, &second]);
+    admin.run_json(&["remove", "reader"]);
+    let root_key = founder.data_directory.join("root.key");
+    admin
+        .run_command(&["remove", "sharer", "--root-key", root_key.to_str().unwrap()])
+        .expect_failure(1, "the key of the recoverable file");
+}
+
+#[test]
 fn last_holder_of_a_retracted_file_that_the_admin_never_listed_is_not_removed_while_it_is_off() {
     let workspace = Workspace::new();
     workspace.write_source("cut.mov", 50_000);

@@ -17,7 +17,9 @@ use super::fleet::{NamedDevice, list_admin_devices, name_devices};
 use super::key_survey::KeySurvey;
 use super::survey::{ping_device, ping_devices, visit_with_log};
 use crate::error::NodeError;
+use crate::recovery::RecoverySearch;
 use crate::text::abbreviate_id;
+use crate::transport::WeakTransport;
 
 /// Files and members that an error names.
 const MAX_NAMED_COUNT: usize = 10;
@@ -29,7 +31,7 @@ type CheckResult = Result<BTreeSet<DeviceId>, String>;
 
 impl Control {
     /// Fails unless, for each file that `removed_ids` hold or can read, another device confirms a copy and another
-    /// holder of its key answers. Takes about a minute at most, if 2,000 devices sleep.
+    /// holder of its key answers. Takes about two minutes at most, if 2,000 devices sleep.
     pub(super) async fn check_removal(&self, removed_ids: &BTreeSet<DeviceId>) -> Result<(), NodeError> {
         let mut informed_ids = BTreeSet::from_iter(removed_ids.iter().copied().chain(list_admin_devices(self)));
         let (is_connected, pending_ids, held_files) = tokio::join!(
@@ -48,13 +50,15 @@ impl Control {
             HeldFiles::default()
         });
         while problems.is_empty() {
-            let (copies, keys) = tokio::join!(
+            let (copies, keys, retracted_keys) = tokio::join!(
                 check_copies(self, &file_ids, &excluded_ids),
-                check_keys(self, removed_ids, &excluded_ids)
+                check_keys(self, removed_ids, &excluded_ids),
+                check_retracted_keys(self, removed_ids, &excluded_ids)
             );
-            let has_remote_witness = [&copies, &keys].into_iter().flatten().flatten().any(|&id| id != self.device_id());
+            let has_remote_witness =
+                [&copies, &keys, &retracted_keys].into_iter().flatten().flatten().any(|&id| id != self.device_id());
             let mut witness_ids = BTreeSet::new();
-            for result in [copies, keys, check_siblings(self, removed_ids, &excluded_ids)] {
+            for result in [copies, keys, retracted_keys, check_siblings(self, removed_ids, &excluded_ids)] {
                 match result {
                     Ok(device_ids) => witness_ids.extend(device_ids),
                     Err(problem) => problems.push(problem),
@@ -205,10 +209,8 @@ async fn check_keys(
     removed_ids: &BTreeSet<DeviceId>,
     excluded_ids: &BTreeSet<DeviceId>,
 ) -> CheckResult {
-    let mut survey = KeySurvey::for_states(control, is_kept).await;
-    survey.groups.retain(|group| removed_ids.iter().any(|id| survey.index.find_member(&group.holders, *id).is_some()));
-    survey.probe_holders(control, 1, excluded_ids, ping_device).await;
-    survey.groups.retain(|group| group.reachable_members.is_empty());
+    let survey = KeySurvey::for_states(control, is_kept).await;
+    let survey = find_lost_keys(control, survey, removed_ids, excluded_ids).await;
     let file_ids: Vec<_> = survey.groups.into_iter().flat_map(|group| group.file_ids).collect();
     file_ids.is_empty().then_some(survey.reachable_ids).ok_or_else(|| {
         format!(
@@ -218,6 +220,43 @@ async fn check_keys(
             name_files(control.lock_replica().log(), &file_ids)
         )
     })
+}
+
+/// As [`check_keys`], for retracted files. Only their holders have their wraps, and the search asks every device. It is
+/// therefore skipped if a remaining device answers for each epoch key that `removed_ids` can derive.
+async fn check_retracted_keys(
+    control: &Control,
+    removed_ids: &BTreeSet<DeviceId>,
+    excluded_ids: &BTreeSet<DeviceId>,
+) -> CheckResult {
+    if find_lost_keys(control, KeySurvey::for_epochs(control), removed_ids, excluded_ids).await.groups.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let transport = control.0.transport.get().and_then(WeakTransport::upgrade).ok_or("the daemon is not connected")?;
+    let files = RecoverySearch::new(control.clone(), transport, false).list_file_entries().await;
+    let survey = KeySurvey::for_entries(control, &files).await;
+    let survey = find_lost_keys(control, survey, removed_ids, excluded_ids).await;
+    let file_ids: Vec<_> = survey.groups.into_iter().flat_map(|group| group.file_ids).collect();
+    file_ids.is_empty().then_some(survey.reachable_ids).ok_or_else(|| {
+        format!(
+            "the removal would leave no device that answers and can derive the key of {}; first start a device of \
+             another member that could fetch it, or wait until its grace period has ended",
+            name_files(control.lock_replica().log(), &file_ids)
+        )
+    })
+}
+
+/// Keeps the groups of `survey` whose keys `removed_ids` can derive, and no answering device outside `excluded_ids` can.
+async fn find_lost_keys(
+    control: &Control,
+    mut survey: KeySurvey,
+    removed_ids: &BTreeSet<DeviceId>,
+    excluded_ids: &BTreeSet<DeviceId>,
+) -> KeySurvey {
+    survey.groups.retain(|group| removed_ids.iter().any(|id| survey.index.find_member(&group.holders, *id).is_some()));
+    survey.probe_holders(control, 1, excluded_ids, ping_device).await;
+    survey.groups.retain(|group| group.reachable_members.is_empty());
+    survey
 }
 
 fn name_files(log: &Log, file_ids: &[FileId]) -> String {
