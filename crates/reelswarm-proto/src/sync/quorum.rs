@@ -26,6 +26,13 @@ pub enum IndexOrigin {
 /// A device that has lost entries is no evidence. A new one shows on which side of a partition the others are, but
 /// knows only what they know. The rest therefore have to be a quorum of the devices that have a history, too.
 pub(super) fn is_quorum(peers: &Peers, responders: &BTreeMap<DeviceId, IndexOrigin>) -> bool {
+    // Each reconciliation calls this, so a count that cannot pass `is_majority` must not cost a pass over the group.
+    if responders.len() <= QUORUM_SAMPLE_SIZE
+        && 2 * responders.len() <= peers.len() + 1
+        && !responders.keys().any(|&device| peers.is_storage(device))
+    {
+        return false;
+    }
     let is_new = |device| match responders.get(&device) {
         Some(IndexOrigin::Group) => false,
         Some(IndexOrigin::New) => true,

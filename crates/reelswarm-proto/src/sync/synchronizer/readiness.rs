@@ -181,7 +181,8 @@ impl Synchronizer {
             .extend([(peer, origin), (self.peers.get_own_device(), self.index_origin)]);
         let has_started_empty = self.index_origin == IndexOrigin::Empty;
         let has_sources = !has_started_empty || peer_count >= RESTART_PEER_COUNT;
-        self.partial_reconciliations.has_quorum |= !is_peer_syncing
+        self.partial_reconciliations.has_quorum = self.partial_reconciliations.has_quorum
+            || !is_peer_syncing
             || peer_count >= self.peers.len()
             || (has_sources && is_quorum(&self.peers, &self.partial_reconciliations.responders));
         if !(is_peer_syncing || has_refusals) || peer_count >= self.peers.len() {
