@@ -22,10 +22,14 @@ pub(super) fn derive_lost_files(log: &Log) -> BTreeSet<FileId> {
     reports.sort_by_key(|&(file_id, version, is_lost, _)| (file_id, version, is_lost));
     let last_reports = BTreeMap::from_iter(reports.into_iter().map(|report| (report.0, report)));
     let lost_reports = last_reports.into_values().filter(|&(file_id, _, is_lost, entry)| {
+        let has_counted_copy = |device_id| {
+            log.get_holding(device_id, file_id).is_held()
+                && (device_id != file_id.device() || log.has_dependencies(file_id))
+        };
         is_lost
             && (log.is_current(entry.author()) || is_survivor(log, entry))
             && log.get_file_state(file_id) == FileState::Live
-            && log.iter_current_device_ids().all(|device_id| !log.get_holding(device_id, file_id).is_held())
+            && !log.iter_current_device_ids().any(has_counted_copy)
     });
     lost_reports.map(|(file_id, ..)| file_id).collect()
 }
@@ -41,21 +45,26 @@ fn is_survivor(log: &Log, entry: &VerifiedEntry) -> bool {
     })
 }
 
+fn is_listed(log: &Log, file_id: FileId) -> bool {
+    matches!(log.get_file_state(file_id), FileState::Live | FileState::Offered)
+}
+
 impl VersionPaths {
-    /// `log` is the sharer's, with the offer. A link may skip ahead, but only to a lost descendant of `replaced_id`.
+    /// `log` is the sharer's, with the offer.
     pub fn add_file(&mut self, file_id: FileId, replaced_id: Option<FileId>, log: &Log) {
-        let number = log.list_file_entries(file_id).iter().find_map(|entry| entry.read_version_number());
-        let ancestor_ids = replaced_id.map_or(&[][..], |replaced_id| {
-            let replaced_path = &self.0[&replaced_id];
-            let lost_parent = self.0.iter().rfind(|&(&id, path)| {
-                path.len() > replaced_path.len()
-                    && path.starts_with(replaced_path)
-                    && Some(path.len() as u32 + 1) == number
-                    && log.is_share_lost(id)
-            });
-            lost_parent.map_or(replaced_path, |(_, path)| path).as_slice()
-        });
+        let ancestor_ids = replaced_id.map_or(&[][..], |replaced_id| &self.0[&self.derive_parent(replaced_id, log)]);
         self.0.insert(file_id, [ancestor_ids, &[file_id]].concat());
+    }
+
+    /// Returns the last lost descendant of `replaced_id` if no intact version replaces it, and otherwise `replaced_id`.
+    fn derive_parent(&self, replaced_id: FileId, log: &Log) -> FileId {
+        let lost_ids = derive_lost_files(log);
+        let descendants = self.0.iter().filter(|&(&id, path)| id != replaced_id && path.contains(&replaced_id));
+        let (lost, others): (Vec<_>, Vec<_>) = descendants.partition(|(id, _)| lost_ids.contains(id));
+        let is_head = !lost_ids.contains(&replaced_id)
+            && others.into_iter().all(|(&id, _)| !is_listed(log, id) || log.is_file_unconfirmed(id));
+        let last_lost = lost.into_iter().max_by_key(|&(id, path)| (path.len(), id));
+        last_lost.filter(|_| is_head).map_or(replaced_id, |(&id, _)| id)
     }
 
     pub fn check_log(&self, log: &Log, lost_ids: &BTreeSet<FileId>) -> CheckResult {
@@ -64,7 +73,7 @@ impl VersionPaths {
     }
 
     fn check_stack(&self, log: &Log, first_id: FileId, lost_ids: &BTreeSet<FileId>) -> CheckResult {
-        let is_listed = |file_id| matches!(log.get_file_state(file_id), FileState::Live | FileState::Offered);
+        let is_listed = |file_id| is_listed(log, file_id);
         let paths = self.0.iter().filter(|(_, path)| path[0] == first_id).map(|(&file_id, path)| (file_id, path));
         let has_intact_version = paths.clone().any(|(file_id, _)| is_listed(file_id) && !lost_ids.contains(&file_id));
         let is_visible = |file_id| is_listed(file_id) && !(has_intact_version && lost_ids.contains(&file_id));
