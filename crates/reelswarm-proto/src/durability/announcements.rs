@@ -20,15 +20,17 @@ const MIN_BURST_GAP: Duration = Duration::from_mins(1);
 pub(super) enum BackgroundChange {
     /// A pin that a repair, or a handover for space, has added.
     RequiredPin,
+    /// A pin that the upload of a removed device has added. Unlike other background pins, it is seeded.
+    RescuedPin,
     /// A pin that a rebalancing has added.
     OptionalPin,
-    /// The end of a pin that no user has asked for.
+    /// The end of a pin, or an eviction, that no user has asked for.
     Release,
 }
 
 #[derive(Default)]
 pub(super) struct AnnouncementSchedule {
-    due_times: BTreeMap<FileId, Duration>,
+    due_times: BTreeMap<FileId, (Duration, BackgroundChange)>,
     last_required_pin_time: Option<Duration>,
     /// Until when cache that disappears is taken for an eviction by a background replica.
     eviction_due_time: Duration,
@@ -51,14 +53,14 @@ impl Clocks {
 
 impl AnnouncementSchedule {
     pub fn defer_change(&mut self, file_id: FileId, change: BackgroundChange, clocks: Clocks) {
-        if change == BackgroundChange::RequiredPin
+        if matches!(change, BackgroundChange::RequiredPin | BackgroundChange::RescuedPin)
             && self.last_required_pin_time.replace(clocks.now).is_none_or(|time| clocks.now >= time + MIN_BURST_GAP)
         {
             return;
         }
         // A release is not announced before its successor, unless the two clocks differ by more than this.
         let min_delay = if change == BackgroundChange::Release { ANNOUNCEMENT_PERIOD / 2 } else { Duration::ZERO };
-        self.due_times.insert(file_id, clocks.get_next_instant(min_delay));
+        self.due_times.insert(file_id, (clocks.get_next_instant(min_delay), change));
     }
 
     /// Must precede the evictions that make room for a background replica.
@@ -78,11 +80,12 @@ impl AnnouncementSchedule {
     ) -> Option<Duration> {
         let is_eviction = announced.is_seeded && !announced.is_pinned && !actual.is_held();
         if is_eviction && now < self.eviction_due_time {
-            self.due_times.entry(file_id).or_insert(self.eviction_due_time);
+            self.due_times.entry(file_id).or_insert((self.eviction_due_time, BackgroundChange::Release));
         }
-        let is_user_change = if announced.is_seeded { is_declined } else { actual.is_seeded };
-        let due_time = self.due_times.get(&file_id).copied();
-        let due_time = due_time.filter(|&time| now < time && announced != actual && !is_user_change);
+        let (due_time, change) = *self.due_times.get(&file_id)?;
+        let is_user_change =
+            if announced.is_seeded { is_declined } else { actual.is_seeded && change != BackgroundChange::RescuedPin };
+        let due_time = Some(due_time).filter(|&time| now < time && announced != actual && !is_user_change);
         if due_time.is_none() {
             self.due_times.remove(&file_id);
         }

@@ -51,7 +51,7 @@ use rand::rngs::StdRng;
 use reelswarm_crypto::{DeviceId, FileId, SigningKey};
 use reelswarm_log::{EntryKind, FileRef, FileState, Keyring, Log, LogChange, Payload, VerifiedEntry};
 
-use self::announcements::{AnnouncementSchedule, Clocks};
+use self::announcements::{AnnouncementSchedule, BackgroundChange, Clocks};
 pub(crate) use self::copies::SeedIntent;
 use self::copies::{CopyRecord, CopyTable};
 pub use self::copies::{OutputState, RetainedFile, SpaceLease, SpacePurpose, VolumeSpace};
@@ -351,6 +351,13 @@ impl Durability {
         if self.copies.record_progress(file_id, completed_bytes) {
             // The fetch outlives its requester as long as other devices supply pieces.
             self.requests.renew_requests(file_id, now);
+        }
+    }
+
+    pub fn handle_copy_completed(&mut self, file_id: FileId, should_seed: bool, context: Context) {
+        self.copies.handle_copy_completed(file_id, should_seed, context);
+        if self.copies.get_copy(file_id).is_some_and(|copy| copy.rescue_time == Some(context.now)) {
+            self.announcements.defer_change(file_id, BackgroundChange::RescuedPin, self.read_clocks(context));
         }
     }
 

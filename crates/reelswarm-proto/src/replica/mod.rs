@@ -222,7 +222,7 @@ impl Replica {
                 self.durability.handle_copy_progress(file_id, completed_bytes, now)
             }
             Event::CopyCompleted { file_id, should_seed } => {
-                self.durability.copies.handle_copy_completed(file_id, should_seed, self.core.get_context());
+                self.durability.handle_copy_completed(file_id, should_seed, self.core.get_context());
             }
             Event::OutputPublished(file_id) => self.durability.copies.handle_output_published(file_id),
             Event::OutputChecked(file_id, state) => self.durability.copies.handle_output_checked(file_id, state),

@@ -9,6 +9,7 @@ use reelswarm_proto::version::Appended;
 
 use crate::cluster::{Cluster, FILE_BYTES, TIMEOUT};
 use crate::repair::save_files;
+use crate::space::complete_copy;
 
 fn send_request(cluster: &mut Cluster, index: usize, file_id: FileId, operation: Operation, options: RequestOptions) {
     let (nonce, options) = (Nonce([0; 16]), Appended(Some(options)));
@@ -184,6 +185,27 @@ fn start_announcement_period(cluster: &mut Cluster, index: usize) {
     while (cluster.nodes[index].wall_clock_offset + cluster.now).as_millis() % 10_000 >= 100 {
         cluster.run_step();
     }
+}
+
+#[test]
+fn burst_of_rescued_pins_is_announced_at_one_instant() {
+    let mut cluster = Cluster::new("aaa", 8);
+    let file_ids = save_files(&mut cluster, 0, 4, FILE_BYTES);
+    let index = cluster.add_member("a");
+    cluster.wait_until_converged();
+    (0..index).for_each(|index| cluster.stop_node(index));
+    start_announcement_period(&mut cluster, index);
+    let count_announced_pins = |cluster: &Cluster| {
+        let (log, device_id) = (cluster.get_replica(index).log(), cluster.get_device_id(index));
+        file_ids.iter().filter(|&&file_id| log.get_holding(device_id, file_id).is_pinned).count()
+    };
+    for &file_id in &file_ids {
+        complete_copy(&mut cluster, index, file_id, SpacePurpose::Rescue).unwrap();
+        cluster.advance_clock(Duration::from_secs(2));
+        assert_eq!((cluster.list_pinners(file_id), count_announced_pins(&cluster)), (vec![index], 1));
+    }
+    cluster.advance_clock(Duration::from_secs(3));
+    assert_eq!(count_announced_pins(&cluster), file_ids.len());
 }
 
 fn assert_unseed_is_announced(cluster: &mut Cluster, index: usize, file_id: FileId) {
