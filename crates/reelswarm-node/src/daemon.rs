@@ -11,10 +11,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use crate::api::{self, ApiContext};
-use crate::config::Config;
+use crate::config::{Config, StorageRole};
 use crate::control::{
-    Control, run_audit_writer, run_cache_reviews, run_driver, run_reinstatement_polls, start_maintenance,
-    update_contacts,
+    Control, publish_storage_role, run_audit_writer, run_cache_reviews, run_driver, run_reinstatement_polls,
+    start_maintenance, update_contacts,
 };
 use crate::data_directory::DataDirectory;
 use crate::error::NodeError;
@@ -89,6 +89,9 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
         events.guests,
         stop_signal,
     ));
+    if config.storage_role == StorageRole::Storage {
+        tokio::spawn(publish_storage_role(control.clone()));
+    }
     tokio::spawn(run_audit_writer(control.clone()));
     tokio::spawn(run_event_writer(control.clone()));
     tokio::spawn(run_share_monitor(control.clone()));

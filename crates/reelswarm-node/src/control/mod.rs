@@ -42,6 +42,7 @@ mod root_key;
 mod selector;
 mod startup;
 mod storage;
+mod storage_role;
 mod survey;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -88,6 +89,7 @@ pub use self::removal::{KeptDevices, RemovalPlan, TargetSelector, execute_remova
 pub(crate) use self::selector::{CandidateKind, is_candidate, select_candidate};
 pub use self::startup::load_device;
 pub use self::storage::CopyLease;
+pub(crate) use self::storage_role::publish_storage_role;
 pub(crate) use self::survey::{Survey, run_survey};
 pub use self::unconfirmed::{
     DecisionOutcome, DecisionRequest, EffectKind, EffectReview, EffectSummary, list_unconfirmed_effects, review_effects,

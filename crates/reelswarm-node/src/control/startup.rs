@@ -18,6 +18,7 @@ use super::invitations::InvitationTable;
 use super::maintenance::{Restoration, ScrubProgress};
 use super::outputs::PublishedOutputs;
 use super::storage::convert_usage;
+use super::storage_role::withhold_new_storage_role;
 use super::unsaved_shares::FailedShareTable;
 use super::{Control, GroupView, Shared};
 use crate::audit::AuditLog;
@@ -54,6 +55,8 @@ impl Control {
             Err(error) => tracing::warn!(%error, "ignoring the contacts file"),
         }
         insert_missing_entries(&database, &mut log, known_entries)?;
+        let published_info = log.get_device_info(identity.to_signing_key().device_id());
+        let device_info = withhold_new_storage_role(device_info, published_info);
 
         let (invitations, scrub_progress) =
             (InvitationTable::load(&local_records)?, ScrubProgress::load(&local_records)?);
