@@ -105,7 +105,7 @@ impl FileVersions<'_> {
             || (log.get_member_id(file_id.device()).is_some() && log.get_file_state(file_id) != FileState::Unknown)
     }
 
-    /// Returns an error once the device that seals `file_id` has been silent for [`SILENT_SHARER_TIMEOUT`], if there is
+    /// Returns an error once the only source of `file_id` has been silent for [`SILENT_SHARER_TIMEOUT`], if there is
     /// an earlier version. That is not delivered instead, because the device may only be asleep. A lost share
     /// ends likewise.
     pub async fn detect_silent_sharer(&self, file_id: FileId, get_completed_bytes: impl Fn() -> u64) -> NodeError {
@@ -136,12 +136,19 @@ impl FileVersions<'_> {
         }
     }
 
-    /// Returns `None` unless `file_id` is still being sealed.
+    /// Returns `None` unless `file_id` is still being sealed, or only its sharing device is known to have had a copy.
     fn find_sealed_predecessor(&self, file_id: FileId) -> Option<FileId> {
-        let stack = self.0.lock_replica().log().get_version_stack(file_id).ok()?;
-        stack.iter_versions().find(|version| version.file_id == file_id && version.state == FileState::Offered)?;
-        let sealed_versions = stack.iter_versions().filter(|version| version.state == FileState::Live);
-        sealed_versions.filter(|version| !version.is_unconfirmed).last().map(|version| version.file_id)
+        let replica = self.0.lock_replica();
+        let stack = replica.log().get_version_stack(file_id).ok()?;
+        let has_other_copy = replica.log().list_holders(file_id).iter().any(|&(id, _)| id != file_id.device())
+            || replica.get_local_copy(file_id).is_some_and(|copy| copy.is_complete || copy.has_output);
+        let version = stack.iter_versions().find(|version| version.file_id == file_id)?;
+        if version.state != FileState::Offered && has_other_copy {
+            return None;
+        }
+        let sealed_versions = stack.iter_versions().filter(|other| other.state == FileState::Live);
+        let earlier_versions = sealed_versions.filter(|other| other.number() < version.number());
+        earlier_versions.filter(|other| !other.is_unconfirmed).last().map(|other| other.file_id)
     }
 
     fn select_fetched(&self, selector: &str, is_latest: bool) -> Result<FileId, NodeError> {
