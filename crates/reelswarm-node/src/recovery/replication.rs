@@ -64,9 +64,10 @@ pub(crate) async fn run_retained_pin_replication(control: Control, transport: Tr
         let mut reporter = LossReporter::new(&control, &transport);
         for task in &(&tasks - &failed_tasks) - &reported_losses {
             let result = match task {
-                Task::Pin(RetainedPinAction::Repair | RetainedPinAction::Handover, file_id) => {
-                    replicate_pin(&control, &transport, file_id, None).await
-                }
+                Task::Pin(
+                    RetainedPinAction::RecordHolders | RetainedPinAction::Repair | RetainedPinAction::Handover,
+                    file_id,
+                ) => replicate_pin(&control, &transport, file_id, None).await,
                 Task::Pin(RetainedPinAction::ReportLoss, file_id) => {
                     reporter.report_lost_copy(file_id).await.map(|()| _ = reported_losses.insert(task))
                 }
@@ -115,6 +116,10 @@ async fn replicate_pin(
     let _guard = REPLICATION_LOCK.lock().await;
     let task = control.lock_replica().get_retained_pin_task(file_id, lost_holder);
     let Some(RetainedPinTask { holders: known_holders, action, .. }) = task else { return Ok(()) };
+    if action == RetainedPinAction::RecordHolders {
+        let command = Command::RecordRetainingHolders { file_id, holders: known_holders, should_release: false };
+        return control.run_command(command).await.map(drop);
+    }
     let (own_id, is_handover) = (control.device_id(), action == RetainedPinAction::Handover);
     let mut holders = Vec::from_iter((!is_handover).then_some(own_id));
     let mut candidates = list_candidates(control, &known_holders).into_iter();

@@ -9,6 +9,8 @@ use super::Replica;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RetainedPinAction {
+    /// Another pin was announced after the retraction. The log forgets it when its device is removed.
+    RecordHolders,
     /// Another holder is gone, or none is known.
     Repair,
     /// This device's pin is to end.
@@ -59,6 +61,8 @@ impl Replica {
             RetainedPinAction::Handover
         } else if !recorded_ids.iter().all(is_present) || (recorded_ids.is_empty() && !is_cancelled_share) {
             RetainedPinAction::Repair
+        } else if holders.iter().any(|holder| !recorded_ids.contains(holder)) {
+            RetainedPinAction::RecordHolders
         } else {
             return None;
         };

@@ -54,7 +54,7 @@ impl CopyTable {
         Ok(())
     }
 
-    /// `holders` have just confirmed their pins. With `should_release`, this device's copy becomes cache.
+    /// `holders` have pins. With `should_release`, they have just confirmed them, and this device's copy becomes cache.
     pub fn record_retaining_holders(&mut self, file_id: FileId, holders: Vec<DeviceId>, should_release: bool) {
         if self.get_copy(file_id).is_some_and(|copy| copy.may_expire) {
             self.update_record(file_id, |record| record.other_holders = holders);
