@@ -152,7 +152,12 @@ impl Durability {
         self.mark_file(file_id);
     }
 
+    /// The record of the copy, which outlasts a retraction, keeps whether the share was saved.
     pub(super) fn prune_share_record(&mut self, file_id: FileId, log: &Log) {
+        if log.get_file_state(file_id) == FileState::Retracted && self.shares.get(&file_id) == Some(&ShareRecord::Saved)
+        {
+            self.copies.record_saved_share(file_id);
+        }
         if self.shares.contains_key(&file_id) && log.is_permanently_retracted(file_id) {
             self.shares.remove(&file_id);
             self.mark_record(RecordKey::Share(file_id));

@@ -51,8 +51,7 @@ impl Replica {
         holders.retain(is_present);
         holders.sort();
         holders.dedup();
-        // A sharer that has retracted its share and knows of no other pin has never saved it.
-        let is_cancelled_share = file_id.device() == own_id && holders.is_empty() && lost_holder.is_none();
+        let is_cancelled_share = copy.record().is_unsaved_share && holders.is_empty() && lost_holder.is_none();
         let action = if !copy.is_complete() && copy.is_inaccessible && self.durability.is_draining() {
             RetainedPinAction::ReleaseInaccessible
         } else if !copy.is_complete() {

@@ -326,6 +326,11 @@ impl CopyTable {
         self.ensure_verified(file_id, Requirement::RECENT, now);
         self.announce_copy(file_id);
         self.create_pin(file_id, None);
+        self.update_record(file_id, |record| record.is_unsaved_share = true);
+    }
+
+    pub(super) fn record_saved_share(&mut self, file_id: FileId) {
+        self.update_record(file_id, |record| record.is_unsaved_share = false);
     }
 
     /// Deletes the copy of a share that was never published, once its lease ends.

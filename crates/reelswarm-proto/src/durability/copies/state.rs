@@ -37,6 +37,8 @@ pub struct CopyRecord {
     pub inherited_grace_seconds: i64,
     /// The other devices with a pin during the grace period. Those of earlier releases do not announce it.
     pub other_holders: Vec<DeviceId>,
+    /// This device has sealed the copy. The retraction of a saved share clears it.
+    pub is_unsaved_share: bool,
 }
 
 /// The state of the published output from which a file can be served.
@@ -61,7 +63,7 @@ pub enum RecordedVerification {
 impl CopyRecord {
     /// A record of an earlier release ends before the last fields, which then have their default values.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ReplicaError> {
-        decode_record(&[bytes, &[0; 6]].concat())
+        decode_record(&[bytes, &[0; 7]].concat())
     }
 }
 
