@@ -30,7 +30,7 @@ use crate::error::{ErrorKind, NodeError};
 use crate::file_events::EventPage;
 use crate::jobs::Job;
 
-/// Present on a reply that was computed while no other device answered. It is not part of the body, so that equal
+/// Present on a reply that was computed while too few devices answered. It is not part of the body, so that equal
 /// indexes give byte-identical bodies.
 pub(super) const ISOLATED_HEADER: &str = "reelswarm-isolated";
 /// With the value `true`, a request asks for the local view.

@@ -9,7 +9,7 @@ import { createBadge, createHint, createProgressBar } from "./widgets.js";
 const STATE_WARNINGS = {
   syncing: "Catching up with the group. This page shows the local view, which may be out of date.",
   isolated:
-    "No other device answers. This page shows the local view, which may be out of date. " +
+    "Too few devices answer. This page shows the local view, which may be out of date. " +
     "New shares stay pending, and the members listed here get their keys.",
 };
 

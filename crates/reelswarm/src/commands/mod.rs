@@ -55,9 +55,7 @@ pub fn run_command(command: Command, directory: DataDirectory, format: Format, i
             session.client.set_offline(is_offline);
             let result = run_future(run_with_timeout(&session, command));
             if session.client.is_isolated() {
-                print_diagnostic(
-                    "warning: this device is isolated: no other device answers, so its index may be stale",
-                );
+                print_diagnostic("warning: this device is isolated: too few devices answer, so its index may be stale");
             }
             result
         }

@@ -93,7 +93,7 @@ fn restarted_device_without_peers_acts_only_on_request_for_the_local_view() {
     }
     assert_eq!(send_request(&bob, "GET /v1/share?file=cut.mov&timeout_seconds=0", "").0, 504);
     assert_eq!(bob.run_json(&["status"])["has_reconciled"], false);
-    assert!(bob.run_command(&["doctor"]).stdout.contains("no other device answers"));
+    assert!(bob.run_command(&["doctor"]).stdout.contains("too few devices answer; check the network"));
     assert_eq!(collect_field(&bob.run_json(&["jobs"])["jobs"], "state"), ["running"]);
     assert_eq!(list_names(&bob.run_json(&["list", "--offline"])), ["cut.mov"]);
     bob.run_json(&["fetch", "cut.mov", "--output", "offline.mov", "--offline"]);

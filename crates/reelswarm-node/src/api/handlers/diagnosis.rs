@@ -72,9 +72,10 @@ fn check_group(status: &NodeStatus) -> Vec<Check> {
     let (severity, message) = match status.state {
         NodeState::Ready => (Severity::Ok, "the index is up to date"),
         NodeState::Syncing => (Severity::Warning, "the daemon is catching up with the group; check again later"),
-        NodeState::Isolated => {
-            (Severity::Error, "no other device answers; check the network, the VPN and the firewall")
-        }
+        NodeState::Isolated => (
+            Severity::Error,
+            "too few devices answer; check the network, the VPN and the firewall, and start or remove devices that are off",
+        ),
     };
     let mut checks = vec![Check::new("group", severity, message)];
     checks.extend(status.warnings.iter().map(|warning| Check::new("device", Severity::Error, warning)));
