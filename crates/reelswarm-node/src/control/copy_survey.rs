@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use reelswarm_crypto::{DeviceId, FileId};
-use reelswarm_log::FileState;
+use reelswarm_log::{FileState, Holding};
 use reelswarm_proto::replica::Event;
 use tokio::time::{Instant, timeout_at};
 
@@ -89,13 +89,25 @@ impl Control {
         excluded_ids: &BTreeSet<DeviceId>,
         required_count: usize,
     ) -> CopyConfirmations {
+        self.survey_holders(file_ids, excluded_ids, required_count, |_| true).await
+    }
+
+    /// As [`Self::survey_copies`], but another device is asked about a listed file only if its holding passes `is_eligible`.
+    pub(super) async fn survey_holders(
+        &self,
+        file_ids: Vec<FileId>,
+        excluded_ids: &BTreeSet<DeviceId>,
+        required_count: usize,
+        is_eligible: fn(Holding) -> bool,
+    ) -> CopyConfirmations {
         let indexes = Vec::from_iter(0..file_ids.len());
         let (mut indexes_by_holder, mut unlisted_indexes) = (HashMap::<DeviceId, Vec<usize>>::new(), Vec::new());
         visit_with_log(self, &indexes, |log, index| {
             if log.get_file_state(file_ids[index]) == FileState::Retracted {
                 return unlisted_indexes.push(index);
             }
-            let holders = log.list_holders(file_ids[index]).into_iter().map(|(holder, _)| holder);
+            let holders = log.list_holders(file_ids[index]).into_iter();
+            let holders = holders.filter_map(|(holder, holding)| is_eligible(holding).then_some(holder));
             // This device may not have announced all of its copies yet.
             for holder in BTreeSet::from_iter(holders.chain([self.device_id()])) {
                 indexes_by_holder.entry(holder).or_default().push(index);

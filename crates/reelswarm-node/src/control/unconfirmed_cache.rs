@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use reelswarm_crypto::{DeviceId, FileId};
 use reelswarm_proto::replica::{Event, FileDurability};
+use reelswarm_store::OutputCondition;
 use tokio::sync::{Mutex, Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Control;
 use super::removal_check::is_kept;
 use super::survey::{ping_devices, visit_with_replica};
+use crate::blocking::run_blocking;
 use crate::error::NodeError;
 
 const REVIEW_INTERVAL: Duration = Duration::from_mins(1);
@@ -20,6 +22,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_mins(1);
 const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(30);
 /// How long `gc` on a removed device waits for the answers to its offers. That suffices for about 1,500 copies.
 const MAX_OFFER_WAIT: Duration = Duration::from_secs(15);
+/// For all outputs of one `gc` together. A volume that hangs must not block it.
+const OUTPUT_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Keeps a review from replacing the result of the pings before `gc` has used it.
 static REPORT_LOCK: Mutex<()> = Mutex::const_new(());
@@ -55,17 +59,37 @@ impl DeclinedOffers {
 pub(crate) async fn run_cache_reviews(control: Control) {
     loop {
         sleep(REVIEW_INTERVAL).await;
-        let mut files = list_cached_files(&control).await;
+        let mut files = list_cached_files(&control, &BTreeSet::new()).await;
         files.retain(|file| file.copies.iter().all(|copy| copy.outage_duration.is_some()));
         let _guard = REPORT_LOCK.lock().await;
         control.report_event(Event::CopiesUnconfirmed(files.iter().map(|file| file.file_id).collect()));
     }
 }
 
-/// The `copies` of each file are only its pins.
-async fn list_cached_files(control: &Control) -> Vec<FileDurability> {
+/// Returns the cached copies whose outputs are not known to be unchanged now. `has_output` can be a minute old, and users
+/// delete an output just before `gc`.
+async fn find_unverified_outputs(control: &Control) -> BTreeSet<FileId> {
     let mut copies = control.lock_replica().list_local_copies();
-    copies.retain(|copy| copy.is_complete && !copy.is_pinned && !copy.has_output);
+    copies.retain(|copy| copy.is_complete && !copy.is_pinned && copy.has_output);
+    let mut file_ids = BTreeSet::from_iter(copies.iter().map(|copy| copy.file_id));
+    let deadline = Instant::now() + OUTPUT_CHECK_TIMEOUT;
+    for file_id in file_ids.clone() {
+        let control = control.clone();
+        let check = run_blocking(move || Ok::<_, NodeError>(control.outputs().check_output(file_id)));
+        let Ok(condition) = timeout_at(deadline, check).await else { break };
+        if matches!(condition, Ok(OutputCondition::Unchanged)) {
+            file_ids.remove(&file_id);
+        }
+    }
+    file_ids
+}
+
+/// The outputs of `unverified_ids` do not count. The `copies` of each file are only its pins.
+async fn list_cached_files(control: &Control, unverified_ids: &BTreeSet<FileId>) -> Vec<FileDurability> {
+    let mut copies = control.lock_replica().list_local_copies();
+    copies.retain(|copy| {
+        copy.is_complete && !copy.is_pinned && (!copy.has_output || unverified_ids.contains(&copy.file_id))
+    });
     let (file_ids, mut files) = (Vec::from_iter(copies.iter().map(|copy| copy.file_id)), Vec::new());
     visit_with_replica(control, &file_ids, |replica, file_id| {
         if is_kept(replica.log().get_file_state(file_id))
@@ -90,8 +114,8 @@ impl Control {
             drop(timeout(MAX_CATCH_UP_WAIT, self.wait_until_synced()).await);
         }
         let kept_ids = if self.is_removed() {
-            let file_ids = list_cached_files(self).await.into_iter().map(|file| file.file_id).collect();
-            self.declined_offers().find_undeclined_files(file_ids).await
+            let files = list_cached_files(self, &find_unverified_outputs(self).await).await;
+            self.declined_offers().find_undeclined_files(files.into_iter().map(|file| file.file_id).collect()).await
         } else if self.has_reconciled() {
             self.find_unconfirmed_cache().await
         } else {
@@ -106,7 +130,7 @@ impl Control {
 
     /// A device that is offline cannot tell dead holders from others, so it confirms nothing.
     async fn find_unconfirmed_cache(&self) -> BTreeSet<FileId> {
-        let mut files = list_cached_files(self).await;
+        let mut files = list_cached_files(self, &find_unverified_outputs(self).await).await;
         let is_unconfirmed = |file: &FileDurability, answering_ids: &BTreeSet<DeviceId>| {
             !file.copies.iter().any(|copy| answering_ids.contains(&copy.device_id))
         };
@@ -118,9 +142,10 @@ impl Control {
             files_by_holder[&holder].iter().any(|file| is_unconfirmed(file, answering_ids))
         })
         .await;
-        // A holder whose drive has failed answers too.
+        // A holder whose drive has failed answers too. Another cached copy proves nothing, since `gc` may be deleting it.
         let answered_ids = files.iter().filter(|file| !is_unconfirmed(file, &answering_ids)).map(|file| file.file_id);
-        let survey = self.survey_copies(answered_ids.collect(), &BTreeSet::from([self.device_id()]), 1).await;
+        let excluded_ids = BTreeSet::from([self.device_id()]);
+        let survey = self.survey_holders(answered_ids.collect(), &excluded_ids, 1, |holding| holding.is_pinned).await;
         let missing_ids = BTreeSet::from_iter(survey.unconfirmed_ids);
         files.retain(|file| is_unconfirmed(file, &answering_ids) || missing_ids.contains(&file.file_id));
         files.iter().map(|file| file.file_id).collect()
