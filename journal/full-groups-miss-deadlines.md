@@ -19,8 +19,17 @@ before. That is not verified. Pins of retracted files may add to `VolumeFull`, b
 
 ## Fix
 
-Not fixed, and not tried.
+Not fixed. Three changes to the refusals were tried, alone or together, as four variants on seeds 1, 36, 2003 and 2007 to 2009:
+
+- A handover for space is refused at 12 running fetches instead of 8, and a slow save refuses every optional pin.
+- A full queue of rereads does not refuse such a handover.
+- Nor does a slow save.
+
+None helped. Every variant had `VolumeFull` in seed 36 within 344 days. The three with the first change also had `RepairLate` and
+`SpareCopyMissing` in 2008, and `SpareCopyMissing` in 2007. The unchanged rules of the same build had none of these in 2003
+and 2009, nor in 36 and 2008 up to days 341 and 351, where the runs were stopped. Any change reorders a year's events, so a
+seed does not keep its violations, and four seeds cannot rank such variants. All were discarded.
 
 ## Test
 
-Those seeds, which take 15 to 50 minutes each. CI has no expected failure for them.
+The simulated years, which take 15 to 50 minutes each. CI has no expected failure for them.
