@@ -361,7 +361,7 @@ impl Subscriber<'_> {
             let mut delivery = deliveries.get(&file.file_id);
             // That job can be one of a removed rule, and the user has asked for the file again.
             if let Some(job) = delivery.filter(|job| self.rule.include_existing && job.state == JobState::Completed)
-                && !is_output_present(job, file.description.kind).await
+                && !is_output_present(&self.context.environment.control, job, file.description.kind).await
             {
                 delivery = None;
             }
@@ -444,14 +444,24 @@ fn is_delivery(job: &Job) -> bool {
 
 /// Whether the path of the completed `job` still has its output, a share of that `kind`. Reads a file only if it has the
 /// size of the output and another mtime.
-async fn is_output_present(job: &Job, kind: ShareKind) -> bool {
+async fn is_output_present(control: &Control, job: &Job, kind: ShareKind) -> bool {
     let metadata = match tokio::fs::metadata(&*job.path).await {
         Ok(metadata) => metadata,
         Err(error) => return error.kind() != io::ErrorKind::NotFound,
     };
     let expected_time = job.modified_at_milliseconds;
     if kind == ShareKind::Directory {
-        return metadata.is_dir() && expected_time.is_none_or(|milliseconds| has_output_time(&metadata, milliseconds));
+        // A `.DS_Store` changes the mtime of the root, but not the files that the record of the output lists.
+        let (control, file_id, path) = (control.clone(), job.file_id, job.path.clone());
+        let check_record = move || {
+            let file_key = control.unwrap_file_key(file_id)?;
+            Ok::<_, NodeError>(
+                file_key.and_then(|key| control.outputs().open_recorded_stream(file_id, &key, &path)).is_some(),
+            )
+        };
+        return metadata.is_dir()
+            && (expected_time.is_none_or(|milliseconds| has_output_time(&metadata, milliseconds))
+                || run_blocking(check_record).await.unwrap_or(false));
     } else if !metadata.is_file() || job.size_bytes != Some(metadata.len()) {
         return false;
     }
