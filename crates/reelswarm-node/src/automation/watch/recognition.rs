@@ -63,7 +63,10 @@ impl Watcher<'_> {
         let UnknownShares { file_ids, earlier_shares, .. } = &mut self.state.unknown_shares;
         for (name, file_id) in std::mem::take(earlier_shares).into_iter().chain(std::mem::take(file_ids)) {
             let has_origin = self.context.environment.transfers.has_origin(file_id, &self.rule.build_origin(&name));
-            if has_origin == Some(true) && !self.state.stacks.contains_item(name.as_ref()) {
+            let control = &self.context.environment.control;
+            let has_live_stack =
+                self.state.stacks.select_replaced(control.lock_replica().log(), name.as_ref()).is_some();
+            if has_origin == Some(true) && !has_live_stack {
                 self.state.stacks.start_stack(name.as_ref(), self.find_first_version(file_id));
             }
             if has_origin != Some(false) || !self.state.marks_shares {
