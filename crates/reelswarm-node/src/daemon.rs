@@ -140,6 +140,7 @@ async fn run_node(directory: &DataDirectory, identity: &DeviceIdentity, config: 
         tokio::join!(
             transfers.checkpoint_copies(),
             update_contacts(&control, directory),
+            control.reset_counter_timestamps(),
             driver.then(|()| flush_final_records(&control))
         )
         .0

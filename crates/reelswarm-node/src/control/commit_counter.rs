@@ -3,10 +3,11 @@
 //! Invariant: the file gets a count only after the database has stored that count durably. A crash or a power loss can
 //! therefore leave the file behind, damaged or missing, but never ahead, and the file needs no sync.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::SystemTime;
 
 use reelswarm_store::{DatabaseBatch, DatabaseError, EntryDatabase, LocalRecord};
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,18 @@ impl CommitCounter {
         }
         Ok(())
     }
+
+    /// Equalizes the ctime and the mtime, which a backup program that resets access times has separated. Blocks.
+    pub fn reset_timestamps(&self) -> io::Result<()> {
+        match &self.file {
+            Some(file) if has_foreign_change(&file.metadata()?) => file.set_modified(SystemTime::now()),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn has_foreign_change(metadata: &Metadata) -> bool {
+    metadata.ctime().abs_diff(metadata.mtime()) > MAX_TIMESTAMP_DIFFERENCE_SECONDS
 }
 
 /// Returns the file, its count, and whether a program has restored it with its mtime, as `rsync -a` does.
@@ -69,8 +82,7 @@ fn open_counter_file(path: &Path) -> io::Result<(File, u64, bool)> {
     let file = File::options().read(true).write(true).create(true).truncate(false).mode(FILE_MODE).open(path)?;
     let (metadata, mut record) = (file.metadata()?, encode_count(0));
     let file_count = file.read_exact_at(&mut record, 0).map_or(0, |()| decode_count(&record));
-    let is_restored = metadata.ctime().abs_diff(metadata.mtime()) > MAX_TIMESTAMP_DIFFERENCE_SECONDS;
-    Ok((file, file_count, is_restored && file_count > 0))
+    Ok((file, file_count, has_foreign_change(&metadata) && file_count > 0))
 }
 
 fn encode_count(commit_count: u64) -> Vec<u8> {
@@ -85,7 +97,7 @@ fn decode_count(record: &[u8]) -> u64 {
 #[cfg(test)]
 mod tests {
     use std::fs;
-    use std::time::{Duration, SystemTime};
+    use std::time::Duration;
 
     use super::*;
 

@@ -328,6 +328,15 @@ impl Control {
         let control = self.clone();
         run_blocking(move || control.0.commit_counter.lock().commit_batch(&control.0.database, batch)).await
     }
+
+    /// Keeps the next start from taking a backup of the running daemon for a restore.
+    pub(crate) async fn reset_counter_timestamps(&self) {
+        let control = self.clone();
+        let reset_timestamps = move || control.0.commit_counter.lock().reset_timestamps().map_err(NodeError::other);
+        if let Err(error) = run_blocking(reset_timestamps).await {
+            tracing::debug!(%error, "cannot set the mtime of the commit count");
+        }
+    }
 }
 
 impl PeerDirectory for Control {

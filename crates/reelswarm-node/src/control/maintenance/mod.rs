@@ -26,6 +26,7 @@ use crate::error::NodeError;
 
 /// Another program must need longer than this to fill the reserve, or it meets a full volume before the cache is gone.
 const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(2);
+const COUNTER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A check opens every copy and reads two small blocks of it.
 const MAX_PRESENCE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// Selecting contacts takes time proportional to the group's size, so this much time per device separates two updates.
@@ -42,6 +43,7 @@ pub(crate) fn start_maintenance(
     scrub_progress: ScrubProgress,
 ) {
     tokio::spawn(run_free_space_reports(control.clone()));
+    tokio::spawn(run_counter_checks(control.clone()));
     tokio::spawn(run_change_time_writes(control.clone()));
     tokio::spawn(run_output_checks(control.clone(), config.scrub_interval.min(MAX_CHECK_INTERVAL)));
     let interval = config.scrub_interval.min(MAX_PRESENCE_CHECK_INTERVAL);
@@ -52,6 +54,13 @@ pub(crate) fn start_maintenance(
     tokio::spawn(scrub::run_startup_verification(control.clone()));
     tokio::spawn(scrub::run_background_scrub(control.clone(), config.clone(), scrub_progress));
     tokio::spawn(run_contact_updates(control.clone(), directory.clone()));
+}
+
+async fn run_counter_checks(control: Control) {
+    loop {
+        sleep(COUNTER_CHECK_INTERVAL).await;
+        control.reset_counter_timestamps().await;
+    }
 }
 
 async fn run_free_space_reports(control: Control) {
