@@ -13,8 +13,8 @@ The text of the state `isolated` predates the quorum.
 
 ## Fix
 
-`doctor`, the commands' warning and the page say that too few devices answer. `doctor` adds that the devices that are off can
-be started or removed.
+`doctor`, the commands' warning and the page say that too few devices answer. `doctor` adds that the devices that are off can be started. A first
+text also advised to remove them, which [could lose files](recheck8-isolated-admin-removes-last-holders.md).
 
 ## Cost
 

@@ -51,7 +51,7 @@ fn cut_off_admin_removes_only_with_force() {
     [&bob, &dave].into_iter().for_each(|node| node.signal_daemon(Signal::STOP));
     let unforced_removal = admin.spawn_command(&["remove", "bob"]);
     admin.run_json(&["remove", "dave", "--force"]);
-    unforced_removal.wait_for_exit().expect_failure(1, "no other device answers");
+    unforced_removal.wait_for_exit().expect_failure(1, "too few devices answer");
     assert_eq!(admin.run_json(&["status"])["member_count"], 2);
 }
 

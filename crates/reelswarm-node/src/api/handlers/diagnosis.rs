@@ -74,7 +74,7 @@ fn check_group(status: &NodeStatus) -> Vec<Check> {
         NodeState::Syncing => (Severity::Warning, "the daemon is catching up with the group; check again later"),
         NodeState::Isolated => (
             Severity::Error,
-            "too few devices answer; check the network, the VPN and the firewall, and start or remove devices that are off",
+            "too few devices answer; check the network, the VPN and the firewall, and start devices that are off",
         ),
     };
     let mut checks = vec![Check::new("group", severity, message)];

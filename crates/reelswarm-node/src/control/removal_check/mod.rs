@@ -12,10 +12,10 @@ use reelswarm_log::{FileState, Log, Payload, RemovalTarget};
 use tokio::time::timeout;
 
 use self::held_files::{HeldFiles, list_held_files};
-use super::Control;
 use super::fleet::{NamedDevice, list_admin_devices, name_devices};
 use super::key_survey::KeySurvey;
 use super::survey::{ping_device, ping_devices, visit_with_log};
+use super::{Control, NodeState};
 use crate::error::NodeError;
 use crate::recovery::RecoverySearch;
 use crate::text::abbreviate_id;
@@ -25,6 +25,8 @@ use crate::transport::WeakTransport;
 const MAX_NAMED_COUNT: usize = 10;
 /// The withdrawal of a refused removal continues in the background after this time.
 const MAX_WITHDRAWAL_WAIT: Duration = Duration::from_secs(2);
+/// How long an isolated device that reaches another one may take to become ready.
+const MAX_CATCH_UP_WAIT: Duration = Duration::from_secs(10);
 
 /// The witnesses, on which a removal relies, or else the reason to refuse it.
 type CheckResult = Result<BTreeSet<DeviceId>, String>;
@@ -34,14 +36,17 @@ impl Control {
     /// holder of its key answers. Takes about two minutes at most, if 2,000 devices sleep.
     pub(super) async fn check_removal(&self, removed_ids: &BTreeSet<DeviceId>) -> Result<(), NodeError> {
         let mut informed_ids = BTreeSet::from_iter(removed_ids.iter().copied().chain(list_admin_devices(self)));
+        // A peer that answers can be as stale as this device, and the checks cover only the files of the index.
+        let is_ready = self.get_state() == NodeState::Ready
+            || (probe_group(self).await && timeout(MAX_CATCH_UP_WAIT, self.wait_until_ready()).await.is_ok());
         let (is_connected, pending_ids, held_files) = tokio::join!(
-            probe_group(self),
+            async { is_ready && probe_group(self).await },
             self.announce_removal(removed_ids, informed_ids.clone(), false),
             list_held_files(self, removed_ids)
         );
         let mut excluded_ids = removed_ids | &pending_ids;
         let mut problems = Vec::from_iter((!is_connected).then(|| {
-            "no other device answers, so this device cannot tell which files the removal would lose; connect it to the \
+            "too few devices answer, so this device cannot tell which files the removal would lose; connect it to the \
              group and try again"
                 .to_owned()
         }));
