@@ -60,3 +60,17 @@ started download 60 s more, and still fails with `62e5c46`.
 
 Another reader found the three changed scripts of keys, names and unlisted retractions stricter, and agreed about `add_file`: with
 a lost descendant it also accepts a fork, and should compute the expected parent itself.
+
+## A fourth reading
+
+Three testers who wrote none of these changes read them.
+
+| Check | Verdict |
+|---|---|
+| The fault oracle's `add_file` | Stricter. It derives the expected parent from the lost files and its own paths. The rule for a lost file has the exception of `docs/formats/entries.md` for a missing epoch. It still trusts `has_dependencies` and `is_file_unconfirmed` |
+| The tests of an undetected rollback, which now delete or rewrite `commit-count` | As strict. The two tests of tokens also run with copied files again |
+| The revived watch | It has a case without both markers, which fails in a build that detects no restore |
+| The changed scripts of keys and of the admin's grace period, and the nested history's test | As strict. The deleted script of the returning witness is covered by the reopened one |
+| The test of a subscription's claimed path | **Weaker** than the finder's script, whose set-up raced: it resumes the job by hand, not by an undo. The tester saw the automatic delivery work |
+
+Two assertions changed with the text of an error, from "no other device answers" to "too few devices answer".
