@@ -180,7 +180,7 @@ pub async fn execute_removal(
         .try_for_each(|&target| control.lock_replica().check_removal_authority(target, root_key.as_deref()))?;
     plan.check_member_end(is_forced)?;
     if !is_forced {
-        control.check_removal(&plan.device_ids).await?;
+        control.check_removal(&plan.targets, &plan.device_ids).await?;
     }
     let targets = plan.targets.clone();
     if let Some(changes) = &plan.undone_changes {

@@ -34,7 +34,11 @@ type CheckResult = Result<BTreeSet<DeviceId>, String>;
 impl Control {
     /// Fails unless, for each file that `removed_ids` hold or can read, another device confirms a copy and another
     /// holder of its key answers. Takes about two minutes at most, if 2,000 devices sleep.
-    pub(super) async fn check_removal(&self, removed_ids: &BTreeSet<DeviceId>) -> Result<(), NodeError> {
+    pub(super) async fn check_removal(
+        &self,
+        targets: &[RemovalTarget],
+        removed_ids: &BTreeSet<DeviceId>,
+    ) -> Result<(), NodeError> {
         let mut informed_ids = BTreeSet::from_iter(removed_ids.iter().copied().chain(list_admin_devices(self)));
         // A peer that answers can be as stale as this device, and the checks cover only the files of the index.
         let is_ready = self.get_state() == NodeState::Ready
@@ -83,7 +87,11 @@ impl Control {
                 excluded_ids.extend(self.announce_removal(removed_ids, receiver_ids, false).await);
                 let replica = self.lock_replica();
                 excluded_ids.extend(witness_ids.iter().filter(|&&id| !replica.log().is_current(id)));
-                if witness_ids.is_disjoint(&excluded_ids) {
+                let mut covered_ids = targets.iter().flat_map(|&target| replica.log().list_covered_devices(target));
+                if covered_ids.any(|id| !removed_ids.contains(&id) && !replica.log().has_valid_removal(id)) {
+                    problems
+                        .push("the member has a device that the checks did not cover; run the command again".into());
+                } else if witness_ids.is_disjoint(&excluded_ids) {
                     return Ok(());
                 }
             }
