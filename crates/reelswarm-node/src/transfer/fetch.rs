@@ -5,12 +5,14 @@ use std::future::pending;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use reelswarm_crypto::{Digest, FileId, PieceLayout, SealedDigest};
 use reelswarm_proto::swarm::TrafficClass;
 use reelswarm_proto::transfer::{FileUse, Step, StepFailure, Transfer, TransferKind};
 use reelswarm_store::PieceCopy;
+use tokio::time::timeout;
 
 use super::error::{StepError, run_step};
 use super::fill::fill_pieces;
@@ -21,6 +23,9 @@ use super::{Transfers, run_blocking};
 use crate::control::{CopyFetcher, CopyLease, FileInfo, FileLookup};
 use crate::error::NodeError;
 use crate::volume::ExpectedVolume;
+
+/// A rescue has stored every piece before its fetch. One that is lost since has no source until the uploader's next offer.
+const RESCUE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl CopyFetcher for Transfers {
     fn fetch_copy(&self, file_id: FileId, class: TrafficClass) -> BoxFuture<'_, Result<(), NodeError>> {
@@ -114,6 +119,10 @@ impl<'a> Fetch<'a> {
                 let result = match (step, info.manifest) {
                     (Step::Reserve, _) => self.reserve_space(&info).await.map_err(StepError::from),
                     (Step::Open, _) => self.open_session(&info).await,
+                    (Step::Transfer, _) if kind == TransferKind::Rescue => {
+                        let error = NodeError::other(format!("the uploaded copy of {file_id} has lost pieces"));
+                        timeout(RESCUE_DOWNLOAD_TIMEOUT, self.run_download(&info)).await.unwrap_or(Err(error.into()))
+                    }
                     (Step::Transfer, _) => self.run_download(&info).await,
                     (Step::Commit, Some((manifest_root, _))) => self.commit_copy(manifest_root).await,
                     (Step::Finish, Some((_, sealed_digest))) => return Ok(sealed_digest),

@@ -97,4 +97,15 @@ mod tests {
         assert_eq!(error.message, "piece 0 does not match its signed hash");
         assert_eq!(transfers.start_import(file_id, 1).await.unwrap().next_index(), 0);
     }
+
+    #[tokio::test]
+    async fn commit_of_a_copy_that_lacks_a_piece_fails_instead_of_waiting_for_the_swarm() {
+        let mut admin = Admin::new();
+        let (_root, control) = admin.admit_member();
+        let (transfers, _stop_sender) = start_transfers(&control).await;
+        let file_id = admin.deliver_offers(&control, 1)[0];
+        let import = transfers.start_import(file_id, 1).await.unwrap();
+        let result = tokio::time::timeout(std::time::Duration::from_secs(60), import.commit_copy()).await;
+        assert!(result.unwrap().unwrap_err().message.ends_with("has lost pieces"));
+    }
 }
