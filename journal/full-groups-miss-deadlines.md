@@ -6,6 +6,7 @@ Found by the simulated years at `b5f61bd`.
 
 `VolumeFull` in seeds 0, 36, 2003 and 2009, `RepairLate` in 0 and 2008, `ShareNotSaved` in 0, and `SpareCopyMissing` in
 2008.
+At `3c47a5d`, only `VolumeFull` in 40 and 2008, and `SpareCopyMissing` in 2004.
 
 ## Cause
 
