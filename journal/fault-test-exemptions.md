@@ -26,7 +26,7 @@ Found by the reviewer who compared the checks with their history. Another review
 
 ## What the restored checks found
 
-Only [storage devices that receive a whole version](fault-replica-receives-whole-version.md). No run left a staging, so the probe for that has not run on real daemons.
+Only [storage devices that receive a whole version](bugs/versions/replica-receives-whole-version.md). No run left a staging, so the probe for that has not run on real daemons.
 
 ## Runs
 

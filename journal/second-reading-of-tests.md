@@ -5,7 +5,7 @@ A reviewer who wrote none of the fixes compared each change with `62e5c46`.
 | Test | Change | Verdict |
 |---|---|---|
 | `suspended_fetcher_that_loses_its_address_finishes_without_rereading_its_pieces` | Expects one read of the output instead of none | Right. The slack is still 500 kB, so a reread of the 1.5 MB that precede the suspension still fails. The new lower bound also fails a missing read-back. A quota now keeps the fetcher from taking a pin, whose own read would be counted |
-| The tests of `control::selector`, `name_is_accepted_as_listed_and_as_typed`, `files_resolve_by_id_prefix_and_unique_name` | Expect ambiguity where a name used to win | Right. They asserted the ranking that was [the bug](log-name-shadows-other-file.md). Each still asserts that a unique spelling resolves. A name that equals another file's ID prefix is covered by the last one |
+| The tests of `control::selector`, `name_is_accepted_as_listed_and_as_typed`, `files_resolve_by_id_prefix_and_unique_name` | Expect ambiguity where a name used to win | Right. They asserted the ranking that was [the bug](bugs/versions/name-shadows-other-file.md). Each still asserts that a unique spelling resolves. A name that equals another file's ID prefix is covered by the last one |
 | `rejection_keeps_a_suspension_that_arrived_after_an_empty_review` | `1c4f27d` deleted the assertion that the removed member stays out | Replaced with what can hold. The fold cannot tell this removal from a rejected thief's, so the member is listed until `confirm`. The test now asserts the warning, that the member gets no key, that its share resolves no name, and the deleted assertion after `confirm` |
 | `test_isolated_device_gives_no_repair_advice_and_can_force_a_removal` | Waits for the preview before it clicks | Right. It adds an assertion and removes none; the dialog now refuses a submission before its preview |
 | `test_removal_of_a_stolen_device_undoes_its_recent_shares` | Waits for the second copy, and adds two assertions | Right. Its assertion that the group "keeps 1 file" is true only with that copy. A removal that loses a file has its own test in `test_decisions.py` |

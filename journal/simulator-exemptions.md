@@ -36,6 +36,6 @@ a releaser counted beside its successor; a new pin whose record a power loss the
 | Seed at `79d07f7` | Observation | Likely cause |
 |---|---|---|
 | Faults 3872 | An unsaved share stays listed and pending, and three complete copies never become pins | The sharer's database was restored after its `Share` had left, but not the `Rekey` that wraps its key |
-| Years 0 and 36 | Four volumes stay under 1% free, in groups without room | [Only the sharing device now ends a retracted pin early](fault-retracted-pins-fill-volumes.md) |
-| Year 0 | Two repairs miss a deadline of 6.4 hours by 6 minutes | [A rescued copy is repaired as a mere precaution](rescued-copy-repaired-as-precaution.md) |
+| Years 0 and 36 | Four volumes stay under 1% free, in groups without room | [Only the sharing device now ends a retracted pin early](bugs/retention/retracted-pins-fill-volumes.md) |
+| Year 0 | Two repairs miss a deadline of 6.4 hours by 6 minutes | [A rescued copy is repaired as a mere precaution](bugs/removal/rescued-copy-repaired-as-precaution.md) |
 | Year 2007 | A draining machine starts a replica | The oracle. A draining machine pins its own last copy, and the oracle allowed that for ciphertext but not for an output. By reading, the simulator has no other way to that event; the seed was not replayed. The oracle now allows it while the machine reaches no pin, and prints the file's history. `draining_device_seals_its_output_only_if_no_holder_answers` shows both cases |

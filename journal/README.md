@@ -1,0 +1,93 @@
+# Journal
+
+One file for each design decision: the problem, every option with its figures, and what failed. An entry describes the code
+of its time. The [manual](../README.md#documentation) describes the present.
+
+## The crowd
+
+- [Where the time goes at `8964bde`](full-size-run.md)
+- [The crowd scheduler](crowd-scheduler.md)
+- [One scheduler for each device](device-scheduler.md)
+- [Priorities under contention](contention.md)
+- [Slow uplinks in a crowd](uneven-crowds.md)
+- [Stripe relays](stripe-relays.md)
+- [Full speed between sites without BBR](site-lanes.md)
+- [Site links slower than the node links](slow-site-links.md)
+- [A partition heals during a crowd](heal-during-a-crowd.md)
+- [Playback](playback.md)
+
+## The data path
+
+- [Passes over the bytes, and wakeups](data-path.md)
+- [CPU time per piece](cpu-per-piece.md)
+- [TLS or sendfile on lanes](bulk-transport.md)
+- [Writing each byte once](write-once.md)
+- [What a fetcher stores](fetcher-storage.md)
+- [The disk format of a stored copy](piece-store.md)
+- [Large files, the page cache and directories](large-files.md)
+- [Stalls, and the replica's lock on the data path](stalls-and-snapshots.md)
+- [Sources, outputs and directory shares](sources-and-outputs.md)
+- [Times, modes and extended attributes](file-attributes.md)
+- [Fetching some items of a directory](partial-fetch.md)
+- [Delta transfer](delta-transfer.md)
+
+## The log
+
+- [Folding and compacting the log](log-fold-and-compaction.md)
+- [Compacting what removed devices leave](finalization.md)
+- [Gossip](gossip.md)
+- [Reconciliation](reconciliation.md)
+- [When a device may answer](readiness.md)
+- [Bounding a member that floods valid entries](flood-limits.md)
+- [Write order, own registers and rekeys in the replica](replica-writes.md)
+- [Version links](version-links.md)
+- [The reference index on real daemons](reference-index.md)
+
+## Members and keys
+
+- [Key epochs](key-epochs.md)
+- [Joining a group, and rejoining it with an empty database](joining-and-recovery.md)
+- [Ending tokens, comparing names, and keeping the root key offline](tokens-names-and-root-key.md)
+- [What a removal does to the entries that it does not name](removal.md)
+- [What an admin's decision covers](removal-decisions.md)
+- [What an unconfirmed entry may do to a file](unconfirmed-files.md)
+- [Rescue, the checks of `remove`, and key holders](rescue-and-removal-checks.md)
+
+## Durability
+
+- [When a share is saved, and when a pin may end](receipts-and-pins.md)
+- [Where copies go, and who replaces them](placement-and-repair.md)
+- [Repair from facts, with slack](repair-from-facts.md)
+- [Bounded rereads](bounded-rereads.md)
+- [Silent machines, and machines that change their names](silent-machines.md)
+- [One ledger for space](space.md)
+- [Volumes that free blocks late](delayed-frees.md)
+
+## The daemon and its interfaces
+
+- [Driving the replica inside the daemon](control-driver.md)
+- [The local API and the job queue](local-api.md)
+- [Subscriptions, watches and the audit record](subscriptions-and-watches.md)
+- [Versions, and the group's health](versions-and-fleet-health.md)
+- [The web page in states other than the normal one](web-page.md)
+- [Formats, packaging and platforms of the first release](release-formats-and-platforms.md)
+- [Review before the first release](release-review.md)
+
+## Measuring and testing
+
+- [Baseline](baseline.md)
+- [Emulating delay, loss and slow disks in the benchmarks](benchmark-harness.md)
+- [Measuring a crowd on a working day](working-day-benchmarks.md)
+- [Separate machines](separate-machines.md)
+- [The crowd simulator's network model](crowd-simulator.md)
+- [A simulated year](simulated-year.md)
+- [The simulators' oracles could not see some bugs](simulator-exemptions.md)
+- [Fault testing of real daemons](fault-testing.md)
+- [The fault test's checker could not see some bugs](fault-test-exemptions.md)
+- [Planted bugs](planted-bugs.md)
+- [A second reading of the tests that the fixes changed](second-reading-of-tests.md)
+
+## Bugs
+
+One file for each bug, with its cause, its fix and its test, by area:
+[admission](bugs/admission), [durability](bugs/durability), [keys](bugs/keys), [log](bugs/log), [mhl](bugs/mhl), [operations](bugs/operations), [outputs](bugs/outputs), [playback](bugs/playback), [readiness](bugs/readiness), [removal](bugs/removal), [restores](bugs/restores), [retention](bugs/retention), [subscriptions](bugs/subscriptions), [versions](bugs/versions), [volumes](bugs/volumes), [watches](bugs/watches), [web-page](bugs/web-page).

@@ -1,0 +1,22 @@
+# A failed commit delays a removed device's other uploads
+
+Found by a tester who tried to break an earlier fix.
+
+## How it showed
+
+A receiver lost a piece during an upload, and its commit failed. Another holder of that file returned before the retry. The
+next file then arrived after 63 s, at another receiver, instead of 4.8 s.
+
+## Cause
+
+A regression of [the timeout of that commit](rescue-stalls-at-its-commit.md). The upload stays recorded as unfinished,
+so its receiver takes no other file from that device for 10 minutes.
+
+## Fix
+
+Not fixed, and not tried. `answer_offer` could clear that record as soon as all pieces have arrived. The timeout stays,
+because the stall that it ends is worse.
+
+## Test
+
+`tests/reproductions/open/recheck11_failed_commit_blocks_other_uploads.py` is expected to fail.

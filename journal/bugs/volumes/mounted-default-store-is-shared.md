@@ -1,0 +1,15 @@
+# Devices share a volume that is mounted at the default store path
+
+**Found by** the tester who checked the fix for [a shared store](../durability/shared-store-directory.md).
+
+**How it showed.** One export was mounted at `store` in two data directories, and a share was `saved` on one physical copy.
+
+**Cause.** Only a configured or linked store got an owner file.
+
+**Fix.** Every store gets one.
+
+**Test.** `default_store_has_one_owner_also_after_its_deletion` and `tests/reproductions/fixed/recheck_mounted_default_store_is_shared.py`.
+
+**Rejected approaches and wrong guesses.** Claiming only mount points would miss a `store_directory` that names another device's default store.
+
+**Cost.** A new identity beside an old default store has to delete the owner file, which the error names.

@@ -1,21 +1,0 @@
-# A restored admin that shares offline omits a member whom it admitted
-
-Found by the tester of the core.
-
-## How it showed
-
-An admin's device was backed up, admitted a member, was restored and shared a file while cut off. That member's fetch exited
-5.
-
-## Cause
-
-The code that gave keys to earlier members skipped the device's own admissions.
-
-## Fix
-
-None. That code [leaked keys](recheck6-paused-sharer-gives-key-to-later-joiner.md) and is deleted, so this is now a case of
-[the older bug](log-member-misses-key-of-later-share.md). `reshare` gives the key.
-
-## Test
-
-`tests/reproductions/open/log_member_misses_key_of_later_share.py` is expected to fail.

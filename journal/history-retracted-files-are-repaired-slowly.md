@@ -1,36 +1,0 @@
-# Retracted files are lost to a second fault before their repair
-
-Found by the load and checker of the tester of the core, in four recorded histories of 15 minutes at `b86415c`. They had
-68,473 requests. None reported a lost live file, a wrong byte, a wrong cut or a leaked key. Seed 3 passed.
-
-## How it showed
-
-In seed 1, one device's store was deleted, which left 89 retracted files with one copy. Their other holder's store was
-deleted 35 s later, and nine of them were not repaired by then. Two more were lost. One of those was traced, to a deleted
-database and a corrupt store 16 s apart.
-
-In seed 2, at least 20 retracted files were lost. At least 16 had one copy after a disk was emptied, on a device that was
-removed by force within about a minute. Three had had one copy for over 60 s when that disk was emptied. Why those three were
-not repaired was not traced.
-
-## Cause
-
-Mostly two failures before a repair, which is a stated limit. The load waits only for the repair of live files before its
-next disk fault. A holder repairs its retracted files one at a time, so that live files get the bandwidth, and a removed
-device uploads none.
-
-## Fix
-
-Not fixed. Parallel repairs would shorten that time, and were not tried.
-
-## Other attempts and what remains
-
-Seed 2 also had fetches and recoveries without a key, and a share that stayed pending for that reason. The first ones follow
-shares in a partition, as in [the known bug](log-member-misses-key-of-later-share.md); the others were not traced.
-
-Seed 15 reported two retractions that `--undo-since` had kept. They were 17 and 18 s old, and the load had passed 14 s, so
-the product was right.
-
-## Test
-
-None in this project. The tester's load and checker are not part of it.

@@ -1,21 +1,0 @@
-# `remove` refuses a harmless removal if its only witness has a longer grace period
-
-Found by a tester who tried to break an earlier fix.
-
-## How it showed
-
-A stopped laptop's pins had expired. Only an archive with a longer `grace_period` answered, and `remove` exited 1.
-
-## Cause
-
-A regression of [this fix](recheck4-remove-uses-admin-grace-period.md), which applies the shortest period of the witnesses
-that answer.
-
-## Fix
-
-Not fixed. The admin's device cannot tell whether its own setting or the witness's is the laptop's, and the other choice
-loses files. The earlier fix stays. Starting another upgraded device, or `--force`, ends the refusal.
-
-## Test
-
-`tests/reproductions/open/recheck9_remove_applies_grace_period_of_only_witness.py` is expected to fail.
