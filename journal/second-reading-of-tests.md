@@ -13,7 +13,7 @@ A reviewer who wrote none of the fixes compared each change with `62e5c46`.
 | `faults/workload.rs`, `reference/generator.rs`, `year/removal.rs` of the simulator | Pass every finalizable retraction to `Remove` | Right. That is what the command did by itself before, and it is harsher than the daemon, which now waits for the grace period. The simulator therefore does not test that wait |
 | The unit tests of `automation/watch` | Seemed to have 6 fewer assertions | None is lost. Both tests moved to `watch/observation.rs`, with the same cases and values |
 | `unplugged_volume_is_not_recreated` | Accepted any error from the opening of the store | Tightened to the error of a missing directory. Any other one, such as a wrong owner, would have passed |
-| `large_clean_stop_leaves_plaintext.py` | 16 MiB on a volume that reads 1 MiB/s, instead of 2 GiB | As strict. The condition and the 10 s are unchanged. It fails on `62e5c46`, with 14.7 MB left, and passes with the fix |
+| `outputs/clean_stop_deletes_plaintext.py` | 16 MiB on a volume that reads 1 MiB/s, instead of 2 GiB | As strict. The condition and the 10 s are unchanged. It fails on `62e5c46`, with 14.7 MB left, and passes with the fix |
 
 ## Checkers and oracles
 
@@ -46,7 +46,7 @@ Another reader, who wrote none of the fixes, restored the checks that had been j
 | `test_stores.py` | New | Right. It reads a real daemon's pins, and fails cache, a missing database and a damaged page. The cached record is written by hand |
 
 The 41 scripts of the watches, subscriptions, records, configuration and the MHL reference tool that had been deleted all pass at `a5e300e`, as do their 37 controls and 2 variants. Each one's journal file names an existing test.
-Nine have steps that their tests lack, and are in `tests/reproductions/fixed/` again.
+Nine have steps that their tests lack, and are in `tests/scenarios/` again.
 
 No fixture had recipes. `released_recipes_are_served_and_a_released_copy_becomes_a_base` opens a directory that `62e5c46` wrote, and bounds the bytes of two deltas.
 

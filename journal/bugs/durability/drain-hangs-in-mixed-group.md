@@ -23,7 +23,7 @@ request that stores a retracted file.
 
 ## Test
 
-`tests/reproductions/fixed/recheck_drain_hangs_in_mixed_group.py`.
+`tests/scenarios/upgrades/drain_ends_in_mixed_group.py`.
 
 ## Cost
 

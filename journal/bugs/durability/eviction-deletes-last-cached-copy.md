@@ -28,4 +28,4 @@ dead, S10 forbids it. An upload before the eviction does not fit into that time,
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script `tests/scenarios/store/xfail_eviction_keeps_last_cached_copy.py`, which is expected to fail.

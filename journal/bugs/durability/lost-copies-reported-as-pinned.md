@@ -8,6 +8,6 @@
 
 **Fix.** It excludes them, as the ledger does.
 
-**Test.** `tests/reproductions/fixed/operator2_lost_copies_reported_as_pinned.py`.
+**Test.** `tests/scenarios/store/lost_copies_are_not_reported_pinned.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A copy that cannot be opened for writing is opened for reading.
 
-**Test.** `tests/reproductions/fixed/operator_read_only_store_serves_nothing.py`.
+**Test.** `tests/scenarios/store/read_only_store_serves_copies.py`.
 
 **Cost.** Such copies count as pins while they are readable, so the operator has to drain the device.

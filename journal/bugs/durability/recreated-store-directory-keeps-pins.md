@@ -8,7 +8,7 @@
 
 **Fix.** An unchanged parent also shows that the volume is there, unless the store is a mount point. The next presence check then withdraws the copies, and an existing directory at the path gets an empty store. A missing one is still not created.
 
-**Test.** `configured_store_is_recreated_only_in_an_existing_directory_of_its_own_volume` and `tests/reproductions/fixed/recheck_recreated_store_directory_keeps_pins.py`. The first replaces a test that demanded the bug: it now expects the refusal below another parent.
+**Test.** `configured_store_is_recreated_only_in_an_existing_directory_of_its_own_volume` and `tests/scenarios/store/recreated_directory_loses_pins.py`. The first replaces a test that demanded the bug: it now expects the refusal below another parent.
 
 **Rejected approaches and wrong guesses.** Telling a deletion from a rename needs an open descriptor, which would block an unmount.
 

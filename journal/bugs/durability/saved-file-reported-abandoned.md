@@ -17,7 +17,7 @@ That time starts again after each isolation.
 
 ## Test
 
-`tests/reproductions/fixed/known_saved_file_reported_abandoned.py`.
+`tests/scenarios/subscriptions/saved_file_is_not_reported_abandoned.py`.
 
 ## Cost
 

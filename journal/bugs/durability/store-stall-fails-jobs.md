@@ -8,6 +8,6 @@
 
 **Fix.** They wait until it responds, without taking a thread.
 
-**Test.** `tests/reproductions/fixed/recheck_store_stall_fails_jobs.py`.
+**Test.** `tests/scenarios/jobs/survives_store_stall.py`.
 
 **Cost.** A job waits for as long as the store hangs.

@@ -21,7 +21,7 @@ in the script.
 
 ## Test
 
-`tests/reproductions/fixed/recheck_unfinished_drain_disables_repair.py`.
+`tests/scenarios/retention/repair_continues_after_unfinished_drain.py`.
 
 ## Cost
 

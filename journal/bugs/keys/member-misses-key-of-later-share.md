@@ -13,7 +13,7 @@
 known it. That is a lower bound, from a monotonic clock. If it exceeds the age of a share by both the uptime and the wall clock, the member joined first. The device
 then signs a `Withhold`, and the existing grants give the key to that member only. A witness counts only if the sharer knew it at the share, so it has the key itself.
 
-**Test.** `tests/reproductions/open/log_member_misses_key_of_later_share.py` is expected to fail. It also checks that a later joiner gets no key.
+**Test.** `tests/scenarios/keys/xfail_earlier_member_gets_key_of_offline_share.py` is expected to fail. It also checks that a later joiner gets no key.
 
 **Wrong guesses.** That the larger of the uptime and the wall clock bounds the age of a share. Granting the key while the share is pending
 would also give it to a later joiner, and comparing the times of two clocks would let a wrong one do so.

@@ -18,4 +18,4 @@ Not fixed. Extending the comparison of ages to a `Grant` would have extended
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script `tests/scenarios/keys/xfail_earlier_member_gets_key_of_offline_reshare.py`, which is expected to fail.

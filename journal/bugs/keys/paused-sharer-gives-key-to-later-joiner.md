@@ -32,4 +32,4 @@ A member who joined before a cut-off device's share needs a `reshare` again. Key
 
 ## Test
 
-`tests/reproductions/fixed/recheck6_paused_sharer_gives_key_to_later_joiner.py`.
+`tests/scenarios/keys/paused_sharer_withholds_key_from_later_joiner.py`.

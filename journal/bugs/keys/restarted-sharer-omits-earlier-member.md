@@ -9,4 +9,4 @@
 **Attempts.** Only the wall clock spans a reboot. If it was ahead at the share and is corrected afterwards, the share seems younger, and a later joiner
 gets its key. B14 outranks M5, so that was not built. The comparison of ages has since been [undone](paused-sharer-gives-key-to-later-joiner.md), so the member gets no key without the restart either.
 
-**Test.** `tests/reproductions/open/log_restarted_sharer_omits_earlier_member.py` is expected to fail.
+**Test.** `tests/scenarios/keys/xfail_earlier_member_gets_key_after_sharer_restart.py` is expected to fail.

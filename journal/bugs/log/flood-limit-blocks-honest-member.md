@@ -12,7 +12,7 @@ covered every kind of entry, so a backlog of grants blocked whatever followed.
 Retractions and shares also have a reserve each, of 1/8 and 1/16 of the allowance. The sum stays below the quota.
 
 **Test.** `estimate_follows_the_recent_answers`, `backlog_leaves_reserves_for_shares_and_retractions`, and
-`tests/reproductions/fixed/core_flood_limit_blocks_honest_member.py`.
+`tests/scenarios/versions/flood_limit_admits_retraction_after_bulk_reshare.py`.
 
 **Alternatives and wrong guesses.** The estimate alone only moves the limit: a larger `reshare` would block the retraction again.
 Exempting retractions would let a flooder fill its quota on every device with them. Neither was built.

@@ -19,7 +19,7 @@ that is extended today when only an unlisted or ignored file is missing.
 
 ## Test
 
-`selected_history_is_left_out_only_if_it_requires_an_unselected_file`, and the script in `tests/reproductions/fixed`, which
+`selected_history_is_left_out_only_if_it_requires_an_unselected_file`, and the script `tests/scenarios/manifests/include_accepts_selected_history.py`, which
 fails with the build before the fix.
 
 ## Cost

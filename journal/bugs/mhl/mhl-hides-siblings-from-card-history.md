@@ -17,7 +17,7 @@ If the innermost history above the file lists a file in or below the file's dire
 
 ## Test
 
-`reference_tool_verifies_the_siblings_of_a_single_file`, and `fixed/clients4_mhl_hides_siblings_from_card_history.py`.
+`reference_tool_verifies_the_siblings_of_a_single_file`, and `manifests/siblings_stay_in_card_history.py`.
 `file_below_a_later_nested_history_is_verified_against_the_root_history` built its nested history through this bug. It now moves one there,
 and has the same assertions.
 

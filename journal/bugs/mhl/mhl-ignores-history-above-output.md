@@ -19,7 +19,7 @@ no hash to compare, and another user's or a damaged `ascmhl` far above would oth
 
 ## Test
 
-`output_is_verified_against_the_histories_of_its_ancestors`, and the script in `tests/reproductions/fixed`, which fails
+`output_is_verified_against_the_histories_of_its_ancestors`, and the script `tests/scenarios/manifests/checks_history_above_output.py`, which fails
 with the build before the fix.
 
 ## Cost

@@ -23,7 +23,7 @@ is used unless it would also match another item.
 ## Test
 
 `manifest_has_a_date_before_1970_and_ignores_a_dangling_link`. The script passed.
-The script is in `tests/reproductions/fixed/`, because it gives the reference tool an output with a dangling link.
+The script is `tests/scenarios/manifests/reference_tool_verifies_output.py`, because it gives the reference tool an output with a dangling link.
 
 ## Cost
 

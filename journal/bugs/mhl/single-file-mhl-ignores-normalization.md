@@ -18,7 +18,7 @@ spellings name one file.
 ## Test
 
 `reference_tool_follows_the_normalization_of_a_single_file`, `single_file_is_not_a_rename_of_an_existing_file`, and
-`fixed/clients4_single_file_mhl_ignores_normalization.py`. Nothing ran on a volume that ignores normalization.
+`manifests/single_file_matches_history_across_normalization.py`. Nothing ran on a volume that ignores normalization.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the check of a recorded history, with `history_audit_misses_share_on_clean_stop.py`. A share that was committed
+By the check of a recorded history, with `daemon/audit_records_share_during_clean_stop.py`. A share that was committed
 during the stop was listed, but missing from the sharer's record.
 
 ## Cause

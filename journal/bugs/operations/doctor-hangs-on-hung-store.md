@@ -8,6 +8,6 @@
 
 **Fix.** That check runs on a thread of its own, and is an error after 10 s.
 
-**Test.** `tests/reproductions/fixed/operator2_doctor_hangs_on_hung_store.py`.
+**Test.** `tests/scenarios/store/doctor_reports_hung_store.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** The store remembers the copies that denied access, and its check fails with the correction while one still does.
 
-**Test.** `tests/reproductions/fixed/operator_doctor_misses_unopenable_copies.py`.
+**Test.** `tests/scenarios/store/doctor_reports_unopenable_copies.py`.
 
 **Rejected approaches and wrong guesses.** Replacing such a file could delete the last copy.
 

@@ -8,6 +8,6 @@
 
 **Fix.** They share the single thread and the timeout of the health check, and omit `store_free_bytes` without a result.
 
-**Test.** `tests/reproductions/fixed/operator2_hung_store_hangs_metrics.py`.
+**Test.** `tests/scenarios/store/metrics_answer_while_store_hangs.py`.
 
 **Cost.** A scrape takes 4 s while the store hangs.

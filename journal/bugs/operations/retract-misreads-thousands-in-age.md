@@ -16,7 +16,7 @@ Only config.toml and sizes refused a number that can have a thousands separator.
 
 ## Test
 
-`fixed/clients4_retract_misreads_thousands_in_age.py`.
+`commands/retract_refuses_ambiguous_age.py`.
 
 ## Cost
 

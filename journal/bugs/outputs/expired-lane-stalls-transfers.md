@@ -24,7 +24,7 @@ unless another lane of the link is idle at one end.
 
 ## Test
 
-`tests/reproductions/fixed/review_expired_lane_stalls_transfers.py`.
+`tests/scenarios/daemon/transfers_survive_expired_lanes.py`.
 
 ## Cost
 

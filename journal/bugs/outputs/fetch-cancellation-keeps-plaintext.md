@@ -18,7 +18,7 @@ After 5 s of sealing, a single file on a local disk is unlinked, and the sealing
 
 A time limit would discard most of a large download at each `--timeout`, so that a repeated command might never finish.
 A directory can have more files than the daemon has descriptors, and FUSE and NFS keep a name for an open file, so those
-stagings still stay until the sealing ends. `fetch_cancellation_keeps_plaintext_of_directory.py` shows that, and is
+stagings still stay until the sealing ends. `outputs/xfail_cancellation_deletes_plaintext_of_directory.py` shows that, and is
 expected to fail.
 
 ## Test

@@ -26,4 +26,4 @@ None was built.
 
 ## Test
 
-`open/clients4_waiting_job_takes_space_of_fetch.py`, also with `--job`.
+`jobs/xfail_waiting_job_leaves_space_for_fetch.py`, also with `--job`.

@@ -21,7 +21,7 @@ A private playlist file was rejected: ffplay opens none, and `--player` is docum
 
 ## Test
 
-`tests/reproductions/fixed/known_play_address_in_process_list.py`, which needs root for a second user.
+`tests/scenarios/playback/other_user_cannot_use_address.py`, which needs root for a second user.
 
 ## Cost
 

@@ -11,7 +11,7 @@ saw neither, and no omission.
 finishes only after it has applied them.
 
 **Test.** `catch_up_receives_the_successor_of_an_entry_that_is_compacted_between_two_listings`, and
-`tests/reproductions/fixed/core2_catch_up_misses_unlisted_retraction.py`.
+`tests/scenarios/readiness/catch_up_includes_superseded_retraction.py`.
 
 **Alternatives and wrong guesses.** Answering from a snapshot makes each superseded `Holdings` entry an omission, and comparing each listing with
 its parent's fingerprint fails at every insertion. In a busy group, both would repeat sessions without end. Neither was built.

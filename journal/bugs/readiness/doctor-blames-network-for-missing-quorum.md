@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/reproductions/fixed/operator4_doctor_blames_network_for_missing_quorum.py`.
+`tests/scenarios/readiness/doctor_reports_missing_quorum.py`.

@@ -9,7 +9,7 @@
 **Fix.** A device that started empty sends a root of zeros until it has reached the group. It does not count, for others or for itself, if the log
 has a `Machine` entry of it. If every device of the group answers, that is a quorum in any case.
 
-**Test.** `storage_device_that_has_lost_its_database_is_no_quorum`, and `tests/reproductions/fixed/core2_emptied_storage_device_forms_quorum.py`.
+**Test.** `storage_device_that_has_lost_its_database_is_no_quorum`, and `tests/scenarios/readiness/emptied_storage_device_is_no_quorum.py`.
 
 **Alternatives and wrong guesses.** Excluding every empty device would keep a new group from starting without its founder. A new device has forgotten nothing,
 so it counts. A new field in the summary would break earlier releases.

@@ -25,4 +25,4 @@ A device that is promoted while it is cut off stays a workstation until it recon
 
 ## Test
 
-`tests/reproductions/fixed/core4_promoted_stale_device_forms_quorum.py`.
+`tests/scenarios/readiness/promoted_stale_device_is_no_quorum.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A device publishes all of its registers when it becomes current again.
 
-**Test.** `tests/reproductions/fixed/core_reinstated_device_keeps_stale_holdings.py`.
+**Test.** `tests/scenarios/removal/reinstated_device_updates_holdings.py`.
 
 **Cost.** None.

@@ -33,8 +33,8 @@ giving up the quorum of storage devices would avoid this case, and a majority ca
 
 ## Test
 
-`fixed/known_rolled_back_database_forms_quorum.py`, also with `--rsync`. `power_loss_is_no_restore_whatever_remains_of_the_file`
-and `each_restore_is_detected_once_also_after_a_rebuild`. `open/known_snapshot_rollback_forms_quorum.py` is expected to fail.
+`readiness/rolled_back_database_is_no_quorum.py`, also with `--rsync`. `power_loss_is_no_restore_whatever_remains_of_the_file`
+and `each_restore_is_detected_once_also_after_a_rebuild`. `readiness/xfail_rolled_back_snapshot_is_no_quorum.py` is expected to fail.
 
 The tests that imitate a block-level rollback by copying the database now also delete or rewrite `commit-count`, so that
 they still run a daemon that sees no restore.

@@ -19,4 +19,4 @@ because the stall that it ends is worse.
 
 ## Test
 
-`tests/reproductions/open/recheck11_failed_commit_blocks_other_uploads.py` is expected to fail.
+`tests/scenarios/removal/xfail_failed_rescue_commit_does_not_block_other_uploads.py` is expected to fail.

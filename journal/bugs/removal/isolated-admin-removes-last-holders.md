@@ -23,4 +23,4 @@ A restarted minority needs `--force` to remove dead devices.
 
 ## Test
 
-`tests/reproductions/fixed/recheck8_isolated_admin_removes_last_holders.py`.
+`tests/scenarios/removal/isolated_admin_cannot_remove_last_holders.py`.

@@ -18,4 +18,4 @@ member may sign a `Grant`. The laptop can fetch the file.
 
 ## Test
 
-`tests/reproductions/open/core4_new_device_lacks_key_of_removed_sharer.py` is expected to fail.
+`tests/scenarios/keys/xfail_new_device_gets_key_of_removed_sharer.py` is expected to fail.

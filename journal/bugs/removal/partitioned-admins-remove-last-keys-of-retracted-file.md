@@ -20,4 +20,4 @@ removals ask every device.
 
 ## Test
 
-`tests/reproductions/open/recheck9_partitioned_admins_remove_last_keys_of_retracted_file.py` is expected to fail.
+`tests/scenarios/removal/xfail_partitioned_admins_keep_one_key_holder.py` is expected to fail.

@@ -18,4 +18,4 @@ of answers whenever a target is silent, which would refuse ordinary removals whi
 
 ## Test
 
-`tests/reproductions/open/recheck10_ready_minority_removes_last_holders.py` is expected to fail.
+`tests/scenarios/removal/xfail_ready_minority_cannot_remove_last_holders.py` is expected to fail.

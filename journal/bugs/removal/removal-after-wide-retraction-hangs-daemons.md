@@ -1,6 +1,6 @@
 # Removing the author of a wide retraction hung the daemon
 
-**Found by.** The second tester of the core, in a review of the fix of `known_removed_retraction_selects_older_cut`.
+**Found by.** The second tester of the core, in a review of the fix of `versions/latest_ignores_retraction_by_removed_device`.
 
 **Symptom.** A member signed a `Retract` of 100 ranges of 2^32 counters. `remove` of that member never returned, and the daemon hung again at each start.
 
@@ -9,6 +9,6 @@
 **Fix.** It subtracts the confirmed ranges and the known files first, and tests at most 4,096 of the remaining numbers.
 
 **Test.** `erased_numbers_skip_a_wide_confirmed_retraction_and_include_those_of_a_restricted_device`, and
-`tests/reproductions/fixed/core2_removal_after_wide_retraction_hangs_daemons.py`.
+`tests/scenarios/removal/completes_after_wide_retraction.py`.
 
 **Cost.** None.

@@ -22,4 +22,4 @@ The admin repeats the command. A thief who keeps admitting devices has to be rem
 
 ## Test
 
-`tests/reproductions/fixed/recheck10_removal_counts_targets_new_device_as_holder.py`.
+`tests/scenarios/removal/does_not_count_new_device_of_target.py`.

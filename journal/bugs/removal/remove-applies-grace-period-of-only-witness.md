@@ -18,4 +18,4 @@ loses files. The earlier fix stays. Starting another upgraded device, or `--forc
 
 ## Test
 
-`tests/reproductions/open/recheck9_remove_applies_grace_period_of_only_witness.py` is expected to fail.
+`tests/scenarios/removal/xfail_ignores_longer_grace_period_of_only_witness.py` is expected to fail.

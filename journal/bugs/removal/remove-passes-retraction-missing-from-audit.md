@@ -18,7 +18,7 @@ admin's device never listed.
 
 ## Test
 
-`fixed/operator4_remove_passes_retraction_missing_from_audit.py`, which fails without the fix, its `--crash` and its control.
+`removal/refuses_last_holder_of_unaudited_retraction.py`, which fails without the fix, its `--crash` and its control.
 
 ## Cost
 

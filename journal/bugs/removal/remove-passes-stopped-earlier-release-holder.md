@@ -29,4 +29,4 @@ a pin exists. It would also add a stored format that is useless once the holders
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail. It needs the binary of `62e5c46`.
+The script `tests/scenarios/upgrades/xfail_remove_refuses_stopped_last_holder_on_earlier_release.py`, which is expected to fail. It needs the binary of `62e5c46`.

@@ -25,7 +25,7 @@ the earliest grace period ended, still looks like any laptop that was off at the
 
 ## Test
 
-`fixed/operator4_remove_trusts_late_witness.py`, which fails without the fix, its `--late-admin` and its control.
+`removal/refuses_last_holder_despite_late_witness.py`, which fails without the fix, its `--late-admin` and its control.
 
 ## Cost
 

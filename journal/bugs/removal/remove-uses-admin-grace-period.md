@@ -32,8 +32,8 @@ change of the entry format was not tried.
 
 ## Test
 
-`fixed/recheck4_remove_uses_admin_grace_period.py`, which fails without the fix, and its control.
-`open/recheck4_remove_misses_longer_grace_period.py` is expected to fail.
+`removal/ignores_shorter_grace_period_of_admin.py`, which fails without the fix, and its control.
+`removal/xfail_honors_longer_grace_period_of_holder.py` is expected to fail.
 
 ## Cost
 

@@ -24,4 +24,4 @@ admin. Both removals work today, and a rule that stops one of them in the partit
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script `tests/scenarios/removal/xfail_admins_removing_each_other_keep_one_holder.py`, which is expected to fail.

@@ -33,8 +33,8 @@ A share that no other device had pinned is still covered only by the timeout.
 ## Test
 
 `late_retraction_does_not_pass_a_name_to_another_file`, and
-`tests/reproductions/fixed/known_removed_retraction_selects_older_cut.py`. For stopped holders,
-`erased_version_is_awaited_until_its_stopped_holder_returns` and `known_removed_retraction_outlasts_stopped_holders.py`.
+`tests/scenarios/versions/latest_ignores_retraction_by_removed_device.py`. For stopped holders,
+`erased_version_is_awaited_until_its_stopped_holder_returns` and `versions/latest_ignores_removed_retraction_with_stopped_holders.py`.
 
 ## Cost
 

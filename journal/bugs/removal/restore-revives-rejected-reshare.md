@@ -8,7 +8,7 @@
 
 **Fix.** If a `Revoke` lists the share and the file is not compacted, the removal has seen the file and named its honest grants. The void ones then stay void.
 
-**Test.** `restoring_an_undone_share_leaves_its_rejected_reshare_void`, and `tests/reproductions/fixed/leads_restore_revives_rejected_reshare.py`, which fails
+**Test.** `restoring_an_undone_share_leaves_its_rejected_reshare_void`, and `tests/scenarios/removal/restored_share_keeps_reshare_rejected.py`, which fails
 without the fix.
 
 **Alternatives.** Leaving out every void grant would bring back [the loss of honest reshares](undo-drops-reshared-keys.md). A file that the thief has retracted, or whose

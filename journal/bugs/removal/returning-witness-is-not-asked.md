@@ -17,4 +17,4 @@ gets no key in any order of contacts. This is now [the same bug](../keys/member-
 
 ## Test
 
-`tests/reproductions/open/log_member_misses_key_of_later_share.py`, which has the same steps without the partial contact.
+`tests/scenarios/keys/xfail_earlier_member_gets_key_of_offline_share.py`, which has the same steps without the partial contact.

@@ -11,8 +11,8 @@ device ran. `62e5c46` delivered them.
 the IDs of those pins in its own copies and audit record, and then asks the holders and the storage devices. A pin counts only
 if its ID stays unknown or its number is erased. An answer is checked against the hash, so it needs no trust.
 
-**Test.** `tests/reproductions/fixed/recheck2_running_holders_block_names_after_removal.py`, which fails without the fix.
-`known_removed_retraction_outlasts_stopped_holders.py` shows that the older cut is still refused.
+**Test.** `tests/scenarios/removal/unrelated_retracted_pins_do_not_block_names.py`, which fails without the fix.
+`versions/latest_ignores_removed_retraction_with_stopped_holders.py` shows that the older cut is still refused.
 
 **Alternatives and wrong guesses.** `is_seeded` cannot tell the two kinds of pin apart, because a replica does not seed. A flag for
 "has seen the retraction" would pass the older cut while a holder that has seen the retraction, but not the removal, is off. A ping is

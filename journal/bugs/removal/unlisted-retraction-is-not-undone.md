@@ -9,7 +9,7 @@
 **Fix.** For the retracted share numbers that it cannot identify, the device asks up to eight others, except the targets, for the ID, the name and the
 ages of the share and of the retraction in their audit records. The highest age counted, because a witness may have been off too; [a clock step defeated that](witness-clock-step-defeats-undo-since.md).
 
-**Test.** `tests/reproductions/fixed/leads_unlisted_retraction_is_not_undone.py`, which fails without the fix. It also checks that an earlier retraction and the
+**Test.** `tests/scenarios/removal/undo_since_restores_unlisted_retraction.py`, which fails without the fix. It also checks that an earlier retraction and the
 thief's own share stay unlisted.
 
 **Alternatives and wrong guesses.** The search of `recover` has the IDs and the remaining grace period, but not when the share arrived. Undoing the retraction

@@ -33,4 +33,4 @@ If all witnesses but one received a change late, and within the period, the admi
 ## Test
 
 `one_of_several_witnesses_cannot_date_a_change_before_the_period`, and
-`tests/reproductions/fixed/recheck6_witness_clock_step_defeats_undo_since.py`.
+`tests/scenarios/removal/undo_since_tolerates_witness_clock_step.py`.

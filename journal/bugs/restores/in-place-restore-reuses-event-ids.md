@@ -12,4 +12,4 @@
 the consecutive IDs across restarts that scripts can rely on today. The device's own later entries can show the rollback, but only after the catch-up and
 only if it had signed any. Neither was built.
 
-**Test.** `fixed/operator_in_place_restore_reuses_event_ids.py`, also with `--rsync`. `open/operator_snapshot_rollback_reuses_event_ids.py` is expected to fail.
+**Test.** `restores/event_ids_are_new_after_in_place_restore.py`, also with `--rsync`. `restores/xfail_event_ids_are_new_after_snapshot_rollback.py` is expected to fail.

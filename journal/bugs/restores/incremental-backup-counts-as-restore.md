@@ -28,4 +28,4 @@ One `fstat` every 10 s.
 
 ## Test
 
-`tests/reproductions/fixed/recheck8_incremental_backup_counts_as_restore.py`.
+`tests/scenarios/restores/incremental_backup_is_no_restore.py`.

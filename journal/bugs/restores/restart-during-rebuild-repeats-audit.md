@@ -8,7 +8,7 @@
 
 **Fix.** It uses the same test as readiness: the database has no `Machine` or `Holdings` entry.
 
-**Test.** `tests/reproductions/fixed/operator2_restart_during_rebuild_repeats_audit.py`.
+**Test.** `tests/scenarios/restores/audit_has_no_duplicates_after_interrupted_rebuild.py`.
 
 **What remains.** A restart in the middle of the catch-up itself still repeats the records of the remaining entries.
 

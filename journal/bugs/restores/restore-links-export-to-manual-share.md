@@ -27,8 +27,8 @@ kind of direct wrap would have changed the log crate and each reader of recipien
 
 ## Test
 
-`restored_watch_continues_its_own_shares_and_no_manual_share_of_the_same_name`, and the script in
-`tests/reproductions/fixed`, which fails without the fix.
+`restored_watch_continues_its_own_shares_and_no_manual_share_of_the_same_name`, and the script
+`tests/scenarios/restores/watch_does_not_link_export_to_manual_share.py`, which fails without the fix.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `operator_restore_reports_saved_share_failed.py`. A snapshot from the middle
+By the tester of the operator's tools, with `restores/saved_share_is_not_reported_failed.py`. A snapshot from the middle
 of sealing gave `share_failed` for a share that was saved later.
 
 ## Cause
@@ -16,7 +16,7 @@ Its event waits for the reconciliation.
 ## Test
 
 `offer_of_an_earlier_run_is_no_failure_before_the_reconciliation`.
-The script is in `tests/reproductions/fixed/`, because it restores a snapshot of a share that was then saved.
+The script is `tests/scenarios/restores/saved_share_is_not_reported_failed.py`, because it restores a snapshot of a share that was then saved.
 
 ## Attempts and wrong guesses
 

@@ -10,7 +10,7 @@
 `event-id-gaps` records the skipped range, which `missed_count` leaves out.
 
 **Test.** `restored_directory_skips_the_ids_that_clients_may_have_seen_and_counts_none_as_missed`, and
-`tests/reproductions/fixed/operator_restore_reuses_event_ids.py`, which fails without the fix.
+`tests/scenarios/restores/event_ids_are_new_after_restore.py`, which fails without the fix.
 
 **Earlier attempt and wrong guesses.** The jump was first rejected, because it made `missed_count` meaningless after a mere `chown`; recording the gap removes that. The
 store's detection of a restore could not be reused, because a group of one device never records its ctime. A cursor with a generation would change the API.

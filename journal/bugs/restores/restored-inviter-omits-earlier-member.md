@@ -18,4 +18,4 @@ None. That code [leaked keys](../keys/paused-sharer-gives-key-to-later-joiner.md
 
 ## Test
 
-`tests/reproductions/open/log_member_misses_key_of_later_share.py` is expected to fail.
+`tests/scenarios/keys/xfail_earlier_member_gets_key_of_offline_share.py` is expected to fail.

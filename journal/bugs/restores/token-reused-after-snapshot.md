@@ -27,4 +27,4 @@ alike. To keep M1, it has to refuse either that join in history 1, or the first 
 The bug needs a block-level rollback, a join without any witness, and a second person with the used token. Both devices appear in `members` once the
 first one starts.
 
-**Test.** `tests/reproductions/open/known_token_reused_after_snapshot.py` is expected to fail.
+**Test.** `tests/scenarios/restores/xfail_token_stays_used_after_snapshot_rollback.py` is expected to fail.

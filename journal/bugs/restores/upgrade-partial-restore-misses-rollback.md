@@ -9,4 +9,4 @@
 **Attempts.** None can work: the rollback may also follow the `restore`, and no entry that the earlier release understands has the same effect. The admin's
 daemon refuses if it has met the device since the rollback.
 
-**Test.** `tests/reproductions/open/upgrade_partial_restore_misses_rollback.py` is expected to fail.
+**Test.** `tests/scenarios/upgrades/xfail_partial_restore_keeps_one_index_after_rollback.py` is expected to fail.

@@ -14,7 +14,7 @@ offers to undo the whole retraction.
 **Earlier attempt.** The first fix refused only if the daemon had met such a device since its start. Refusing unless every device has answered would disable
 the command in any large group. A new entry kind for the release would never be compacted by earlier ones, and would make them warn.
 
-**Test.** `tests/reproductions/fixed/upgrade_partial_restore_splits_index.py`, which fails without the fix.
+**Test.** `tests/scenarios/upgrades/partial_restore_keeps_one_index.py`, which fails without the fix.
 
 **Cost.** One entry for each device at its upgrade. Such a restore has to wait until every device, also a sleeping one, has run this release or is removed.
 [A rollback](upgrade-partial-restore-misses-rollback.md) does not show.

@@ -16,7 +16,7 @@ The publication and its record run in a task of their own.
 
 ## Test
 
-`tests/reproductions/fixed/operator_audit_misses_interrupted_recover.py`.
+`tests/scenarios/daemon/audit_records_interrupted_recover.py`.
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** [The presence check completes it](../durability/copies-stay-incomplete-after-outage.md). Until then, and during the outage, `drain` waits for it.
 
-**Test.** `drain_waits_for_a_retracted_pin_that_an_outage_has_withdrawn` and `tests/reproductions/fixed/operator2_drain_skips_retracted_copy_after_outage.py`.
+**Test.** `drain_waits_for_a_retracted_pin_that_an_outage_has_withdrawn` and `tests/scenarios/drain/hands_over_retracted_copy_after_outage.py`.
 
 **Cost.** On a device whose store stays disconnected, `drain` waits until the grace periods of such files end.

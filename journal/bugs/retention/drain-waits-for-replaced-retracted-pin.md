@@ -21,7 +21,7 @@ was undone.
 
 ## Test
 
-The script, which fails without the fix, and its control. `recheck3_drain_trusts_lost_holders_of_retracted_file` still
+The script, which fails without the fix, and its control. `drain/does_not_count_lost_holders_of_retracted_file` still
 passes.
 
 ## Cost

@@ -25,7 +25,7 @@ expects any retracted pin to leave, even where no machine has room. It is unchan
 
 ## Test
 
-The script `fault_retracted_pins_fill_volume`, which fails without the fix, and its control.
+The script `retention/retracted_pin_leaves_full_volume`, which fails without the fix, and its control.
 `pin_of_a_retracted_file_moves_for_lack_of_space`.
 
 ## Cost

@@ -21,4 +21,4 @@ One byte in each record. A share that was cancelled before the upgrade can be up
 
 ## Test
 
-`tests/reproductions/fixed/operator4_sharer_never_repairs_retracted_file.py`, also with `--upgrade`.
+`tests/scenarios/retention/sharer_repairs_retracted_file.py`, also with `--upgrade`.

@@ -24,4 +24,4 @@ One `lstat` for each file of such a directory.
 
 ## Test
 
-`tests/reproductions/fixed/recheck7_include_existing_fetches_opened_directory_again.py`.
+`tests/scenarios/subscriptions/include_existing_ignores_ds_store.py`.

@@ -21,7 +21,7 @@ Ignoring every cancelled job would undo a cancellation after a crash between the
 
 ## Test
 
-The script in `tests/reproductions/fixed`, which fails without the fix.
+The script `tests/scenarios/subscriptions/include_existing_fetches_cancelled_files.py`, which fails without the fix.
 
 ## Cost
 

@@ -19,4 +19,4 @@ delivers the directory.
 
 ## Test
 
-`tests/reproductions/open/recheck10_include_existing_skips_directory_without_link.py` is expected to fail.
+`tests/scenarios/subscriptions/xfail_include_existing_notices_deleted_link.py` is expected to fail.

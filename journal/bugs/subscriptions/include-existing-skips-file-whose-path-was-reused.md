@@ -23,7 +23,7 @@ no mtime, so any directory at its path still counts as its output.
 
 ## Test
 
-The script in `tests/reproductions/fixed`, which fails without the fix, also with `--same-size`.
+The script `tests/scenarios/subscriptions/include_existing_fetches_file_whose_path_was_reused.py`, which fails without the fix, also with `--same-size`.
 
 ## Cost
 

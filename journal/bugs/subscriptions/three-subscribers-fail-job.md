@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who followed up another tester's lead, with `followup_three_subscribers_fail_job.py`. Three machines chose
+By a tester who followed up another tester's lead, with `subscriptions/three_subscribers_deliver_to_one_directory.py`. Three machines chose
 the same names, and the last job failed for good.
 
 ## Cause
@@ -16,7 +16,7 @@ Each alternative yields the next suffix.
 ## Test
 
 `job_takes_the_next_free_name_however_many_others_appear`.
-The script is in `tests/reproductions/fixed/`, because it runs three subscribers.
+The script is `tests/scenarios/subscriptions/three_subscribers_deliver_to_one_directory.py`, because it runs three subscribers.
 
 ## Attempts and wrong guesses
 

@@ -11,7 +11,7 @@ waited for that version without end.
 counts and no device lists a copy. Playback addresses end then, and so does a waiting `fetch --latest` after 30 s without progress.
 
 **Test.** `version_whose_only_copy_is_lost_leaves_the_stack_until_the_copy_returns`, and
-`tests/reproductions/fixed/history_failed_version_stays_latest.py`.
+`tests/scenarios/versions/latest_skips_failed_version.py`.
 
 **Alternatives and wrong guesses.** An automatic retraction needs no new entry. But a share resumes when an unplugged drive returns, and a
 sharer that was restored from a backup could retract a saved file. Ending every fetch of the file would cancel one that has all pieces

@@ -19,7 +19,7 @@ instead.
 
 ## Test
 
-`tests/reproductions/fixed/known_latest_waits_for_dead_sharer.py`.
+`tests/scenarios/versions/latest_skips_unsealed_version_of_dead_sharer.py`.
 
 ## Cost
 

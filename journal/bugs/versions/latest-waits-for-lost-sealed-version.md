@@ -25,4 +25,4 @@ A foreground `--latest` no longer waits for a sleeping sharer that has the only 
 
 ## Test
 
-`tests/reproductions/fixed/core4_latest_waits_for_lost_sealed_version.py`.
+`tests/scenarios/versions/latest_skips_lost_sealed_version.py`.

@@ -9,7 +9,7 @@ fetched version 1 by name and with `--latest`.
 
 **Fix.** A `Grant` counts for neither. It has no name and no version link.
 
-**Test.** `tests/reproductions/fixed/core3_preserved_grant_selects_older_cut.py`, which fails without the fix.
+**Test.** `tests/scenarios/versions/latest_ignores_retraction_with_preserved_grant.py`, which fails without the fix.
 
 **What remained.** A thief could [preserve a second `Share`](preserved-second-share-selects-older-cut.md) with that number instead.
 

@@ -35,4 +35,4 @@ by name waits up to 60 s once, and 10 s after each start.
 
 `substitute_share_that_only_the_removed_device_has_preserved_leaves_the_number_erased`,
 `unconfirmed_share_that_a_current_device_has_preserved_is_not_erased`, and
-`tests/reproductions/fixed/recheck6_preserved_second_share_selects_older_cut.py`.
+`tests/scenarios/versions/latest_ignores_retraction_with_preserved_share.py`.

@@ -10,7 +10,7 @@
 names, IDs and watches. A version that a listed one replaces is linked as named, because that fork is the sharer's choice.
 
 **Test.** `successor_of_the_latest_version_also_replaces_a_lost_one_whose_copy_returns`, and
-`tests/reproductions/fixed/recheck2_replacing_lost_version_forks_stack.py`, which fails without the fix. The fault simulator's oracle accepts a link to a lost descendant of the replaced version, and no other.
+`tests/scenarios/upgrades/replacing_lost_version_keeps_one_stack.py`, which fails without the fix. The fault simulator's oracle accepts a link to a lost descendant of the replaced version, and no other.
 
 **Alternatives.** Resolving the name to the lost version would need the same rule in the watch, and would make the lost file the first
 candidate for the delta's base.

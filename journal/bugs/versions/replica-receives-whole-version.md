@@ -22,4 +22,4 @@ None was attempted, because this round has no speed work.
 ## Test
 
 `python3 -m faulttest BINARY --scenario versions --duration-s 600` fails `deltas` in some runs.
-`fault_version_ignores_base_that_arrives_later.py` shows the late base, and is expected to fail.
+`versions/xfail_fetch_reuses_base_that_arrives_later.py` shows the late base, and is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Two directories are on one volume if their mounts have one superblock.
 
-**Test.** `tests/reproductions/fixed/earlier_btrfs_fetch_after_eviction.py`.
+**Test.** `tests/scenarios/store/eviction_frees_space_for_other_btrfs_subvolume.py`.
 
 **Cost.** APFS volumes of one container and ZFS datasets of one pool still count as separate volumes.

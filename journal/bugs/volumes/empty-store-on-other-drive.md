@@ -8,7 +8,7 @@
 
 **Fix.** It also has the volume's ID and creation time. A directory without a store is refused unless they match, or the data directory was restored since.
 
-**Test.** `tests/reproductions/fixed/leads_empty_store_on_other_drive.py`. `store_that_is_an_unplugged_mount_point_is_not_taken_for_an_empty_store` demanded the bug, and now deletes the record first.
+**Test.** `tests/scenarios/store/is_not_created_on_other_drive.py`. `store_that_is_an_unplugged_mount_point_is_not_taken_for_an_empty_store` demanded the bug, and now deletes the record first.
 
 **Rejected approaches and wrong guesses.** Nothing on a drive tells a replacement from a stranger, so the operator has to.
 

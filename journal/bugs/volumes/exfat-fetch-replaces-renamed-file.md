@@ -28,4 +28,4 @@ race. The other program has to rename onto a path that exists, between two conse
 
 ## Test
 
-The script in `tests/reproductions/open`, which is expected to fail.
+The script `tests/scenarios/outputs/xfail_fetch_keeps_file_renamed_meanwhile_on_exfat.py`, which is expected to fail.

@@ -25,7 +25,7 @@ start is not compared, so one that starts on a bare mount point still writes the
 
 ## Test
 
-`fixed/clients4_fetch_stages_on_bare_mount_point.py`. The waits for an entry, a key and a recovery have no test of their own.
+`outputs/never_staged_on_bare_mount_point.py`. The waits for an entry, a key and a recovery have no test of their own.
 
 ## Cost
 

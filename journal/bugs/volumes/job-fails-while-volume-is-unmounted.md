@@ -19,8 +19,8 @@ could not be cancelled if its drive never returned.
 
 ## Test
 
-`rules_and_jobs_do_not_use_an_unmounted_mount_point` no longer calls `jobs resume`. The script in
-`tests/reproductions/fixed` fails with the build before the fix.
+`rules_and_jobs_do_not_use_an_unmounted_mount_point` no longer calls `jobs resume`. The script
+`tests/scenarios/jobs/waits_for_unmounted_volume.py` fails with the build before the fix.
 
 ## Cost
 

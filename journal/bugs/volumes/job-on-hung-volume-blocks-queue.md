@@ -20,7 +20,7 @@ A volume that answers `statvfs` from a cache while its writes hang is not detect
 
 ## Test
 
-The script in `tests/reproductions/fixed`, which fails with the build before the fix.
+The script `tests/scenarios/jobs/hung_volume_does_not_block_queue.py`, which fails with the build before the fix.
 
 ## Cost
 

@@ -8,7 +8,7 @@
 
 **Fix.** Every store gets one.
 
-**Test.** `default_store_has_one_owner_also_after_its_deletion` and `tests/reproductions/fixed/recheck_mounted_default_store_is_shared.py`.
+**Test.** `default_store_has_one_owner_also_after_its_deletion` and `tests/scenarios/store/shared_default_directory_counts_as_one_copy.py`.
 
 **Rejected approaches and wrong guesses.** Claiming only mount points would miss a `store_directory` that names another device's default store.
 

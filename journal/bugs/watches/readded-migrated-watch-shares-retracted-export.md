@@ -23,8 +23,8 @@ earlier release did not record the name of a share that was retracted during its
 
 ## Test
 
-`migrated_watch_that_is_added_again_shares_only_the_items_that_cannot_be_retracted_ones`, and the script in
-`tests/reproductions/fixed`, which needs the binary of `62e5c46`. The removal before the migration has no test.
+`migrated_watch_that_is_added_again_shares_only_the_items_that_cannot_be_retracted_ones`, and the script
+`tests/scenarios/upgrades/readded_migrated_watch_skips_retracted_export.py`, which needs the binary of `62e5c46`. The removal before the migration has no test.
 
 ## Cost
 

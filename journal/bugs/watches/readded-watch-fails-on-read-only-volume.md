@@ -21,7 +21,7 @@ The inode and the ctime were the first idea. A remount or a `chown` can change t
 
 ## Test
 
-`tombstone_on_a_read_only_volume_is_superseded_until_the_next_removal`, and the script in `tests/reproductions/fixed`,
+`tombstone_on_a_read_only_volume_is_superseded_until_the_next_removal`, and the script `tests/scenarios/watches/can_be_readded_on_read_only_volume.py`,
 which fails without the fix.
 
 ## Cost

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`tests/reproductions/fixed/recheck7_restored_watch_keeps_retracted_stack.py`.
+`tests/scenarios/restores/watch_replaces_retracted_stack.py`.

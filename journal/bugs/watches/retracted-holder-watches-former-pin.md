@@ -27,4 +27,4 @@ One database write for each such pin. The removal of a former holder can cause a
 
 ## Test
 
-`tests/reproductions/fixed/core4_retracted_holder_watches_former_pin.py`.
+`tests/scenarios/retention/repairs_file_retracted_while_pin_moves.py`.

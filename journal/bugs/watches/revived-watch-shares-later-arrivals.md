@@ -20,7 +20,7 @@ watched directory. A watch that finds either shares nothing and shows an error. 
 Pausing every watch after a restore would stop those that are still in use. An entry in the log would not help a device
 without peers. The watch still returns if both files are missing, as after a restore of the whole disk that has the data
 directory and the watched directory: nothing on the machine is then newer than the backup.
-`operator_watch_revived_with_its_directory.py` shows that, and is expected to fail.
+`restores/xfail_removed_watch_stays_removed_after_disk_restore.py` shows that, and is expected to fail.
 
 A later attempt stopped a watch if its marker showed a restore and its directory had been replaced too. The script then
 passed. The same script without `unwatch`, which is an ordinary restore of a disk, no longer shared a new export, so the

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of the operator's tools, with `operator_tar_migration_publishes_old_exports.py`. After a move with `tar`,
+By the tester of the operator's tools, with `restores/watch_shares_no_old_exports_after_tar_migration.py`. After a move with `tar`,
 which rounds mtimes, a watch shared every item, private ones too, and an old cut became the latest.
 
 ## Cause
@@ -17,7 +17,7 @@ and sizes and its mtime was only rounded.
 ## Test
 
 `content_decides_whether_an_item_with_an_old_mtime_is_shared`.
-The script is in `tests/reproductions/fixed/`, because it also moves the data directory.
+The script is `tests/scenarios/restores/watch_shares_no_old_exports_after_tar_migration.py`, because it also moves the data directory.
 
 ## Attempts and wrong guesses
 

@@ -17,4 +17,4 @@ Not fixed, and not tried. The migration could hash each directory once, which wo
 
 ## Test
 
-`tests/reproductions/open/operator4_upgraded_watch_reports_shared_directory_as_held.py` is expected to fail.
+`tests/scenarios/upgrades/xfail_upgraded_watch_knows_shared_directory_after_chmod.py` is expected to fail.

@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of jobs, subscriptions and watches, with `automation_watch_repeats_share_on_full_disk.py`. While the
+By the tester of jobs, subscriptions and watches, with `watches/shares_once_on_full_disk.py`. While the
 volume of the data directory was full, one export was shared at each retry.
 
 ## Cause
@@ -16,7 +16,7 @@ The intent is stored first. If the file ID cannot be stored, the next run finds 
 ## Test
 
 `share_starts_only_once_its_intent_is_stored`.
-The script is in `tests/reproductions/fixed/`, because it fills a real volume.
+The script is `tests/scenarios/watches/shares_once_on_full_disk.py`, because it fills a real volume.
 
 ## Attempts and wrong guesses
 

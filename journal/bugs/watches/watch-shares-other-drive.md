@@ -2,7 +2,7 @@
 
 ## Found
 
-By the tester of jobs, subscriptions and watches, with `automation_watch_shares_other_drive.py`. A second drive was
+By the tester of jobs, subscriptions and watches, with `watches/ignores_other_drive_at_mount_point.py`. A second drive was
 mounted at the path of the watched one, and its year-old files were shared with the group.
 
 ## Cause
@@ -18,7 +18,7 @@ without a matching record is held and named. A volume without these values is re
 
 `items_of_a_directory_that_replaces_the_watched_one_are_held` and
 `only_a_stable_identifier_proves_that_a_directory_is_the_same`.
-The script is in `tests/reproductions/fixed/`, because it mounts real volumes.
+The script is `tests/scenarios/watches/ignores_other_drive_at_mount_point.py`, because it mounts real volumes.
 
 ## Attempts and wrong guesses
 

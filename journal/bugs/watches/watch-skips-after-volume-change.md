@@ -2,7 +2,7 @@
 
 ## Found
 
-By a tester who followed up another tester's lead, with `leads_watch_skips_after_volume_change.py`. An export that
+By a tester who followed up another tester's lead, with `watches/shares_exports_after_volume_change.py`. An export that
 waited while the volume was missing was neither shared nor named after the deletion of `ID.volume`.
 
 ## Cause
@@ -16,7 +16,7 @@ They are held, and `waiting_reason` names the newest.
 ## Test
 
 `items_of_a_directory_that_replaces_the_watched_one_are_held`.
-The script is in `tests/reproductions/fixed/`, because it unmounts a volume and deletes its record.
+The script is `tests/scenarios/watches/shares_exports_after_volume_change.py`, because it unmounts a volume and deletes its record.
 
 ## Attempts and wrong guesses
 

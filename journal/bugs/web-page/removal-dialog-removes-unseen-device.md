@@ -28,7 +28,7 @@ removal is still removed, and is named in the result. Closing that interval need
 
 `test_removal_stops_at_a_device_that_was_admitted_while_its_dialog_was_open` and
 `test_removal_reports_a_member_that_was_admitted_while_its_dialog_was_open` in `tests/browser`, and
-`fixed/clients4_removal_prompt_removes_unseen_device.py`.
+`removal/prompt_removes_only_shown_devices.py`.
 
 ## Cost
 

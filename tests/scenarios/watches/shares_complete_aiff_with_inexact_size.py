@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A watch never shares an AIFF with all its audio that lacks the last pad byte or has bytes after its end.
 
-Usage: earlier_watch_holds_complete_aiff.py PATH_TO_REELSWARM
+Usage: watches/shares_complete_aiff_with_inexact_size.py PATH_TO_REELSWARM
 Exits 1 while the fault exists, 0 once it is gone, and 2 if the set-up fails.
 """
 

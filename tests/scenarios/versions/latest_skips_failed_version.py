@@ -1,7 +1,7 @@
 """A version whose share is `failed` because its only copy was lost stays the latest, so `fetch --latest` never delivers
 the saved version.
 
-Usage: python3 history_failed_version_stays_latest.py BINARY [--control]
+Usage: python3 versions/latest_skips_failed_version.py BINARY [--control]
 
 Steps: ana shares v1, which is saved. She shares v2 with `--replaces`, and ben opens a playback address of v2. Before a
 replica has v2, ana's daemon stops and restarts with an empty store. About 30 s later, `status` of v2 is `failed`. Then

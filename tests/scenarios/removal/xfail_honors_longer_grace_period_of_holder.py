@@ -1,6 +1,6 @@
 """`remove` accepts the stopped last holder of a retracted file whose grace_period is longer than the group's.
 
-This is `fixed/recheck4_remove_uses_admin_grace_period.py --only-holders`, and takes its --control.
+This is `removal/ignores_shorter_grace_period_of_admin.py --only-holders`, and takes its --control.
 """
 
 import runpy
@@ -8,4 +8,4 @@ import sys
 from pathlib import Path
 
 sys.argv.append("--only-holders")
-runpy.run_path(str(Path(__file__).parents[1] / "fixed/recheck4_remove_uses_admin_grace_period.py"))
+runpy.run_path(str(Path(__file__).parents[1] / "removal/ignores_shorter_grace_period_of_admin.py"))

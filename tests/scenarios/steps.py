@@ -1,4 +1,4 @@
-"""Steps that several reproductions have in common."""
+"""Steps that several scenarios have in common."""
 
 import contextlib
 import json

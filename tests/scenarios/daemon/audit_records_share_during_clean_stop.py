@@ -1,7 +1,7 @@
 """A share that the daemon commits while it stops cleanly is listed everywhere, but is missing from the sharer's audit
 record.
 
-Usage: python3 history_audit_misses_share_on_clean_stop.py BINARY [--control]
+Usage: python3 daemon/audit_records_share_during_clean_stop.py BINARY [--control]
 
 Steps, up to 30 times: ana shares small files one after another, and her daemon gets SIGTERM at a random moment, exits 0
 and starts again. Each listed file is then looked up in ana's audit record. --control stops sharing 1 s before each

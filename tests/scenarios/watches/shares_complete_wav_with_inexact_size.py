@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""After `--mhl`, the reference tool crashes in `verify -dh`, and rejects an output with a dangling link. Needs ascmhl.
+"""A watch never shares a WAV with all its audio whose RIFF size is a few bytes off.
 
-Usage: earlier_mhl_reference_tool.py PATH_TO_REELSWARM
+Usage: watches/shares_complete_wav_with_inexact_size.py PATH_TO_REELSWARM
 Exits 1 while the fault exists, 0 once it is gone, and 2 if the set-up fails.
 """
 
 import json
 import os
+import struct
 import subprocess
 import sys
 import tempfile
@@ -40,7 +41,7 @@ def start(node="a"):
 
 
 def found_group(*options):
-    run("init", "--group", "g", "--name", "a", "--site", "s", "--listen", "127.0.0.1:27138", *options)
+    run("init", "--group", "g", "--name", "a", "--site", "s", "--listen", "127.0.0.1:27118", *options)
     start()
 
 
@@ -49,25 +50,26 @@ def write(path, data=b"data"):
     Path(path).write_bytes(data)
 
 
-def share(path):
-    return run("share", path, "--no-wait")["file_id"]
+def names():
+    return [file["name"] for file in run("list")["files"]]
 
 
 def has_fault():
-    def verify(*arguments):
-        result = subprocess.run(["ascmhl-debug", "verify", *arguments], capture_output=True, text=True)
-        print(arguments, result.returncode, result.stderr.splitlines()[-1:])
-        return result.returncode
+    def wav(size_error):
+        body = b"WAVEfmt " + struct.pack("<IHHIIHH", 16, 1, 1, 48000, 96000, 2, 16)
+        body += b"data" + struct.pack("<I", 9600) + os.urandom(9600)
+        return b"RIFF" + struct.pack("<I", len(body) + size_error) + body
 
     found_group()
-    write("card/clip.bin")
-    subprocess.run(["ascmhl", "create", "-h", "xxh64", "card"], check=True)
-    assert verify("-dh", "card") == 0
-    assert "mhl_path" in run("fetch", share("card"), "--output", "card_output", "--mhl")
-    write("project/clip.bin")
-    os.symlink("offline.mov", "project/link")
-    is_written = "mhl_path" in run("fetch", share("project"), "--output", "project_output", "--mhl")
-    return any([verify("-dh", "card_output"), is_written and verify("project_output")])
+    os.mkdir("exports")
+    run("watch", "exports", "--quiet-period", "1")
+    write("exports/control.wav", wav(0))
+    write("exports/counts_its_header.wav", wav(8))  # As in a sample from Sound Grinder Pro.
+    write("exports/padded.wav", wav(0) + bytes(84))  # To a multiple of 512 bytes.
+    assert wait(lambda: "control.wav" in names(), 30)
+    are_shared = wait(lambda: len(names()) == 3, 15)
+    print(names(), run("watches")["rules"][0]["error"])
+    return not are_shared
 
 
 with tempfile.TemporaryDirectory() as directory:

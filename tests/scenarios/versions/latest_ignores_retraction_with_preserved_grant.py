@@ -1,13 +1,12 @@
-"""A removed device makes a restarted device fetch the older cut, by adding a `Preserve` of a `Share` to its retraction.
+"""A removed device makes a restarted device fetch the older cut, by adding a `Preserve` of a `Grant` to its retraction.
 
-Steps: as in known_removed_retraction_selects_older_cut, but the removed laptop also publishes a `Preserve` of a second
-`Share` with the number of version 2. The holders of version 2 are stopped, and dan has restarted since the retraction.
+Steps: as in latest_ignores_retraction_by_removed_device, but that laptop also publishes a `Preserve` of its own
+empty `Grant` for version 2. The holders of version 2 are stopped, and dan has restarted since the retraction.
 Promises: M10, F17, B13.
 Expected: neither `fetch cut.mov` nor `fetch VERSION_1 --latest` writes version 1.
 --control omits the `Preserve`.
 """
 
-import os
 import sys
 
 import lib
@@ -17,21 +16,16 @@ from nacl.signing import SigningKey
 from steps import add_device, fetch_file, require, run_command, share_file
 
 IS_CONTROL = "--control" in sys.argv
-SHARE_TAG, PRESERVE_TAG = 8, 16
+GRANT_TAG, PRESERVE_TAG = 9, 16
 
 
-def write_preserved_share(node, file_id):
-    """The `Share` has the share number of `file_id`, but another key commitment and name, and no version link."""
+def write_preserved_grant(node, file_id):
     group_id, seed, _ = read_identity(node)
-    other_id = os.urandom(32) + bytes.fromhex(file_id)[32:]
-    description = encode_bytes(b"other.mov") + bytes([100, 0, 0, 2, 1])
-    manifest = encode_bytes(os.urandom(32)) + encode_bytes(os.urandom(48))
-    payload = bytes([SHARE_TAG]) + encode_bytes(other_id) + description + manifest + b"\0\0"
+    payload = bytes([GRANT_TAG]) + encode_bytes(bytes.fromhex(file_id)) + b"\0\0"
     body = b"\1" + group_id + bytes.fromhex(node.device_id) + payload
-    # As in core3_preserved_grant_selects_older_cut.py.
     message = blake3(compute_entry_id(body), derive_key_context="reelswarm log entry").digest()
-    share = body + SigningKey(seed).sign(message).signature
-    write_entry_to_contacts(node, bytes([PRESERVE_TAG]) + encode_bytes(share), version=2)
+    grant = body + SigningKey(seed).sign(message).signature
+    write_entry_to_contacts(node, bytes([PRESERVE_TAG]) + encode_bytes(grant), version=2)
 
 
 def is_current(observer, device):
@@ -57,7 +51,7 @@ def run_scenario(world):
 
     laptop.stop()
     if not IS_CONTROL:
-        write_preserved_share(laptop, new_id)
+        write_preserved_grant(laptop, new_id)
     ana.stop()
     require(laptop.start(), "the laptop did not become ready")
     world.cut([ana])

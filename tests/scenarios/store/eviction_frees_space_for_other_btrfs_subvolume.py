@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A fetch to another Btrfs subvolume of the store's file system exits 7, although it fits after eviction.
 
-Usage: earlier_btrfs_fetch_after_eviction.py PATH_TO_REELSWARM    (as root, with btrfs-progs in PATH)
+Usage: store/eviction_frees_space_for_other_btrfs_subvolume.py PATH_TO_REELSWARM    (as root, with btrfs-progs in PATH)
 Exits 1 while the fault exists, 0 once it is gone, and 2 if the set-up fails.
 """
 

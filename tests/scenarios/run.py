@@ -1,0 +1,121 @@
+#!/usr/bin/env python3
+"""Runs the scenarios on real daemons. README.md has the requirements and the meaning of each verdict."""
+
+import argparse
+import functools
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from enum import StrEnum
+from pathlib import Path
+
+DIRECTORY = Path(__file__).resolve().parent
+TIMEOUT_SECONDS = 400
+EXPECTED_FAILURE_PREFIX = "xfail_"
+# A script whose source matches the pattern needs the device.
+DEVICE_PATTERNS = {"/dev/fuse": "bindfs|sshfs|exfat|ntfs", "/dev/loop-control": "-o loop|losetup"}
+
+
+class Verdict(StrEnum):
+    PASSED = "passed"
+    FAILED = "FAILED"
+    EXPECTED_FAILURE = "expected failure"
+    UNEXPECTED_PASS = "UNEXPECTED PASS"
+    SETUP_FAILED = "SET-UP FAILED"
+    SKIPPED = "skipped"
+
+
+FAILURE_VERDICTS = (Verdict.FAILED, Verdict.UNEXPECTED_PASS, Verdict.SETUP_FAILED)
+# Keyed by whether the script is expected to fail, and by its exit code.
+VERDICTS = {
+    (False, 0): Verdict.PASSED,
+    (False, 1): Verdict.FAILED,
+    (True, 0): Verdict.UNEXPECTED_PASS,
+    (True, 1): Verdict.EXPECTED_FAILURE,
+}
+
+
+def get_script_name(script: Path) -> str:
+    return f"{script.parent.name}/{script.stem}"
+
+
+def find_scripts(pattern: str) -> list[Path]:
+    """Returns the scripts whose area, name or path matches the glob `pattern`."""
+    pattern = pattern.removesuffix(".py").rstrip("/")
+    return [path for path in DIRECTORY.glob("*/*.py") if path.match(f"{pattern}.py") or path.parent.match(pattern)]
+
+
+@functools.cache
+def can_create_namespaces() -> bool:
+    command = ["unshare", "--mount", "--net", "nft", "add", "table", "t"]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def list_missing_capabilities(script: Path) -> list[str]:
+    source = script.read_text()
+    devices = [device for device, pattern in DEVICE_PATTERNS.items() if re.search(pattern, source)]
+    capabilities = [device for device in devices if not os.access(device, os.W_OK)]
+    capabilities += [name for name in set(re.findall(r"REELSWARM_\w+_BINARY", source)) if name not in os.environ]
+    if "mkfs.btrfs" in source and "btrfs" not in Path("/proc/filesystems").read_text():
+        capabilities.append("Btrfs")
+    if not can_create_namespaces():
+        capabilities.append("root, for namespaces and nftables")
+    return capabilities
+
+
+def run_script(script: Path, arguments: argparse.Namespace) -> Verdict:
+    name = get_script_name(script)
+    if capabilities := list_missing_capabilities(script):
+        print(f"{Verdict.SKIPPED:16}         {name}: needs {', '.join(capabilities)}", flush=True)
+        return Verdict.SKIPPED
+    start_time = time.monotonic()
+    command = ["timeout", "--kill-after=10", str(TIMEOUT_SECONDS), sys.executable, "-B", str(script)]
+    command += [str(arguments.binary.resolve())] + ["--control"] * arguments.control
+    # A pipe would stay open for as long as a FUSE server of the script runs.
+    with tempfile.TemporaryFile("w+", errors="replace") as log:
+        environment = {**os.environ, "PYTHONPATH": str(DIRECTORY)}
+        process = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
+        log.seek(0)
+        output = log.read()
+    is_expected_to_fail = script.name.startswith(EXPECTED_FAILURE_PREFIX) and not arguments.control
+    verdict = VERDICTS.get((is_expected_to_fail, process.returncode))
+    # Python exits with 1 too if an import fails.
+    if not verdict or re.search(r"^(Import|ModuleNotFound)Error", output, re.MULTILINE):
+        verdict = Verdict.SETUP_FAILED
+    detail = "\n" + output[-3000:] if verdict in FAILURE_VERDICTS else ""
+    print(f"{verdict:16} {time.monotonic() - start_time:4.0f} s  {name}{detail}", flush=True)
+    return verdict
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("patterns", nargs="*", default=["*"], help="areas or names, as globs: watches '*hung*'")
+    parser.add_argument("--control", action="store_true", help="leave the triggers out; every script must then pass")
+    parser.add_argument("--jobs", type=int, default=4, help="scripts that run at a time (default: 4)")
+    arguments = parser.parse_intermixed_args()
+    scripts: set[Path] = set()
+    for pattern in arguments.patterns:
+        if not (matches := find_scripts(pattern)):
+            parser.error(f"no area or script matches {pattern!r}")
+        scripts.update(script for script in matches if not arguments.control or "--control" in script.read_text())
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        verdicts = dict(pool.map(lambda script: (script, run_script(script, arguments)), sorted(scripts)))
+    # Some set-ups and known bugs are races, which a busy machine can decide. A failed expectation is never repeated.
+    for script, verdict in verdicts.items():
+        if verdict in (Verdict.SETUP_FAILED, Verdict.UNEXPECTED_PASS):
+            verdicts[script] = run_script(script, arguments)
+    failures = {script: verdict for script, verdict in verdicts.items() if verdict in FAILURE_VERDICTS}
+    for script, verdict in failures.items():
+        print(f"{verdict}: {get_script_name(script)}")
+    print(", ".join(f"{verdict}: {count}" for verdict, count in Counter(verdicts.values()).items()))
+    return int(bool(failures))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
