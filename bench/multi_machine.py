@@ -46,6 +46,8 @@ def create_trial(
     arguments: argparse.Namespace, rendezvous: Rendezvous, plan: CrowdPlan, hosts: list[Host], host: Host, path: Path
 ) -> MachineTrial:
     directories = [path] * len(hosts)
+    if arguments.system == "rclone":
+        raise SystemExit("the rclone baseline runs only on one machine, in bench.one_to_one")
     if not arguments.system.startswith("libtorrent"):
         cluster = Cluster(hosts, directories, Path(arguments.system))
         return ReelswarmTrial(rendezvous, plan, arguments.size_bytes, cluster, host)

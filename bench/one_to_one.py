@@ -3,15 +3,19 @@
 import argparse
 import math
 import mmap
+import signal
+import statistics
 import sys
 from pathlib import Path
 
 from bench.bounds import compute_transfer_s
+from bench.cluster import Cluster
 from bench.dataset import Source, count_mismatches, evict_from_page_cache, generate_source, load_source
 from bench.link_trace import count_sent_bytes, record_trace
-from bench.network import UNLIMITED_LINK, Link, Site
+from bench.network import UNLIMITED_LINK, Host, Link, Site
 from bench.report import Result
 from bench.testbed import Testbed, create_parser, parse_count, run_benchmark
+from bench.usage import read_cpu_s
 from bench.workload import Workload
 
 LINK_PRESETS: dict[str, dict[str, float]] = {
@@ -37,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     goal.add_argument("--saved", action="store_true", help="time `share` until it is saved, with no fetcher")
     goal.add_argument("--drain", action="store_true", help="time `drain` on the sharer of a saved file")
     parser.add_argument("--prefault", action="store_true", help="touch the memory that the run needs beforehand")
+    parser.add_argument("--no-replica", action="store_true", help="give the fetchers no quota for a pinned copy")
     parser.set_defaults(**LINK_PRESETS[parser.parse_args().link])
     return parser.parse_args()
 
@@ -65,17 +70,33 @@ def prefault_memory(size_bytes: int) -> None:
             memory[offset] = 1
 
 
+def remove_quota(cluster: Cluster, host: Host) -> None:
+    """Restarts the daemon with a quota that holds no file."""
+    cluster.stop_daemon(host, signal.SIGTERM)
+    path = cluster.get_data_directory(host) / "config.toml"
+    lines = [line for line in path.read_text().splitlines(keepends=True) if not line.startswith("quota")]
+    path.write_text("".join(['quota = "1 MB"\n', *lines]))
+    cluster.start_daemon(host)
+    cluster.wait_until_ready(host, len(cluster.hosts))
+
+
 def measure_fetches(testbed: Testbed, source: Source, timeout_s: float) -> Result:
     sharer, *fetchers = testbed.network.hosts
+    pids = [testbed.swarm.processes[host.index].pid for host in testbed.network.hosts]
+    initial_cpu_s = [read_cpu_s(pid) for pid in pids]
     with record_trace(testbed.network, None) as samples, Workload(testbed) as workload:
         share = workload.schedule_share(sharer, source, 0)
         fetches = [workload.schedule_fetch(host, share, 0) for host in fetchers]
         outcome = workload.run_to_completion(timeout_s)
+    size_gb = max(1, source.size_bytes) / 1e9
+    sharer_cost, *fetcher_costs = ((read_cpu_s(pid) - s) / size_gb for pid, s in zip(pids, initial_cpu_s, strict=True))
     stored_bytes = sum(count_allocated_bytes(testbed.swarm.directories[host.index]) for host in fetchers)
     return {
         "elapsed_s": max(fetch.completion_s for fetch in fetches),
         "sharer_copies": count_sent_bytes(sharer, *samples) / max(1, source.size_bytes),
         "fetcher_stored_mb": stored_bytes / 1e6,
+        "sharer_cpu_s_per_gb": sharer_cost,
+        "fetcher_cpu_s_per_gb": statistics.median(fetcher_costs),
         **outcome,
         **workload.verify_outputs(),
     }
@@ -111,6 +132,9 @@ def measure_transfer(arguments: argparse.Namespace, testbed: Testbed) -> Result:
         source = generate_source(path, round(arguments.size_mb * 1e6), arguments.frame_count)
     sharer, *fetchers = testbed.network.hosts
     testbed.time_setup(lambda: testbed.swarm.prepare(sharer, fetchers, source.path))
+    if arguments.no_replica and isinstance(testbed.swarm, Cluster):
+        for host in fetchers:
+            remove_quota(testbed.swarm, host)
     evict_from_page_cache(source)
     if arguments.prefault:
         prefault_memory(2 * source.size_bytes * len(testbed.network.hosts))

@@ -16,11 +16,13 @@ from pathlib import Path
 
 from bench.cluster import Cluster
 from bench.network import Host, Network, Site
+from bench.rclone_swarm import RcloneSwarm
 from bench.report import Result, format_json, has_failure
 from bench.swarm import Swarm
 from bench.tcp_swarm import TcpSwarm
 
-BASELINES = ("libtorrent", "libtorrent-tuned", "tcp")
+BASELINES = ("libtorrent", "libtorrent-tuned", "rclone", "tcp")
+GIGABIT_MBIT_S = 1000
 # `list.remove` is not atomic, because comparing hosts runs Python code.
 FETCHING_HOSTS_LOCK = threading.Lock()
 
@@ -101,10 +103,13 @@ def create_swarm(system: str, hosts: list[Host], directories: list[Path]) -> Swa
         return Cluster(hosts, directories, Path(system))
     if system == "tcp":
         return TcpSwarm(hosts, directories)
+    if system == "rclone":
+        return RcloneSwarm(hosts, directories)
     # Imported here, so that the other systems need only the standard library.
-    from bench.libtorrent_swarm import PROFILES, LibtorrentSwarm
+    from bench.libtorrent_swarm import GIGABIT_PROFILES, PROFILES, LibtorrentSwarm
 
-    return LibtorrentSwarm(hosts, directories, PROFILES[system])
+    has_slow_link = any(0 < host.link.down_mbit_s < GIGABIT_MBIT_S for host in hosts)
+    return LibtorrentSwarm(hosts, directories, (PROFILES if has_slow_link else GIGABIT_PROFILES)[system])
 
 
 def collect_result(testbed: Testbed, measure: Callable[[Testbed], Result]) -> Result:

@@ -1,6 +1,7 @@
 """CPU time and peak RSS of the processes under test, read from /proc."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,11 +15,28 @@ class ProcessUsage(NamedTuple):
     peak_rss_mb: float
 
 
+def list_process_tree(pid: int) -> list[int]:
+    """Returns `pid` and the running descendants of its main thread."""
+    try:
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    except (FileNotFoundError, ProcessLookupError):
+        children = []
+    return [pid, *(descendant for child in children for descendant in list_process_tree(int(child)))]
+
+
+def read_cpu_s(pid: int) -> float:
+    """Includes the descendants of the process, running or ended."""
+    ticks = 0
+    for member in list_process_tree(pid):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            ticks += sum(map(int, Path(f"/proc/{member}/stat").read_text().rsplit(")", 1)[1].split()[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
 def read_process_usage(pid: int) -> ProcessUsage:
-    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
     status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
     peak_rss_kib = int(status.get("VmHWM", "0 kB").split()[0])  # A zombie has no memory fields.
-    return ProcessUsage((int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), peak_rss_kib * 1024 / 1e6)
+    return ProcessUsage(read_cpu_s(pid), peak_rss_kib * 1024 / 1e6)
 
 
 def read_host_ticks() -> tuple[int, int]:
